@@ -1,9 +1,11 @@
 package org.gridmarket.replication;
 
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import org.gridmarket.replication.proto.ProbeReport;
 import org.gridmarket.replication.proto.SnapshotInquiry;
+import org.gridmarket.replication.storage.Memberships;
 import org.gridmarket.replication.storage.SnapshotStore;
 import org.gridmarket.replication.storage.StoredSnapshot;
 import org.jspecify.annotations.Nullable;
@@ -32,14 +34,23 @@ final class SnapshotOffer {
         long latestIndex = store.getLatestPosition().index();
         if (latestIndex <= inquiry.getOwnIndex()
                 || (latestIndex < inquiry.getSufficientIndex() && driver.isReplaySlow(latestIndex))) {
-            driver.requestSnapshot();
-            report.setSnapshotPending(true);
+            requestNewerSnapshot(report);
             return;
         }
         releaseSnapshot();
         pinnedSnapshot = Objects.requireNonNull(store.pinLatest());
-        report.setOfferedSnapshotIndex(pinnedSnapshot.getPosition().index());
         recordUse();
+        if (Memberships.listMembers(pinnedSnapshot.manifest().getMembership()).equals(List.of(inquiry.getSenderId()))) {
+            // The library would elect the sender as soon as it starts from this snapshot.
+            requestNewerSnapshot(report);
+        } else {
+            report.setOfferedSnapshotIndex(pinnedSnapshot.getPosition().index());
+        }
+    }
+
+    private void requestNewerSnapshot(ProbeReport.Builder report) {
+        driver.requestSnapshot();
+        report.setSnapshotPending(true);
     }
 
     /** A peer refuses the entries of other rules, however few they are. */

@@ -65,6 +65,7 @@ final class SnapshotPull {
         SnapshotInquiry inquiry = SnapshotInquiry.newBuilder()
                 .setOwnIndex(ownIndex)
                 .setSufficientIndex(sufficientIndex)
+                .setSenderId(context.transport().getNodeId())
                 .build();
         long startNanos = System.nanoTime();
         try {

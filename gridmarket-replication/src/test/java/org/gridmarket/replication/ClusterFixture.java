@@ -3,10 +3,16 @@ package org.gridmarket.replication;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
+import com.google.protobuf.Message;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.gridmarket.replication.raft.RaftMessages;
+import org.gridmarket.replication.transport.ChannelType;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Timeout;
@@ -58,5 +64,29 @@ abstract class ClusterFixture {
                         .allMatch(nodeId -> cluster.getStatus(nodeId).snapshotIndex() > index);
             });
         }
+    }
+
+    /** Leaves c as the only running member. */
+    void recoverAlone() throws IOException {
+        startMembers();
+        cluster.stopNodes("a", "b", "c");
+        ReplicaDirectories.forceRecovery(cluster.getDirectory("c"), Instant.EPOCH);
+        cluster.startNodes("c");
+        cluster.commitValues(1);
+    }
+
+    static void dropEntries(TestCluster.Node follower, Predicate<AppendEntriesRequest> isDropped) {
+        follower.transport().setRequestHandler(ChannelType.RAFT, (senderId, payload) -> {
+            if (payload.equals(RaftMessages.PING)) {
+                return CompletableFuture.completedFuture(payload);
+            }
+            Message request = RaftMessages.decode(payload);
+            if (request instanceof AppendEntriesRequest append
+                    && append.getEntriesCount() > 0
+                    && isDropped.test(append)) {
+                throw new IOException("injected loss of entries");
+            }
+            return ((Replica<?>) follower.log()).requireNode().handleRaftRequest(senderId, request);
+        });
     }
 }

@@ -1,15 +1,10 @@
 package org.gridmarket.replication;
 
-import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
-import com.google.protobuf.Message;
 import java.io.IOException;
-import java.time.Instant;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
-import org.gridmarket.replication.raft.RaftMessages;
-import org.gridmarket.replication.transport.ChannelType;
 import org.junit.jupiter.api.Test;
 
 /** The survivor of a forced recovery is interrupted while its group grows, and no other replica can lead. */
@@ -45,15 +40,11 @@ class GrowthElectionTest extends ClusterFixture {
 
     /** Recovers c, and adds a and b in an entry that only c has. */
     private void enterJointConsensus() throws IOException {
-        startMembers();
-        cluster.stopNodes("a", "b", "c");
-        ReplicaDirectories.forceRecovery(cluster.getDirectory("c"), Instant.EPOCH);
-        cluster.startNodes("c");
-        cluster.commitValues(1);
+        recoverAlone();
         for (String nodeId : List.of("a", "b")) {
             cluster.emptyDisk(nodeId);
             cluster.startNodes(nodeId);
-            dropEntries(cluster.getNode(nodeId));
+            dropEntries(cluster.getNode(nodeId), append -> dropsEntries.get());
             cluster.waitFor(() -> cluster.getStatus(nodeId).state() == ReplicaStatus.State.CATCHING_UP);
         }
 
@@ -67,18 +58,5 @@ class GrowthElectionTest extends ClusterFixture {
 
     private boolean hasGrown() {
         return cluster.getStatus("c").members().size() > 1;
-    }
-
-    private void dropEntries(TestCluster.Node follower) {
-        follower.transport().setRequestHandler(ChannelType.RAFT, (senderId, payload) -> {
-            if (payload.equals(RaftMessages.PING)) {
-                return CompletableFuture.completedFuture(payload);
-            }
-            Message request = RaftMessages.decode(payload);
-            if (dropsEntries.get() && request instanceof AppendEntriesRequest append && append.getEntriesCount() > 0) {
-                throw new IOException("injected loss of entries");
-            }
-            return ((Replica<?>) follower.log()).requireNode().handleRaftRequest(senderId, request);
-        });
     }
 }

@@ -41,6 +41,7 @@ public final class LeaderMonitor {
     private final ReplicaContext context;
     private final ScheduledExecutorService executor;
     private final BooleanSupplier isLeading;
+    private final BooleanSupplier hasRejoined;
     private final long timeoutNanos;
     private final ElectionTimer electionTimer = new ElectionTimer();
 
@@ -54,10 +55,15 @@ public final class LeaderMonitor {
     private @Nullable Future<?> nextCheck;
 
     /** @param executor the thread that handles the leader's requests, so that a check never overtakes a queued one */
-    LeaderMonitor(ReplicaContext context, ScheduledExecutorService executor, BooleanSupplier isLeading) {
+    LeaderMonitor(
+            ReplicaContext context,
+            ScheduledExecutorService executor,
+            BooleanSupplier isLeading,
+            BooleanSupplier hasRejoined) {
         this.context = context;
         this.executor = executor;
         this.isLeading = isLeading;
+        this.hasRejoined = hasRejoined;
         this.timeoutNanos = context.electionTimeout().toNanos();
     }
 
@@ -171,7 +177,10 @@ public final class LeaderMonitor {
     }
 
     private void checkLeader() {
-        context.runOrFail(electionTimer::expire);
+        // A prefix of the log may name only this replica, which the library would elect without any request.
+        if (hasRejoined.getAsBoolean()) {
+            context.runOrFail(electionTimer::expire);
+        }
         scheduleCheck();
     }
 

@@ -88,7 +88,7 @@ public final class RaftEndpoint {
         this.executor = new ScheduledThreadPoolExecutor(1, new DefaultThreadFactory("raft-" + context.groupId(), true));
         executor.setRemoveOnCancelPolicy(true);
         executor.setExecuteExistingDelayedTasksAfterShutdownPolicy(false);
-        this.leaderMonitor = new LeaderMonitor(context, executor, () -> node.isLeader(false));
+        this.leaderMonitor = new LeaderMonitor(context, executor, () -> node.isLeader(false), gate::isOpen);
         this.deferral = new AppendDeferral<>(
                 hedge -> executor.schedule(hedge, HEDGE_DELAY_MILLIS, TimeUnit.MILLISECONDS),
                 () -> context.storage().getLastPosition().index(),

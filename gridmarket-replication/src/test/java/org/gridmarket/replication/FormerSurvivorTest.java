@@ -1,0 +1,71 @@
+package org.gridmarket.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.api.Test;
+
+/** Node c was once the only member, and catches up from an empty disk through that part of the log. */
+class FormerSurvivorTest extends ClusterFixture {
+    @Test
+    void doesNotElectItselfFromALogPrefix() throws IOException {
+        recoverAlone();
+        // More than one append request holds, so a request ends while c is the only member.
+        for (int i = 0; i < 3; i++) {
+            cluster.callLeader(leader -> leader.appendValue("x".repeat(300_000)));
+        }
+        AtomicLong maxIndex = new AtomicLong(cluster.getStatus("c").appliedIndex());
+        growGroupAndEmptySurvivor();
+
+        cluster.isolateNode("c");
+        cluster.startNodes("c");
+        dropEntries(
+                cluster.getNode("c"), append -> append.getPrevLogIndex() + append.getEntriesCount() > maxIndex.get());
+        cluster.reconnectNode("c");
+        cluster.waitFor(() -> cluster.getStatus("c").members().equals(List.of("c")));
+        cluster.isolateNode("c");
+        Conditions.pollCondition(TestCluster.OPTIONS.electionTimeout().multipliedBy(5), this::isSurvivorLeading);
+
+        assertThat(isSurvivorLeading()).isFalse();
+        maxIndex.set(Long.MAX_VALUE);
+        cluster.reconnectNode("c");
+        cluster.assertNoValueLost("a", "b", "c");
+    }
+
+    @Test
+    void doesNotElectItselfFromAPulledSnapshot() throws IOException {
+        cluster.options = ReplicationOptions.DEFAULTS
+                .withElectionTimeout(Duration.ofSeconds(1))
+                .withMaxCatchUpReplay(Duration.ofNanos(1));
+        recoverAlone();
+        // The source counts the cost of loading this snapshot, and none for the few entries after it.
+        cluster.commitValues(17 - (int) cluster.getStatus("c").appliedIndex());
+        for (int i = 0; i < 3; i++) {
+            cluster.commitValues(1);
+            cluster.getNode("c").log().takeSnapshot().join();
+        }
+        growGroupAndEmptySurvivor();
+
+        cluster.startNodes("c");
+
+        cluster.assertNoValueLost("c", "a", "b");
+    }
+
+    private boolean isSurvivorLeading() {
+        return cluster.getStatus("c").state() == ReplicaStatus.State.LEADER;
+    }
+
+    private void growGroupAndEmptySurvivor() throws IOException {
+        cluster.emptyDisk("a");
+        cluster.emptyDisk("b");
+        cluster.startNodes("a", "b");
+        cluster.changeMembers("a", "b", "c");
+        cluster.moveLeadership("a");
+        cluster.commitValues(3);
+        cluster.stopNodes("c");
+        cluster.emptyDisk("c");
+    }
+}
