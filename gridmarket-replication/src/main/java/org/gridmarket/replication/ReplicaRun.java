@@ -99,14 +99,14 @@ final class ReplicaRun<C> {
             isDiskCurrent = isDiskCurrent || RecoveryPermit.isValid(config.directory());
             ReportSet reports = waitForReports();
             if (reports != null) {
-                isDiskCurrent = true;
-                RecoveryPermit.deletePermit(config.directory());
                 RejoinTarget target = reports.computeTarget();
+                isDiskCurrent = hasReached(target);
+                RecoveryPermit.deletePermit(config.directory());
                 ReplicaContext context = createContext(prepareStorage(target));
                 missingMembers = List.of();
                 waitingFor = "a peer's snapshot";
                 SnapshotPull.pullIfQuicker(context, reports);
-                runRaft(context, target);
+                runRaft(context, target, reports.listMembers());
             }
         } catch (IOException | InterruptedException | RuntimeException | Error e) {
             terminate(e);
@@ -243,8 +243,12 @@ final class ReplicaRun<C> {
 
     /** The library elects the only member of a log at once, whatever the gate allows. */
     private boolean isOutdatedSoleMember(ReplicaStorage loaded, RejoinTarget target) {
-        return Memberships.listMembers(loaded.getMembership()).equals(List.of(nodeId))
-                && !loaded.getLastPosition().isAtLeast(target.position());
+        return Memberships.listMembers(loaded.getMembership()).equals(List.of(nodeId)) && !hasReached(target);
+    }
+
+    private boolean hasReached(RejoinTarget target) {
+        ReplicaStorage loaded = storage;
+        return loaded != null && loaded.getLastPosition().isAtLeast(target.position());
     }
 
     private ReplicaContext createContext(ReplicaStorage prepared) {
@@ -259,7 +263,8 @@ final class ReplicaRun<C> {
                 termination);
     }
 
-    private void runRaft(ReplicaContext context, RejoinTarget target) throws IOException, InterruptedException {
+    private void runRaft(ReplicaContext context, RejoinTarget target, List<String> members)
+            throws IOException, InterruptedException {
         ReplicaStorage prepared = context.storage();
         // A recorded vote for itself makes the replica refuse every candidate of that term.
         prepared.vote().saveVote(Math.max(target.term(), prepared.getTerm()), nodeId);
@@ -269,7 +274,8 @@ final class ReplicaRun<C> {
         try {
             raftNode.start();
             node = raftNode;
-            monitorCatchUp(raftNode, gate);
+            monitorCatchUp(raftNode, gate, members);
+            isDiskCurrent = gate.isOpen();
             startArchiver(prepared);
             superviseUntilTermination(raftNode, prepared);
         } catch (IOException | RuntimeException | Error e) {
@@ -281,9 +287,11 @@ final class ReplicaRun<C> {
     }
 
     /** Probes again while there is no leader, because the log that set the target may no longer exist. */
-    private void monitorCatchUp(RaftNode<C> raftNode, RejoinGate gate) {
+    private void monitorCatchUp(RaftNode<C> raftNode, RejoinGate gate, List<String> members) {
         while (!waitForTermination(config.options().electionTimeout().toMillis()) && !gate.isOpen()) {
             ReportSet reports = new ReportSet(nodeId, ReportSet.createReport(storage));
+            // The prefix that has arrived so far may name only this replica.
+            reports.setAssignedMembers(members);
             if (raftNode.getLeaderId() != null) {
                 overrideRequested = false;
             } else if (probePeers(new PeerProber(config.transport(), config.groupId()), reports)) {

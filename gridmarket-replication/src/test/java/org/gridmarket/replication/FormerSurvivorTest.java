@@ -4,20 +4,23 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.time.Duration;
-import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Node c was once the only member, and catches up from an empty disk through that part of the log. */
 class FormerSurvivorTest extends ClusterFixture {
-    @Test
-    void doesNotElectItselfFromALogPrefix() throws IOException {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void doesNotElectItselfFromALogPrefix(boolean isRunRestarted) throws IOException {
         recoverAlone();
         // More than one append request holds, so a request ends while c is the only member.
         for (int i = 0; i < 3; i++) {
-            cluster.callLeader(leader -> leader.appendValue("x".repeat(300_000)));
+            String value = Integer.toString(i).repeat(300_000);
+            cluster.callLeader(leader -> leader.appendValue(value));
         }
-        AtomicLong maxIndex = new AtomicLong(cluster.getStatus("c").appliedIndex());
+        AtomicLong maxIndex = new AtomicLong(cluster.getStatus("c").appliedIndex() - 1);
         growGroupAndEmptySurvivor();
 
         cluster.isolateNode("c");
@@ -25,9 +28,16 @@ class FormerSurvivorTest extends ClusterFixture {
         dropEntries(
                 cluster.getNode("c"), append -> append.getPrevLogIndex() + append.getEntriesCount() > maxIndex.get());
         cluster.reconnectNode("c");
-        cluster.waitFor(() -> cluster.getStatus("c").members().equals(List.of("c")));
+        cluster.waitFor(() -> cluster.getStatus("c").appliedIndex() == maxIndex.get());
+        assertThat(cluster.getStatus("c").members()).containsExactly("c");
+        if (isRunRestarted) {
+            cluster.getNode("c").stateMachine().failNextApply.set(true);
+            maxIndex.incrementAndGet();
+            cluster.waitFor(
+                    () -> !cluster.getNode("c").stateMachine().failNextApply.get());
+        }
         cluster.isolateNode("c");
-        Conditions.pollCondition(TestCluster.OPTIONS.electionTimeout().multipliedBy(5), this::isSurvivorLeading);
+        Conditions.pollCondition(TestCluster.OPTIONS.electionTimeout().multipliedBy(10), this::isSurvivorLeading);
 
         assertThat(isSurvivorLeading()).isFalse();
         maxIndex.set(Long.MAX_VALUE);
