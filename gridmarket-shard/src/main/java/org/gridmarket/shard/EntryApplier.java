@@ -8,10 +8,13 @@ import java.util.function.Consumer;
 import org.gridmarket.core.Hashing;
 import org.gridmarket.core.config.MemoryPressure;
 import org.gridmarket.core.market.MarketShard;
+import org.gridmarket.core.market.ShardQueries;
 import org.gridmarket.core.order.DeviceEvent;
 import org.gridmarket.protocol.HistoryEpochs;
 import org.gridmarket.protocol.change.ChangeLedger;
+import org.gridmarket.protocol.change.ChangeSubjects;
 import org.gridmarket.protocol.v1.ApplyOperationsResponse;
+import org.gridmarket.protocol.v1.ChangeLedgerState;
 import org.gridmarket.protocol.v1.log.LogEntry;
 import org.gridmarket.protocol.v1.log.MessageBatch;
 import org.gridmarket.protocol.v1.log.SnapshotHeader;
@@ -58,7 +61,7 @@ public final class EntryApplier {
         this.output = new OutputCollector(header, observer);
         this.guard = new InputGuard(skippedInputs, header.getQuarantinedFingerprintsList());
         this.markets = chunks == null ? new MarketShard(output) : MarketShard.restore(chunks, output);
-        this.changes = new ChangeLedger(header.getChanges(), MAX_CHANGE_LEDGER_ENTRIES);
+        this.changes = restoreLedger(header.getChanges(), markets.getQueries());
         this.handoff = new ShardHandoff(header.getHandoff(), markets, changes, output);
         this.operationExecutor = new OperationExecutor(markets, handoff, changes, guard, output);
         this.batchExecutor = new BatchExecutor(markets, handoff, guard, output.getRecords(), observer);
@@ -74,6 +77,24 @@ public final class EntryApplier {
         }
         return SnapshotFile.read(
                 snapshot.getDirectory(), (header, chunks) -> new EntryApplier(header, chunks, skippedInputs, observer));
+    }
+
+    /**
+     * An earlier release may have evicted the record of a stored value, or have kept none. Such a value takes the snapshot's
+     * market time, the latest at which an operator can have set it.
+     */
+    private static ChangeLedger restoreLedger(ChangeLedgerState state, ShardQueries queries) {
+        ChangeLedger ledger = new ChangeLedger(state, MAX_CHANGE_LEDGER_ENTRIES);
+        if (!state.getIncludesChangeTimes()) {
+            for (String marketId : queries.listMarketIds()) {
+                ledger.addMissingChangeTimes(
+                        ChangeSubjects.listSubjects(
+                                queries.getStoredPeriods(marketId),
+                                queries.getParameters().getSlotMillis()),
+                        queries.getMarketMillis());
+            }
+        }
+        return ledger;
     }
 
     /** Refuses an entry of other rules, because executing it would give other fills than its clients received. */

@@ -211,6 +211,10 @@ public final class Capacity {
         return publishedLoads.contains(load);
     }
 
+    public List<Long> listBaseLoadStartsMillis() {
+        return publishedLoads.listStartsMillis();
+    }
+
     public LimitProjection createLimitProjection() {
         return limits.createProjection(horizon.getClock().getMarketMillis());
     }

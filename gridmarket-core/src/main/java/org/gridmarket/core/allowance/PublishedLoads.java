@@ -31,6 +31,13 @@ final class PublishedLoads {
         return watts.getValue(load.startMillis() / BaseLoad.PERIOD_MILLIS) == load.watts();
     }
 
+    List<Long> listStartsMillis() {
+        return LongStream.range(watts.getFirstPeriod(), watts.getEndPeriod())
+                .filter(period -> watts.getValue(period) != MISSING)
+                .mapToObj(period -> period * BaseLoad.PERIOD_MILLIS)
+                .toList();
+    }
+
     boolean isMissing(long millis) {
         return !isEmpty() && watts.getValue(millis / BaseLoad.PERIOD_MILLIS) == MISSING;
     }

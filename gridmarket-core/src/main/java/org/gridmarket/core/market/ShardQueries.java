@@ -25,6 +25,7 @@ import org.gridmarket.core.view.MarketDetail;
 import org.gridmarket.core.view.MarketOverview;
 import org.gridmarket.core.view.QueuedPower;
 import org.gridmarket.core.view.Quote;
+import org.gridmarket.core.view.StoredPeriods;
 import org.jspecify.annotations.Nullable;
 
 /** Read access to a shard, on the shard's thread. A {@code find} method returns null for an unknown id. */
@@ -146,6 +147,17 @@ public final class ShardQueries {
                             .toList());
         }
         return operation;
+    }
+
+    public StoredPeriods getStoredPeriods(String marketId) {
+        Market market = markets.get(marketId);
+        Capacity capacity = market.getBoundary().getCapacity();
+        return new StoredPeriods(
+                marketId,
+                capacity.listBaseLoadStartsMillis(),
+                market.getSupply().listStartsMillis(),
+                capacity.listScheduledLimits(),
+                capacity.getMarginWatts() != 0);
     }
 
     public long getQuoteVersion() {

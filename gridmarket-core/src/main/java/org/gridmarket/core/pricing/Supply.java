@@ -51,6 +51,10 @@ public final class Supply {
         return slot.tranches().equals(tranchesByStartMillis.get(slot.startMillis()));
     }
 
+    public List<Long> listStartsMillis() {
+        return List.copyOf(tranchesByStartMillis.keySet());
+    }
+
     public long getAllocatedBytes() {
         return allocatedBytes;
     }

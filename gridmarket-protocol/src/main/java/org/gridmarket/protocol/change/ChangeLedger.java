@@ -132,6 +132,11 @@ public final class ChangeLedger {
         changeTimes.addTimes(exported);
     }
 
+    /** Counts the parts of {@code subjects} that have no change time as an operator's change at {@code changeMillis}. */
+    public void addMissingChangeTimes(List<ChangeSubject> subjects, long changeMillis) {
+        subjects.forEach(subject -> changeTimes.addMissingTime(subject, changeMillis + 1));
+    }
+
     public void addRecord(ChangeRecord record) {
         changeTimes.addRecord(record);
         appendRecord(record);

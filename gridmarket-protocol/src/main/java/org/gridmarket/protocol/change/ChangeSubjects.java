@@ -1,6 +1,8 @@
 package org.gridmarket.protocol.change;
 
+import com.google.common.collect.Lists;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.LongSummaryStatistics;
@@ -10,6 +12,7 @@ import org.gridmarket.core.Hashing;
 import org.gridmarket.core.network.BaseLoad;
 import org.gridmarket.core.network.Direction;
 import org.gridmarket.core.network.ScheduledLimit;
+import org.gridmarket.core.view.StoredPeriods;
 import org.gridmarket.protocol.v1.ChangeSubject;
 import org.gridmarket.protocol.v1.ChangeSubject.Kind;
 import org.gridmarket.protocol.v1.OperationProto;
@@ -62,6 +65,21 @@ public final class ChangeSubjects {
         };
     }
 
+    /** Returns subjects that cover exactly {@code stored}, without the gaps between its periods. */
+    public static List<ChangeSubject> listSubjects(StoredPeriods stored, long slotMillis) {
+        String marketId = stored.marketId();
+        List<ChangeSubject> subjects = new ArrayList<>();
+        subjects.addAll(coverExactly(Kind.BASE_LOAD, marketId, BaseLoad.PERIOD_MILLIS, stored.baseLoadStartsMillis()));
+        subjects.addAll(coverExactly(Kind.SUPPLY, marketId, slotMillis, stored.supplyStartsMillis()));
+        for (ScheduledLimit limit : stored.limits()) {
+            subjects.add(createLimitSubject(marketId, limit.direction(), limit.startMillis(), limit.endMillis()));
+        }
+        if (stored.hasMargin()) {
+            subjects.add(createSubject(Kind.MARGIN, marketId));
+        }
+        return subjects;
+    }
+
     public static Kind getLimitKind(Direction direction) {
         return direction == Direction.IMPORT ? Kind.LIMIT : Kind.EXPORT_LIMIT;
     }
@@ -71,10 +89,26 @@ public final class ChangeSubjects {
                 .filter(direction ->
                         (direction == Direction.IMPORT ? limit.getImportLimitWatts() : limit.getExportLimitWatts())
                                 != ScheduledLimit.UNCHANGED)
-                .map(direction -> createSubject(getLimitKind(direction), marketId).toBuilder()
-                        .setFirst(limit.getStartMillis())
-                        .setLast(limit.getEndMillis() - 1)
-                        .build())
+                .map(direction -> createLimitSubject(marketId, direction, limit.getStartMillis(), limit.getEndMillis()))
+                .toList();
+    }
+
+    private static ChangeSubject createLimitSubject(
+            String marketId, Direction direction, long startMillis, long endMillis) {
+        return createSubject(getLimitKind(direction), marketId).toBuilder()
+                .setFirst(startMillis)
+                .setLast(endMillis - 1)
+                .build();
+    }
+
+    /** A partition of {@link #MAX_SUBJECT_COUNT} periods has no more runs than that, so no subject covers a gap. */
+    private static List<ChangeSubject> coverExactly(
+            Kind kind, String marketId, long periodMillis, List<Long> startsMillis) {
+        return Lists.partition(startsMillis, MAX_SUBJECT_COUNT).stream()
+                .flatMap(partition ->
+                        coverPeriods(
+                                kind, marketId, periodMillis, partition.stream().mapToLong(Long::longValue))
+                                .stream())
                 .toList();
     }
 

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import org.gridmarket.protocol.v1.ChangeRecord;
 import org.gridmarket.protocol.v1.ChangeSubject;
 import org.gridmarket.protocol.v1.ChangeSubject.Kind;
@@ -40,6 +41,11 @@ final class ChangeTimes {
         times.forEach(time -> addTime(time.getSubject(), time.getMinRowMillis()));
     }
 
+    /** Sets {@code minRowMillis} for the parts of {@code subject} that have no time. */
+    void addMissingTime(ChangeSubject subject, long minRowMillis) {
+        putTime(subject, minRowMillis, time -> true);
+    }
+
     List<ChangeTime> listTimes() {
         List<ChangeTime> times = new ArrayList<>();
         minRowMillisByKey.forEach((key, periods) -> times.addAll(encodeTimes(key, periods)));
@@ -66,11 +72,15 @@ final class ChangeTimes {
     }
 
     private void addTime(ChangeSubject subject, long minRowMillis) {
+        putTime(subject, minRowMillis, time -> time.getMinRowMillis() > minRowMillis);
+    }
+
+    private void putTime(ChangeSubject subject, long minRowMillis, Predicate<ChangeTime> isRetained) {
         RangeMap<Long, Long> periods = minRowMillisByKey.computeIfAbsent(subject, key -> TreeRangeMap.create());
         List<ChangeTime> previousTimes = encodeTimes(subject, periods.subRangeMap(toRange(subject)));
         periods.putCoalescing(toRange(subject), minRowMillis);
         previousTimes.stream()
-                .filter(time -> time.getMinRowMillis() > minRowMillis)
+                .filter(isRetained)
                 .forEach(time -> periods.putCoalescing(toRange(time.getSubject()), time.getMinRowMillis()));
     }
 

@@ -5,6 +5,8 @@ import static org.gridmarket.protocol.change.ChangeTickets.createTicket;
 
 import java.util.List;
 import java.util.Set;
+import java.util.stream.LongStream;
+import org.gridmarket.core.view.StoredPeriods;
 import org.gridmarket.protocol.v1.ApplyOperationsResponse;
 import org.gridmarket.protocol.v1.ChangeLedgerState;
 import org.gridmarket.protocol.v1.ChangeRecord;
@@ -132,6 +134,31 @@ class ChangeLedgerTest {
                 .isEmpty();
         assertThat(new ChangeLedger(earlierState, 200).findConflict(createRowTicket(2, 0), createLimit("f", 0, 29)))
                 .isNotNull();
+    }
+
+    @Test
+    void missingChangeTimesLeaveRecordedTimesUnchanged() {
+        execute(createTicket(1, 1000), createLimit("f", 10, 19));
+
+        ledger.addMissingChangeTimes(createLimit("f", 10, 29), 5000);
+
+        assertThat(ledger.listChangedParts(createRowTicket(2, 1001), createLimit("f", 0, 39)))
+                .isEqualTo(createLimit("f", 20, 29));
+        assertThat(ledger.listChangedParts(createRowTicket(2, 5000), createLimit("f", 0, 39)))
+                .isEqualTo(createLimit("f", 20, 29));
+        assertThat(ledger.listChangedParts(createRowTicket(2, 5001), createLimit("f", 0, 39)))
+                .isEmpty();
+    }
+
+    @Test
+    void subjectsOfStoredPeriodsCoverNoGap() {
+        List<Long> startsMillis =
+                LongStream.range(0, 200).mapToObj(index -> 20 * index).toList();
+
+        assertThat(ChangeSubjects.listSubjects(new StoredPeriods("g", List.of(), startsMillis, List.of(), false), 10))
+                .allMatch(subject -> subject.getLast() == subject.getFirst() + 9)
+                .extracting(ChangeSubject::getFirst)
+                .isEqualTo(startsMillis);
     }
 
     @Test

@@ -24,6 +24,8 @@ import java.util.stream.Stream;
 import org.gridmarket.client.ClientOptions;
 import org.gridmarket.client.GridClient;
 import org.gridmarket.core.market.Operation;
+import org.gridmarket.core.network.BaseLoad;
+import org.gridmarket.core.network.ScheduledLimit;
 import org.gridmarket.core.pricing.SlotSupply;
 import org.gridmarket.core.pricing.Tranche;
 import org.gridmarket.files.DurableFiles;
@@ -180,6 +182,61 @@ class UpgradeTest {
 
             assertThat(omitted).containsExactly(new Operation.PublishSupply("gsp", List.of(operatorSlot)));
         }
+    }
+
+    /** This fixture has no change records. Its operator set values up to hour 60, and paused the cluster at hour 26. */
+    @Test
+    void valueWithoutAChangeRecordSupersedesARowFromBeforeTheUpgrade() throws Exception {
+        extractFixture(ARCHIVE_NAMES.get(0));
+        List<Tranche> tranches = List.of(new Tranche(50_000, 10_000));
+        SlotSupply storedSlot = new SlotSupply(toFixtureMillis(59), tranches);
+        SlotSupply newSlot = new SlotSupply(toFixtureMillis(60), tranches);
+        BaseLoad equalLoad = new BaseLoad(toFixtureMillis(58), 2000);
+        BaseLoad storedLoad = new BaseLoad(toFixtureMillis(59), 1000);
+        BaseLoad newLoad = new BaseLoad(toFixtureMillis(60), 1000);
+        List<Operation.OnMarket> rows = List.of(
+                new Operation.PublishSupply("gsp", List.of(storedSlot, newSlot)),
+                new Operation.SetBaseLoad("south-1", List.of(equalLoad, storedLoad, newLoad)),
+                new Operation.SetLimit("north-1", toFixtureMillis(50), toFixtureMillis(54), 9000, 9000, true),
+                new Operation.SetMargin("south", 500),
+                new Operation.SetMargin("north", 500));
+        LocalClusterOptions options = TestClusters.createOptions(directory.resolve("paused"));
+        try (LocalCluster cluster = LocalCluster.start(options, null)) {
+            cluster.takeFinalSnapshots();
+        }
+
+        try (LocalCluster cluster = LocalCluster.start(options, null);
+                GridClient client = GridClient.create(cluster.getClusterFile())) {
+            assertThat(applyRows(client, rows, toFixtureMillis(24)))
+                    .containsExactly(
+                            new Operation.PublishSupply("gsp", List.of(storedSlot)),
+                            new Operation.SetBaseLoad("south-1", List.of(storedLoad)),
+                            new Operation.SetLimit(
+                                    "north-1",
+                                    toFixtureMillis(51),
+                                    toFixtureMillis(53),
+                                    9000,
+                                    ScheduledLimit.UNCHANGED,
+                                    true),
+                            new Operation.SetMargin("south", 500));
+            assertThat(applyRows(
+                            client, rows, client.getQueries().getClock().join().readingMillis()))
+                    .isEmpty();
+        }
+    }
+
+    private static long toFixtureMillis(int hours) {
+        return Instant.parse("2030-01-15T17:00:00Z")
+                .plus(Duration.ofHours(hours))
+                .toEpochMilli();
+    }
+
+    /** Returns the omitted parts of {@code rows}. */
+    private static List<Operation.OnMarket> applyRows(
+            GridClient client, List<Operation.OnMarket> rows, long rowMillis) {
+        return rows.stream()
+                .flatMap(row -> client.getOperations().applyFromTimetable(row, part -> rowMillis).join().stream())
+                .toList();
     }
 
     /** Writes the network and the devices that the fixtures were loaded with. An empty {@code minPowerKw} changes nothing. */
