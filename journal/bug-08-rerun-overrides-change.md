@@ -19,7 +19,7 @@
   - Dating base load by the latest due publication or by the load. Unedited rows of an extended file would overwrite an operator's correction.
 - **Tests.** `FleetRerunTest`, `RepeatedLoadTest`, `OlderScenarioTest` and `EvictedChangeTest`. Each fails without its part of the fix.
 - **Cost.** A load sends a call for each margin, limit, market's base load and publication time. A limit that a later one overlaps in part
-  is listed in pieces. What earlier releases sent counts as an operator's change, as far as their record still holds it. The exception is
-  [a first load](bug-load-after-upgrade.md). A load that skips a row exits with 1.
+  is listed in pieces. What earlier releases sent counts as an operator's change, [with or without a record](bug-unrecorded-change-after-upgrade.md).
+  The exception is [a first load](bug-load-after-upgrade.md). A load that skips a row exits with 1.
 - **Limit.** An edited file and an older one that the cluster has never seen look alike if their times are equal, and both apply.
   So do two versions of `supply.csv` with equal times.
