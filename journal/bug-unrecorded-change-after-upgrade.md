@@ -6,6 +6,7 @@
 - **Cause.** The upgrade derived the change times from the change records alone. 55f484b evicts records, and 1a2d0ab has none.
 - **Fix.** When a shard loads a snapshot of an earlier release, each stored base load, supply, limit and margin that still has no change time takes
   the snapshot's market time. A period without a stored value takes none. This release keeps change times apart from the records, and evicts none.
+- **Corrected.** A record of 55f484b ends at the start of its last period. The first fix gave the rest of that period the later time, and `UpgradeTest` failed.
 - **Rejected.** The time of the last evicted record. It is no bound for a market that has moved in, or for a value that 55f484b took over from 1a2d0ab.
 - **Tests.** `UpgradeTest.valueWithoutAChangeRecordSupersedesARowFromBeforeTheUpgrade`, which fails without the fix, and two cases of `ChangeLedgerTest`.
   The original case now sells 4.8 kW from either release, and the load names both rows and exits with 1.

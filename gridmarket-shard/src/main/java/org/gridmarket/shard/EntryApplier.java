@@ -12,7 +12,6 @@ import org.gridmarket.core.market.ShardQueries;
 import org.gridmarket.core.order.DeviceEvent;
 import org.gridmarket.protocol.HistoryEpochs;
 import org.gridmarket.protocol.change.ChangeLedger;
-import org.gridmarket.protocol.change.ChangeSubjects;
 import org.gridmarket.protocol.v1.ApplyOperationsResponse;
 import org.gridmarket.protocol.v1.ChangeLedgerState;
 import org.gridmarket.protocol.v1.log.LogEntry;
@@ -88,9 +87,8 @@ public final class EntryApplier {
         if (!state.getIncludesChangeTimes()) {
             for (String marketId : queries.listMarketIds()) {
                 ledger.addMissingChangeTimes(
-                        ChangeSubjects.listSubjects(
-                                queries.getStoredPeriods(marketId),
-                                queries.getParameters().getSlotMillis()),
+                        queries.getStoredPeriods(marketId),
+                        queries.getParameters().getSlotMillis(),
                         queries.getMarketMillis());
             }
         }

@@ -9,6 +9,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import org.gridmarket.core.view.StoredPeriods;
 import org.gridmarket.protocol.v1.ApplyOperationsResponse;
 import org.gridmarket.protocol.v1.ChangeLedgerState;
 import org.gridmarket.protocol.v1.ChangeRecord;
@@ -132,9 +133,25 @@ public final class ChangeLedger {
         changeTimes.addTimes(exported);
     }
 
-    /** Counts the parts of {@code subjects} that have no change time as an operator's change at {@code changeMillis}. */
-    public void addMissingChangeTimes(List<ChangeSubject> subjects, long changeMillis) {
-        subjects.forEach(subject -> changeTimes.addMissingTime(subject, changeMillis + 1));
+    /** Counts the periods of {@code stored} that have no change time as an operator's change at {@code changeMillis}. */
+    public void addMissingChangeTimes(StoredPeriods stored, long slotMillis, long changeMillis) {
+        String marketId = stored.marketId();
+        StoredPeriods unrecorded = new StoredPeriods(
+                marketId,
+                listUnrecordedStarts(ChangeSubject.Kind.BASE_LOAD, marketId, stored.baseLoadStartsMillis()),
+                listUnrecordedStarts(ChangeSubject.Kind.SUPPLY, marketId, stored.supplyStartsMillis()),
+                stored.limits(),
+                stored.hasMargin());
+        ChangeSubjects.listSubjects(unrecorded, slotMillis)
+                .forEach(subject -> changeTimes.addMissingTime(subject, changeMillis + 1));
+    }
+
+    /** A record of 0.1.0 ends at the start of its last period, so a time at the start counts for the whole period. */
+    private List<Long> listUnrecordedStarts(ChangeSubject.Kind kind, String marketId, List<Long> startsMillis) {
+        ChangeSubject key = ChangeSubjects.createSubject(kind, marketId);
+        return startsMillis.stream()
+                .filter(startMillis -> !changeTimes.hasTime(key, startMillis))
+                .toList();
     }
 
     public void addRecord(ChangeRecord record) {

@@ -46,6 +46,12 @@ final class ChangeTimes {
         putTime(subject, minRowMillis, time -> true);
     }
 
+    /** Returns whether the kind and market of {@code subject} have a change time at {@code millis}. */
+    boolean hasTime(ChangeSubject subject, long millis) {
+        RangeMap<Long, Long> periods = minRowMillisByKey.get(subject);
+        return periods != null && periods.get(millis) != null;
+    }
+
     List<ChangeTime> listTimes() {
         List<ChangeTime> times = new ArrayList<>();
         minRowMillisByKey.forEach((key, periods) -> times.addAll(encodeTimes(key, periods)));

@@ -6,6 +6,9 @@ import static org.gridmarket.protocol.change.ChangeTickets.createTicket;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.LongStream;
+import org.gridmarket.core.fixture.ExpectedFailure;
+import org.gridmarket.core.network.Direction;
+import org.gridmarket.core.network.ScheduledLimit;
 import org.gridmarket.core.view.StoredPeriods;
 import org.gridmarket.protocol.v1.ApplyOperationsResponse;
 import org.gridmarket.protocol.v1.ChangeLedgerState;
@@ -140,7 +143,11 @@ class ChangeLedgerTest {
     void missingChangeTimesLeaveRecordedTimesUnchanged() {
         execute(createTicket(1, 1000), createLimit("f", 10, 19));
 
-        ledger.addMissingChangeTimes(createLimit("f", 10, 29), 5000);
+        ledger.addMissingChangeTimes(
+                new StoredPeriods(
+                        "f", List.of(), List.of(), List.of(new ScheduledLimit(Direction.IMPORT, 10, 30, 1)), false),
+                10,
+                5000);
 
         assertThat(ledger.listChangedParts(createRowTicket(2, 1001), createLimit("f", 0, 39)))
                 .isEqualTo(createLimit("f", 20, 29));
@@ -182,6 +189,13 @@ class ChangeLedgerTest {
     void loadOfAnEarlierReleaseSupersedesAnEarlierRow() {
         assertThat(listProtectedSubjects(LOAD_MILLIS - 1, createLegacyRecord(LOADER_ID, 1, 6, FIRST_FORECAST, SUPPLY)))
                 .containsExactly(FIRST_FORECAST, SUPPLY);
+    }
+
+    @Test
+    @ExpectedFailure("0.1.0 stored no row times, so a repeated load equals an operator's change")
+    void repeatedLoadOfAnEarlierReleaseSupersedesNoEditedRow() {
+        assertThat(listProtectedSubjects(createLegacyRecord(LOADER_ID, 1, 2, FIRST_FORECAST, SUPPLY)))
+                .isEmpty();
     }
 
     @Test
