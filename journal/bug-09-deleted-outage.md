@@ -15,3 +15,8 @@
 - **Cost.** Eight bytes per stored limit. Raising or removing a planned limit that has begun needs its start, or `replace`. Older
   snapshots lack the requested start, so a limit that began before the upgrade counts as planned if it starts on a whole
   second. It first counted as unplanned, and an independent test of the upgrade deleted an outage that way.
+- **After an upgrade from 1a2d0ab.** That release stores a running limit from time 0, which matched every call without a start. An independent test of upgrades
+  lifted a 5 kW outage that way, and sold 25.5 kW. Such a limit now counts as planned if it has an end, and is listed from the second of the pause
+  (`LimitScheduleTest.begunLimitOfVersion1IsPlannedIfItHasAnEnd`, which failed before). An open-ended one stays unplanned, so that `normal` still removes a derating.
+- **Open.** A removal whose period matches no limit gets 200 and changes nothing. It shows when that upgrade has split a derating around an outage, and `replace`
+  removes both. A refusal would change the rules for repeated removals, and was not tried (`removalThatMatchesNoLimitIsRefused`).

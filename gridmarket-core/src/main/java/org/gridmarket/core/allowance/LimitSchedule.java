@@ -252,9 +252,14 @@ final class LimitSchedule {
 
     /**
      * Versions 1 and 2 store no requested start. They replaced a past start by the market time, which is rarely a whole
-     * second, and to err toward planned only keeps a restriction.
+     * second, and to err toward planned only keeps a restriction. Version 1 stores a running limit from 0, which is also
+     * the start of a call that gives none. If such a limit has an end, it becomes a planned one from the present second.
      */
     private static Entry inferEntry(ScheduledLimit limit, long nowMillis) {
+        if (limit.startMillis() == 0 && limit.endMillis() > nowMillis && limit.endMillis() < Limits.MAX_TIME_MILLIS) {
+            long startMillis = nowMillis - nowMillis % 1000;
+            return new Entry(limit.withPeriod(startMillis, limit.endMillis()), startMillis);
+        }
         boolean isPlanned = limit.startMillis() > nowMillis || limit.startMillis() % 1000 == 0;
         return new Entry(limit, isPlanned ? limit.startMillis() : 0);
     }
