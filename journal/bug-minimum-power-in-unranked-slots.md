@@ -43,3 +43,5 @@ books. It fell in two, in which a second gold order arrived after the others had
 
 - **Cost.** One more column in each summary. In a reserved slot, a lower level's command queues, and one that names a quote cannot use the slot. Throughput was not measured.
 - **Limits.** Silver has no step of its own in a summary, so a smaller order can hide its minimum. A gold order without a minimum, or a pending release, hides the gold step of its subtree while it waits.
+  The order then gets nothing while bronze on another substation books the headroom, as it did before these fixes. `flexibleOrderDoesNotHideAMinimumFromAnAncestor` and
+  `pendingReleaseDoesNotHideTheMinimumOfGoldFromAnAncestor` are expected failures. No fix was attempted.

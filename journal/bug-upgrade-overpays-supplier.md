@@ -10,3 +10,5 @@
   wrongly before the fix, including the test's three, and none after it. With a trade just after the restart, those were 131 and none.
 - **Cost.** One number for each feeder and open slot, for the first rounds after an upgrade.
 - **Limit.** A slot keeps the old payment if it closes or gets a new curve before that round, or if the old release was still balancing a republication of it.
+  The first two cases overpay the test's three states by 5p to 32p. `supplierGetsTheCostOfASlotThatClosesDuringAnUpgrade` and
+  `supplierGetsTheCostOfASlotThatIsRepublishedAfterAnUpgrade` are expected failures. The third case has no test.

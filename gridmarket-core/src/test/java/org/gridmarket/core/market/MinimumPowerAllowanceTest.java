@@ -9,6 +9,7 @@ import static org.gridmarket.core.market.CapacityChangeTest.setBaseLoad;
 import java.util.List;
 import java.util.function.Consumer;
 import org.gridmarket.core.config.Parameter;
+import org.gridmarket.core.fixture.ExpectedFailure;
 import org.gridmarket.core.fixture.GridBuilder;
 import org.gridmarket.core.fixture.TestGrid;
 import org.gridmarket.core.fixture.TestOrder;
@@ -179,6 +180,57 @@ class MinimumPowerAllowanceTest {
 
         assertThat(Math.abs(grid.sumEnergyWh("gold"))).isEqualTo(7000);
         grid.finishAudit();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"SILVER, BRONZE, a", "SILVER, BRONZE, c", "GOLD, GOLD, a", "GOLD, GOLD, c"})
+    @ExpectedFailure(
+            "a smaller order hides the minimum power of silver from a parent, and flexible gold hides that of gold")
+    void flexibleOrderDoesNotHideAMinimumFromAnAncestor(
+            ServiceLevel level, ServiceLevel flexibleLevel, String flexibleId) {
+        TestGrid grid = createTreeWithoutImport();
+        grid.place(flexibleId, buy(2000).withSlots(8, 11).withLevel(flexibleLevel));
+
+        assertFixedOrderFillsBeforeBronze(grid, level);
+    }
+
+    @Test
+    @ExpectedFailure("a pending release hides the minimum power of gold from a parent")
+    void pendingReleaseDoesNotHideTheMinimumOfGoldFromAnAncestor() {
+        TestGrid grid = createTreeWithoutImport();
+        grid.place("c", sell(2000).withPower(1000).withSlots(8, 11));
+        grid.place("d", buy(2000).withPower(1000).withSlots(8, 11));
+        grid.runTicks(60);
+        grid.cancel("c");
+
+        assertFixedOrderFillsBeforeBronze(grid, ServiceLevel.GOLD);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"GOLD", "SILVER"})
+    void onlyOrderOfASubstationGetsItsMinimumBeforeBronze(ServiceLevel level) {
+        assertFixedOrderFillsBeforeBronze(createTreeWithoutImport(), level);
+    }
+
+    private static TestGrid createTreeWithoutImport() {
+        TestGrid grid = GridBuilder.describeTree(100_000, 100_000, 100_000)
+                .addNode("third", "gsp", 100_000)
+                .addDevices("third", "e")
+                .build();
+        grid.setLimits("gsp", 0, 100_000);
+        return grid;
+    }
+
+    private static void assertFixedOrderFillsBeforeBronze(TestGrid grid, ServiceLevel level) {
+        queueFixedOrder(grid, "fixed", 7000, buy(3500).withLevel(level));
+        grid.place("e", buy(20_000).withSlots(8, 11).withLevel(ServiceLevel.BRONZE));
+        grid.runPriceRounds();
+
+        grid.setLimits("gsp", 10_000, 100_000);
+        grid.runTicks(60);
+        grid.advanceThroughGates(12);
+
+        assertThat(grid.sumEnergyWh("fixed")).isEqualTo(3500);
     }
 
     /** The buy of "e" relies on the cancelled sell. The new limit holds its release or one gold order, but not both. */

@@ -16,12 +16,15 @@ import java.util.Map;
 import java.util.stream.Stream;
 import org.gridmarket.core.Units;
 import org.gridmarket.core.config.Parameter;
+import org.gridmarket.core.fixture.ExpectedFailure;
 import org.gridmarket.core.fixture.RecordedEvent;
 import org.gridmarket.core.fixture.RecordingOutput;
 import org.gridmarket.core.fixture.ReleaseFixture;
 import org.gridmarket.core.fixture.Snapshots;
 import org.gridmarket.core.fixture.TestGrid;
 import org.gridmarket.core.order.EventType;
+import org.gridmarket.core.pricing.SlotSupply;
+import org.gridmarket.core.pricing.Tranche;
 import org.gridmarket.core.view.DeviceDetail;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -147,22 +150,56 @@ class ReleasedStateTest {
                 .containsExactly(buyerId, EventType.CURTAILED, -500L, -fill.amount() / 5);
     }
 
-    /**
-     * Each chunk of the file is a shard that {@code 55f484b} wrote between a trade and its balancing round. Slot 1 has 10 kWh at 4,000,
-     * and the next price is 20,000.
-     */
     @ParameterizedTest
     @CsvSource({"1, 4263", "2, 3616", "4, 12641"})
     void supplierGetsTheCostOfTradesThatRulesVersionTwoHadNotBalanced(int shardCount, long importWh)
             throws IOException {
+        restoreUnbalancedShards(shardCount);
+
+        assertSupplierGetsTheCost(40, importWh);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, 4263", "2, 3616", "4, 12641"})
+    @ExpectedFailure("a slot that closes before its first round after an upgrade keeps the old payment to the supplier")
+    void supplierGetsTheCostOfASlotThatClosesDuringAnUpgrade(int shardCount, long importWh) throws IOException {
+        restoreUnbalancedShards(shardCount);
+
+        assertSupplierGetsTheCost(0, importWh);
+    }
+
+    /** The new curve has the same cost for the import at the upgrade. */
+    @ParameterizedTest
+    @CsvSource({"1, 4263", "2, 3616", "4, 12641"})
+    @ExpectedFailure(
+            "a slot that is republished before its first round after an upgrade keeps the old payment to the supplier")
+    void supplierGetsTheCostOfASlotThatIsRepublishedAfterAnUpgrade(int shardCount, long importWh) throws IOException {
+        restoreUnbalancedShards(shardCount);
+        List<Tranche> tranches =
+                List.of(new Tranche(4000, 20_000), new Tranche(20_000, 100_000), new Tranche(30_000, 899_000));
+
+        shards.get(0)
+                .apply(new Operation.PublishSupply("gsp", List.of(new SlotSupply(TestGrid.toSlotMillis(1), tranches))));
+
+        assertSupplierGetsTheCost(40, importWh);
+    }
+
+    /**
+     * Each chunk of the file is a shard that {@code 55f484b} wrote between a trade and its balancing round. Slot 1 has 10 kWh at 4,000,
+     * and the next price is 20,000.
+     */
+    private void restoreUnbalancedShards(int shardCount) throws IOException {
         shards.clear();
         Path file = Path.of("src/test/resources/unbalanced-" + shardCount + "-shards-format-2.bin.gz");
         for (ByteBuffer shard : GoldenSnapshotTest.readChunks(file)) {
             shards.add(MarketShard.restore(Snapshots.splitChunks(Snapshots.copyBytes(shard)), output));
         }
+    }
 
+    /** Closes slot 1 after {@code openTickCount} ticks, and compares the supplier's payment with the cost of {@code importWh}. */
+    private void assertSupplierGetsTheCost(int openTickCount, long importWh) {
         for (int tick = 0; tick < 80; tick++) {
-            runTick(TestGrid.toSlotMillis(tick < 40 ? 0 : 2));
+            runTick(TestGrid.toSlotMillis(tick < openTickCount ? 0 : 2));
             shards.replaceAll(shard -> MarketShard.restore(Snapshots.takeSnapshot(shard), output));
         }
 
