@@ -31,6 +31,8 @@ final class Trader {
     private int oldEndSlot;
     private int oldMaxCost;
     private int oldUsableWatts;
+    private int oldMinWatts;
+    private int oldLevel;
     private boolean oldReleasePending;
 
     Trader(Book book) {
@@ -49,6 +51,8 @@ final class Trader {
         oldEndSlot = oldQueuedWh == 0 ? 0 : book.getEndSlot(order);
         oldMaxCost = orders.getMaxCost(order);
         oldUsableWatts = orders.getUsableWatts(order);
+        oldMinWatts = orders.getMinWatts(order);
+        oldLevel = orders.getLevel(order);
         oldReleasePending = orders.isReleasePending(order);
         orders.loadSchedule(order, schedule);
         long nowSecond = horizon.getTradingSecond();
@@ -475,7 +479,9 @@ final class Trader {
                 || firstSlot != oldFirstSlot
                 || endSlot != oldEndSlot
                 || orders.getMaxCost(order) != oldMaxCost
-                || orders.getUsableWatts(order) != oldUsableWatts) {
+                || orders.getUsableWatts(order) != oldUsableWatts
+                || orders.getMinWatts(order) != oldMinWatts
+                || orders.getLevel(order) != oldLevel) {
             changes.record(oldFirstSlot, oldEndSlot, -oldQueuedWh);
             changes.record(firstSlot, endSlot, queuedWh);
             boolean reachesNewSlots = queuedWh > 0

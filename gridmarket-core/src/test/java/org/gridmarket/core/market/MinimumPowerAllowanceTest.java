@@ -15,6 +15,9 @@ import org.gridmarket.core.fixture.TestGrid;
 import org.gridmarket.core.fixture.TestOrder;
 import org.gridmarket.core.network.Device;
 import org.gridmarket.core.network.DeviceKind;
+import org.gridmarket.core.order.Action;
+import org.gridmarket.core.order.Command;
+import org.gridmarket.core.order.OrderTerms;
 import org.gridmarket.core.order.ServiceLevel;
 import org.gridmarket.core.order.Side;
 import org.junit.jupiter.api.Test;
@@ -297,6 +300,30 @@ class MinimumPowerAllowanceTest {
         grid.runPriceRounds();
 
         assertThat(grid.sumEnergyWh("a")).isEqualTo(2000);
+    }
+
+    /** The first amendment changes only the level. The second only raises the minimum power, above the feeder's limit. */
+    @ParameterizedTest
+    @CsvSource({"BRONZE, 7000", "GOLD, 9000"})
+    void amendmentOfGoldEndsItsReservation(ServiceLevel level, int minWatts) {
+        TestGrid grid = createTreeWithHoldback(1);
+        grid.enrolDevice(new Device("gold", "home-gold", "left", DeviceKind.EV, 11_000, 0));
+        submitBuy(grid, Action.PLACE, ServiceLevel.GOLD, 7000);
+        grid.place("a", buy(2000).withSlots(9, 11).withLevel(ServiceLevel.SILVER));
+        grid.runTicks(60);
+        assertThat(grid.sumEnergyWh("a")).isZero();
+
+        submitBuy(grid, Action.AMEND, level, minWatts);
+        grid.runPriceRounds();
+
+        assertThat(grid.sumEnergyWh("a")).isEqualTo(2000);
+    }
+
+    private static void submitBuy(TestGrid grid, Action action, ServiceLevel level, int minWatts) {
+        OrderTerms terms = new OrderTerms(
+                Side.BUY, 7000, toSlotMillis(8), toSlotMillis(12), 11_000, level, OrderTerms.NO_LIMIT_PRICE, minWatts);
+        grid.execute(new Command(
+                "gold", grid.getDevice("gold").nextSequence(), action, TestGrid.ORDER_ID, terms, Command.NO_QUOTE));
     }
 
     /** The first order's minimum power exceeds the feeder's limit, and the second refuses the energy price. */
