@@ -23,4 +23,21 @@ A second test put the two homes on sibling feeders below a congested substation,
   passed 400 seeds, and 15 of its 40 fail without the fix.
 - **Cost.** That headroom is idle for the rounds, at most 6 s or 30 s of market time. A derating that needs it waits as long, unless it orders a curtailment: on slow links one was effective after about 3.25 s instead of 1.25 s.
   While a third feeder was cut off, the order was filled 2.25 s later. A feeder's snapshot has three more fields.
-- **Limit.** The running slot does not wait, because its energy perishes. An order there can still pay the tranche from before the cancel. A test of that is an expected failure.
+- **Limit.** The running slot starts no wait, because its energy perishes. An order there can still pay the tranche from before the cancel. A test of that is an expected failure.
+
+## The deferred return made an order book a dearer slot
+
+An independent test of prices found that the fix decided row by row. When one cancel freed two slots, the one without an edge returned first, and a queued order booked it even if it was dearer.
+
+- **Fix.** While a row awaits its round, the feeder also keeps the other rows of that direction in which its floor has fallen, including the running slot's. Other recalls do not wait.
+- **Test.** All four cases of `QueuedFillPriceTest.orderTakesTheCheapestOfTheSlotsThatAnotherFeedersCancelFrees` fail without it.
+- **Cost.** The running slot's freed headroom can be idle for those rounds too.
+- **Limit.** A separate cancel on another feeder still returns first, and a queued order books what arrives first.
+
+The table compares what the queued order paid in 400 random cancels of one to three slots with an engine that defers nothing. It counts differences above 2p.
+
+| Rows that wait | Cheaper | Dearer | Sum of the dearer amounts |
+|---|---|---|---|
+| Only those that await a round | 75 | 44 | £8.81 |
+| All later slots | 109 | 41 | £20.80 |
+| All freed rows (the fix) | 158 | 4 | £0.20 |

@@ -45,3 +45,5 @@ books. It fell in two, in which a second gold order arrived after the others had
 - **Limits.** Silver has no step of its own in a summary, so a smaller order can hide its minimum. A gold order without a minimum, or a pending release, hides the gold step of its subtree while it waits.
   The order then gets nothing while bronze on another substation books the headroom, as it did before these fixes. `flexibleOrderDoesNotHideAMinimumFromAnAncestor` and
   `pendingReleaseDoesNotHideTheMinimumOfGoldFromAnAncestor` are expected failures. No fix was attempted.
+  An independent test found that a gold order with a smaller minimum hides a larger one in the same way, in 11 of 32 trees before and after the fixes. A summary has the least
+  gold step, not what the orders need together. `smallerGoldStepDoesNotHideALargerOneFromAnAncestor` is an expected failure.

@@ -1,6 +1,10 @@
 package org.gridmarket.core.book;
 
 import java.util.BitSet;
+import java.util.EnumSet;
+import java.util.Set;
+import org.gridmarket.core.allowance.Summary;
+import org.gridmarket.core.network.Direction;
 import org.gridmarket.core.state.Bits;
 import org.gridmarket.core.state.Codec;
 import org.gridmarket.core.time.Horizon;
@@ -28,17 +32,34 @@ final class DeferredReturns {
         this.book = book;
     }
 
+    /** Returns the directions in which a row of {@code candidateRows} awaits a round. */
+    Set<Direction> findAwaitingDirections(BitSet candidateRows) {
+        Set<Direction> directions = EnumSet.noneOf(Direction.class);
+        candidateRows.stream().filter(this::awaitsRound).forEach(row -> directions.add(Horizon.toDirection(row)));
+        return directions;
+    }
+
+    /** The running slot starts no wait, because its energy perishes. */
+    private boolean awaitsRound(int row) {
+        int slot = Horizon.toSlot(row);
+        // The open round may have begun before the feeder's report arrived.
+        return slot > 0 && (book.slices.isLevelOutdated(row) || (rows.get(row) && book.slices.isRoundOpen(slot)));
+    }
+
     /**
-     * Returns whether {@code row} keeps its allowance until the next report. The running slot does not, because its energy perishes.
+     * Returns whether {@code row} keeps its allowance until the next report. All freed rows of a direction wait together, or a queued
+     * order would book the first slot that returns instead of its cheapest.
      *
      * @param urgent whether a curtailment or a recovery needs the headroom
      */
-    boolean deferReturn(int row, boolean urgent) {
+    boolean deferReturn(int row, boolean urgent, Set<Direction> awaitingDirections) {
         ShardClock clock = book.horizon.getClock();
-        int slot = Horizon.toSlot(row);
-        // The open round may have begun before the feeder's report arrived.
-        boolean awaitsRound = book.slices.isLevelOutdated(row) || (rows.get(row) && book.slices.isRoundOpen(slot));
-        boolean deferred = awaitsRound && !urgent && slot > 0 && book.boundary.canReachRoot();
+        boolean freed = rows.get(row)
+                || book.positions.getFloor(row) < book.boundary.getLink().getOutgoing(row, Summary.FLOOR);
+        boolean deferred = awaitingDirections.contains(Horizon.toDirection(row))
+                && (freed || awaitsRound(row))
+                && !urgent
+                && book.boundary.canReachRoot();
         if (deferred && rows.isEmpty()) {
             deadlineRealMillis = clock.getRealMillis() + TIMEOUT_MILLIS;
             deadlineMarketMillis = clock.getMarketMillis() + MARKET_TIMEOUT_MILLIS;

@@ -209,6 +209,16 @@ class MinimumPowerAllowanceTest {
         assertFixedOrderFillsBeforeBronze(grid, ServiceLevel.GOLD);
     }
 
+    @Test
+    @ExpectedFailure("a summary has the least step of its gold orders, not the power that they need together")
+    void smallerGoldStepDoesNotHideALargerOneFromAnAncestor() {
+        TestGrid grid = createTreeWithoutImport();
+        enrolVehicle(grid, "ev", "left");
+        grid.place("ev", buy(3000).withSlots(8, 11).withLevel(ServiceLevel.GOLD));
+
+        assertFixedOrderFillsBeforeBronze(grid, ServiceLevel.GOLD);
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"GOLD", "SILVER"})
     void onlyOrderOfASubstationGetsItsMinimumBeforeBronze(ServiceLevel level) {

@@ -168,6 +168,44 @@ class QueuedFillPriceTest {
         grid.runTicks(40);
     }
 
+    /** The cancel crosses a tranche edge in slot 1, and none in the dearer slot. */
+    @ParameterizedTest
+    @CsvSource({"0, 1", "0, 3", "2, 1", "2, 3"})
+    void orderTakesTheCheapestOfTheSlotsThatAnotherFeedersCancelFrees(int dearSlot, int shardCount) {
+        buildCongestedSubstation(shardCount, createSupply(19_000));
+        grid.setPrice("gsp", dearSlot, 30_000);
+        TestOrder order = buy(20_000).withPower(20_000).withSlots(Math.min(1, dearSlot), Math.max(1, dearSlot));
+        grid.place("c", order);
+        grid.runTicks(40);
+        grid.place("a", order.withEnergy(3000));
+        grid.runTicks(40);
+
+        grid.cancel("c");
+        grid.runTicks(40);
+
+        assertThat(grid.sumEnergyWh("a")).isEqualTo(3000);
+        assertThat(sumAmounts("a")).isLessThanOrEqualTo(3000L * 4000);
+    }
+
+    /** The feeder's slice of slot 1 has 3,166 Wh at the low price. */
+    @Test
+    @ExpectedFailure(
+            "a pass over the queue before the round compares a used-up slice's next tranche with the other slots")
+    void queuedOrderTakesNoDearerSlotWhileItWaitsForDepth() {
+        buildCongestedSubstation(1, createSupply(19_000));
+        grid.setPrice("gsp", 0, 30_000);
+        grid.setLimits("substation", 0, 0);
+        grid.runTicks(40);
+        grid.place("a", buy(5000).withPower(20_000).withSlots(0, 1));
+        grid.runTicks(40);
+
+        grid.setLimits("substation", 20_000, 20_000);
+        grid.runTicks(40);
+
+        assertThat(grid.sumEnergyWh("a")).isEqualTo(5000);
+        assertThat(sumAmounts("a")).isLessThanOrEqualTo(5000L * 4000);
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"gsp", "other"})
     void cancelledHeadroomReturnsDuringAPartition(String isolatedId) {
