@@ -9,11 +9,15 @@ import static org.gridmarket.core.market.CapacityChangeTest.setBaseLoad;
 import java.util.List;
 import java.util.function.Consumer;
 import org.gridmarket.core.config.Parameter;
+import org.gridmarket.core.fixture.ExpectedFailure;
 import org.gridmarket.core.fixture.GridBuilder;
 import org.gridmarket.core.fixture.TestGrid;
 import org.gridmarket.core.fixture.TestOrder;
 import org.gridmarket.core.network.Device;
 import org.gridmarket.core.network.DeviceKind;
+import org.gridmarket.core.order.Action;
+import org.gridmarket.core.order.Command;
+import org.gridmarket.core.order.OrderTerms;
 import org.gridmarket.core.order.ServiceLevel;
 import org.gridmarket.core.order.Side;
 import org.junit.jupiter.api.Test;
@@ -181,6 +185,67 @@ class MinimumPowerAllowanceTest {
         grid.finishAudit();
     }
 
+    @ParameterizedTest
+    @CsvSource({"SILVER, BRONZE, a", "SILVER, BRONZE, c", "GOLD, GOLD, a", "GOLD, GOLD, c"})
+    @ExpectedFailure(
+            "a smaller order hides the minimum power of silver from a parent, and flexible gold hides that of gold")
+    void flexibleOrderDoesNotHideAMinimumFromAnAncestor(
+            ServiceLevel level, ServiceLevel flexibleLevel, String flexibleId) {
+        TestGrid grid = createTreeWithoutImport();
+        grid.place(flexibleId, buy(2000).withSlots(8, 11).withLevel(flexibleLevel));
+
+        assertFixedOrderFillsBeforeBronze(grid, level);
+    }
+
+    @Test
+    @ExpectedFailure("a pending release hides the minimum power of gold from a parent")
+    void pendingReleaseDoesNotHideTheMinimumOfGoldFromAnAncestor() {
+        TestGrid grid = createTreeWithoutImport();
+        grid.place("c", sell(2000).withPower(1000).withSlots(8, 11));
+        grid.place("d", buy(2000).withPower(1000).withSlots(8, 11));
+        grid.runTicks(60);
+        grid.cancel("c");
+
+        assertFixedOrderFillsBeforeBronze(grid, ServiceLevel.GOLD);
+    }
+
+    @Test
+    @ExpectedFailure("a summary has the least step of its gold orders, not the power that they need together")
+    void smallerGoldStepDoesNotHideALargerOneFromAnAncestor() {
+        TestGrid grid = createTreeWithoutImport();
+        enrolVehicle(grid, "ev", "left");
+        grid.place("ev", buy(3000).withSlots(8, 11).withLevel(ServiceLevel.GOLD));
+
+        assertFixedOrderFillsBeforeBronze(grid, ServiceLevel.GOLD);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"GOLD", "SILVER"})
+    void onlyOrderOfASubstationGetsItsMinimumBeforeBronze(ServiceLevel level) {
+        assertFixedOrderFillsBeforeBronze(createTreeWithoutImport(), level);
+    }
+
+    private static TestGrid createTreeWithoutImport() {
+        TestGrid grid = GridBuilder.describeTree(100_000, 100_000, 100_000)
+                .addNode("third", "gsp", 100_000)
+                .addDevices("third", "e")
+                .build();
+        grid.setLimits("gsp", 0, 100_000);
+        return grid;
+    }
+
+    private static void assertFixedOrderFillsBeforeBronze(TestGrid grid, ServiceLevel level) {
+        queueFixedOrder(grid, "fixed", 7000, buy(3500).withLevel(level));
+        grid.place("e", buy(20_000).withSlots(8, 11).withLevel(ServiceLevel.BRONZE));
+        grid.runPriceRounds();
+
+        grid.setLimits("gsp", 10_000, 100_000);
+        grid.runTicks(60);
+        grid.advanceThroughGates(12);
+
+        assertThat(grid.sumEnergyWh("fixed")).isEqualTo(3500);
+    }
+
     /** The buy of "e" relies on the cancelled sell. The new limit holds its release or one gold order, but not both. */
     @Test
     void goldStepTakesNoHeadroomFromAPendingRelease() {
@@ -245,6 +310,30 @@ class MinimumPowerAllowanceTest {
         grid.runPriceRounds();
 
         assertThat(grid.sumEnergyWh("a")).isEqualTo(2000);
+    }
+
+    /** The first amendment changes only the level. The second only raises the minimum power, above the feeder's limit. */
+    @ParameterizedTest
+    @CsvSource({"BRONZE, 7000", "GOLD, 9000"})
+    void amendmentOfGoldEndsItsReservation(ServiceLevel level, int minWatts) {
+        TestGrid grid = createTreeWithHoldback(1);
+        grid.enrolDevice(new Device("gold", "home-gold", "left", DeviceKind.EV, 11_000, 0));
+        submitBuy(grid, Action.PLACE, ServiceLevel.GOLD, 7000);
+        grid.place("a", buy(2000).withSlots(9, 11).withLevel(ServiceLevel.SILVER));
+        grid.runTicks(60);
+        assertThat(grid.sumEnergyWh("a")).isZero();
+
+        submitBuy(grid, Action.AMEND, level, minWatts);
+        grid.runPriceRounds();
+
+        assertThat(grid.sumEnergyWh("a")).isEqualTo(2000);
+    }
+
+    private static void submitBuy(TestGrid grid, Action action, ServiceLevel level, int minWatts) {
+        OrderTerms terms = new OrderTerms(
+                Side.BUY, 7000, toSlotMillis(8), toSlotMillis(12), 11_000, level, OrderTerms.NO_LIMIT_PRICE, minWatts);
+        grid.execute(new Command(
+                "gold", grid.getDevice("gold").nextSequence(), action, TestGrid.ORDER_ID, terms, Command.NO_QUOTE));
     }
 
     /** The first order's minimum power exceeds the feeder's limit, and the second refuses the energy price. */
