@@ -449,6 +449,8 @@ final class Market {
         if (reader.getVersion() < 3) {
             // Earlier rules allowed fills below a node that base load overloads.
             market.boundary.getCapacity().requestCheck();
+            // Their summaries have no minimum powers, which a review reports.
+            market.nextReviewMillis = Math.min(market.nextReviewMillis, context.clock.getMarketMillis());
             market.wake();
         }
         return market;

@@ -219,6 +219,22 @@ class MinimumPowerAllowanceTest {
         assertFixedOrderFillsBeforeBronze(grid, ServiceLevel.GOLD);
     }
 
+    @Test
+    @ExpectedFailure("a parent ranks the request of an order whose minimum power exceeds its limit")
+    void goldThatCannotStartGivesBronzeNoHeadroomAtItsRank() {
+        TestGrid grid = GridBuilder.describeTree(100_000, 0, 100_000).build();
+        grid.place("c", buy(2500).withSlots(0, 0).withLevel(ServiceLevel.SILVER));
+        grid.place("a", buy(2500).withSlots(0, 0).withLevel(ServiceLevel.BRONZE));
+        grid.enrolDevice(new Device("gold", "home-gold", "left", DeviceKind.BATTERY, 7000, 7000, 7000));
+        grid.place("gold", buy(3500).withSlots(0, 0).withLevel(ServiceLevel.GOLD));
+        grid.runPriceRounds();
+
+        grid.setLimits("substation", 5000, 5000);
+        grid.runTicks(60);
+
+        assertThat(List.of(grid.sumEnergyWh("c"), grid.sumEnergyWh("a"))).containsExactly(2500L, 0L);
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"GOLD", "SILVER"})
     void onlyOrderOfASubstationGetsItsMinimumBeforeBronze(ServiceLevel level) {

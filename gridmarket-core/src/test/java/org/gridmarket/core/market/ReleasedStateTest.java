@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
+import org.gridmarket.core.Limits;
 import org.gridmarket.core.Units;
 import org.gridmarket.core.config.Parameter;
 import org.gridmarket.core.fixture.ExpectedFailure;
@@ -209,6 +210,30 @@ class ReleasedStateTest {
                         .mapToLong(row -> row.money().paidToSupply().longValueExact())
                         .sum())
                 .isCloseTo(cost, within(100_000L));
+    }
+
+    /**
+     * {@code 55f484b} wrote this shard with three orders for slots 2 to 5 behind a substation limit of 0: 1 kWh of gold with a minimum
+     * power of 1,380 W, bronze on its feeder, and silver on another.
+     */
+    @Test
+    void goldThatRulesVersionTwoQueuedGetsItsMinimumPower() throws IOException {
+        shards.clear();
+        shards.add(MarketShard.restore(
+                GoldenSnapshotTest.readChunks(Path.of("src/test/resources/queued-gold-format-2.bin.gz")), output));
+
+        for (int tick = 0; tick < 60; tick++) {
+            if (tick == 20) {
+                shards.get(0).apply(new Operation.SetLimit("substation", 0, Limits.MAX_TIME_MILLIS, 5000, 5000));
+            }
+            runTick(TestGrid.START_MILLIS);
+        }
+
+        assertThat(findQueries("gold")
+                        .findExplanation("gold", TestGrid.ORDER_ID)
+                        .order()
+                        .filledWh())
+                .isEqualTo(1000);
     }
 
     private void runTick(long marketMillis) {
