@@ -78,7 +78,17 @@ final class MarketRecovery {
         return IntStream.range(horizon.getFirstTradingRow(), horizon.getRowCount())
                 .allMatch(row -> market.getAllocator().getExposure(row)
                                 <= market.getBoundary().getAllowance(row)
-                        && market.computeExcessWatts(row) <= 0);
+                        && (market.computeExcessWatts(row) <= 0 || hasDeadlockedChange(market, row)));
+    }
+
+    /**
+     * Returns whether {@code row} exceeds only a pending capacity, in a slot whose curtailments wait for each other. Retained capacity and
+     * a {@link JointReduction} can end that deadlock, and a recovering market uses neither.
+     */
+    private static boolean hasDeadlockedChange(Market market, int row) {
+        Boundary boundary = market.getBoundary();
+        return (boundary.isAncestorDeadlocked(row) || boundary.getLink().getOutgoing(row, Summary.DEADLOCK_COUNT) > 0)
+                && market.getAllocator().getExposure(row) <= boundary.getCapacity().getConfirmedWatts(row);
     }
 
     private static List<Link> listLinks(Market market) {

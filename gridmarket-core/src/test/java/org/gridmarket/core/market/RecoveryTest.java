@@ -221,6 +221,28 @@ class RecoveryTest {
         assertThat(sumWatts(1, "a", "b", "c")).isLessThanOrEqualTo(7000);
     }
 
+    /** The margin leaves a negative capacity in both directions of slot 1, so only a joint curtailment removes the two fills. */
+    @ParameterizedTest
+    @CsvSource({"substation, 0", "substation, 1", "gsp, 0", "gsp, 1"})
+    void marketsResumeBesideDeadlockedCurtailments(String nodeId, int leftShard) {
+        createGrid(0, 0, leftShard, 0);
+        placeAndClear("a", sell(1500));
+        placeAndClear("c", buy(1500));
+        grid.apply(new Operation.SetLimit(nodeId, TestGrid.toSlotMillis(1), TestGrid.toSlotMillis(2), 0, 0));
+        grid.runPriceRounds();
+        grid.apply(new Operation.SetMargin(nodeId, 2000));
+        grid.getShards().forEach(shard -> prepareRollback(shard, true).run());
+
+        placeAndClear("b", buy(1000).withSlots(2, 2));
+        assertThat(countRecoveringMarkets()).isZero();
+        assertThat(sumWatts(2, "b")).isEqualTo(2000);
+
+        grid.runWithDeadlockMoves(30);
+        assertThat(sumWatts(1, "a")).isZero();
+        assertThat(sumWatts(1, "c")).isZero();
+        assertThat(grid.getChangeStatus(nodeId).isPending()).isFalse();
+    }
+
     @Test
     void shardsThatLoseDifferentEntriesKeepNoBuyThatBaseLoadExcludes() {
         checkRandomRollbacks(LIMIT_WATTS + 3000);
@@ -296,7 +318,10 @@ class RecoveryTest {
 
     /** Returns an action that puts the market's shard back into its present state. */
     private Runnable prepareRollback(String marketId, boolean recovers) {
-        TestShard shard = grid.getShard(marketId);
+        return prepareRollback(grid.getShard(marketId), recovers);
+    }
+
+    private Runnable prepareRollback(TestShard shard, boolean recovers) {
         List<ByteBuffer> snapshot = Snapshots.takeSnapshot(shard.getEngine());
         return () -> {
             shard.rollBack(snapshot);
