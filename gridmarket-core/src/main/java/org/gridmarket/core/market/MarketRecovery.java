@@ -88,7 +88,8 @@ final class MarketRecovery {
     private static boolean hasDeadlockedChange(Market market, int row) {
         Boundary boundary = market.getBoundary();
         return (boundary.isAncestorDeadlocked(row) || boundary.getLink().getOutgoing(row, Summary.DEADLOCK_COUNT) > 0)
-                && market.getAllocator().getExposure(row) <= boundary.getCapacity().getConfirmedWatts(row);
+                && market.getAllocator().getExposure(row)
+                        <= boundary.getCapacity().getConfirmedWatts(row);
     }
 
     private static List<Link> listLinks(Market market) {
