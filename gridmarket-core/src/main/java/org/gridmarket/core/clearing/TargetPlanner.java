@@ -39,7 +39,10 @@ final class TargetPlanner {
         Apportionment.interpolate(targets, upperBounds, budget);
         if (column > Summary.RENT_POINTS && sum.get(Summary.MIN_STEP) > 0) {
             if (!ranked) {
-                new StepReservations(children, row, targets, sum.get(Summary.FLOOR)).raiseTargets();
+                new StepReservations(children, row, targets, sum.get(Summary.FLOOR), Summary.MIN_STEP).raiseTargets();
+            }
+            if (!ranked && sum.get(Summary.GOLD_STEP) > 1) {
+                new StepReservations(children, row, targets, sum.get(Summary.FLOOR), Summary.GOLD_STEP).raiseTargets();
             }
             MinimumSteps.reassignShares(children, row, targets);
         }
@@ -162,7 +165,9 @@ final class TargetPlanner {
             return floor;
         }
         long reliefWatts = child.getSummary(Horizon.toOppositeRow(row), Summary.REQUIRED_RELIEF);
-        return timedOut ? Math.min(floor, getLowestFloor(child, row) + reliefWatts) : Long.MIN_VALUE;
+        // The child keeps the allowance for its turns for as long as it needs that relief.
+        long turnWatts = reliefWatts > 0 ? child.getRequiredWatts(row) : 0;
+        return timedOut ? Math.min(floor, getLowestFloor(child, row) + reliefWatts + turnWatts) : Long.MIN_VALUE;
     }
 
     /** The relief that waiting curtailments will remove cannot offset a cut, and a cut-off child gets no grant for one. */

@@ -155,6 +155,24 @@ public final class FeederSlices {
         return suspendedSlots.get(slot);
     }
 
+    /** Returns whether the feeder's trades since its last round and its waiting releases give {@code row} a better tranche than the level's. */
+    public boolean isLevelOutdated(int row) {
+        int slot = Horizon.toSlot(row);
+        if (!hasEdges(slot) || boundary.isRoot()) {
+            return false;
+        }
+        Direction direction = Horizon.toDirection(row);
+        long waitingWh =
+                waitingReleases.sumDemandsWh(horizon.toEpochSlot(slot), direction.getOpposite(), () -> Long.MAX_VALUE);
+        long importWh = getBalancedWh(slot) - reportedWh[slot] - direction.getSign() * waitingWh;
+        SupplySlice slice = getSlice(slot);
+        return direction.getSign() * (slice.findTrancheAfter(importWh) - slice.findLevelTranche()) < 0;
+    }
+
+    public boolean isRoundOpen(int slot) {
+        return signal.round().isPreparing(horizon.toEpochSlot(slot));
+    }
+
     /** Returns whether the feeder has a share of the supply, which a new one gets from its first round. */
     public boolean hasShare() {
         return signal.share() > 0;
@@ -395,9 +413,18 @@ public final class FeederSlices {
         long reduction = oldRound.isRepublished(epochSlot) || round.isRepublished(epochSlot)
                 ? 0
                 : oldPayment.computeTotal(getNetWh(slot)) - getPayment(slot).computeTotal(getNetWh(slot));
-        if (reduction != 0) {
-            listener.onSupplyCostReduced(slot, reduction);
+        reduceSupplyCost(slot, reduction);
+    }
+
+    void reduceSupplyCost(int slot, long amount) {
+        if (amount != 0) {
+            listener.onSupplyCostReduced(slot, amount);
         }
+    }
+
+    /** Must directly follow the transfer of version 2, which has the feeder's own marks in place of {@link #rescaledSlots}. */
+    boolean isRepublishedInVersionTwo(int slot) {
+        return rescaledSlots.get(slot) || signal.round().isRepublished(horizon.toEpochSlot(slot));
     }
 
     /** Accounts for the slot's change from {@code oldSignal}, and returns whether it brings requested depth. */
@@ -485,7 +512,9 @@ public final class FeederSlices {
         LongSupplier freeWh = () -> listener.computeFreeWh(Horizon.toRow(slot, direction));
         long waitingWh = waitingFills.sumDemandsWh(epochSlot, direction, freeWh)
                 + waitingReleases.sumDemandsWh(epochSlot, direction, freeWh);
-        return waitingWh > 0 ? IntegerMath.saturate(waitingWh) : getSlice(slot).computeMinDemandWh(direction);
+        return waitingWh > 0
+                ? IntegerMath.saturate(waitingWh)
+                : getSlice(slot).computeMinDemandWh(getBalancedWh(slot), direction);
     }
 
     private void removeDemands(long epochSlot) {

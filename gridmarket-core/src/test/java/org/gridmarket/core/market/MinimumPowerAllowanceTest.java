@@ -9,7 +9,6 @@ import static org.gridmarket.core.market.CapacityChangeTest.setBaseLoad;
 import java.util.List;
 import java.util.function.Consumer;
 import org.gridmarket.core.config.Parameter;
-import org.gridmarket.core.fixture.ExpectedFailure;
 import org.gridmarket.core.fixture.GridBuilder;
 import org.gridmarket.core.fixture.TestGrid;
 import org.gridmarket.core.fixture.TestOrder;
@@ -130,7 +129,6 @@ class MinimumPowerAllowanceTest {
     }
 
     @Test
-    @ExpectedFailure("a summary has only the least step of its queue, which is that of the bronze order")
     void bronzeOnItsFeederDoesNotHideTheMinimumOfGold() {
         TestGrid grid = GridBuilder.describeTree(0, 100_000, 100_000).build();
         queueFixedOrder(grid, "gold", 7000, buy(3500).withLevel(ServiceLevel.GOLD));
@@ -146,7 +144,68 @@ class MinimumPowerAllowanceTest {
     }
 
     @Test
-    @ExpectedFailure("holdback leaves gold less than its minimum power, and a feeder reserves nothing for it")
+    void bronzeOnItsFeederDoesNotLowerTheRankOfSilversStep() {
+        TestGrid grid = GridBuilder.describeTree(0, 100_000, 100_000).build();
+        queueFixedOrder(grid, "silver", 7000, buy(3500).withLevel(ServiceLevel.SILVER));
+        queueFixedOrder(grid, "bronze", 7000, buy(3500).withLevel(ServiceLevel.BRONZE));
+        grid.place("c", buy(20_000).withSlots(8, 11).withLevel(ServiceLevel.BRONZE));
+        grid.runPriceRounds();
+
+        grid.setLimits("gsp", 10_000, 10_000);
+        grid.runTicks(60);
+
+        assertThat(grid.sumEnergyWh("silver")).isEqualTo(3500);
+    }
+
+    /** Gold is on "left". A small bronze order queues on its feeder or its substation, and a large one competes at the supply point. */
+    @ParameterizedTest
+    @CsvSource({"BUY, a, 0, 1", "SELL, a, 150, 5", "BUY, c, 150, 1", "SELL, c, 0, 5"})
+    void smallerOrderDoesNotHideTheMinimumOfGoldFromAnAncestor(
+            Side side, String smallId, int holdbackPermille, int shardCount) {
+        TestGrid grid = GridBuilder.describeTree(0, 100_000, 100_000)
+                .addNode("third", "gsp", 100_000)
+                .addDevices("third", "e")
+                .set(Parameter.HOLDBACK_PERMILLE, holdbackPermille)
+                .assignShards(shardCount)
+                .build();
+        queueFixedOrder(grid, "gold", 7000, TestOrder.of(side, 7000).withLevel(ServiceLevel.GOLD));
+        grid.place(smallId, TestOrder.of(side, 2000).withSlots(8, 11).withLevel(ServiceLevel.BRONZE));
+        grid.place("e", TestOrder.of(side, 20_000).withSlots(8, 11).withLevel(ServiceLevel.BRONZE));
+        grid.runPriceRounds();
+
+        grid.setLimits("gsp", 10_000, 10_000);
+        grid.runTicks(60);
+        grid.advanceThroughGates(12);
+
+        assertThat(Math.abs(grid.sumEnergyWh("gold"))).isEqualTo(7000);
+        grid.finishAudit();
+    }
+
+    /** The buy of "e" relies on the cancelled sell. The new limit holds its release or one gold order, but not both. */
+    @Test
+    void goldStepTakesNoHeadroomFromAPendingRelease() {
+        TestGrid grid = GridBuilder.describeTree(100_000, 0, 100_000)
+                .addNode("third", "substation", 100_000)
+                .addDevices("third", "e")
+                .build();
+        grid.setLimits("substation", 0, 100_000);
+        grid.place("c", sell(1000).withSlots(8, 8));
+        grid.place("e", buy(1000).withSlots(8, 8));
+        grid.runTicks(60);
+        assertThat(grid.cancel("c").pendingReleaseWh()).isEqualTo(1000);
+        TestOrder order = buy(3500).withSlots(8, 11).withLevel(ServiceLevel.GOLD);
+        queueFixedOrder(grid, "gold", 7000, order);
+        grid.enrolDevice(new Device("other", "home-other", "right", DeviceKind.BATTERY, 7000, 7000, 7000));
+        grid.place("other", order);
+        grid.runTicks(60);
+
+        grid.setLimits("substation", 8000, 100_000);
+        grid.runTicks(60);
+
+        assertThat(grid.sumEnergyWh("c")).isZero();
+    }
+
+    @Test
     void holdbackDoesNotGiveTheMinimumOfGoldToLaterBronze() {
         TestGrid grid = GridBuilder.describeTree(100_000, 100_000, 8000)
                 .set(Parameter.HOLDBACK_PERMILLE, 150)
@@ -157,6 +216,55 @@ class MinimumPowerAllowanceTest {
         grid.advanceThroughGates(12);
 
         assertThat(grid.sumEnergyWh("gold")).isEqualTo(7000);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"BUY, SILVER, BRONZE, 1", "SELL, GOLD, SILVER, 4", "SELL, SILVER, BRONZE, 4"})
+    void lowerLevelGetsWhatTheMinimumOfAHigherOneLeaves(
+            Side side, ServiceLevel level, ServiceLevel lowerLevel, int shardCount) {
+        TestGrid grid = createTreeWithHoldback(shardCount);
+        queueFixedOrder(grid, "fixed", 7000, TestOrder.of(side, 14_000).withLevel(level));
+        grid.place("a", TestOrder.of(side, 3000).withSlots(8, 11).withLevel(lowerLevel));
+
+        grid.advanceThroughGates(12);
+
+        assertThat(Math.abs(grid.sumEnergyWh("fixed"))).isEqualTo(14_000);
+        assertThat(Math.abs(grid.sumEnergyWh("a"))).isEqualTo(2000);
+        grid.finishAudit();
+    }
+
+    @Test
+    void cancelOfGoldEndsItsReservation() {
+        TestGrid grid = createTreeWithHoldback(1);
+        queueFixedOrder(grid, "gold", 7000, buy(7000).withLevel(ServiceLevel.GOLD));
+        grid.place("a", buy(2000).withSlots(9, 11).withLevel(ServiceLevel.BRONZE));
+        grid.runPriceRounds();
+        assertThat(grid.sumEnergyWh("a")).isZero();
+
+        grid.cancel("gold");
+        grid.runPriceRounds();
+
+        assertThat(grid.sumEnergyWh("a")).isEqualTo(2000);
+    }
+
+    /** The first order's minimum power exceeds the feeder's limit, and the second refuses the energy price. */
+    @ParameterizedTest
+    @CsvSource({"11000, 20000", "7000, 5000"})
+    void goldThatCannotFillReservesNothing(int minWatts, int limitPrice) {
+        TestGrid grid = createTreeWithHoldback(1);
+        queueFixedOrder(
+                grid, "gold", minWatts, buy(7000).withLevel(ServiceLevel.GOLD).withLimitPrice(limitPrice));
+
+        assertThat(grid.place("a", buy(2000).withSlots(8, 11).withLevel(ServiceLevel.BRONZE))
+                        .filledWh())
+                .isEqualTo(2000);
+    }
+
+    private static TestGrid createTreeWithHoldback(int shardCount) {
+        return GridBuilder.describeTree(100_000, 100_000, 8000)
+                .set(Parameter.HOLDBACK_PERMILLE, 150)
+                .assignShards(shardCount)
+                .build();
     }
 
     private static void queueFixedOrder(TestGrid grid, String deviceId, int watts, TestOrder order) {

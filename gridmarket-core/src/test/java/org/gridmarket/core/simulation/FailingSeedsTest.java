@@ -1,6 +1,5 @@
 package org.gridmarket.core.simulation;
 
-import org.gridmarket.core.fixture.ExpectedFailure;
 import org.gridmarket.core.simulation.RandomWorkload.Profile;
 import org.junit.jupiter.api.Test;
 
@@ -25,25 +24,21 @@ class FailingSeedsTest {
     }
 
     @Test
-    @ExpectedFailure("a feeder's slice keeps a worse price than its supply point, so an order waits beside headroom")
     void headroomIsUsedWithTightLimits() {
         new FaultSimulation(36_082, Profile.TIGHT).runSteps();
     }
 
     @Test
-    @ExpectedFailure("a feeder's slice keeps a worse price than its supply point, so an order waits beside headroom")
     void headroomIsUsedBesideAnOverload() {
         new FaultSimulation(43_719, Profile.OVERLOAD).runSteps();
     }
 
     @Test
-    @ExpectedFailure("a part-slot sell waits beside 10,268 W of idle headroom")
     void partSlotSellUsesHeadroom() {
         new FaultSimulation(3823, Profile.OVERLOAD).runSteps();
     }
 
     @Test
-    @ExpectedFailure("a sell with a limit price waits beside 7,271 W of idle headroom in the running slot")
     void sellUsesHeadroomInTheRunningSlot() {
         new FaultSimulation(21_902, Profile.TIGHT).runSteps();
     }
