@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import org.gridmarket.core.fixture.ExpectedFailure;
 import org.gridmarket.core.fixture.GridBuilder;
 import org.gridmarket.core.fixture.RecordedEvent;
 import org.gridmarket.core.fixture.Snapshots;
@@ -122,6 +123,23 @@ class RecoveryTest {
     @Test
     void marketTradesAlthoughTheFirstSurvivorWasRecoveredTwice() {
         assertSecondSurvivorTrades(2);
+    }
+
+    @Test
+    @ExpectedFailure("the second survivor's link versions are below the first one's, so its peers drop every update")
+    void marketTradesAlthoughTheSecondSurvivorResumesAnEarlierMarketTime() {
+        createGrid(0, 0, 1, 0);
+        Runnable secondRecovery = prepareRollback("left", true);
+        grid.advanceClocks(60_000, 0);
+        prepareRollback("left", true).run();
+        grid.runTicks(40);
+        grid.getShard("left").setSkewMillis(-60_000);
+        secondRecovery.run();
+        grid.getShard("left").setSkewMillis(0);
+
+        placeAndClear("a", buy(5000));
+
+        assertThat(sumWatts(1, "a")).isEqualTo(LIMIT_WATTS);
     }
 
     private void assertSecondSurvivorTrades(int firstRecoveryCount) {

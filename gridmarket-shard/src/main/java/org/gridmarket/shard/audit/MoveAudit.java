@@ -25,6 +25,9 @@ final class MoveAudit {
     private final Set<Departure> departures = new HashSet<>();
     private final Set<Long> arrivedMoveIds = new HashSet<>();
 
+    /** A repair names only the market's newest move, although the shard may have lost several of its departures. */
+    private final Set<Departure> repairs = new HashSet<>();
+
     private record Departure(long moveId, int shardId, String marketId) {}
 
     /** A departure or an arrival, with the digest of the events that the shard then has for the markets. */
@@ -36,8 +39,17 @@ final class MoveAudit {
 
     boolean isInTransit(MarketMove move) {
         return departuresByMoveId.containsKey(move.getId())
-                || (!Collections.disjoint(droppedMarketIds, move.getMarketIdsList())
+                || ((!Collections.disjoint(droppedMarketIds, move.getMarketIdsList()) || isCoveredByRepair(move))
                         && move.getMarketIdsList().stream().noneMatch(shardIdsByMarketId::containsKey));
+    }
+
+    /** Returns whether {@code move} has yet to arrive, and its source has repaired it or a later move of one of its markets. */
+    private boolean isCoveredByRepair(MarketMove move) {
+        return !arrivedMoveIds.contains(move.getId())
+                && repairs.stream()
+                        .anyMatch(repair -> repair.shardId() == move.getSourceShardId()
+                                && repair.moveId() >= move.getId()
+                                && move.getMarketIdsList().contains(repair.marketId()));
     }
 
     void acceptCreation(int shardId, String marketId) {
@@ -64,7 +76,11 @@ final class MoveAudit {
                 droppedMarketIds.addAll(move.getMarketIdsList());
             }
             for (String marketId : move.getMarketIdsList()) {
-                if (!departures.add(new Departure(move.getId(), shardId, marketId)) && move.getIsRepair()) {
+                Departure departure = new Departure(move.getId(), shardId, marketId);
+                if (move.getIsRepair()) {
+                    repairs.add(departure);
+                }
+                if (!departures.add(departure) && move.getIsRepair()) {
                     reportMove(
                             move,
                             "repairs a departure of market '" + marketId + "' that shard " + shardId
@@ -77,8 +93,8 @@ final class MoveAudit {
             }
             return;
         }
-        arrivedMoveIds.add(move.getId());
         boolean isExpected = move.getIsRepair() || isInTransit(move);
+        arrivedMoveIds.add(move.getId());
         Step departure = move.getIsRepair() ? null : departuresByMoveId.remove(move.getId());
         if (!isExpected) {
             reportMove(move, "arrives on shard " + shardId + " twice, or without a departure");

@@ -99,6 +99,31 @@ class MoveAuditTest {
     }
 
     @Test
+    void acceptsEachLostDepartureOfAMarketOnce() {
+        audit.acceptStep(2, new MoveAudit.Step(MOVE, 42));
+        // Shard 2 has lost its part in moves 8, 9 and 10.
+        MarketMove firstArrival = MOVE.toBuilder()
+                .setId(8)
+                .setSourceShardId(2)
+                .setDestinationShardId(1)
+                .build();
+        MarketMove lastArrival = firstArrival.toBuilder().setId(10).build();
+        audit.acceptStep(
+                2, new MoveAudit.Step(lastArrival.toBuilder().setIsRepair(true).build(), 42));
+        audit.acceptStep(1, new MoveAudit.Step(firstArrival, 42));
+        assertThat(audit.isInTransit(lastArrival)).isFalse();
+        audit.acceptStep(1, new MoveAudit.Step(MOVE.toBuilder().setId(9).build(), 42));
+
+        assertThat(List.of(
+                        firstArrival,
+                        lastArrival.toBuilder().setId(11).build(),
+                        lastArrival.toBuilder().setSourceShardId(3).build()))
+                .noneMatch(audit::isInTransit);
+        audit.acceptStep(1, new MoveAudit.Step(lastArrival, 42));
+        assertThat(violations.listExamples()).isEmpty();
+    }
+
+    @Test
     void reportsARepeatedReinstatement() {
         MarketMove repair =
                 MOVE.toBuilder().setDestinationShardId(1).setIsRepair(true).build();
