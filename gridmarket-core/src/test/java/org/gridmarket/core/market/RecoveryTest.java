@@ -133,7 +133,8 @@ class RecoveryTest {
         grid.advanceClocks(60_000, 0);
         prepareRollback("left", true).run();
         grid.runTicks(40);
-        grid.getShard("left").setSkewMillis(-60_000);
+        grid.advanceClocks(60_000, 0);
+        grid.getShard("left").setSkewMillis(-120_000);
         secondRecovery.run();
         grid.getShard("left").setSkewMillis(0);
 
