@@ -19,10 +19,10 @@ import java.util.stream.Stream;
 import org.gridmarket.client.GridClient;
 import org.gridmarket.client.RoutingTable;
 import org.gridmarket.core.Limits;
-import org.gridmarket.core.fixture.ExpectedFailure;
 import org.gridmarket.core.network.NetworkNode;
 import org.gridmarket.core.network.NodeKind;
 import org.gridmarket.core.view.Quote;
+import org.gridmarket.files.DurableFiles;
 import org.gridmarket.scenario.Scenario;
 import org.gridmarket.server.launcher.InProcessCluster;
 import org.gridmarket.server.launcher.LocalCluster;
@@ -60,8 +60,9 @@ class FleetCommandTest {
         return runCommand(Stream.concat(common, Arrays.stream(options)).toArray());
     }
 
-    private void mergePartitions() {
-        runCommand(
+    private String mergePartitions(int expectedExitCode) {
+        return TestCommandLine.runCommand(
+                expectedExitCode,
                 "merge",
                 directory.resolve("part-1"),
                 directory.resolve("part-2"),
@@ -166,7 +167,7 @@ class FleetCommandTest {
             assertThat(runFleet("whole", "--until", until.toString()).lines())
                     .anyMatch(line -> line.startsWith(rowCount + " commands decided"));
         }
-        mergePartitions();
+        mergePartitions(Main.EXIT_SUCCESS);
         runCommand(
                 "replay",
                 "--data-directory",
@@ -201,7 +202,6 @@ class FleetCommandTest {
     }
 
     @Test
-    @ExpectedFailure("the partition that records a moved feeder's shard does not wait for the one that sends its rows")
     void mergedPartitionsHaveTheFillsOfAMovedFeeder() throws Exception {
         List<String> expectedFeederIds;
         try (LocalCluster cluster = startCluster(1);
@@ -213,12 +213,16 @@ class FleetCommandTest {
             expectedFeederIds = listTradedFeederIdsOfFirstPartition(client);
             runFleet("part-1", "--until", CLOCK_START, "--partition", "1/2");
         }
-        mergePartitions();
+        mergePartitions(Main.EXIT_SUCCESS);
 
         assertThat(readRows("merged/fills.csv").stream()
                         .map(row -> row.split(",", -1)[4])
                         .distinct())
                 .containsAll(expectedFeederIds);
+        assertSettlementCoversFills("merged");
+
+        DurableFiles.deleteRecursively(directory.resolve("part-1/partition-2"));
+        assertThat(mergePartitions(Main.EXIT_BAD_INPUT)).contains("run fleet --partition 2/2 again");
     }
 
     private static List<String> listTradedFeederIdsOfFirstPartition(GridClient client) {

@@ -15,6 +15,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.gridmarket.client.GridClient;
 import org.gridmarket.control.rebalancing.MarketMover;
+import org.gridmarket.core.fixture.ExpectedFailure;
 import org.gridmarket.core.network.Direction;
 import org.gridmarket.core.network.ScheduledLimit;
 import org.gridmarket.core.view.MarketDetail;
@@ -22,6 +23,8 @@ import org.gridmarket.scenario.Scenario;
 import org.gridmarket.server.launcher.InProcessCluster;
 import org.gridmarket.server.launcher.LocalCluster;
 import org.gridmarket.shard.clock.ClockDefinition;
+import org.gridmarket.simulation.fleet.Partition;
+import org.gridmarket.simulation.fleet.ReplayFleet;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -204,6 +207,26 @@ class FleetRerunTest {
 
             assertThat(client.getQueries().getMarket("g").join().finalBeforeMillis())
                     .isGreaterThan(startMillis);
+        }
+    }
+
+    /** The slot is not final for another 30 minutes, so only {@code untilMillis} may end the run. */
+    @Test
+    @ExpectedFailure("a replay waits at most five real minutes for the end of its last slot")
+    void replayAtRealSpeedWritesNoSettlementBeforeItsLastSlotIsFinal() throws Exception {
+        Scenario scenario = writeScenario();
+        long startMillis = Instant.parse(START).toEpochMilli();
+        Files.writeString(
+                directory.resolve("scenario/orders.csv"),
+                ORDERS_HEADER + Instant.ofEpochMilli(startMillis + 1000) + ",cancel,ev,night,,,,,,,\n");
+        ClockDefinition clock = new ClockDefinition(true, startMillis + 1000, 1);
+        try (LocalCluster cluster = InProcessCluster.start(directory.resolve("cluster"), 3, scenario, clock);
+                ReplayFleet fleet = new ReplayFleet(cluster.getClusterFile(), scenario, Partition.WHOLE, row -> {})) {
+            long untilMillis = fleet.getFigures().marketMillis() + 60_000;
+
+            fleet.runUntil(untilMillis, directory.resolve("output"));
+
+            assertThat(fleet.getFigures().marketMillis()).isGreaterThanOrEqualTo(untilMillis);
         }
     }
 

@@ -6,6 +6,7 @@ import static org.gridmarket.core.fixture.TestGrid.toSlotMillis;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import org.gridmarket.core.fixture.ExpectedFailure;
 import org.gridmarket.core.fixture.GridBuilder;
 import org.gridmarket.core.fixture.RecordedEvent;
 import org.gridmarket.core.fixture.TestGrid;
@@ -156,6 +157,24 @@ class JointReductionTest {
 
         assertThat(deviceIds).map(grid::sumEnergyWh).containsOnly(0L);
         grid.finishAudit();
+    }
+
+    /** The live sell of "north-1" needs the cancelled buy, and the cancelled sell cannot make up for it. */
+    @Test
+    @ExpectedFailure("a parent sees that its children wait, but not the minimum powers of their releases")
+    void cancelsThatCannotExecuteTogetherCauseNoMove() {
+        TestGrid grid = createGrid();
+        grid.moveMarket("north-2", grid.getShard("gsp"));
+        List<String> deviceIds =
+                List.of(placeFixedPower(grid, "north-1", -3000), placeFixedPower(grid, "north-2", 7000));
+        placeFixedPower(grid, "north-1", -4000);
+        setLimitsBothWays(grid, "north", 1000);
+        deviceIds.forEach(grid::cancel);
+
+        grid.runWithDeadlockMoves(30);
+
+        assertThat(deviceIds).map(grid::sumEnergyWh).containsExactly(-1500L, 3500L);
+        assertThat(grid.getShard("north-2")).as("shard of north-2").isSameAs(grid.getShard("gsp"));
     }
 
     private static TestGrid createGrid() {

@@ -1,19 +1,29 @@
 package org.gridmarket.simulation.fleet;
 
+import static org.gridmarket.simulation.fleet.PartitionManifest.resolveCopyDirectory;
+
 import java.nio.file.Path;
+import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAccumulator;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import org.gridmarket.client.ClientException;
 import org.gridmarket.client.ClusterFile;
 import org.gridmarket.client.EventListener;
+import org.gridmarket.core.InvalidInputException;
 import org.gridmarket.core.audit.Violations;
 import org.gridmarket.scenario.Scenario;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** A set of devices that trade with a cluster. Results and figures cover the cluster's history from its start. */
 public abstract sealed class Fleet implements AutoCloseable permits ReplayFleet, LiveFleet {
     public static final long NO_END = Long.MAX_VALUE;
 
+    private static final Logger LOGGER = LoggerFactory.getLogger(Fleet.class);
     private static final long STOP_TIMEOUT_SECONDS = 20;
 
     final FleetConnection connection;
@@ -38,7 +48,47 @@ public abstract sealed class Fleet implements AutoCloseable permits ReplayFleet,
         try (ResultRecorder recorder = new ResultRecorder(outputDirectory)) {
             tradeUntilEnd(recorder::addEvent);
             connection.awaitFinalSlots();
-            return recorder.writeFiles(connection);
+            long rowCount = recorder.writeFiles(connection);
+            if (connection.getPartition().count() == 1) {
+                PartitionManifest.deleteFile(outputDirectory);
+            } else {
+                writeMergeInputs(recorder.getRecordedPositions(), outputDirectory);
+            }
+            return rowCount;
+        }
+    }
+
+    /**
+     * Writes the manifest, and a copy of the results of each partition whose shards decided this partition's commands, because
+     * that partition may have ended first. A shard's settlement cannot be split by feeder.
+     */
+    private void writeMergeInputs(Map<Integer, Long> recordedPositions, Path outputDirectory)
+            throws InterruptedException {
+        Partition partition = connection.getPartition();
+        Map<Integer, Long> requiredPositions = connection.readRequiredPositions();
+        Set<Partition> recorders =
+                requiredPositions.keySet().stream().map(partition::findRecorder).collect(Collectors.toSet());
+        recorders.forEach(other -> PartitionManifest.deleteFile(resolveCopyDirectory(outputDirectory, other)));
+        new PartitionManifest(partition, recordedPositions, requiredPositions, recorders).writeFile(outputDirectory);
+        for (Partition other : recorders) {
+            try {
+                copyResults(other, resolveCopyDirectory(outputDirectory, other));
+            } catch (ClientException | InvalidInputException | IllegalStateException exception) {
+                // A stop timeout closes the subscription. The merge checks the other partition's own files instead.
+                LOGGER.warn("cannot copy the results of partition {}: {}", other.formatText(), exception.getMessage());
+                return;
+            }
+        }
+    }
+
+    private void copyResults(Partition partition, Path copyDirectory) throws InterruptedException {
+        try (ResultRecorder recorder = new ResultRecorder(copyDirectory);
+                FleetConnection other = connection.openConnection(partition)) {
+            other.subscribeEvents(event -> {}, recorder::addEvent);
+            other.awaitFinalSlots();
+            recorder.writeFiles(other);
+            new PartitionManifest(partition, recorder.getRecordedPositions(), Map.of(), Set.of())
+                    .writeFile(copyDirectory);
         }
     }
 

@@ -10,8 +10,10 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.gridmarket.client.ClientOptions;
 import org.gridmarket.client.ClusterFile;
 import org.gridmarket.client.CommandRequest;
@@ -45,6 +47,7 @@ final class FleetConnection implements AutoCloseable {
     private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(20);
     private static final Duration OUTAGE_TIMEOUT = Duration.ofMinutes(10);
 
+    private final ClusterFile cluster;
     private final Scenario scenario;
     private final Partition partition;
     private final RoutingTable routing;
@@ -55,10 +58,16 @@ final class FleetConnection implements AutoCloseable {
     private final AtomicReference<@Nullable Throwable> failure = new AtomicReference<>();
     private final Violations violations = new Violations();
     private final EventAudit audit = new EventAudit(violations);
+
+    /** For each shard of another partition, the position after its last decision for this partition's feeders. */
+    private final Map<Integer, Long> requiredPositionsByShardId = new ConcurrentHashMap<>();
+
     private volatile boolean closed;
+    private volatile @Nullable FleetConnection otherConnection;
     private @Nullable EventSubscription subscription;
 
     FleetConnection(ClusterFile cluster, Scenario scenario, Partition partition) {
+        this.cluster = cluster;
         this.scenario = scenario;
         this.partition = partition;
         MarketClock reading;
@@ -136,6 +145,9 @@ final class FleetConnection implements AutoCloseable {
                             totals.add(event);
                             audit.accept(event);
                         }
+                        if (!partition.containsShard(shardId) && event.getCommand() != null) {
+                            requiredPositionsByShardId.put(shardId, event.getPosition() + 1);
+                        }
                         feederListener.accept(event);
                     }
                     if (partition.containsShard(shardId)) {
@@ -145,6 +157,20 @@ final class FleetConnection implements AutoCloseable {
         watchForFailure(subscription.getCompletion());
         Set<Integer> shardIds = new HashSet<>(listShardIds());
         feederIds.forEach(feederId -> shardIds.add(routing.getShardId(feederId)));
+        awaitPastEvents(shardIds);
+    }
+
+    /** Returns {@link #requiredPositionsByShardId} once it includes every command that has been decided. */
+    Map<Integer, Long> readRequiredPositions() {
+        RoutingTable table = Futures.await(client.getQueries().getRoutingTable());
+        awaitPastEvents(feederIds.stream()
+                .map(table::getShardId)
+                .filter(shardId -> !partition.containsShard(shardId))
+                .collect(Collectors.toSet()));
+        return Map.copyOf(requiredPositionsByShardId);
+    }
+
+    private void awaitPastEvents(Set<Integer> shardIds) {
         Map<Integer, CompletableFuture<ShardState>> states = Maps.toMap(shardIds, client.getQueries()::getShard);
         awaitEvents(Maps.transformValues(states, state -> Futures.await(state).historyPosition()));
     }
@@ -221,9 +247,27 @@ final class FleetConnection implements AutoCloseable {
         }
     }
 
+    /** Returns a connection for {@code otherPartition}, which {@link #close} also closes. */
+    FleetConnection openConnection(Partition otherPartition) {
+        FleetConnection other = new FleetConnection(cluster, scenario, otherPartition);
+        otherConnection = other;
+        if (closed) {
+            other.close();
+        }
+        return other;
+    }
+
+    Partition getPartition() {
+        return partition;
+    }
+
     @Override
     public void close() {
         closed = true;
+        FleetConnection other = otherConnection;
+        if (other != null) {
+            other.close();
+        }
         client.close();
     }
 }

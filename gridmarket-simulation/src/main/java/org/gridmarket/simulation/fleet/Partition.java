@@ -26,6 +26,15 @@ public record Partition(int number, int count) {
         return new Partition(Integer.parseInt(matcher.group(1)), Integer.parseInt(matcher.group(2)));
     }
 
+    String formatText() {
+        return number + "/" + count;
+    }
+
+    /** Returns the partition of the same fleet that records {@code shardId}. */
+    Partition findRecorder(int shardId) {
+        return new Partition(Math.floorMod(shardId - 1, count) + 1, count);
+    }
+
     boolean containsShard(int shardId) {
         return shardId % count == number % count;
     }

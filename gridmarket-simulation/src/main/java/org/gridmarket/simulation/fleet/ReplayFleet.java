@@ -4,6 +4,7 @@ import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.objects.Object2ObjectOpenHashMap;
+import java.time.Instant;
 import java.util.Map;
 import java.util.concurrent.atomic.LongAccumulator;
 import java.util.function.Consumer;
@@ -18,12 +19,16 @@ import org.gridmarket.scenario.Cursor;
 import org.gridmarket.scenario.OrderRow;
 import org.gridmarket.scenario.Scenario;
 import org.gridmarket.simulation.SkippedRows;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Sends a scenario's rows when the cluster's clock reaches them, and records the results. It keeps no state between
  * runs: it first reads the cluster's history, and omits the rows whose decisions are already there.
  */
 public final class ReplayFleet extends Fleet {
+    private static final Logger LOGGER = LoggerFactory.getLogger(ReplayFleet.class);
+
     /** With no end time, the longest real time that a fleet waits after its last row for the last deadline. */
     private static final long MAX_FINAL_WAIT_MILLIS = 300_000;
 
@@ -78,6 +83,10 @@ public final class ReplayFleet extends Fleet {
                     + Math.floorMod(-lastOrderMillis, scenario.getParameters().getSlotMillis());
             if (connection.computeRealMillisUntil(slotEndMillis) <= MAX_FINAL_WAIT_MILLIS) {
                 waitUntil(slotEndMillis);
+            } else if (connection.pollClock() < endMillis.get()) {
+                LOGGER.warn(
+                        "settlement.csv is not final: the last slot ends at {}, over five real minutes from now",
+                        Instant.ofEpochMilli(slotEndMillis));
             }
             operations.awaitCommits();
         }

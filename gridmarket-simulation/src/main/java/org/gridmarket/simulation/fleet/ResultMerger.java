@@ -40,8 +40,10 @@ public final class ResultMerger {
     public static void mergeResults(List<Path> inputDirectories, Path outputDirectory) throws IOException {
         List<SettlementRow> settlement = new ArrayList<>();
         List<FillsReader> readers = new ArrayList<>();
+        ResultSelector selector = new ResultSelector(inputDirectories);
         try {
-            for (Path directory : inputDirectories) {
+            for (Path inputDirectory : inputDirectories) {
+                Path directory = selector.selectDirectory(inputDirectory);
                 CsvTable.read(
                         directory.resolve(SettlementWriter.FILE_NAME),
                         SettlementWriter.COLUMNS,
@@ -54,6 +56,7 @@ public final class ResultMerger {
             readers.forEach(Cursor::close);
         }
         SettlementWriter.write(outputDirectory, settlement);
+        PartitionManifest.deleteFile(outputDirectory);
     }
 
     private static SettlementRow parseSettlementRow(CsvTable row) {

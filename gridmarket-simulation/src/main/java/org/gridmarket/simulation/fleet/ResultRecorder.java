@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import org.gridmarket.client.Futures;
 import org.gridmarket.client.Settlement;
@@ -71,6 +72,11 @@ final class ResultRecorder implements AutoCloseable {
         long rowCount = fills.finish();
         SettlementWriter.write(outputDirectory, result.rows());
         return rowCount;
+    }
+
+    /** Returns the history position of each shard that {@link #writeFiles} has covered. */
+    synchronized Map<Integer, Long> getRecordedPositions() {
+        return Objects.requireNonNull(settlement).positionsByShardId();
     }
 
     private Settlement readSettlement(FleetConnection connection) throws InterruptedException {

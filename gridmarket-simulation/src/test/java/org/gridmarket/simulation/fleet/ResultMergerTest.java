@@ -7,12 +7,16 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import org.gridmarket.core.InvalidInputException;
 import org.gridmarket.core.settlement.Money;
 import org.gridmarket.core.settlement.SettlementRow;
 import org.gridmarket.scenario.result.SettlementWriter;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class ResultMergerTest {
     @TempDir
@@ -39,6 +43,38 @@ class ResultMergerTest {
 
         assertThat(directory.resolve("fills.csv")).hasSameBinaryContentAs(expected.resolve("fills.csv"));
         assertThat(directory.resolve("settlement.csv")).hasSameBinaryContentAs(expected.resolve("settlement.csv"));
+    }
+
+    /** Partition 1/2 requires position 10 of shard 2. The rent identifies the selected files. */
+    @ParameterizedTest
+    @CsvSource({"9, 10, 5", "10, 11, 5", "11, 10, 4", "10, 9, 4"})
+    void selectsTheLatestResultsOfEachPartition(long ownPosition, long copyPosition, long expectedRent)
+            throws IOException {
+        ResultMerger.mergeResults(writeResultsAfterMove(ownPosition, copyPosition), directory);
+
+        assertThat(directory.resolve("settlement.csv"))
+                .hasSameBinaryContentAs(writeResults("expected", expectedRent).resolve("settlement.csv"));
+    }
+
+    @Test
+    void rejectsResultsThatLackADecisionForAMovedFeeder() throws IOException {
+        List<Path> inputs = writeResultsAfterMove(9, 9);
+
+        assertThatThrownBy(() -> ResultMerger.mergeResults(inputs, directory))
+                .isInstanceOf(InvalidInputException.class)
+                .hasMessageContaining("--partition 2/2");
+        assertThat(directory.resolve("fills.csv")).doesNotExist();
+    }
+
+    private List<Path> writeResultsAfterMove(long ownPosition, long copyPosition) throws IOException {
+        Partition recorder = new Partition(2, 2);
+        List<Path> inputs = List.of(writeResults("first", 0), writeResults("second", 4));
+        new PartitionManifest(new Partition(1, 2), Map.of(1, 0L), Map.of(2, 10L), Set.of(recorder))
+                .writeFile(inputs.get(0));
+        new PartitionManifest(recorder, Map.of(2, ownPosition), Map.of(), Set.of()).writeFile(inputs.get(1));
+        new PartitionManifest(recorder, Map.of(2, copyPosition), Map.of(), Set.of())
+                .writeFile(writeResults("first/partition-2", 5));
+        return inputs;
     }
 
     @Test

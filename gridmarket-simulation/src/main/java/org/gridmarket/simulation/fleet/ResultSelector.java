@@ -1,0 +1,53 @@
+package org.gridmarket.simulation.fleet;
+
+import java.nio.file.Path;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.gridmarket.core.InvalidInputException;
+
+/** Selects, for each partition of a merge, the latest results: its own, or the copy that another partition wrote. */
+final class ResultSelector {
+    private record Results(Path directory, PartitionManifest manifest) {}
+
+    private final List<Results> inputs;
+    private final List<Results> copies;
+
+    ResultSelector(List<Path> inputDirectories) {
+        inputs = inputDirectories.stream()
+                .flatMap(directory -> readResults(directory).stream())
+                .toList();
+        copies = inputs.stream()
+                .flatMap(input -> input.manifest().copiedPartitions().stream()
+                        .map(partition -> PartitionManifest.resolveCopyDirectory(input.directory(), partition)))
+                .flatMap(directory -> readResults(directory).stream())
+                .toList();
+    }
+
+    private static Optional<Results> readResults(Path directory) {
+        return PartitionManifest.read(directory).map(manifest -> new Results(directory, manifest));
+    }
+
+    /**
+     * Returns the directory to merge for {@code inputDirectory}.
+     *
+     * @throws InvalidInputException if every candidate lacks a decision for a feeder of another partition
+     */
+    Path selectDirectory(Path inputDirectory) {
+        return readResults(inputDirectory).map(this::selectLatestDirectory).orElse(inputDirectory);
+    }
+
+    private Path selectLatestDirectory(Results input) {
+        Partition partition = input.manifest().partition();
+        return Stream.concat(Stream.of(input), copies.stream())
+                .filter(candidate -> candidate.manifest().partition().equals(partition))
+                .filter(candidate ->
+                        inputs.stream().allMatch(sender -> candidate.manifest().coversDecisions(sender.manifest())))
+                .max(Comparator.comparingLong(candidate -> candidate.manifest().sumRecordedPositions()))
+                .orElseThrow(() -> new InvalidInputException(input.directory()
+                        + " lacks commands that another partition sent to a moved feeder; run fleet --partition "
+                        + partition.formatText() + " again"))
+                .directory();
+    }
+}
