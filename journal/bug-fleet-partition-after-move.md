@@ -6,6 +6,12 @@
 - **Fix:** the market's first shard, which the routing table now holds, selects the partition that sends its rows. A rerun first reads the history of every shard that holds one of its feeders.
 - **Test:** `FleetCommandTest.partitionsThatStartOnEitherSideOfAMoveSendEachRowOnce`. Without the fix, neither partition sent a row.
 - **Failed attempt:** a hash of the market's id. An independent test showed that a late partition's fills then missed the other partition's files, with no move. `partitionTradesOnlyOnTheShardsThatItRecords` guards that.
-- **Still open:** if the partition of a moved feeder's new shard ends before the partition that sends its rows, the merged files lack those fills, and
-  `merge` cannot tell. Running the first again adds them. The sender cannot record them, because a shard's settlement cannot be split by feeder, and the recorder cannot wait for
-  a process that may never run. No fix was tried. `FleetCommandTest.mergedPartitionsHaveTheFillsOfAMovedFeeder` is the expected failure.
+
+## The recording partition ended first
+
+- **Showed:** the partition of a moved feeder's new shard ended before the one that sends its rows. The merged files lacked those fills, and `merge` exited with 0.
+- **Cause:** only the recorder wrote that shard's events. It cannot wait for a process that may never run, and a shard's settlement cannot be split by feeder.
+- **Fix:** the sender also writes a copy of the recorder's results. `partition.json` has the recorded positions and those of the sender's last decisions.
+  `merge` takes the latest results that cover the decisions, and otherwise exits with 2. A refusal alone would also fail concurrent runs that end a moment apart.
+- **Tests:** `FleetCommandTest.mergedPartitionsHaveTheFillsOfAMovedFeeder`, which was an expected failure, and two cases of `ResultMergerTest`.
+- **Cost:** a sender of moved feeders reads and stores each recorder's history at its end, and waits up to 10 minutes for their shards. A failed copy is a warning.

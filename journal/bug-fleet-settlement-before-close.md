@@ -10,4 +10,5 @@
 - **Cost:** a partition with a root ends only while every market below that root is available.
 - **A last deadline inside a slot** had the same effect, which an independent check of clients' records found. A replay now runs to the end of that slot, if that
   follows within five real minutes and before `--until`. `FleetRerunTest.replayThatEndsInsideASlotWaitsUntilThatSlotIsFinal` failed without that.
-  At a clock speed below 6 the end of a half hour can be further away, and the files then hold the running slot as it is.
+- **Still open:** at a clock speed below 6 the end of a half hour can be further away. The files then hold the running slot as it is, with a warning.
+  A wait of up to a whole slot was not tried. `FleetRerunTest.replayAtRealSpeedWritesNoSettlementBeforeItsLastSlotIsFinal` is the expected failure.

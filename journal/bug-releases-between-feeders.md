@@ -40,3 +40,6 @@ Placement splits a substation that exceeds a shard's share of the load, which is
   A fill in the running slot is billed for the seconds until the moves end.
 - **Still open.** No market moves if that would take the shard above both 1.25 times the mean load and 20,000 devices, because clients could
   otherwise collect a whole supply point on one shard. The operator can still move it.
+  `OpposingLimitsTest.deratingTakesEffectBetweenTheOppositeLimitsWithoutAMove` and `JointReductionTest.cancelledFillsOnTwoShardsAreReleasedWithoutAMove` are the expected failures.
+- **Needless moves.** A summary lacks the minimum powers of its releases, so markets also move when those cannot execute together. No fix was tried.
+  `JointReductionTest.cancelsThatCannotExecuteTogetherCauseNoMove` is the expected failure.

@@ -142,14 +142,17 @@ class JointReductionTest {
     }
 
     @Test
+    @ExpectedFailure("two shards cannot release atomically, and either release alone would exceed a limit")
+    void cancelledFillsOnTwoShardsAreReleasedWithoutAMove() {
+        TestGrid grid = createGrid();
+
+        assertThat(cancelOffsetFillsOnTwoShards(grid)).map(grid::sumEnergyWh).containsOnly(0L);
+    }
+
+    @Test
     void moveToOneShardEndsTheWait() {
         TestGrid grid = createGrid();
-        grid.moveMarket("north-2", grid.getShard("gsp"));
-        List<String> deviceIds =
-                List.of(placeFixedPower(grid, "north-1", -5000), placeFixedPower(grid, "north-2", 5000));
-        setLimitsBothWays(grid, "north", 1000);
-        deviceIds.forEach(grid::cancel);
-        grid.runTicks(60);
+        List<String> deviceIds = cancelOffsetFillsOnTwoShards(grid);
         assertThat(deviceIds).map(grid::sumEnergyWh).containsExactly(-2500L, 2500L);
 
         grid.moveMarket("north-2", grid.getShard("north"));
@@ -175,6 +178,16 @@ class JointReductionTest {
 
         assertThat(deviceIds).map(grid::sumEnergyWh).containsExactly(-1500L, 3500L);
         assertThat(grid.getShard("north-2")).as("shard of north-2").isSameAs(grid.getShard("gsp"));
+    }
+
+    private static List<String> cancelOffsetFillsOnTwoShards(TestGrid grid) {
+        grid.moveMarket("north-2", grid.getShard("gsp"));
+        List<String> deviceIds =
+                List.of(placeFixedPower(grid, "north-1", -5000), placeFixedPower(grid, "north-2", 5000));
+        setLimitsBothWays(grid, "north", 1000);
+        deviceIds.forEach(grid::cancel);
+        grid.runTicks(60);
+        return deviceIds;
     }
 
     private static TestGrid createGrid() {

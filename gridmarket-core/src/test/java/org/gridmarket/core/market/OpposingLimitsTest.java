@@ -5,6 +5,7 @@ import static org.gridmarket.core.fixture.TestOrder.buy;
 import static org.gridmarket.core.fixture.TestOrder.sell;
 
 import java.util.List;
+import org.gridmarket.core.fixture.ExpectedFailure;
 import org.gridmarket.core.fixture.GridBuilder;
 import org.gridmarket.core.fixture.TestGrid;
 import org.gridmarket.core.network.BaseLoad;
@@ -42,6 +43,12 @@ class OpposingLimitsTest {
     @Test
     void deratingTakesEffectBetweenTheOppositeLimitsOnOneShard() {
         assertThat(derateAndGetExcessWatts(1, 4000, false)).isZero();
+    }
+
+    @Test
+    @ExpectedFailure("two shards cannot curtail atomically, and a full shard takes no market")
+    void deratingTakesEffectBetweenTheOppositeLimitsWithoutAMove() {
+        assertThat(derateAndGetExcessWatts(4, 4000, false)).isZero();
     }
 
     private static long derateAndGetExcessWatts(int shardCount, long rootImportWatts, boolean allowsMoves) {

@@ -320,14 +320,29 @@ class ReliefLockTest {
     }
 
     @Test
+    @ExpectedFailure("a feeder that is cut off cannot know whether the other side has traded, so its lock stays")
+    void cancelIsDecidedWhileAPartitionInterruptsTheRound() {
+        for (int tickCount = 1; tickCount <= ROUND_TICK_COUNT; tickCount++) {
+            assertThat(tryCancel(createInterruptedRound(tickCount), "buyer"))
+                    .as("tickCount %d", tickCount)
+                    .isEqualTo(CommandOutcome.DECIDED);
+        }
+    }
+
+    private static TestGrid createInterruptedRound(int tickCount) {
+        TestGrid grid = createCongestedTree();
+        offerRelief(grid, MarketShard.TICK_MILLIS);
+        grid.runTicks(tickCount);
+        grid.getNetwork().isolateMarket("substation");
+        grid.runTicks(TICKS_PER_MINUTE);
+        return grid;
+    }
+
+    @Test
     void lockHoldsOnlyItsSlotAndEndsWithIt() {
         int lockedCount = 0;
         for (int tickCount = 1; tickCount <= ROUND_TICK_COUNT; tickCount++) {
-            TestGrid grid = createCongestedTree();
-            offerRelief(grid, MarketShard.TICK_MILLIS);
-            grid.runTicks(tickCount);
-            grid.getNetwork().isolateMarket("substation");
-            grid.runTicks(TICKS_PER_MINUTE);
+            TestGrid grid = createInterruptedRound(tickCount);
             lockedCount += tryCancel(grid, "buyer") instanceof CommandOutcome.Deferred ? 1 : 0;
             assertThat(grid.submit("c", Action.PLACE, "later", sell(1000).withSlots(2, 2), Command.NO_QUOTE)
                             .filledWh())
