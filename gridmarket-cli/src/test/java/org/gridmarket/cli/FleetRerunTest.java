@@ -20,6 +20,7 @@ import org.gridmarket.core.network.Direction;
 import org.gridmarket.core.network.ScheduledLimit;
 import org.gridmarket.core.view.MarketDetail;
 import org.gridmarket.scenario.Scenario;
+import org.gridmarket.server.launcher.ClusterMaintenance;
 import org.gridmarket.server.launcher.InProcessCluster;
 import org.gridmarket.server.launcher.LocalCluster;
 import org.gridmarket.shard.clock.ClockDefinition;
@@ -159,6 +160,63 @@ class FleetRerunTest {
                         .isEqualTo(rowsFormat.lines().count() * fileNumber + 1);
             }
         }
+    }
+
+    @Test
+    void rowThatIsDueInAPauseBeforeARestartIsSentOnce() throws Exception {
+        Scenario scenario = writeScenario();
+        ClockDefinition clock = new ClockDefinition(true, scenario.getStartMillis() + 3000, 1);
+        try (LocalCluster cluster = InProcessCluster.start(directory.resolve("cluster"), 3, scenario, clock);
+                GridClient client = GridClient.create(cluster.getClusterFile())) {
+            long rowMillis = client.getQueries().getClock().join().readingMillis() + 12_000;
+            String time = Instant.ofEpochMilli(rowMillis).toString();
+            writeOrders("%1$s,place,ev,night,buy,2,%2$s,%3$s,7,gold,\n", time);
+            String clusterOption = "--cluster=" + cluster.getClusterFilePath();
+            var fleet = CompletableFuture.runAsync(() -> runFleet(clusterOption, "first", time));
+            await().atMost(Duration.ofMinutes(1))
+                    .until(() -> client.getQueries().getClock().join().readingMillis() > rowMillis - 9000);
+            new ClusterMaintenance(client).pauseCluster();
+            await().atMost(Duration.ofMinutes(1))
+                    .until(() -> client.getQueries().getClock().join().readingMillis() > rowMillis + 500);
+
+            List<String> nodeIds = List.of("node-1", "node-2", "node-3");
+            for (String nodeId : nodeIds) {
+                cluster.stopNode(nodeId);
+            }
+            for (String nodeId : nodeIds) {
+                cluster.startNode(nodeId);
+            }
+            fleet.join();
+            runFleet(clusterOption, "second", time);
+
+            assertThat(client.getQueries().getDevice("ev").join().nextSequence())
+                    .isEqualTo(2);
+        }
+    }
+
+    @Test
+    void rowThatIsSentLateIsFollowedByTheLaterRowsOfItsOrder() throws Exception {
+        Scenario scenario = writeScenario();
+        ClockDefinition clock = new ClockDefinition(true, scenario.getStartMillis(), 1);
+        String time = Instant.ofEpochMilli(scenario.getStartMillis()).toString();
+        String placement = "%1$s,place,ev,night,buy,2,%2$s,%3$s,7,gold,\n";
+        String amendment = "%1$s,amend,ev,night,buy,1,%2$s,%3$s,7,gold,\n";
+        try (LocalCluster cluster = InProcessCluster.start(directory.resolve("cluster"), 3, scenario, clock);
+                GridClient client = GridClient.create(cluster.getClusterFile())) {
+            for (String insertedRow : List.of("", amendment.replace("buy,1", "buy,4"))) {
+                writeOrders(placement + insertedRow + amendment, time);
+                runFleet("--cluster=" + cluster.getClusterFilePath(), "output", time);
+            }
+
+            assertThat(client.getQueries().getDevice("ev").join().nextSequence())
+                    .isEqualTo(5);
+        }
+    }
+
+    /** {@code rowsFormat} takes the time, the start and the deadline. */
+    private void writeOrders(String rowsFormat, String time) throws IOException {
+        Files.writeString(
+                directory.resolve("scenario/orders.csv"), ORDERS_HEADER + rowsFormat.formatted(time, START, END));
     }
 
     @Test

@@ -10,6 +10,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.IntFunction;
+import java.util.function.ToLongFunction;
 import org.gridmarket.core.InvalidInputException;
 import org.gridmarket.core.Limits;
 import org.gridmarket.core.config.MarketParameters;
@@ -27,6 +28,7 @@ import org.gridmarket.protocol.NetworkCodec;
 import org.gridmarket.protocol.v1.DeviceStatement;
 import org.gridmarket.protocol.v1.ExplainOrderRequest;
 import org.gridmarket.protocol.v1.GetClockRequest;
+import org.gridmarket.protocol.v1.GetClockResponse;
 import org.gridmarket.protocol.v1.GetDeviceRequest;
 import org.gridmarket.protocol.v1.GetDeviceStatementRequest;
 import org.gridmarket.protocol.v1.ListDeviceEventsRequest;
@@ -59,9 +61,19 @@ public final class Queries {
     }
 
     public CompletableFuture<MarketClock> getClock() {
+        return readClock(GetClockResponse::getMarketMillis);
+    }
+
+    /** As {@link #getClock}, but a paused cluster's simulated clock reads the start of the pause, from which a restart resumes. */
+    public CompletableFuture<MarketClock> getTradingClock() {
+        return readClock(clock -> clock.getMarketMillis() - clock.getPausedMillis());
+    }
+
+    private CompletableFuture<MarketClock> readClock(ToLongFunction<GetClockResponse> toMarketMillis) {
         return routing.readFromAnyNode(new UnaryRequest<>(
                         token, RoutingServiceGrpc.getGetClockMethod(), GetClockRequest.getDefaultInstance()))
-                .thenApply(clock -> new MarketClock(clock.getMarketMillis(), clock.getSpeed(), System.nanoTime()));
+                .thenApply(clock ->
+                        new MarketClock(toMarketMillis.applyAsLong(clock), clock.getSpeed(), System.nanoTime()));
     }
 
     public CompletableFuture<ShardState> getShard(int shardId) {

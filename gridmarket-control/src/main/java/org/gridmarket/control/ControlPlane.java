@@ -59,6 +59,7 @@ public final class ControlPlane implements AutoCloseable {
     /** The node is paused until the control state's resume count exceeds this. */
     private volatile long pauseResumeCount = NOT_PAUSED;
 
+    private volatile long pauseStartNanos;
     private volatile boolean serving;
 
     private interface Step {
@@ -105,6 +106,9 @@ public final class ControlPlane implements AutoCloseable {
     /** Sets whether the node proposes no market entries and keeps its snapshots current, as an upgrade needs. */
     public synchronized void setPaused(boolean paused, long resumeCount) {
         if (resumeCount >= pauseResumeCount) {
+            if (paused && !isPaused()) {
+                pauseStartNanos = System.nanoTime();
+            }
             pauseResumeCount = paused ? resumeCount : NOT_PAUSED;
             applyPause();
         }
@@ -112,6 +116,13 @@ public final class ControlPlane implements AutoCloseable {
 
     public boolean isPaused() {
         return pauseResumeCount >= getView().getState().getResumeCount();
+    }
+
+    /** Returns the real time since the node was paused, or 0 if it is not paused. */
+    long getPausedMillis() {
+        return isPaused()
+                ? Duration.ofNanos(System.nanoTime() - pauseStartNanos).toMillis()
+                : 0;
     }
 
     /** Assigns a node's replicas to a spare, and returns before they have moved. It blocks. */

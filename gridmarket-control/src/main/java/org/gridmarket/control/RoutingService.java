@@ -90,9 +90,11 @@ public final class RoutingService extends RoutingServiceGrpc.RoutingServiceImplB
                     .asRuntimeException());
             return;
         }
+        var clock = control.getView().getClock();
         observer.onNext(GetClockResponse.newBuilder()
                 .setMarketMillis(millis.getAsLong())
-                .setSpeed(control.getView().getClock().speed())
+                .setSpeed(clock.speed())
+                .setPausedMillis(clock.simulated() ? (long) ((double) control.getPausedMillis() * clock.speed()) : 0)
                 .build());
         observer.onCompleted();
     }

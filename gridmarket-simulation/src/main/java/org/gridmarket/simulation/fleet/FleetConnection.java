@@ -73,7 +73,7 @@ final class FleetConnection implements AutoCloseable {
         MarketClock reading;
         try (GridClient probe = GridClient.create(ClientOptions.of(cluster).withTimeout(CONNECT_TIMEOUT))) {
             routing = Futures.await(probe.getQueries().getRoutingTable());
-            reading = Futures.await(probe.getQueries().getClock());
+            reading = Futures.await(probe.getQueries().getTradingClock());
         }
         for (NetworkNode node : scenario.getNetwork().getNodes()) {
             if (!routing.markets().containsKey(node.id())) {
@@ -88,7 +88,7 @@ final class FleetConnection implements AutoCloseable {
         totals = new EventTotals(SlotGrid.startingAt(
                 scenario.getStartMillis(), scenario.getParameters().getSlotMillis()));
         client = GridClient.create(ClientOptions.of(cluster).withTimeout(OUTAGE_TIMEOUT));
-        clock = new FleetClock(reading, client.getQueries()::getClock);
+        clock = new FleetClock(reading, client.getQueries()::getTradingClock);
     }
 
     GridClient getClient() {

@@ -46,8 +46,8 @@ public final class ReplayFleet extends Fleet {
     /** The market time of the last such decision. */
     private final Long2LongOpenHashMap lastDecisionMillisByKey = new Long2LongOpenHashMap();
 
-    /** The orders whose latest placement this run has sent, by {@link #computeOrderKey}. */
-    private final LongOpenHashSet placedOrderKeys = new LongOpenHashSet();
+    /** The orders for which this run has sent a row since their latest placement, by {@link #computeOrderKey}. */
+    private final LongOpenHashSet sentOrderKeys = new LongOpenHashSet();
 
     private boolean hasReadHistory;
     private volatile long startMillis;
@@ -125,8 +125,8 @@ public final class ReplayFleet extends Fleet {
         if (feederId == null) {
             skippedRows.accept(SkippedRows.describeUnknownDevice(row));
         } else if (connection.ownsMarket(feederId) && !matchEarlierCommand(row)) {
-            if (row.action() == Action.PLACE && !earlierCommandCounts.isEmpty()) {
-                placedOrderKeys.add(computeOrderKey(row));
+            if (!earlierCommandCounts.isEmpty()) {
+                sentOrderKeys.add(computeOrderKey(row));
             }
             connection.sendCommand(row, feederId, result -> handleResult(row, result));
         }
@@ -153,15 +153,15 @@ public final class ReplayFleet extends Fleet {
 
     /**
      * Matches by content, not by sequence, because another client may have used the device's sequences too. An equal command
-     * belongs to an earlier order with the same id if it precedes the row's time, or the order's placement in this run.
+     * belongs to an earlier order with the same id if it precedes the row's time, or a row of the order that this run has sent.
      */
     private boolean matchEarlierCommand(OrderRow row) {
         if (row.action() == Action.PLACE) {
-            placedOrderKeys.remove(computeOrderKey(row));
+            sentOrderKeys.remove(computeOrderKey(row));
         }
         long key = computeKey(row.toCommand(1));
         return earlierCommandCounts.containsKey(key)
-                && !placedOrderKeys.contains(computeOrderKey(row))
+                && !sentOrderKeys.contains(computeOrderKey(row))
                 && connection.toRealMillis(row.timeMillis() - lastDecisionMillisByKey.get(key))
                         <= MAX_CLOCK_ERROR_MILLIS
                 && earlierCommandCounts.addTo(key, -1) > 0;

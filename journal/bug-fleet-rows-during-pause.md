@@ -1,0 +1,9 @@
+# A `fleet` rerun repeated the rows that had become due in a pause
+
+- **Found by** an independent test of the [previous fix](bug-fleet-omits-cancel.md), which extended it from cancels to all actions.
+- **Showed:** after a pause, a stop and a start, a rerun sent 720 of 2,880 rows again. One device went from 10 kWh back to 40.
+- **Cause:** a simulated clock runs during a pause, but a restart resumes from the newest log stamp. The queued rows were decided before their time,
+  so a rerun took those decisions for an earlier file's.
+- **Fix:** a paused node reports the length of its pause, and the fleet's time stays at its start. A rerun that sends one row of an order also sends the later ones.
+- **Tests:** `FleetRerunTest.rowThatIsDueInAPauseBeforeARestartIsSentOnce` and `rowThatIsSentLateIsFollowedByTheLaterRowsOfItsOrder`. Both failed without the fix.
+- **Cost:** one field in `GetClockResponse`. Nodes of an earlier release lack it, so a row that is due in the pause of an upgrade can still be sent twice, followed by its order's later rows.
