@@ -4,6 +4,7 @@ import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.objects.Object2ObjectOpenHashMap;
+import java.time.Instant;
 import java.util.Map;
 import java.util.concurrent.atomic.LongAccumulator;
 import java.util.function.Consumer;
@@ -18,12 +19,16 @@ import org.gridmarket.scenario.Cursor;
 import org.gridmarket.scenario.OrderRow;
 import org.gridmarket.scenario.Scenario;
 import org.gridmarket.simulation.SkippedRows;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Sends a scenario's rows when the cluster's clock reaches them, and records the results. It keeps no state between
  * runs: it first reads the cluster's history, and omits the rows whose decisions are already there.
  */
 public final class ReplayFleet extends Fleet {
+    private static final Logger LOGGER = LoggerFactory.getLogger(ReplayFleet.class);
+
     /** With no end time, the longest real time that a fleet waits after its last row for the last deadline. */
     private static final long MAX_FINAL_WAIT_MILLIS = 300_000;
 
@@ -41,8 +46,8 @@ public final class ReplayFleet extends Fleet {
     /** The market time of the last such decision. */
     private final Long2LongOpenHashMap lastDecisionMillisByKey = new Long2LongOpenHashMap();
 
-    /** The orders whose latest placement this run has sent, by {@link #computeOrderKey}. */
-    private final LongOpenHashSet placedOrderKeys = new LongOpenHashSet();
+    /** The orders for which this run has sent a row since their latest placement, by {@link #computeOrderKey}. */
+    private final LongOpenHashSet sentOrderKeys = new LongOpenHashSet();
 
     private boolean hasReadHistory;
     private volatile long startMillis;
@@ -78,6 +83,10 @@ public final class ReplayFleet extends Fleet {
                     + Math.floorMod(-lastOrderMillis, scenario.getParameters().getSlotMillis());
             if (connection.computeRealMillisUntil(slotEndMillis) <= MAX_FINAL_WAIT_MILLIS) {
                 waitUntil(slotEndMillis);
+            } else if (connection.pollClock() < endMillis.get()) {
+                LOGGER.warn(
+                        "settlement.csv is not final: the last slot ends at {}, over five real minutes from now",
+                        Instant.ofEpochMilli(slotEndMillis));
             }
             operations.awaitCommits();
         }
@@ -116,8 +125,8 @@ public final class ReplayFleet extends Fleet {
         if (feederId == null) {
             skippedRows.accept(SkippedRows.describeUnknownDevice(row));
         } else if (connection.ownsMarket(feederId) && !matchEarlierCommand(row)) {
-            if (row.action() == Action.PLACE && !earlierCommandCounts.isEmpty()) {
-                placedOrderKeys.add(computeOrderKey(row));
+            if (!earlierCommandCounts.isEmpty()) {
+                sentOrderKeys.add(computeOrderKey(row));
             }
             connection.sendCommand(row, feederId, result -> handleResult(row, result));
         }
@@ -144,15 +153,15 @@ public final class ReplayFleet extends Fleet {
 
     /**
      * Matches by content, not by sequence, because another client may have used the device's sequences too. An equal command
-     * belongs to an earlier order with the same id if it precedes the row's time, or the order's placement in this run.
+     * belongs to an earlier order with the same id if it precedes the row's time, or a row of the order that this run has sent.
      */
     private boolean matchEarlierCommand(OrderRow row) {
         if (row.action() == Action.PLACE) {
-            placedOrderKeys.remove(computeOrderKey(row));
+            sentOrderKeys.remove(computeOrderKey(row));
         }
         long key = computeKey(row.toCommand(1));
         return earlierCommandCounts.containsKey(key)
-                && !placedOrderKeys.contains(computeOrderKey(row))
+                && !sentOrderKeys.contains(computeOrderKey(row))
                 && connection.toRealMillis(row.timeMillis() - lastDecisionMillisByKey.get(key))
                         <= MAX_CLOCK_ERROR_MILLIS
                 && earlierCommandCounts.addTo(key, -1) > 0;
