@@ -29,6 +29,8 @@ import org.gridmarket.simulation.fleet.ReplayFleet;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 @Timeout(180)
 class FleetRerunTest {
@@ -194,22 +196,26 @@ class FleetRerunTest {
         }
     }
 
-    @Test
-    void rowThatIsSentLateIsFollowedByTheLaterRowsOfItsOrder() throws Exception {
+    @ParameterizedTest
+    @CsvSource({"false, 5", "true, 4"})
+    void rowThatIsSentLateIsFollowedByTheLaterAmendmentsOfItsOrder(boolean endsWithCancel, long expectedSequence)
+            throws Exception {
         Scenario scenario = writeScenario();
         ClockDefinition clock = new ClockDefinition(true, scenario.getStartMillis(), 1);
         String time = Instant.ofEpochMilli(scenario.getStartMillis()).toString();
         String placement = "%1$s,place,ev,night,buy,2,%2$s,%3$s,7,gold,\n";
         String amendment = "%1$s,amend,ev,night,buy,1,%2$s,%3$s,7,gold,\n";
+        // A repeated cancel could remove a later order with the same id.
+        String lastRow = endsWithCancel ? "%1$s,cancel,ev,night,,,,,,,\n" : amendment;
         try (LocalCluster cluster = InProcessCluster.start(directory.resolve("cluster"), 3, scenario, clock);
                 GridClient client = GridClient.create(cluster.getClusterFile())) {
             for (String insertedRow : List.of("", amendment.replace("buy,1", "buy,4"))) {
-                writeOrders(placement + insertedRow + amendment, time);
+                writeOrders(placement + insertedRow + lastRow, time);
                 runFleet("--cluster=" + cluster.getClusterFilePath(), "output", time);
             }
 
             assertThat(client.getQueries().getDevice("ev").join().nextSequence())
-                    .isEqualTo(5);
+                    .isEqualTo(expectedSequence);
         }
     }
 

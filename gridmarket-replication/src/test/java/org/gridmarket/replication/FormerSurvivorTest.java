@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -23,11 +24,7 @@ class FormerSurvivorTest extends ClusterFixture {
         AtomicLong maxIndex = new AtomicLong(cluster.getStatus("c").appliedIndex() - 1);
         growGroupAndEmptySurvivor();
 
-        cluster.isolateNode("c");
-        cluster.startNodes("c");
-        dropEntries(
-                cluster.getNode("c"), append -> append.getPrevLogIndex() + append.getEntriesCount() > maxIndex.get());
-        cluster.reconnectNode("c");
+        startSurvivorUpTo(maxIndex);
         cluster.waitFor(() -> cluster.getStatus("c").appliedIndex() == maxIndex.get());
         assertThat(cluster.getStatus("c").members()).containsExactly("c");
         if (isRunRestarted) {
@@ -62,6 +59,43 @@ class FormerSurvivorTest extends ClusterFixture {
         cluster.startNodes("c");
 
         cluster.assertNoValueLost("c", "a", "b");
+    }
+
+    @Test
+    void doesNotRestoreTheLogOfPeersThatTheRecoveryReplaced() throws IOException {
+        startMembers();
+        cluster.callLeader(leader -> leader.appendValue("x".repeat(300_000)));
+        long oldIndex = cluster.getStatus(cluster.commitValues(1)).appliedIndex();
+        cluster.callLeader(leader -> leader.appendValue("y".repeat(300_000)));
+        cluster.assertNoValueLost("c");
+        cluster.stopNodes("a", "b", "c");
+        ReplicaDirectories.forceRecovery(cluster.getDirectory("c"), Instant.EPOCH);
+        cluster.startNodes("c", "d", "e");
+        cluster.changeMembers("c", "d", "e");
+        cluster.moveLeadership("d");
+        cluster.commitValues(3);
+        cluster.stopNodes("c");
+        cluster.emptyDisk("c");
+        startSurvivorUpTo(new AtomicLong(oldIndex));
+        cluster.waitFor(() -> cluster.getStatus("c").lastLogIndex() > 0);
+        cluster.stopNodes("c", "d", "e");
+
+        cluster.startNodes("a", "b", "c");
+        Conditions.pollCondition(
+                TestCluster.OPTIONS.electionTimeout().multipliedBy(10),
+                () -> cluster.findLeader().isPresent());
+
+        assertThat(cluster.findLeader()).isEmpty();
+        cluster.startNodes("d", "e");
+        cluster.assertNoValueLost("c", "d", "e");
+    }
+
+    private void startSurvivorUpTo(AtomicLong maxIndex) throws IOException {
+        cluster.isolateNode("c");
+        cluster.startNodes("c");
+        dropEntries(
+                cluster.getNode("c"), append -> append.getPrevLogIndex() + append.getEntriesCount() > maxIndex.get());
+        cluster.reconnectNode("c");
     }
 
     private boolean isSurvivorLeading() {

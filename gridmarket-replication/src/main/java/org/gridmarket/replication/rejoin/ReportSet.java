@@ -69,12 +69,18 @@ public final class ReportSet {
      */
     public boolean isSufficient() {
         if (listMembers().contains(nodeId)) {
-            return listMissingMembers().isEmpty();
+            return listMissingMembers().isEmpty() && !lacksRecoveredLog();
         }
         return Memberships.isQuorum(
                 getNewestMembership(),
                 member -> reports.getOrDefault(member, ProbeReport.getDefaultInstance())
                         .getRejoined());
+    }
+
+    /** Returns whether a member has seen a forced recovery that no reported log contains, so that the known membership may be obsolete. */
+    private boolean lacksRecoveredLog() {
+        RejoinTarget target = computeTarget();
+        return RecoveryEpochs.isInLaterEpoch(target.term(), target.position().term());
     }
 
     /** Returns the highest term and the most complete log among the members. Retired replicas do not count. */
@@ -116,6 +122,9 @@ public final class ReportSet {
     public String describeWait() {
         if (listMembers().isEmpty()) {
             return "a peer that has this group's log";
+        }
+        if (listMissingMembers().isEmpty() && lacksRecoveredLog()) {
+            return "a peer that has the log of the last forced recovery";
         }
         return listMembers().contains(nodeId)
                 ? "rejoin reports from " + listMissingMembers()

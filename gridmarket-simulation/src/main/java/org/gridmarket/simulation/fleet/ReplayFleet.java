@@ -2,7 +2,7 @@ package org.gridmarket.simulation.fleet;
 
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.objects.Object2ObjectOpenHashMap;
 import java.time.Instant;
 import java.util.Map;
@@ -46,8 +46,8 @@ public final class ReplayFleet extends Fleet {
     /** The market time of the last such decision. */
     private final Long2LongOpenHashMap lastDecisionMillisByKey = new Long2LongOpenHashMap();
 
-    /** The orders for which this run has sent a row since their latest placement, by {@link #computeOrderKey}. */
-    private final LongOpenHashSet sentOrderKeys = new LongOpenHashSet();
+    /** The action of the first row that this run has sent since each order's latest placement, by {@link #computeOrderKey}. */
+    private final Long2ObjectOpenHashMap<Action> sentActionsByOrderKey = new Long2ObjectOpenHashMap<>();
 
     private boolean hasReadHistory;
     private volatile long startMillis;
@@ -126,7 +126,7 @@ public final class ReplayFleet extends Fleet {
             skippedRows.accept(SkippedRows.describeUnknownDevice(row));
         } else if (connection.ownsMarket(feederId) && !matchEarlierCommand(row)) {
             if (!earlierCommandCounts.isEmpty()) {
-                sentOrderKeys.add(computeOrderKey(row));
+                sentActionsByOrderKey.putIfAbsent(computeOrderKey(row), row.action());
             }
             connection.sendCommand(row, feederId, result -> handleResult(row, result));
         }
@@ -157,14 +157,20 @@ public final class ReplayFleet extends Fleet {
      */
     private boolean matchEarlierCommand(OrderRow row) {
         if (row.action() == Action.PLACE) {
-            sentOrderKeys.remove(computeOrderKey(row));
+            sentActionsByOrderKey.remove(computeOrderKey(row));
         }
         long key = computeKey(row.toCommand(1));
         return earlierCommandCounts.containsKey(key)
-                && !sentOrderKeys.contains(computeOrderKey(row))
+                && !isInvalidatedBySentRow(row)
                 && connection.toRealMillis(row.timeMillis() - lastDecisionMillisByKey.get(key))
                         <= MAX_CLOCK_ERROR_MILLIS
                 && earlierCommandCounts.addTo(key, -1) > 0;
+    }
+
+    /** An amendment revives no order, and a cancel that followed it again could remove a later order with the same id. */
+    private boolean isInvalidatedBySentRow(OrderRow row) {
+        Action sentAction = sentActionsByOrderKey.get(computeOrderKey(row));
+        return sentAction == Action.PLACE || (sentAction != null && row.action() == Action.AMEND);
     }
 
     private static long computeOrderKey(OrderRow row) {
