@@ -9,3 +9,5 @@
 - **Cost:** one field in `GetClockResponse`. Nodes of an earlier release lack it, so a row that is due in the pause of an upgrade can still be sent twice, followed by its order's later rows.
 - **Regression:** at first a late amendment also repeated a decided cancel, which an independent test saw remove a later order with the same id. Only a sent placement
   does so now. The second test's case with a cancel failed before that.
+- **Regression:** the same test left one node paused, and the fleet, which read only that node's clock, sent nothing. After a paused reading the client now asks the next node.
+  `TradingClockTest` failed without that.

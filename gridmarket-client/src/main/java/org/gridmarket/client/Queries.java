@@ -66,7 +66,13 @@ public final class Queries {
 
     /** As {@link #getClock}, but a paused cluster's simulated clock reads the start of the pause, from which a restart resumes. */
     public CompletableFuture<MarketClock> getTradingClock() {
-        return readClock(clock -> clock.getMarketMillis() - clock.getPausedMillis());
+        return readClock(clock -> {
+            if (clock.getPausedMillis() > 0) {
+                // The other nodes may trade.
+                routing.selectNextNode();
+            }
+            return clock.getMarketMillis() - clock.getPausedMillis();
+        });
     }
 
     private CompletableFuture<MarketClock> readClock(ToLongFunction<GetClockResponse> toMarketMillis) {

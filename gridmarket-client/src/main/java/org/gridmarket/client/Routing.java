@@ -93,6 +93,11 @@ final class Routing {
         return RetryingCall.start(connections, anyNode, request, ANY_NODE_ATTEMPT_TIMEOUT);
     }
 
+    /** Directs later calls for any node to the next one. */
+    void selectNextNode() {
+        anyNode.reportFailure(anyNode.findAddress());
+    }
+
     <Q, R> CompletableFuture<R> callAnyNode(UnaryRequest<Q, R> request) {
         return RetryingCall.start(connections, anyNode, request, connections.getOptions().timeout);
     }
