@@ -15,3 +15,5 @@
   `merge` takes the latest results that cover the decisions, and otherwise exits with 2. A refusal alone would also fail concurrent runs that end a moment apart.
 - **Tests:** `FleetCommandTest.mergedPartitionsHaveTheFillsOfAMovedFeeder`, which was an expected failure, and two cases of `ResultMergerTest`.
 - **Cost:** a sender of moved feeders reads and stores each recorder's history at its end, and waits up to 10 minutes for their shards. A failed copy is a warning.
+- **Regression:** an independent test stopped a sender while its moved feeder's shard was down. It failed after it had written its files, and left no `partition.json`.
+  It now reads that shard first. `FleetRerunTest.stopWritesNoFileWhileTheShardOfAMovedFeederIsDown` failed without that.

@@ -1,6 +1,7 @@
 package org.gridmarket.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 import static org.gridmarket.cli.TestCommandLine.runCommand;
 
@@ -13,6 +14,8 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
 import org.gridmarket.client.GridClient;
 import org.gridmarket.control.rebalancing.MarketMover;
 import org.gridmarket.core.fixture.ExpectedFailure;
@@ -217,6 +220,36 @@ class FleetRerunTest {
             assertThat(client.getQueries().getDevice("ev").join().nextSequence())
                     .isEqualTo(expectedSequence);
         }
+    }
+
+    @Test
+    void stopWritesNoFileWhileTheShardOfAMovedFeederIsDown() throws Exception {
+        Scenario scenario = writeScenario();
+        ClockDefinition clock = new ClockDefinition(true, scenario.getStartMillis(), 1);
+        try (LocalCluster cluster = InProcessCluster.start(directory.resolve("cluster"), 6, scenario, clock);
+                GridClient client = GridClient.create(cluster.getClusterFile())) {
+            runCommand(0, "cluster", "move", "f", "--to-shard=2", "--cluster=" + cluster.getClusterFilePath());
+            writeOrders("%1$s,place,ev,night,buy,2,%2$s,%3$s,7,gold,\n", "2030-01-15T17:00:00Z");
+            try (ReplayFleet fleet = new ReplayFleet(
+                    cluster.getClusterFile(),
+                    Scenario.open(directory.resolve("scenario")),
+                    new Partition(1, 2),
+                    row -> {})) {
+                FutureTask<Long> run = new FutureTask<>(
+                        () -> fleet.runUntil(Instant.parse(END).toEpochMilli(), directory.resolve("output")));
+                new Thread(run).start();
+                await().atMost(Duration.ofMinutes(1))
+                        .until(() -> client.getQueries().getDevice("ev").join().nextSequence() == 2);
+                for (String nodeId : List.of("node-4", "node-5", "node-6")) {
+                    cluster.stopNode(nodeId);
+                }
+
+                fleet.requestStop();
+
+                assertThatThrownBy(run::get).isInstanceOf(ExecutionException.class);
+            }
+        }
+        assertThat(directory.resolve("output/fills.csv")).doesNotExist();
     }
 
     /** {@code rowsFormat} takes the time, the start and the deadline. */

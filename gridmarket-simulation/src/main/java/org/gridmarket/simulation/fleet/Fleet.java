@@ -48,11 +48,13 @@ public abstract sealed class Fleet implements AutoCloseable permits ReplayFleet,
         try (ResultRecorder recorder = new ResultRecorder(outputDirectory)) {
             tradeUntilEnd(recorder::addEvent);
             connection.awaitFinalSlots();
+            // This read can fail, so it precedes the files.
+            Map<Integer, Long> requiredPositions = connection.readRequiredPositions();
             long rowCount = recorder.writeFiles(connection);
             if (connection.getPartition().count() == 1) {
                 PartitionManifest.deleteFile(outputDirectory);
             } else {
-                writeMergeInputs(recorder.getRecordedPositions(), outputDirectory);
+                writeMergeInputs(recorder.getRecordedPositions(), requiredPositions, outputDirectory);
             }
             return rowCount;
         }
@@ -62,10 +64,10 @@ public abstract sealed class Fleet implements AutoCloseable permits ReplayFleet,
      * Writes the manifest, and a copy of the results of each partition whose shards decided this partition's commands, because
      * that partition may have ended first. A shard's settlement cannot be split by feeder.
      */
-    private void writeMergeInputs(Map<Integer, Long> recordedPositions, Path outputDirectory)
+    private void writeMergeInputs(
+            Map<Integer, Long> recordedPositions, Map<Integer, Long> requiredPositions, Path outputDirectory)
             throws InterruptedException {
         Partition partition = connection.getPartition();
-        Map<Integer, Long> requiredPositions = connection.readRequiredPositions();
         Set<Partition> recorders =
                 requiredPositions.keySet().stream().map(partition::findRecorder).collect(Collectors.toSet());
         recorders.forEach(other -> PartitionManifest.deleteFile(resolveCopyDirectory(outputDirectory, other)));

@@ -161,7 +161,9 @@ final class FleetConnection implements AutoCloseable {
     }
 
     /** Returns {@link #requiredPositionsByShardId} once it includes every command that has been decided. */
-    Map<Integer, Long> readRequiredPositions() {
+    Map<Integer, Long> readRequiredPositions() throws InterruptedException {
+        client.awaitIdle();
+        rethrowFailure();
         RoutingTable table = Futures.await(client.getQueries().getRoutingTable());
         awaitPastEvents(feederIds.stream()
                 .map(table::getShardId)
