@@ -17,6 +17,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import org.gridmarket.client.GridClient;
+import org.gridmarket.client.RoutingTable;
 import org.gridmarket.control.rebalancing.MarketMover;
 import org.gridmarket.core.fixture.ExpectedFailure;
 import org.gridmarket.core.network.Direction;
@@ -228,20 +229,31 @@ class FleetRerunTest {
         ClockDefinition clock = new ClockDefinition(true, scenario.getStartMillis(), 1);
         try (LocalCluster cluster = InProcessCluster.start(directory.resolve("cluster"), 6, scenario, clock);
                 GridClient client = GridClient.create(cluster.getClusterFile())) {
-            runCommand(0, "cluster", "move", "f", "--to-shard=2", "--cluster=" + cluster.getClusterFilePath());
+            RoutingTable table = client.getQueries().getRoutingTable().join();
+            int sourceId = table.getShardId("f");
+            // Odd and even shards are in different cells.
+            int destinationId = sourceId % 2 + 1;
+            runCommand(
+                    0,
+                    "cluster",
+                    "move",
+                    "f",
+                    "--to-shard",
+                    destinationId,
+                    "--cluster=" + cluster.getClusterFilePath());
             writeOrders("%1$s,place,ev,night,buy,2,%2$s,%3$s,7,gold,\n", "2030-01-15T17:00:00Z");
             try (ReplayFleet fleet = new ReplayFleet(
                     cluster.getClusterFile(),
                     Scenario.open(directory.resolve("scenario")),
-                    new Partition(1, 2),
+                    new Partition(sourceId, 6),
                     row -> {})) {
                 FutureTask<Long> run = new FutureTask<>(
                         () -> fleet.runUntil(Instant.parse(END).toEpochMilli(), directory.resolve("output")));
                 new Thread(run).start();
                 await().atMost(Duration.ofMinutes(1))
                         .until(() -> client.getQueries().getDevice("ev").join().nextSequence() == 2);
-                for (String nodeId : List.of("node-4", "node-5", "node-6")) {
-                    cluster.stopNode(nodeId);
+                for (int number = 3 * destinationId - 2; number <= 3 * destinationId; number++) {
+                    cluster.stopNode("node-" + number);
                 }
 
                 fleet.requestStop();
