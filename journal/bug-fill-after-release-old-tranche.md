@@ -41,3 +41,6 @@ The table compares what the queued order paid in 400 random cancels of one to th
 | Only those that await a round | 75 | 44 | £8.81 |
 | All later slots | 109 | 41 | £20.80 |
 | All freed rows (the fix) | 158 | 4 | £0.20 |
+
+With holdback, rents and up to six more feeders, the fix made 79 of 200 such orders cheaper, by £33.66, and 13 dearer, by £4.91.
+On a cluster, the 12 kWh of the first report cost £1.76. They cost £2.79 to £3.55 before this fix, and £1.46 to £1.66 without any deferral. That difference was not traced.

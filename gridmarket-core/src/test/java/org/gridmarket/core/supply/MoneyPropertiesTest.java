@@ -16,6 +16,7 @@ import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.gridmarket.core.config.Parameter;
+import org.gridmarket.core.fixture.ExpectedFailure;
 import org.gridmarket.core.fixture.GridBuilder;
 import org.gridmarket.core.fixture.RecordedEvent;
 import org.gridmarket.core.fixture.TestGrid;
@@ -323,6 +324,12 @@ class MoneyPropertiesTest {
                     .isBetween(-computeRounding(), computeRounding() + maxExcess);
         }
         grid.finishAudit();
+    }
+
+    @Test
+    @ExpectedFailure("a release that still lacks depth after its timeout of 3 s is refunded on its feeder's slice")
+    void releaseThatNeedsSeveralRoundsIsRefundedTheMeritOrderCost() {
+        homeThatTradesAlonePaysAndIsRefundedTheMeritOrderCost(20_737);
     }
 
     private void buildGrid(long seed, int newMinFeederWatts) {
