@@ -44,3 +44,4 @@ The table compares what the queued order paid in 400 random cancels of one to th
 
 With holdback, rents and up to six more feeders, the fix made 79 of 200 such orders cheaper, by £33.66, and 13 dearer, by £4.91.
 On a cluster, the 12 kWh of the first report cost £1.76. They cost £2.79 to £3.55 before this fix, and £1.46 to £1.66 without any deferral. That difference was not traced.
+In 300 simulated deratings just after a cancel, half of them on slow links, the change was effective after a mean of 1.9 s and at most 7.25 s. Without any deferral, those were 1.6 s and 2.75 s.

@@ -16,6 +16,7 @@ import org.gridmarket.core.fixture.TestGrid;
 import org.gridmarket.core.fixture.TestOrder;
 import org.gridmarket.core.market.Operation;
 import org.gridmarket.core.network.BaseLoad;
+import org.gridmarket.core.order.EventType;
 import org.gridmarket.core.order.ServiceLevel;
 import org.gridmarket.core.order.Side;
 import org.gridmarket.core.pricing.Tranche;
@@ -217,6 +218,31 @@ class QueuedFillPriceTest {
 
         assertThat(grid.sumEnergyWh("a")).isEqualTo(5000);
         grid.finishAudit();
+    }
+
+    @Test
+    void deratingJustAfterACompleteReleaseCurtailsNoBronzeThatFits() {
+        assertDeratingAfterACancelCurtailsNoBronze(500_000);
+    }
+
+    @Test
+    @ExpectedFailure("a parent counts a cancelled fill whose release waits for depth as sold at its level")
+    void deratingWhileAReleaseWaitsCurtailsNoBronzeThatFits() {
+        assertDeratingAfterACancelCurtailsNoBronze(10_000);
+    }
+
+    private void assertDeratingAfterACancelCurtailsNoBronze(int lowPriceWatts) {
+        buildCongestedSubstation(3, createSupply(lowPriceWatts));
+        grid.place("c", buy(7500).withPower(15_000).withLevel(ServiceLevel.GOLD));
+        grid.runTicks(40);
+        grid.place("a", buy(2500).withPower(5000).withLevel(ServiceLevel.BRONZE));
+        grid.runTicks(40);
+
+        grid.cancel("c");
+        grid.setLimits("substation", 8000, 20_000);
+        grid.runTicks(40);
+
+        assertThat(grid.listEvents("a")).extracting(RecordedEvent::type).doesNotContain(EventType.CURTAILED);
     }
 
     /** It also takes 7 ticks if the headroom returns at once. */
