@@ -5,6 +5,11 @@ import static org.gridmarket.protocol.change.ChangeTickets.createTicket;
 
 import java.util.List;
 import java.util.Set;
+import java.util.stream.LongStream;
+import org.gridmarket.core.fixture.ExpectedFailure;
+import org.gridmarket.core.network.Direction;
+import org.gridmarket.core.network.ScheduledLimit;
+import org.gridmarket.core.view.StoredPeriods;
 import org.gridmarket.protocol.v1.ApplyOperationsResponse;
 import org.gridmarket.protocol.v1.ChangeLedgerState;
 import org.gridmarket.protocol.v1.ChangeRecord;
@@ -135,6 +140,35 @@ class ChangeLedgerTest {
     }
 
     @Test
+    void missingChangeTimesLeaveRecordedTimesUnchanged() {
+        execute(createTicket(1, 1000), createLimit("f", 10, 19));
+
+        ledger.addMissingChangeTimes(
+                new StoredPeriods(
+                        "f", List.of(), List.of(), List.of(new ScheduledLimit(Direction.IMPORT, 10, 30, 1)), false),
+                10,
+                5000);
+
+        assertThat(ledger.listChangedParts(createRowTicket(2, 1001), createLimit("f", 0, 39)))
+                .isEqualTo(createLimit("f", 20, 29));
+        assertThat(ledger.listChangedParts(createRowTicket(2, 5000), createLimit("f", 0, 39)))
+                .isEqualTo(createLimit("f", 20, 29));
+        assertThat(ledger.listChangedParts(createRowTicket(2, 5001), createLimit("f", 0, 39)))
+                .isEmpty();
+    }
+
+    @Test
+    void subjectsOfStoredPeriodsCoverNoGap() {
+        List<Long> startsMillis =
+                LongStream.range(0, 200).mapToObj(index -> 20 * index).toList();
+
+        assertThat(ChangeSubjects.listSubjects(new StoredPeriods("g", List.of(), startsMillis, List.of(), false), 10))
+                .allMatch(subject -> subject.getLast() == subject.getFirst() + 9)
+                .extracting(ChangeSubject::getFirst)
+                .isEqualTo(startsMillis);
+    }
+
+    @Test
     void loneSubjectThatAnEarlierReleaseLoadedSupersedesNoRow() {
         assertThat(listProtectedSubjects(createLegacyRecord(LOADER_ID, 1, 3, SUPPLY)))
                 .isEmpty();
@@ -155,6 +189,13 @@ class ChangeLedgerTest {
     void loadOfAnEarlierReleaseSupersedesAnEarlierRow() {
         assertThat(listProtectedSubjects(LOAD_MILLIS - 1, createLegacyRecord(LOADER_ID, 1, 6, FIRST_FORECAST, SUPPLY)))
                 .containsExactly(FIRST_FORECAST, SUPPLY);
+    }
+
+    @Test
+    @ExpectedFailure("0.1.0 stored no row times, so a repeated load equals an operator's change")
+    void repeatedLoadOfAnEarlierReleaseSupersedesNoEditedRow() {
+        assertThat(listProtectedSubjects(createLegacyRecord(LOADER_ID, 1, 2, FIRST_FORECAST, SUPPLY)))
+                .isEmpty();
     }
 
     @Test
