@@ -10,38 +10,23 @@
 - **Cost.** Such a fill waits for one round.
 - **On a cluster,** the original script's buy now pays £0.43.
 
-## A cancel on another feeder
+## Open: a cancel on another feeder
 
 A second test put the two homes on sibling feeders below a congested substation, and the buyer paid up to £2.00 instead of £0.20.
 
 - The substation grants the freed headroom at once, but the new level needs a round through the supply point. Between shards the grant arrives first.
 - A release executes in parts. The buyer can take the first part's headroom at the price of that moment, although the pending rest will lower it.
 
-- **Fix.** If a feeder's trades since its last round and its waiting releases reach a better tranche, it keeps the freed allowance until the round has ended
-  (`DeferredReturns`). The new level has then passed the common parent before the grant. To the parent this equals a slow link.
-- **Test.** `QueuedFillPriceTest.orderThatTakesHeadroomFromAnotherFeedersCancelPaysTheTrancheAfterIt` was an expected failure. Its random variant
-  passed 400 seeds, and 15 of its 40 fail without the fix.
-- **Cost.** That headroom is idle for the rounds, at most 6 s or 30 s of market time. A derating that needs it waits as long, unless it orders a curtailment: on slow links one was effective after about 3.25 s instead of 1.25 s.
-  While a third feeder was cut off, the order was filled 2.25 s later. A feeder's snapshot has three more fields.
-- **Limit.** The running slot starts no wait, because its energy perishes. An order there can still pay the tranche from before the cancel. A test of that is an expected failure.
+`QueuedFillPriceTest.orderThatTakesHeadroomFromAnotherFeedersCancelPaysTheTrancheAfterIt` is an expected failure. So is
+`orderTakesTheCheapestOfTheSlotsThatAnotherFeedersCancelFrees`: if one cancel frees two slots, the dearer one can return while the other's release waits for a round.
 
-## The deferred return made an order book a dearer slot
+### Deferring the return failed, and was undone
 
-An independent test of prices found that the fix decided row by row. When one cancel freed two slots, the one without an edge returned first, and a queued order booked it even if it was dearer.
+| Attempt | Result |
+|---|---|
+| A feeder keeps a row's freed allowance until the round has announced the better tranche, for at most 6 s | It fixed a single later slot. With two slots, an independent test of prices found that the dear one returned first and was booked: £2.79 to £3.55 instead of £1.46 to £1.60 |
+| All freed rows of a direction wait together | Of 400 simulated cancels, 158 were cheaper than without deferral and 4 dearer. A second independent test found that it missed the rows in which the feeder has a queue: £2.78 instead of £0.44 to £0.60 |
+| It also covers those rows | That test's cases on one feeder passed on a cluster, but not cancels on two feeders. No other tests were run |
 
-- **Fix.** While a row awaits its round, the feeder also keeps the other rows of that direction in which its floor has fallen, including the running slot's. Other recalls do not wait.
-- **Test.** All four cases of `QueuedFillPriceTest.orderTakesTheCheapestOfTheSlotsThatAnotherFeedersCancelFrees` fail without it.
-- **Cost.** The running slot's freed headroom can be idle for those rounds too.
-- **Limit.** A separate cancel on another feeder still returns first, and a queued order books what arrives first.
-
-The table compares what the queued order paid in 400 random cancels of one to three slots with an engine that defers nothing. It counts differences above 2p.
-
-| Rows that wait | Cheaper | Dearer | Sum of the dearer amounts |
-|---|---|---|---|
-| Only those that await a round | 75 | 44 | £8.81 |
-| All later slots | 109 | 41 | £20.80 |
-| All freed rows (the fix) | 158 | 4 | £0.20 |
-
-With holdback, rents and up to six more feeders, the fix made 79 of 200 such orders cheaper, by £33.66, and 13 dearer, by £4.91.
-On a cluster, the 12 kWh of the first report cost £1.76. They cost £2.79 to £3.55 before this fix, and £1.46 to £1.66 without any deferral. That difference was not traced.
-In 300 simulated deratings just after a cancel, half of them on slow links, the change was effective after a mean of 1.9 s and at most 7.25 s. Without any deferral, those were 1.6 s and 2.75 s.
+The deferral also delayed deratings. In 300 simulations, half of them on slow links, the slowest was effective after 7.25 s instead of 2.75 s.
+`orderTakesTheCheapSlotThatAnotherFeederFreesFirst` and `cancelOfTwoSlotsReturnsCheapHeadroomWithTheDearSlot` fail with the first attempt, and one case of each with the second.

@@ -40,7 +40,6 @@ final class Book {
     final FeederSlices slices;
     final DepthWait depthWait = new DepthWait(this);
     final DepthWait releaseWait = new DepthWait(this);
-    final DeferredReturns deferredReturns = new DeferredReturns(this);
     final ReleaseCredits releaseCredits = new ReleaseCredits();
     final DeliveredFloors deliveredFloors = new DeliveredFloors();
     final TrimmedFills trimmedFills = new TrimmedFills();
@@ -237,7 +236,6 @@ final class Book {
         slices.closeSlot();
         depthWait.closeSlot();
         releaseWait.closeSlot();
-        deferredReturns.closeSlot();
         releaseCredits.closeSlot(horizon.toEpochSlot(0));
         Bits.shiftDown(changedRows, Horizon.ROWS_PER_SLOT);
         Bits.shiftDown(urgentRows, Horizon.ROWS_PER_SLOT);
@@ -272,7 +270,6 @@ final class Book {
         if (codec.getVersion() > 2) {
             releaseWait.transfer(codec);
         }
-        deferredReturns.transfer(codec);
         releaseCredits.transfer(codec);
         deliveredFloors.transfer(codec);
         trimmedFills.transfer(codec);

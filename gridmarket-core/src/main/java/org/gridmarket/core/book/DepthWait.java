@@ -19,7 +19,7 @@ import org.gridmarket.core.time.ShardClock;
  * tranche's price while other feeders hold better depth. After a timeout, or while the root is unreachable, they trade at that price.
  */
 final class DepthWait {
-    static final int TIMEOUT_MILLIS = 3000;
+    private static final int TIMEOUT_MILLIS = 3000;
 
     /** On a fast clock, a wait that begins at the gate must end before its slot starts. See journal/supply-depth.md. */
     static final int MARKET_TIMEOUT_MILLIS = 90_000;

@@ -3,7 +3,6 @@ package org.gridmarket.core.book;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
-import java.util.Set;
 import org.gridmarket.core.allowance.Allocator;
 import org.gridmarket.core.allowance.Boundary;
 import org.gridmarket.core.allowance.Link;
@@ -250,12 +249,8 @@ public final class Feeder implements Allocator {
         ShardClock clock = horizon.getClock();
         closer.expireOrders(clock.getMarketMillis() / 1000);
         book.fillCloser.closeFills(trader, clock.getMarketMillis() / 1000);
-        Set<Direction> awaitingDirections = book.deferredReturns.findAwaitingDirections(book.urgentRows);
         for (int row = book.urgentRows.nextSetBit(0); row >= 0; row = book.urgentRows.nextSetBit(row + 1)) {
-            boolean urgent = !book.boundary.allowsRelief(row, this) || book.boundary.isAncestorOverloaded(row);
-            if (!book.deferredReturns.deferReturn(row, urgent, awaitingDirections)) {
-                book.boundary.releaseUnused(row, book.positions.getFloor(row));
-            }
+            book.boundary.releaseUnused(row, book.positions.getFloor(row));
             curveBuilder.publishPosition(row);
             if (book.boundary.mustCurtailBelowZero(row)) {
                 // The order may rest on an outdated figure, and the parent must then cut elsewhere.
@@ -266,7 +261,6 @@ public final class Feeder implements Allocator {
             }
         }
         book.urgentRows.clear();
-        book.deferredReturns.addRowsTo(book.urgentRows);
         book.slices.report();
         if (canBuildCurves()) {
             curveTimer.start(book.orders.getQueuedCount());

@@ -155,24 +155,6 @@ public final class FeederSlices {
         return suspendedSlots.get(slot);
     }
 
-    /** Returns whether the feeder's trades since its last round and its waiting releases give {@code row} a better tranche than the level's. */
-    public boolean isLevelOutdated(int row) {
-        int slot = Horizon.toSlot(row);
-        if (!hasEdges(slot) || boundary.isRoot()) {
-            return false;
-        }
-        Direction direction = Horizon.toDirection(row);
-        long waitingWh =
-                waitingReleases.sumDemandsWh(horizon.toEpochSlot(slot), direction.getOpposite(), () -> Long.MAX_VALUE);
-        long importWh = getBalancedWh(slot) - reportedWh[slot] - direction.getSign() * waitingWh;
-        SupplySlice slice = getSlice(slot);
-        return direction.getSign() * (slice.findTrancheAfter(importWh) - slice.findLevelTranche()) < 0;
-    }
-
-    public boolean isRoundOpen(int slot) {
-        return signal.round().isPreparing(horizon.toEpochSlot(slot));
-    }
-
     /** Returns whether the feeder has a share of the supply, which a new one gets from its first round. */
     public boolean hasShare() {
         return signal.share() > 0;
