@@ -10,7 +10,13 @@
 - **Rejected.** The time of the last evicted record. It is no bound for a market that has moved in, or for a value that 55f484b took over from 1a2d0ab.
 - **Tests.** `UpgradeTest.valueWithoutAChangeRecordSupersedesARowFromBeforeTheUpgrade`, which fails without the fix, and two cases of `ChangeLedgerTest`.
   The original case now sells 4.8 kW from either release, and the load names both rows and exits with 1.
-- **Cost.** A loaded value without a record looks like an operator's. A row from before the pause that differs from it is skipped with a warning until it gets
-  a later time. A limit or a margin gives that warning even if it is equal.
+- **Regression.** An independent test of reloads found that the fix also skipped due rows of an unchanged scenario: 24.65 kW sold under a derating to 5 kW,
+  and a wind drop had no effect. An inferred time is now stored apart from the recorded ones, and supersedes only a row that could lift a restriction
+  (`Relaxations`). That case now sells 3.4 kW. `UpgradeTest.assertOnlyRestrictionsApply` covers it; it was not run without the repair.
+- **Cost.** A loaded value without a record looks like an operator's. A row from before the pause that relaxes it, or changes a base load, is skipped with a warning
+  until it gets a later time (expected failure `dueRowMayRaiseAnUnrecordedLimitOfAnEarlierRow`). A row that restricts undoes an operator's unrecorded relaxation without one.
+- **Open.** On 55f484b a market left a shard, was changed, lost that record by eviction and returned. The first shard's older record then hides the change, and a rerun
+  undoes it (`staleRecordOfAReturnedMarketAllowsNoRelaxingRow`). No fix was tried: a record does not say whether it precedes the return, and ignoring the records
+  of every moved market would skip more due rows.
 - **Limit.** A change that left neither a record nor a value is still undone: a removed limit, a margin of 0, and on 1a2d0ab a base load of 0, which it stores
   like a gap. By reading, a market that is between two shards in the final snapshots has only its records.

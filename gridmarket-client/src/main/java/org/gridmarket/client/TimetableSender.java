@@ -107,6 +107,7 @@ final class TimetableSender {
         }
         return operation instanceof Operation.SetLimit limit
                 ? Stream.of(Direction.values())
+                        .filter(direction -> limit.getWatts(direction) != ScheduledLimit.UNCHANGED)
                         .flatMap(direction -> selectLimits(limit, direction, subjects, isInside))
                         .toList()
                 : List.of();

@@ -74,7 +74,7 @@ public final class Timetable {
                     + Instant.ofEpochMilli(limit.endMillis());
         }
         return "market '" + operation.marketId() + "': " + value
-                + " is not applied, because it has been changed since the row's time";
+                + " is not applied, because it has been changed since the row's time, or may have been before an upgrade";
     }
 
     private static String describeStarts(List<Long> startsMillis) {

@@ -3,6 +3,7 @@ package org.gridmarket.shard;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.List;
+import java.util.Objects;
 import org.gridmarket.core.InvalidInputException;
 import org.gridmarket.core.market.MarketShard;
 import org.gridmarket.core.market.Operation;
@@ -31,6 +32,9 @@ final class OperationExecutor {
 
     private static final String LOCKED_MESSAGE =
             "a relief trade has locked an order of a device that the operation removes";
+
+    private static final String UNRECORDED_MESSAGE =
+            "the row did not execute, because it could lift a restriction that has no change record from before the upgrade";
 
     private final MarketShard markets;
     private final ShardHandoff handoff;
@@ -99,10 +103,14 @@ final class OperationExecutor {
                                 slotMillis)
                         : subjects;
                 String conflict = batch.hasTicket() ? findConflict(batch.getTicket(), overwritten) : null;
-                if (conflict != null) {
+                List<ChangeSubject> unrecorded = batch.getTicket().getFromTimetable() && !overwritten.isEmpty()
+                        ? changes.listUnrecordedParts(batch.getTicket(), listRelaxedSubjects(operation, slotMillis))
+                        : List.of();
+                if (conflict != null || !unrecorded.isEmpty()) {
                     return result.setSuperseded(true)
-                            .setError(conflict)
+                            .setError(Objects.requireNonNullElse(conflict, UNRECORDED_MESSAGE))
                             .addAllChangedSubjects(changes.listChangedParts(batch.getTicket(), overwritten))
+                            .addAllChangedSubjects(unrecorded)
                             .build();
                 }
                 if (!markets.apply(operation)) {
@@ -117,6 +125,12 @@ final class OperationExecutor {
             result.setAppliedCount(result.getAppliedCount() + 1);
         }
         return result.build();
+    }
+
+    private List<ChangeSubject> listRelaxedSubjects(Operation operation, long slotMillis) {
+        return operation instanceof Operation.OnMarket change
+                ? ChangeSubjects.listSubjects(markets.getQueries().getRelaxedPeriods(change), slotMillis)
+                : List.of();
     }
 
     private @Nullable String findConflict(ChangeTicket ticket, List<ChangeSubject> subjects) {

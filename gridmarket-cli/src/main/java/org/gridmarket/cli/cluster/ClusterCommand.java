@@ -257,7 +257,8 @@ public final class ClusterCommand {
             }
             if (loader.hasOmissions()) {
                 output.println(
-                        "The rows that the warnings name were not applied, because their values have been changed since."
+                        "The rows that the warnings name were not applied, because their values have been changed since,"
+                                + " or may have been before an upgrade."
                                 + " All other rows were. Set those values with 'gridmarket base-load', 'supply', 'limit' or 'margin',"
                                 + " give the rows a later time that has passed, or remove them.");
                 return false;

@@ -160,6 +160,11 @@ public final class ShardQueries {
                 capacity.getMarginWatts() != 0);
     }
 
+    /** Returns the periods in which {@code operation} could lift a restriction. */
+    public StoredPeriods getRelaxedPeriods(Operation.OnMarket operation) {
+        return Relaxations.getRelaxedPeriods(markets.get(operation.marketId()), operation);
+    }
+
     public long getQuoteVersion() {
         return context.clock.getQuoteVersion();
     }

@@ -51,6 +51,21 @@ public final class Supply {
         return slot.tranches().equals(tranchesByStartMillis.get(slot.startMillis()));
     }
 
+    /** Returns whether {@code slot} offers more than the published tranches at or below any price. */
+    public boolean isIncreasedBy(SlotSupply slot) {
+        List<Tranche> published = tranchesByStartMillis.getOrDefault(slot.startMillis(), List.of());
+        return slot.tranches().stream()
+                .anyMatch(tranche -> sumQuantityWatts(slot.tranches(), tranche.price())
+                        > sumQuantityWatts(published, tranche.price()));
+    }
+
+    private static long sumQuantityWatts(List<Tranche> tranches, int maxPrice) {
+        return tranches.stream()
+                .filter(tranche -> tranche.price() <= maxPrice)
+                .mapToLong(Tranche::quantityWatts)
+                .sum();
+    }
+
     public List<Long> listStartsMillis() {
         return List.copyOf(tranchesByStartMillis.keySet());
     }

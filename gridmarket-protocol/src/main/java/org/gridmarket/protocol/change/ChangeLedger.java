@@ -9,6 +9,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.gridmarket.core.view.StoredPeriods;
 import org.gridmarket.protocol.v1.ApplyOperationsResponse;
 import org.gridmarket.protocol.v1.ChangeLedgerState;
@@ -36,6 +37,10 @@ public final class ChangeLedger {
     private final Deque<ChangeRecord> records = new ArrayDeque<>();
     private final Map<Key, Deque<Write>> writesByKey = new HashMap<>();
     private final ChangeTimes changeTimes = new ChangeTimes();
+
+    /** Separate from {@link #changeTimes}, so that a row which restricts a value does not let the next one relax it. */
+    private final ChangeTimes inferredTimes = new ChangeTimes();
+
     private @Nullable ChangeTicket evicted;
     private long lastIssuedOrder;
     private int entryCount;
@@ -49,7 +54,7 @@ public final class ChangeLedger {
         this.maxEntryCount = maxEntryCount;
         evicted = state.hasEvicted() ? state.getEvicted() : null;
         lastIssuedOrder = state.getLastIssuedOrder();
-        changeTimes.addTimes(state.getChangeTimesList());
+        importChangeTimes(state.getChangeTimesList());
         if (state.getIncludesChangeTimes()) {
             state.getRecordsList().forEach(this::appendRecord);
         } else {
@@ -71,7 +76,7 @@ public final class ChangeLedger {
         ChangeLedgerState.Builder state = ChangeLedgerState.newBuilder()
                 .addAllRecords(records)
                 .setLastIssuedOrder(lastIssuedOrder)
-                .addAllChangeTimes(changeTimes.listTimes())
+                .addAllChangeTimes(listChangeTimes())
                 .setIncludesChangeTimes(true);
         return (evicted == null ? state : state.setEvicted(evicted)).build();
     }
@@ -111,29 +116,53 @@ public final class ChangeLedger {
 
     /** Returns the parts of a row's {@code subjects} that have been changed since its time, and none for another change. */
     public List<ChangeSubject> listChangedParts(ChangeTicket ticket, List<ChangeSubject> subjects) {
+        return listLaterParts(changeTimes, ticket, subjects);
+    }
+
+    /** Returns the parts of a row's {@code subjects} that an earlier release may have changed since its time without a record. */
+    public List<ChangeSubject> listUnrecordedParts(ChangeTicket ticket, List<ChangeSubject> subjects) {
+        return listLaterParts(inferredTimes, ticket, subjects);
+    }
+
+    private static List<ChangeSubject> listLaterParts(
+            ChangeTimes times, ChangeTicket ticket, List<ChangeSubject> subjects) {
         return ticket.getFromTimetable()
                 ? subjects.stream()
-                        .flatMap(subject -> changeTimes.listChangedParts(subject, ticket.getStartMillis()).stream())
+                        .flatMap(subject -> times.listChangedParts(subject, ticket.getStartMillis()).stream())
                         .toList()
                 : List.of();
     }
 
     /** Removes the change times of periods before {@code endMillis}, for the kinds and markets of {@code subjects}. */
     public void removeEndedPeriods(List<ChangeSubject> subjects, long endMillis) {
-        subjects.forEach(subject -> changeTimes.removePeriodsBefore(subject, endMillis));
+        for (ChangeSubject subject : subjects) {
+            changeTimes.removePeriodsBefore(subject, endMillis);
+            inferredTimes.removePeriodsBefore(subject, endMillis);
+        }
+    }
+
+    private List<ChangeTime> listChangeTimes() {
+        return Stream.concat(
+                        changeTimes.listTimes().stream(),
+                        inferredTimes.listTimes().stream()
+                                .map(time ->
+                                        time.toBuilder().setIsInferred(true).build()))
+                .toList();
     }
 
     public List<ChangeTime> exportChangeTimes(Set<String> marketIds) {
-        return changeTimes.listTimes().stream()
+        return listChangeTimes().stream()
                 .filter(time -> marketIds.contains(time.getSubject().getName()))
                 .toList();
     }
 
     public void importChangeTimes(List<ChangeTime> exported) {
-        changeTimes.addTimes(exported);
+        for (ChangeTime time : exported) {
+            (time.getIsInferred() ? inferredTimes : changeTimes).addTime(time.getSubject(), time.getMinRowMillis());
+        }
     }
 
-    /** Counts the periods of {@code stored} that have no change time as an operator's change at {@code changeMillis}. */
+    /** Infers the time {@code changeMillis} for the periods of {@code stored} that have no change time. */
     public void addMissingChangeTimes(StoredPeriods stored, long slotMillis, long changeMillis) {
         String marketId = stored.marketId();
         StoredPeriods unrecorded = new StoredPeriods(
@@ -142,8 +171,9 @@ public final class ChangeLedger {
                 listUnrecordedStarts(ChangeSubject.Kind.SUPPLY, marketId, stored.supplyStartsMillis()),
                 stored.limits(),
                 stored.hasMargin());
-        ChangeSubjects.listSubjects(unrecorded, slotMillis)
-                .forEach(subject -> changeTimes.addMissingTime(subject, changeMillis + 1));
+        ChangeSubjects.listSubjects(unrecorded, slotMillis).stream()
+                .flatMap(subject -> changeTimes.listMissingParts(subject).stream())
+                .forEach(part -> inferredTimes.addTime(part, changeMillis + 1));
     }
 
     /** A record of 0.1.0 ends at the start of its last period, so a time at the start counts for the whole period. */

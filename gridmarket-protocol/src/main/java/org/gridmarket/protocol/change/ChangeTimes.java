@@ -9,7 +9,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.Predicate;
 import org.gridmarket.protocol.v1.ChangeRecord;
 import org.gridmarket.protocol.v1.ChangeSubject;
 import org.gridmarket.protocol.v1.ChangeSubject.Kind;
@@ -37,13 +36,14 @@ final class ChangeTimes {
                 .forEach(subject -> addTime(subject, minRowMillis));
     }
 
-    void addTimes(List<ChangeTime> times) {
-        times.forEach(time -> addTime(time.getSubject(), time.getMinRowMillis()));
-    }
-
-    /** Sets {@code minRowMillis} for the parts of {@code subject} that have no time. */
-    void addMissingTime(ChangeSubject subject, long minRowMillis) {
-        putTime(subject, minRowMillis, time -> true);
+    /** Returns the parts of {@code subject} that have no time. */
+    List<ChangeSubject> listMissingParts(ChangeSubject subject) {
+        RangeMap<Long, Long> missing = TreeRangeMap.create();
+        missing.put(toRange(subject), 0L);
+        listChangedParts(subject, Long.MIN_VALUE).forEach(part -> missing.remove(toRange(part)));
+        return encodeTimes(subject, missing).stream()
+                .map(ChangeTime::getSubject)
+                .toList();
     }
 
     /** Returns whether the kind and market of {@code subject} have a change time at {@code millis}. */
@@ -77,16 +77,12 @@ final class ChangeTimes {
         }
     }
 
-    private void addTime(ChangeSubject subject, long minRowMillis) {
-        putTime(subject, minRowMillis, time -> time.getMinRowMillis() > minRowMillis);
-    }
-
-    private void putTime(ChangeSubject subject, long minRowMillis, Predicate<ChangeTime> isRetained) {
+    void addTime(ChangeSubject subject, long minRowMillis) {
         RangeMap<Long, Long> periods = minRowMillisByKey.computeIfAbsent(subject, key -> TreeRangeMap.create());
         List<ChangeTime> previousTimes = encodeTimes(subject, periods.subRangeMap(toRange(subject)));
         periods.putCoalescing(toRange(subject), minRowMillis);
         previousTimes.stream()
-                .filter(isRetained)
+                .filter(time -> time.getMinRowMillis() > minRowMillis)
                 .forEach(time -> periods.putCoalescing(toRange(time.getSubject()), time.getMinRowMillis()));
     }
 

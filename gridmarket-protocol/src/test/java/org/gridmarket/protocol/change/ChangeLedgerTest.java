@@ -143,18 +143,56 @@ class ChangeLedgerTest {
     void missingChangeTimesLeaveRecordedTimesUnchanged() {
         execute(createTicket(1, 1000), createLimit("f", 10, 19));
 
-        ledger.addMissingChangeTimes(
-                new StoredPeriods(
-                        "f", List.of(), List.of(), List.of(new ScheduledLimit(Direction.IMPORT, 10, 30, 1)), false),
-                10,
-                5000);
+        addUnrecordedLimit();
 
         assertThat(ledger.listChangedParts(createRowTicket(2, 1001), createLimit("f", 0, 39)))
-                .isEqualTo(createLimit("f", 20, 29));
-        assertThat(ledger.listChangedParts(createRowTicket(2, 5000), createLimit("f", 0, 39)))
-                .isEqualTo(createLimit("f", 20, 29));
-        assertThat(ledger.listChangedParts(createRowTicket(2, 5001), createLimit("f", 0, 39)))
                 .isEmpty();
+        assertThat(ledger.listUnrecordedParts(createRowTicket(2, 1001), createLimit("f", 0, 39)))
+                .isEqualTo(createLimit("f", 20, 29));
+        assertThat(ledger.listUnrecordedParts(createRowTicket(2, 5000), createLimit("f", 0, 39)))
+                .isEqualTo(createLimit("f", 20, 29));
+        assertThat(ledger.listUnrecordedParts(createRowTicket(2, 5001), createLimit("f", 0, 39)))
+                .isEmpty();
+    }
+
+    @Test
+    void inferredTimeSurvivesARowASnapshotAndAMove() {
+        addUnrecordedLimit();
+        execute(createRowTicket(1, 1000), createLimit("f", 10, 19));
+        ChangeLedger destination = new ChangeLedger(ChangeLedgerState.getDefaultInstance(), 200);
+
+        destination.importChangeTimes(new ChangeLedger(ledger.captureState(), 200).exportChangeTimes(Set.of("f")));
+
+        assertThat(destination.listUnrecordedParts(createRowTicket(2, 2000), createLimit("f", 0, 39)))
+                .isEqualTo(createLimit("f", 10, 29));
+        assertThat(destination.listChangedParts(createRowTicket(2, 999), createLimit("f", 0, 39)))
+                .isEqualTo(createLimit("f", 10, 19));
+    }
+
+    @Test
+    @ExpectedFailure("without a record, a limit that an earlier row set equals an operator's change")
+    void dueRowMayRaiseAnUnrecordedLimitOfAnEarlierRow() {
+        addUnrecordedLimit();
+
+        assertThat(ledger.listUnrecordedParts(createRowTicket(1, 4000), createLimit("f", 10, 29)))
+                .isEmpty();
+    }
+
+    @Test
+    @ExpectedFailure("0.1.0 kept a departed market's records, which hide a change that another shard has evicted")
+    void staleRecordOfAReturnedMarketAllowsNoRelaxingRow() {
+        // The market left after this change. It returned without the record of a change at 3000.
+        execute(createTicket(1, 1000), createLimit("f", 10, 29));
+
+        addUnrecordedLimit();
+
+        assertThat(ledger.listUnrecordedParts(createRowTicket(2, 2000), createLimit("f", 10, 29)))
+                .isNotEmpty();
+    }
+
+    private void addUnrecordedLimit() {
+        List<ScheduledLimit> limits = List.of(new ScheduledLimit(Direction.IMPORT, 10, 30, 1));
+        ledger.addMissingChangeTimes(new StoredPeriods("f", List.of(), List.of(), limits, false), 10, 5000);
     }
 
     @Test

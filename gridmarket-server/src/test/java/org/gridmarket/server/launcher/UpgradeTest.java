@@ -188,7 +188,7 @@ class UpgradeTest {
     @Test
     void valueWithoutAChangeRecordSupersedesARowFromBeforeTheUpgrade() throws Exception {
         extractFixture(ARCHIVE_NAMES.get(0));
-        List<Tranche> tranches = List.of(new Tranche(50_000, 10_000));
+        List<Tranche> tranches = List.of(new Tranche(1000, 10_000));
         SlotSupply storedSlot = new SlotSupply(toFixtureMillis(59), tranches);
         SlotSupply newSlot = new SlotSupply(toFixtureMillis(60), tranches);
         BaseLoad equalLoad = new BaseLoad(toFixtureMillis(58), 2000);
@@ -219,10 +219,35 @@ class UpgradeTest {
                                     ScheduledLimit.UNCHANGED,
                                     true),
                             new Operation.SetMargin("south", 500));
+            assertOnlyRestrictionsApply(client);
             assertThat(applyRows(
                             client, rows, client.getQueries().getClock().join().readingMillis()))
                     .isEmpty();
         }
+    }
+
+    /** The fixture has 60 kW of supply, a limit of 1 kW on north-1 from hour 51 to 53, and a margin of 1 kW on south. */
+    private static void assertOnlyRestrictionsApply(GridClient client) {
+        List<Operation.OnMarket> restrictions = createRows(6000, 500, 2000);
+        List<Operation.OnMarket> relaxations = createRows(7000, 600, 1500);
+
+        assertThat(applyRows(client, restrictions, toFixtureMillis(24))).isEmpty();
+        assertThat(applyRows(client, restrictions, toFixtureMillis(24))).isEmpty();
+        assertThat(applyRows(client, relaxations, toFixtureMillis(25))).isEqualTo(relaxations);
+    }
+
+    private static List<Operation.OnMarket> createRows(long supplyWatts, long limitWatts, long marginWatts) {
+        SlotSupply slot = new SlotSupply(toFixtureMillis(58), List.of(new Tranche(50_000, supplyWatts)));
+        return List.of(
+                new Operation.PublishSupply("gsp", List.of(slot)),
+                new Operation.SetLimit(
+                        "north-1",
+                        toFixtureMillis(51),
+                        toFixtureMillis(52),
+                        limitWatts,
+                        ScheduledLimit.UNCHANGED,
+                        true),
+                new Operation.SetMargin("south", marginWatts));
     }
 
     private static long toFixtureMillis(int hours) {
