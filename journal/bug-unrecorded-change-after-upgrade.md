@@ -12,7 +12,8 @@
   The original case now sells 4.8 kW from either release, and the load names both rows and exits with 1.
 - **Regression.** An independent test of reloads found that the fix also skipped due rows of an unchanged scenario: 24.65 kW sold under a derating to 5 kW,
   and a wind drop had no effect. An inferred time is now stored apart from the recorded ones, and supersedes only a row that could lift a restriction
-  (`Relaxations`). That case now sells 3.4 kW. `UpgradeTest.assertOnlyRestrictionsApply` covers it; it was not run without the repair.
+  (`Relaxations`). That case now sells 3.4 kW. `UpgradeTest.assertOnlyRestrictionsApply` fails without the repair.
+  It also showed that the Java client threw when it skipped a limit row with only one direction, which is fixed.
 - **Cost.** A loaded value without a record looks like an operator's. A row from before the pause that relaxes it, or changes a base load, is skipped with a warning
   until it gets a later time (expected failure `dueRowMayRaiseAnUnrecordedLimitOfAnEarlierRow`). A row that restricts undoes an operator's unrecorded relaxation without one.
 - **Open.** On 55f484b a market left a shard, was changed, lost that record by eviction and returned. The first shard's older record then hides the change, and a rerun
