@@ -7,6 +7,7 @@ import java.util.stream.Stream;
 import org.gridmarket.core.allowance.Boundary;
 import org.gridmarket.core.allowance.Link;
 import org.gridmarket.core.allowance.RecoveryPhase;
+import org.gridmarket.core.allowance.Signal;
 import org.gridmarket.core.allowance.Summary;
 import org.gridmarket.core.time.Horizon;
 
@@ -38,6 +39,15 @@ final class MarketRecovery {
 
     /** Runs on each tick of a recovering market, just before it sends its summary. */
     static void continueRecovery(Market market) {
+        advancePhase(market);
+        if (market.isRecovering()) {
+            // The children's totals can exceed a capacity that has not fallen, if the lost entries had raised it.
+            // A check left due after the recovery would defer curtailments for one tick, and no input would renew them.
+            market.getBoundary().getCapacity().requestCheck();
+        }
+    }
+
+    private static void advancePhase(Market market) {
         Boundary boundary = market.getBoundary();
         capFloors(boundary);
         List<Link> links = listLinks(market);
@@ -82,14 +92,25 @@ final class MarketRecovery {
     }
 
     /**
-     * Returns whether {@code row} exceeds only a pending capacity, in a slot whose curtailments wait for each other. Retained capacity and
-     * a {@link JointReduction} can end that deadlock, and a recovering market uses neither.
+     * Returns whether the curtailments in the slot of {@code row} wait for each other, and {@code row} exceeds only a pending capacity or
+     * allows no sale. Retained capacity and a {@link JointReduction} can end that deadlock, and a recovering market uses neither.
      */
     private static boolean hasDeadlockedChange(Market market, int row) {
         Boundary boundary = market.getBoundary();
         return (boundary.isAncestorDeadlocked(row) || boundary.getLink().getOutgoing(row, Summary.DEADLOCK_COUNT) > 0)
-                && market.getAllocator().getExposure(row)
-                        <= boundary.getCapacity().getConfirmedWatts(row);
+                && (market.getAllocator().getExposure(row)
+                                <= boundary.getCapacity().getConfirmedWatts(row)
+                        || hasRestrictedSales(market, row));
+    }
+
+    /** Returns whether every child is told to curtail or to stop its sales in {@code row}, and resuming would not lift that order. */
+    private static boolean hasRestrictedSales(Market market, int row) {
+        return market.getBoundary().getCapacity().isCurtailmentDue()
+                && market.listChildIds().stream()
+                        .map(childId -> Objects.requireNonNull(market.findLink(childId)))
+                        .allMatch(link -> (link.getOutgoing(row, Signal.TERMS)
+                                        & (Signal.MANDATORY | Signal.DEADLOCKED | Signal.OVERLOADED))
+                                != 0);
     }
 
     private static List<Link> listLinks(Market market) {

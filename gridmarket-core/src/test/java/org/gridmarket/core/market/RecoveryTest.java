@@ -262,6 +262,101 @@ class RecoveryTest {
         assertThat(grid.getChangeStatus(nodeId).isPending()).isFalse();
     }
 
+    /** The fills exceed a limit that is effective again, and the margin leaves no headroom for curtailing them in turns. */
+    @ParameterizedTest
+    @CsvSource({
+        "substation, 0, 1, 2, 2",
+        "substation, 0, 1, 2, 3",
+        "substation, 0, 0, 1, 1",
+        "gsp, 0, 1, 1, 1",
+        "gsp, 0, 1, 2, 3"
+    })
+    void fillsThatReliedOnALostLimitIncreaseAreCurtailed(
+            String nodeId, int gspShard, int substationShard, int leftShard, int rightShard) {
+        createGrid(gspShard, substationShard, leftShard, rightShard);
+        loseLimitIncrease(nodeId);
+        grid.runTicks(4);
+        assertThat(grid.getChangeStatus(nodeId).excessWatts()).isPositive();
+        setFirstSlotLimits(nodeId, 0);
+        grid.place("b", buy(1000).withSlots(2, 2));
+        grid.place("d", buy(1000));
+        for (int tick = 0; tick < 60; tick++) {
+            grid.runTicks(1);
+            assertThat(sumWatts(1, "d")).isZero();
+            if (sumWatts(1, "a", "c") > 0) {
+                assertThat(grid.getChangeStatus(nodeId).isPending()).isTrue();
+            }
+        }
+        assertThat(countRecoveringMarkets()).isZero();
+        assertThat(sumWatts(2, "b")).isEqualTo(2000);
+
+        grid.runWithDeadlockMoves(30);
+        assertThat(sumWatts(1, "a")).isZero();
+        assertThat(sumWatts(1, "c")).isZero();
+        assertThat(grid.getChangeStatus(nodeId).isPending()).isFalse();
+    }
+
+    @Test
+    void fillsAreCurtailedAlthoughTheSubstationsAllowanceWasLostWithTheLimitIncrease() {
+        createGrid(0, 0, 1, 1);
+        loseLimitIncrease("gsp");
+
+        grid.runWithDeadlockMoves(60);
+
+        assertThat(sumWatts(1, "a", "c")).isZero();
+        assertThat(countRecoveringMarkets()).isZero();
+    }
+
+    @Test
+    @ExpectedFailure(
+            "the substation reconciles above its allowance, and a recovering market takes no part in a joint curtailment")
+    void fillsAreCurtailedAlthoughAFeederRecoversWithTheSubstationThatLostItsAllowance() {
+        createGrid(0, 0, 1, 2);
+        loseLimitIncrease("gsp");
+        prepareRollback("right", true).run();
+
+        grid.runWithDeadlockMoves(60);
+
+        assertThat(sumWatts(1, "a", "c")).isZero();
+        assertThat(countRecoveringMarkets()).isZero();
+    }
+
+    @Test
+    @ExpectedFailure("each feeder curtails to its own allowance, without waiting for the fill that it offsets")
+    void feedersThatLoseOppositeCancelsStayInsideTheLimitWhileTheyCurtail() {
+        createGrid(0, 0, 1, 2);
+        grid.place("a", sell(2500));
+        placeAndClear("c", buy(7500).withPower(15_000));
+        List<Runnable> rollbacks = List.of(prepareRollback("left", true), prepareRollback("right", true));
+        grid.cancel("c");
+        grid.cancel("a");
+        placeAndClear("d", sell(5000));
+        rollbacks.forEach(Runnable::run);
+        assertThat(sumWatts(1, "a", "c")).isEqualTo(LIMIT_WATTS);
+        grid.getNetwork().isolateMarket("right");
+
+        grid.runTicks(10);
+
+        assertThat(sumWatts(1, "a", "c")).isLessThanOrEqualTo(LIMIT_WATTS);
+    }
+
+    /** Rolls the shard of {@code nodeId} back to limits of 0 W in slot 1, after 3 kW of net import were sold under higher ones. */
+    private void loseLimitIncrease(String nodeId) {
+        setFirstSlotLimits(nodeId, 0);
+        grid.apply(new Operation.SetMargin(nodeId, 3000));
+        grid.runPriceRounds();
+        Runnable rollback = prepareRollback(nodeId, true);
+        setFirstSlotLimits(nodeId, LIMIT_WATTS);
+        placeAndClear("a", sell(1500));
+        placeAndClear("c", buy(3000));
+        assertThat(sumWatts(1, "a", "c")).isEqualTo(3000);
+        rollback.run();
+    }
+
+    private void setFirstSlotLimits(String nodeId, int watts) {
+        grid.apply(new Operation.SetLimit(nodeId, TestGrid.toSlotMillis(1), TestGrid.toSlotMillis(2), watts, watts));
+    }
+
     @Test
     void shardsThatLoseDifferentEntriesKeepNoBuyThatBaseLoadExcludes() {
         checkRandomRollbacks(LIMIT_WATTS + 3000);
