@@ -253,13 +253,7 @@ class RecoveryTest {
         grid.getShards().forEach(shard -> prepareRollback(shard, true).run());
 
         placeAndClear("b", buy(1000).withSlots(2, 2));
-        assertThat(countRecoveringMarkets()).isZero();
-        assertThat(sumWatts(2, "b")).isEqualTo(2000);
-
-        grid.runWithDeadlockMoves(30);
-        assertThat(sumWatts(1, "a")).isZero();
-        assertThat(sumWatts(1, "c")).isZero();
-        assertThat(grid.getChangeStatus(nodeId).isPending()).isFalse();
+        assertMarketsResumeAndCurtail(nodeId);
     }
 
     /** The fills exceed a limit that is effective again, and the margin leaves no headroom for curtailing them in turns. */
@@ -287,13 +281,7 @@ class RecoveryTest {
                 assertThat(grid.getChangeStatus(nodeId).isPending()).isTrue();
             }
         }
-        assertThat(countRecoveringMarkets()).isZero();
-        assertThat(sumWatts(2, "b")).isEqualTo(2000);
-
-        grid.runWithDeadlockMoves(30);
-        assertThat(sumWatts(1, "a")).isZero();
-        assertThat(sumWatts(1, "c")).isZero();
-        assertThat(grid.getChangeStatus(nodeId).isPending()).isFalse();
+        assertMarketsResumeAndCurtail(nodeId);
     }
 
     @Test
@@ -351,6 +339,16 @@ class RecoveryTest {
         placeAndClear("c", buy(3000));
         assertThat(sumWatts(1, "a", "c")).isEqualTo(3000);
         rollback.run();
+    }
+
+    private void assertMarketsResumeAndCurtail(String nodeId) {
+        assertThat(countRecoveringMarkets()).isZero();
+        assertThat(sumWatts(2, "b")).isEqualTo(2000);
+
+        grid.runWithDeadlockMoves(30);
+        assertThat(sumWatts(1, "a")).isZero();
+        assertThat(sumWatts(1, "c")).isZero();
+        assertThat(grid.getChangeStatus(nodeId).isPending()).isFalse();
     }
 
     private void setFirstSlotLimits(String nodeId, int watts) {
