@@ -9,3 +9,7 @@
 - **Placements and amendments** had the same fault, which an independent check of clients' records found: an amendment from 40 to 10 kWh was never sent.
   Both rules now apply to every action. `FleetRerunTest.placementAndAmendmentThatEqualThoseOfAnEarlierFileAreSentOnce` failed without that.
 - **Cost:** a rerun keeps a time for each earlier command. A file whose times were moved past their decisions is sent again.
+
+**Open:** an independent test edited the first of two placements with one id, and ran the file again. The cluster refused the edited row, but the fleet repeated
+the cancel after it, which removed the second order. A fix would have to wait for each placement's decision before it sends the order's later rows; none was tried.
+`FleetRerunTest.rerunWithAnEditedPlacementKeepsALaterOrderWithTheSameId` is the expected failure.

@@ -19,3 +19,4 @@ The rise was not traced to one fix. Higher rates were not measured, so the figur
 The table above is of commit `409ca6ed` or shortly before. The same benchmark then compared `409ca6ed` with `5c17b62b`: CPU per command was 131 to 142 µs
 against 138 to 159 µs, and p99 latency 92 to 98 ms against 92 to 95 ms. The ranges overlap. So do those of `ac426a1b` and `c87c33e8`: 141 to 174 µs
 against 153 to 171 µs, and 94 to 101 ms against 90 to 112 ms.
+From `96609177` to `4cc6e804`, CPU per command rose from 140 to 147 µs to 149 to 164 µs. The p99 latency was 90 to 100 ms against 89 to 93 ms.

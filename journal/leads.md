@@ -13,6 +13,7 @@ Independent tests of the clients and the operator's tools tried these on develop
 | Read first, then reproduced and open | [A partition that ends first omits a moved feeder's fills](bug-fleet-partition-after-move.md) |
 | Read first, then reproduced and intended | `fleet` exits with 1 once events have expired. Without them it could send a decided row again |
 | From reading only | The bound on tranches uses only the heap of the root's leader |
+| Seen once, and not traced | This release's `cluster backup` printed nothing for 330 s against the first release, whose own command an upgrade uses. The supplier got 0.1p above the merit-order cost in one slot. Gold orders eight hours ahead queued beside free allowance after four recoveries, which holdback may explain. A limit that ends inside a slot returns its capacity only at the next review |
 | Not tried | `bench` seed 7312 at full size |
 
 An independent check of clients' records failed six times on commit `2570d65b`. Two cancelled fills were the [case](bug-releases-between-feeders.md)

@@ -139,6 +139,41 @@ class FleetRerunTest {
                 """);
     }
 
+    @Test
+    void rerunKeepsALaterOrderWithTheSameId() throws Exception {
+        assertRerunKeepsTheSecondOrder(1);
+    }
+
+    @Test
+    @ExpectedFailure(
+            "a rerun repeats the cancel after an edited placement, although the cluster refuses that placement")
+    void rerunWithAnEditedPlacementKeepsALaterOrderWithTheSameId() throws Exception {
+        assertRerunKeepsTheSecondOrder(2);
+    }
+
+    /** The limit price keeps the first order unfilled, so its id is free after the cancel. */
+    private void assertRerunKeepsTheSecondOrder(int rerunEnergyKwh) throws Exception {
+        Scenario scenario = writeScenario();
+        String time = Instant.ofEpochMilli(scenario.getStartMillis()).toString();
+        try (LocalCluster cluster = InProcessCluster.start(
+                        directory.resolve("cluster"),
+                        3,
+                        scenario,
+                        new ClockDefinition(true, scenario.getStartMillis(), 1));
+                GridClient client = GridClient.create(cluster.getClusterFile())) {
+            for (int energyKwh : new int[] {1, rerunEnergyKwh}) {
+                writeOrders("%1$s,place,ev,night,buy," + energyKwh + """
+                        ,%2$s,%3$s,7,gold,1
+                        %1$s,cancel,ev,night,,,,,,,
+                        %1$s,place,ev,night,buy,3,%2$s,%3$s,7,gold,1
+                        """, time);
+                runFleet("--cluster=" + cluster.getClusterFilePath(), "output", time);
+            }
+
+            assertThat(client.getQueries().getDevice("ev").join().orders()).hasSize(1);
+        }
+    }
+
     /** Runs one file for each of {@code energiesKwh} twice. {@code rowsFormat} takes the time, the energy, the start and the deadline. */
     private void assertEachFileIsSentOnce(List<Integer> energiesKwh, String rowsFormat) throws Exception {
         Scenario scenario = writeScenario();
