@@ -5,5 +5,5 @@
   One led, and the new members were overwritten. 120 acknowledged commands were lost, in 2 of 2 runs.
 - **Cause:** the survivor's partial log named the old membership, so the reports of the old peers sufficed. They adopted the term of the recovery from its vote.
 - **Fix:** reports do not suffice while a member's term is in a later epoch than every reported entry.
-- **Cost:** if every copy of a recovered log is lost, the cell waits for `override-gate` or another forced recovery.
+- **Cost:** if every copy of a recovered log is lost, the cell waits for another forced recovery.
 - **Test:** `FormerSurvivorTest.doesNotRestoreTheLogOfPeersThatTheRecoveryReplaced`, which failed without the fix.
