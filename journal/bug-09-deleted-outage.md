@@ -18,5 +18,6 @@
 - **After an upgrade from 1a2d0ab.** That release stores a running limit from time 0, which matched every call without a start. An independent test of upgrades
   lifted a 5 kW outage that way, and sold 25.5 kW. Such a limit now counts as planned if it has an end, and is listed from the second of the pause
   (`LimitScheduleTest.begunLimitOfVersion1IsPlannedIfItHasAnEnd`, which failed before). An open-ended one stays unplanned, so that `normal` still removes a derating.
+  `begunPlannedLimitOfVersion1WithoutAnEndSurvivesACallWithoutAStart` is the expected failure.
 - **Open.** A removal whose period matches no limit gets 200 and changes nothing. It shows when that upgrade has split a derating around an outage, and `replace`
   removes both. A refusal would change the rules for repeated removals, and was not tried (`removalThatMatchesNoLimitIsRefused`).

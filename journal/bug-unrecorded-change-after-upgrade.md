@@ -19,5 +19,5 @@
 - **Open.** On 55f484b a market left a shard, was changed, lost that record by eviction and returned. The first shard's older record then hides the change, and a rerun
   undoes it (`staleRecordOfAReturnedMarketAllowsNoRelaxingRow`). No fix was tried: a record does not say whether it precedes the return, and ignoring the records
   of every moved market would skip more due rows.
-- **Limit.** A change that left neither a record nor a value is still undone: a removed limit, a margin of 0, and on 1a2d0ab a base load of 0, which it stores
+- **Limit.** A change that left neither a record nor a value is still undone: a removed limit (expected failure `rowDoesNotRestoreALimitWhoseRemovalHasNoRecord`), a margin of 0, and on 1a2d0ab a base load of 0, which it stores
   like a gap. By reading, a market that is between two shards in the final snapshots has only its records.

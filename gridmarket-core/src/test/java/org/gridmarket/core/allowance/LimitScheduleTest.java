@@ -36,6 +36,13 @@ class LimitScheduleTest {
     }
 
     @Test
+    @ExpectedFailure("version 1 stores a begun planned limit without an end with the same bytes as an immediate one")
+    void begunPlannedLimitOfVersion1WithoutAnEndSurvivesACallWithoutAStart() {
+        assertThat(applyToVersion1Outage(Limits.MAX_TIME_MILLIS, Limits.MAX_TIME_MILLIS, 50_000))
+                .contains(0L);
+    }
+
+    @Test
     @ExpectedFailure("a removal is refused only beside a limit with the same remaining period")
     void removalThatMatchesNoLimitIsRefused() {
         assertThatThrownBy(() -> applyToVersion1Outage(END_MILLIS, Limits.MAX_TIME_MILLIS, ScheduledLimit.NORMAL))

@@ -190,6 +190,15 @@ class ChangeLedgerTest {
                 .isNotEmpty();
     }
 
+    @Test
+    @ExpectedFailure("a limit that an operator removed without a record leaves nothing in the stored state")
+    void rowDoesNotRestoreALimitWhoseRemovalHasNoRecord() {
+        ledger.addMissingChangeTimes(new StoredPeriods("f", List.of(), List.of(), List.of(), false), 10, 5000);
+
+        assertThat(ledger.listUnrecordedParts(createRowTicket(1, 2000), createLimit("f", 10, 29)))
+                .isNotEmpty();
+    }
+
     private void addUnrecordedLimit() {
         List<ScheduledLimit> limits = List.of(new ScheduledLimit(Direction.IMPORT, 10, 30, 1));
         ledger.addMissingChangeTimes(new StoredPeriods("f", List.of(), List.of(), limits, false), 10, 5000);
