@@ -11,7 +11,7 @@
   `MoveInterferenceTest.openingSubscriptionExpiresOnlyAtAMoveOfItsOwnFeeder` failed without that. A snapshot grows by one position for each moved market and source.
 - **Regression:** a second tester moved a feeder between two forced recoveries of different nodes. The stored position had the abandoned epoch's random shift, the
   source never passed it, and every stream from `now` got 503. A position now counts only if it is at most 64 GiB ahead, which another epoch's is about once in 4,000 such cases.
-  `MoveDuringStartTest.moveFromAnAbandonedEpochIsIgnored` failed without that, and the tester's script now gets 200.
+  `MoveDuringStartTest.moveFromAnAbandonedEpochIsIgnored` failed without that, and the original case now gets 200.
 - **A subscription that read such an arrival** waited for its source without end. If the source position is in another epoch than the subscription, the client now
   asks for the source's present end. If that is far behind too, it waits only for that end, or until the source reaches a later arrival. Two tests of
   `AbandonedEpochTest` failed without that. On six nodes, the wait occurred in 2 of 2 runs whose second shift was the smaller, and in 0 of 3 with the fix. The search needs an answer from every shard.

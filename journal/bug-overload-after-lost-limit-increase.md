@@ -17,4 +17,5 @@
 
 If the root, the substation and one of its feeders recover together, the substation can stay above its allowance, so it never resumes.
 The overload stays, and the root shows no excess. A fix needs joint curtailments and moves among recovering markets, and was not tried.
+An independent test of the fix saw the same stall without a recovering feeder, in 12 of 12 trees. There the root showed the excess.
 Expected failure: `RecoveryTest.fillsAreCurtailedAlthoughAFeederRecoversWithTheSubstationThatLostItsAllowance`. It fails in the same way without the fix above.
