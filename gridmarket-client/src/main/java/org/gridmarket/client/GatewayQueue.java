@@ -20,8 +20,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * The unanswered commands of a gateway stream. It is not thread-safe.
  *
- * <p>A refused command blocks only its own device. The device's later commands join it, and all are sent again in order
- * once none of them is in flight.
+ * <p>A command that must be repeated blocks its own device. The device's later commands join it, and all are sent again in order
+ * once none of them is in flight. An overload also pauses the whole queue, because a refusal is quick: the rest of a backlog would
+ * pass through the window at once, and the cluster would spend its time refusing it.
  */
 final class GatewayQueue {
 
@@ -46,6 +47,7 @@ final class GatewayQueue {
     private int stalledCount;
 
     private boolean hasSilentShard;
+    private boolean paused;
     private long stalledEndNumber;
     private long sampledNumber;
     private long sampleNanos = System.nanoTime();
@@ -64,6 +66,7 @@ final class GatewayQueue {
 
     boolean canSend() {
         return !unsent.isEmpty()
+                && !paused
                 && inFlightByNumber.size()
                         < Math.min(
                                 WireLimits.MAX_GATEWAY_COMMANDS_IN_FLIGHT,
@@ -101,7 +104,16 @@ final class GatewayQueue {
         return command;
     }
 
-    /** Reacts to an overload in the last answer. */
+    /** Keeps {@code command}, which the last answer refused, and sends nothing until {@code resumeNanos}. */
+    void recordOverload(PendingCommand command, long resumeNanos) {
+        block(command, resumeNanos);
+        if (!paused) {
+            paused = true;
+            retryNanos = resumeNanos;
+        }
+        halveWindow();
+    }
+
     void halveWindow() {
         if (lastAnsweredNumber >= windowStartNumber) {
             windowStartNumber = nextNumber;
@@ -141,11 +153,12 @@ final class GatewayQueue {
         return blocked != null && blocked.add(command);
     }
 
-    /** Queues the blocked commands again, if that is due. */
+    /** Ends a pause and queues the blocked commands again, if that is due. */
     void unblock(long nowNanos) {
-        if (blockedByDeviceId.isEmpty() || nowNanos - retryNanos < 0) {
+        if ((blockedByDeviceId.isEmpty() && !paused) || nowNanos - retryNanos < 0) {
             return;
         }
+        paused = false;
         Set<String> busyDeviceIds = inFlightByNumber.values().stream()
                 .map(command -> command.command().deviceId())
                 .collect(Collectors.toSet());
@@ -170,6 +183,7 @@ final class GatewayQueue {
         blockedByDeviceId.values().forEach(commands::addAll);
         inFlightByNumber.clear();
         blockedByDeviceId.clear();
+        paused = false;
         nextNumber = 0;
         windowStartNumber = 0;
         sampledNumber = 0;

@@ -287,13 +287,11 @@ final class GatewayStream implements CommandPath {
         boolean retries = isOverload
                 ? connections.getOptions().retriesOverload
                 : exception.getKind() == ClientException.Kind.UNAVAILABLE;
-        if (retries) {
-            if (isOverload) {
-                queue.halveWindow();
-            }
-            queue.block(
-                    command,
-                    System.nanoTime() + (isOverload ? SendPacer.drawPauseNanos(exception.getRetryAfterMillis()) : 0));
+        if (retries && isOverload) {
+            queue.recordOverload(
+                    command, System.nanoTime() + SendPacer.drawPauseNanos(exception.getRetryAfterMillis()));
+        } else if (retries) {
+            queue.block(command, System.nanoTime());
         }
         return retries;
     }

@@ -16,7 +16,35 @@ class GatewayQueueTest {
     private long submittedCount;
 
     @Test
-    void refusalBlocksOnlyItsDeviceUntilItsLaterCommandsAreAnswered() {
+    void overloadPausesEveryDeviceAndTheRefusedCommandGoesFirst() {
+        long resumeNanos = startNanos + TimeUnit.MILLISECONDS.toNanos(400);
+        submit("a", 1);
+        queue.takeBatch();
+        submit("b", 1);
+
+        queue.recordOverload(queue.removeInFlight(0), resumeNanos);
+        queue.unblock(resumeNanos - 1);
+        assertThat(queue.takeBatch()).isEmpty();
+
+        queue.unblock(resumeNanos);
+        assertThat(describe(queue.takeBatch())).containsExactly("a1", "b1");
+    }
+
+    @Test
+    void pauseEndsAlthoughTheRefusedCommandHasExpired() {
+        submit("a", 1);
+        queue.takeBatch();
+        queue.recordOverload(queue.removeInFlight(0), startNanos + 10);
+        queue.expire(startNanos + 1);
+        submit("b", 1);
+
+        queue.unblock(startNanos + 10);
+
+        assertThat(describe(queue.takeBatch())).containsExactly("b1");
+    }
+
+    @Test
+    void retryBlocksOnlyItsDeviceUntilItsLaterCommandsAreAnswered() {
         submit("a", 1);
         submit("a", 2);
         queue.takeBatch();
