@@ -96,6 +96,22 @@ class ClusterCommandTest {
         assertThat(data).doesNotExist();
     }
 
+    /** A regular file has the effect of a directory that is mounted with noexec. */
+    @Test
+    void startFailsIfNativeCodeCannotBeLoaded() {
+        String output = runCommand(
+                1,
+                "cluster",
+                "start",
+                "--scenario=" + scenario,
+                "--data-directory=" + data,
+                "--base-port=0",
+                "--jvm-option=-Xmx256m",
+                "--jvm-option=-Djava.io.tmpdir=" + scenario.resolve("network.csv"));
+
+        assertThat(output).contains("exited with code 2", "Zstandard", "java.io.tmpdir");
+    }
+
     @Test
     void theDemoFillsTheDocumentedOrderAndAuditsAfterASignal() throws Exception {
         Process demo =

@@ -1,9 +1,15 @@
 package org.gridmarket.cli.cluster;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.gridmarket.core.InvalidInputException;
+import org.gridmarket.replication.storage.StorageRequirements;
+import org.gridmarket.server.node.LogRotation;
 import org.gridmarket.server.node.Node;
 import org.gridmarket.server.node.NodeBundle;
 import org.jspecify.annotations.Nullable;
@@ -16,25 +22,55 @@ import picocli.CommandLine.Parameters;
 @Command(name = "node", description = "Runs one node in the foreground, until SIGTERM or SIGINT.")
 @SuppressWarnings("NullAway.Init") // picocli sets the fields.
 public final class NodeCommand implements Callable<Integer> {
+    private static final long SHUTDOWN_TIMEOUT_SECONDS = 10;
+
     @Parameters(paramLabel = "BUNDLE", description = "The node's directory, from cluster init or cluster start.")
     private Path bundleDirectory;
 
     @Option(names = "--exit-with-process", paramLabel = "PID", description = "Also stops when this process exits.")
     private @Nullable Long ownerProcessId;
 
+    @Option(
+            names = "--rotate-log",
+            paramLabel = "FILE",
+            description = "The file to which the output is appended. At 16 MiB its content moves to FILE.1.")
+    private @Nullable Path logFile;
+
     @Override
     public Integer call() throws Exception {
         NodeBundle bundle = NodeBundle.read(bundleDirectory);
-        return TerminationSignal.runCommand(Thread.currentThread()::interrupt, () -> runNode(bundle));
+        if (logFile != null) {
+            LogRotation.start(logFile);
+        }
+        Path dataDirectory = bundle.getDataDirectory();
+        List<String> problems =
+                StorageRequirements.listProblems(Files.isDirectory(dataDirectory) ? dataDirectory : bundle.directory());
+        if (!problems.isEmpty()) {
+            throw new InvalidInputException(String.join("; ", problems));
+        }
+        Thread nodeThread = Thread.currentThread();
+        Runnable stopRequest = () -> stopNode(nodeThread);
+        return TerminationSignal.runCommand(stopRequest, () -> runNode(bundle, stopRequest));
     }
 
-    @SuppressWarnings("FutureReturnValueIgnored") // An interrupt cannot fail.
-    private int runNode(NodeBundle bundle) throws IOException {
+    /** A halt is as safe as a crash, and a thread that is starved or waits for a disk must not keep the process alive. */
+    private static void stopNode(Thread nodeThread) {
+        nodeThread.interrupt();
+        CompletableFuture.delayedExecutor(SHUTDOWN_TIMEOUT_SECONDS, TimeUnit.SECONDS, Runnable::run)
+                .execute(() -> {
+                    System.err.println(
+                            "The node has not shut down in " + SHUTDOWN_TIMEOUT_SECONDS + " s, and exits anyway");
+                    Runtime.getRuntime().halt(ExitCode.OK);
+                });
+    }
+
+    @SuppressWarnings("FutureReturnValueIgnored") // The request cannot fail.
+    private int runNode(NodeBundle bundle, Runnable stopRequest) throws IOException {
         if (ownerProcessId != null) {
             ProcessHandle.of(ownerProcessId)
                     .orElseThrow(() -> new InvalidInputException("process " + ownerProcessId + " is not running"))
                     .onExit()
-                    .thenRun(Thread.currentThread()::interrupt);
+                    .thenRun(stopRequest);
         }
         Node.runUntilInterrupted(bundle);
         return ExitCode.OK;

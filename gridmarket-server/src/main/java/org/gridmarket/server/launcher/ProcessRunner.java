@@ -4,6 +4,7 @@ import com.google.common.base.Splitter;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.File;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -52,8 +53,14 @@ final class ProcessRunner implements NodeRunner {
         String classPath = splitSearchPath(System.getProperty("java.class.path"))
                 .map(Path::toString)
                 .collect(Collectors.joining(File.pathSeparator));
-        command.addAll(
-                List.of("-cp", classPath, MAIN_CLASS, "node", bundle.directory().toString()));
+        command.addAll(List.of(
+                "-cp",
+                classPath,
+                MAIN_CLASS,
+                "node",
+                bundle.directory().toString(),
+                "--rotate-log",
+                logFile.toString()));
         if (options.mode() == LocalClusterOptions.Mode.CHILD_PROCESSES) {
             command.addAll(List.of(
                     "--exit-with-process", Long.toString(ProcessHandle.current().pid())));
@@ -82,8 +89,20 @@ final class ProcessRunner implements NodeRunner {
     @Override
     public void checkStartup() {
         if (startedProcess != null && !startedProcess.isAlive()) {
-            throw new ClusterException(
-                    bundle.getNodeId() + " exited with code " + startedProcess.exitValue() + "; see " + logFile);
+            throw new ClusterException(bundle.getNodeId() + " exited with code " + startedProcess.exitValue()
+                    + readLastError() + "; see " + logFile);
+        }
+    }
+
+    /** Returns the error with which the node's output ends, after a colon, or an empty string. */
+    private String readLastError() {
+        try (Stream<String> lines = Files.lines(logFile)) {
+            return lines.reduce((previous, line) -> line)
+                    .filter(line -> line.startsWith("error: "))
+                    .map(line -> line.substring("error".length()))
+                    .orElse("");
+        } catch (IOException | UncheckedIOException exception) {
+            return "";
         }
     }
 
