@@ -60,6 +60,19 @@ tests:
           - exp_labels: {job: gridmarket, instance: "a", shard: "1", severity: warning}
             exp_annotations: {summary: "Shard 1 on a has not caught up."}
 
+  - interval: 15s
+    input_series:
+      - {series: 'gridmarket_shard_backlog_seconds{job="gridmarket", instance="a", shard="1"}', values: 0x80}
+      - {series: 'gridmarket_shard_backlog_seconds{job="gridmarket", instance="b", shard="1"}', values: 0x9 3 0x29 3x40}
+      - {series: 'gridmarket_shard_backlog_seconds{job="gridmarket", instance="c", shard="1"}', values: 6x80}
+    alert_rule_test:
+      - {alertname: GridmarketFailoverWouldBeSlow, eval_time: 3m}
+      - alertname: GridmarketFailoverWouldBeSlow
+        eval_time: 13m
+        exp_alerts:
+          - exp_labels: {job: gridmarket, shard: "1", severity: warning}
+            exp_annotations: {summary: "No follower of shard 1 keeps up with its leader. Restart no node."}
+
   - interval: 1m
     input_series:
       - {series: 'gridmarket_shard_paused{job="gridmarket", instance="a", shard="1"}', values: 0x9 1x30}

@@ -32,6 +32,12 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "Shard {{ $labels.shard }} on {{ $labels.instance }} has not caught up."}
 
+      # A standby may lag, so the second shortest backlog is that of the leader's successor.
+      - alert: GridmarketFailoverWouldBeSlow
+        expr: count by (job, shard) (min_over_time(gridmarket_shard_backlog_seconds[1m]) > 1) >= 2
+        labels: {severity: warning}
+        annotations: {summary: "No follower of shard {{ $labels.shard }} keeps up with its leader. Restart no node."}
+
       - alert: GridmarketShardPaused
         expr: max by (job, shard) (gridmarket_shard_paused) == 1
         for: 10m

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import org.gridmarket.replication.SlowLeaderDetector.Progress;
 import org.gridmarket.replication.proto.ProbeReport;
 import org.gridmarket.replication.raft.RaftConversions;
@@ -34,6 +35,7 @@ final class LeadershipTransfers {
     private final NodeImpl node;
     private final RaftEndpoint endpoint;
     private final StateMachineDriver<?> driver;
+    private final BooleanSupplier hasDeferredEntries;
     private final PeerProber prober;
     private final SlowLeaderDetector detector;
     private final LeadershipBackoff backoff;
@@ -45,12 +47,14 @@ final class LeadershipTransfers {
             NodeImpl node,
             RaftEndpoint endpoint,
             StateMachineDriver<?> driver,
+            BooleanSupplier hasDeferredEntries,
             Duration maxLeaderLag,
             LeadershipBackoff backoff) {
         this.context = context;
         this.node = node;
         this.endpoint = endpoint;
         this.driver = driver;
+        this.hasDeferredEntries = hasDeferredEntries;
         this.prober = new PeerProber(context.transport(), context.groupId());
         this.detector = new SlowLeaderDetector(maxLeaderLag);
         this.backoff = backoff;
@@ -115,8 +119,8 @@ final class LeadershipTransfers {
         Progress progress = getProgress();
         if (!node.isLeader(false)) {
             driver.reportEndedTerm(context.storage().getTerm());
-            long completedIndex = Math.max(
-                    progress.completedIndex(), driver.getDeferredApply().getLastIndex());
+            long completedIndex =
+                    hasDeferredEntries.getAsBoolean() ? progress.storedIndex() : progress.completedIndex();
             backoff.recordFollowerProgress(
                     context.groupId(), completedIndex, endpoint.getLeaderCommitIndex(), nowNanos);
         } else if (detector.recordLeader(progress, node.getLastLogIndex(), nowNanos)) {

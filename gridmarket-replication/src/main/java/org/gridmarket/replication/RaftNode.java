@@ -27,6 +27,7 @@ import org.gridmarket.replication.raft.RaftSettings;
 import org.gridmarket.replication.raft.ReplicaContext;
 import org.gridmarket.replication.raft.ScheduledTimerFactory;
 import org.gridmarket.replication.raft.SnapshotTransfer;
+import org.gridmarket.replication.rejoin.PeerProber;
 import org.gridmarket.replication.rejoin.RejoinGate;
 import org.gridmarket.replication.rejoin.ReportSet;
 import org.gridmarket.replication.storage.Memberships;
@@ -46,6 +47,9 @@ final class RaftNode<C> {
     private final RaftEndpoint endpoint;
     private final PendingAppends<C> pendingAppends;
     private final StateMachineDriver<C> driver;
+    private final ApplyQueue applyQueue = new ApplyQueue();
+    private final ApplyLoop applyLoop;
+    private final FollowerPacing pacing;
     private final SnapshotOffer snapshotOffer;
     private final LeadershipTransfers transfers;
 
@@ -60,12 +64,18 @@ final class RaftNode<C> {
         this.stateMachine = stateMachine;
         this.node = new NodeImpl(
                 context.groupId(), RaftConversions.toPeerId(context.transport().getNodeId()));
-        this.endpoint = new RaftEndpoint(context, node, gate, stateMachine::getStandbyNodeId, this::hasDeferredEntries);
+        this.endpoint = new RaftEndpoint(context, node, gate, stateMachine::getStandbyNodeId, this::isSlowToLead);
         this.pendingAppends = new PendingAppends<>(stateMachine);
-        this.driver = new StateMachineDriver<>(context, options, node, endpoint, stateMachine, pendingAppends);
+        this.driver =
+                new StateMachineDriver<>(context, options, node, endpoint, stateMachine, pendingAppends, applyQueue);
+        PeerRoles peers =
+                new PeerRoles(new PeerProber(context.transport(), context.groupId()), endpoint::listFollowerIds);
+        this.applyLoop = new ApplyLoop(context, options, node, stateMachine, driver, applyQueue, peers);
+        this.pacing = new FollowerPacing(context, endpoint, driver);
         context.storage().vote().setTermListener(driver::reportEndedTerm);
         this.snapshotOffer = new SnapshotOffer(context.storage().snapshots(), driver, context.rulesVersion());
-        this.transfers = new LeadershipTransfers(context, node, endpoint, driver, options.maxLeaderLag(), backoff);
+        this.transfers = new LeadershipTransfers(
+                context, node, endpoint, driver, applyLoop::hasDeferredEntries, options.maxLeaderLag(), backoff);
     }
 
     /** Restores the state machine and starts Raft. {@link #stop} must follow, even if this throws. */
@@ -74,12 +84,15 @@ final class RaftNode<C> {
             stateMachine.restore(null);
         }
         NodeManager.getInstance().addAddress(node.getServerId().getEndpoint());
+        RaftCallbacks callbacks = new RaftCallbacks(context, endpoint, stateMachine, driver, applyQueue, applyLoop);
         if (!ScheduledTimerFactory.initializeNode(
-                node, RaftSettings.createNodeOptions(context, endpoint, driver), endpoint)) {
+                node, RaftSettings.createNodeOptions(context, endpoint, callbacks), endpoint)) {
             throw new IOException("cannot start Raft for group " + context.groupId());
         }
         // Nothing uses the library's global registry, and it would reject equal ids from another cluster in this JVM.
         NodeManager.getInstance().remove(node);
+        applyLoop.start();
+        pacing.startChecks();
         endpoint.getLeaderMonitor().startChecks();
         transfers.startChecks();
     }
@@ -87,7 +100,7 @@ final class RaftNode<C> {
     void stop() throws InterruptedException {
         node.shutdown();
         node.join();
-        driver.getDeferredApply().joinWorker();
+        applyLoop.join();
         endpoint.close();
         pendingAppends.close();
     }
@@ -126,24 +139,29 @@ final class RaftNode<C> {
         return barrier;
     }
 
-    /** The library counts a deferred entry as applied. */
+    /** The library counts a queued entry as applied. */
     private void completeWhenApplied(CompletableFuture<Long> barrier, long index) {
-        if (!hasDeferredEntries()) {
+        if (driver.getAppliedPosition().index()
+                >= Math.min(index, applyQueue.getLastPosition().index())) {
             barrier.complete(index);
             return;
         }
-        context.workers().execute(() -> {
-            if (context.runOrFail(
-                    () -> driver.getDeferredApply().applyUpTo(index, () -> driver.getAppliedIndex() < index))) {
-                barrier.complete(index);
-            } else {
-                barrier.completeExceptionally(PendingAppends.createStoppedException());
-            }
-        });
+        ApplyQueue.Task task = applyQueue.addTask(index, () -> barrier.complete(index));
+        var unused = barrier.orTimeout(READ_BARRIER_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS)
+                .whenComplete((result, error) -> applyQueue.removeTask(task));
     }
 
-    private boolean hasDeferredEntries() {
-        return driver.getDeferredApply().isActive();
+    /** Such a replica lets the other follower campaign first. */
+    private boolean isSlowToLead() {
+        return applyLoop.hasDeferredEntries() || getBacklog().isExcessive();
+    }
+
+    Backlog getBacklog() {
+        return driver.getBacklog();
+    }
+
+    boolean isTooFarAhead() {
+        return pacing.isLimitReached();
     }
 
     CompletableFuture<Void> transferLeadership(String nodeId) {
@@ -197,7 +215,7 @@ final class RaftNode<C> {
                 .setAppliedIndex(driver.readAppliedIndex())
                 .setApplyNanos(driver.getApplyNanos())
                 .setApplyCostNanos(driver.getApplyCostNanos())
-                .setHasDeferredEntries(hasDeferredEntries())
+                .setHasDeferredEntries(applyLoop.hasDeferredEntries())
                 .setInLeadershipBackoff(transfers.isInBackoff());
         if (request.hasSnapshotInquiry() && !stateMachine.isDisputed()) {
             snapshotOffer.answerInquiry(request.getSnapshotInquiry(), report);
@@ -239,7 +257,7 @@ final class RaftNode<C> {
                 storage.getLastPosition().index(),
                 driver.getAppliedIndex(),
                 storage.snapshots().getLatestPosition().index(),
-                hasDeferredEntries(),
+                applyLoop.hasDeferredEntries(),
                 describeWait(state, members, leaderId));
     }
 
@@ -270,6 +288,13 @@ final class RaftNode<C> {
         if (stateMachine.isDisputed()) {
             return "a peer to confirm its state, which differs from another replica's";
         }
-        return endpoint.isLagging() ? "a snapshot or missed entries from " + leaderId : "";
+        if (endpoint.isLagging()) {
+            return "a snapshot or missed entries from " + leaderId;
+        }
+        // A standby may lag, because the other follower succeeds the leader.
+        Backlog backlog = getBacklog();
+        boolean mayLag =
+                state == ReplicaStatus.State.LEADER || (applyLoop.hasDeferredEntries() && !node.isLeader(false));
+        return backlog.isExcessive() && !mayLag ? "the execution of " + backlog.entryCount() + " entries" : "";
     }
 }

@@ -176,6 +176,18 @@ final class Replica<C> implements ReplicatedLog<C> {
     }
 
     @Override
+    public Backlog getBacklog() {
+        RaftNode<C> node = run.getNode();
+        return node == null ? Backlog.EMPTY : node.getBacklog();
+    }
+
+    @Override
+    public boolean isTooFarAhead() {
+        RaftNode<C> node = run.getNode();
+        return node != null && node.isTooFarAhead();
+    }
+
+    @Override
     public void overrideRejoinGate() {
         run.overrideRejoinGate();
     }

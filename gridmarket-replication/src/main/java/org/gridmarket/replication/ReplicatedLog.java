@@ -36,6 +36,14 @@ public interface ReplicatedLog<C> extends AutoCloseable {
 
     ReplicaStatus getStatus();
 
+    Backlog getBacklog();
+
+    /**
+     * Returns whether this leader has applied much more than any of its followers. It should then postpone its appends, or a
+     * failover would wait for a growing backlog. That leaves it at least 30% of a core.
+     */
+    boolean isTooFarAhead();
+
     /** Returns whether this replica has won the present term, even if it has not applied the earlier entries yet. */
     boolean isElected();
 

@@ -34,7 +34,7 @@ final class SnapshotOffer {
         long latestIndex = store.getLatestPosition().index();
         if (latestIndex <= inquiry.getOwnIndex()
                 || (latestIndex < inquiry.getSufficientIndex() && driver.isReplaySlow(latestIndex))) {
-            requestNewerSnapshot(report);
+            requestNewerSnapshot(inquiry, report);
             return;
         }
         releaseSnapshot();
@@ -42,14 +42,14 @@ final class SnapshotOffer {
         recordUse();
         if (Memberships.listMembers(pinnedSnapshot.manifest().getMembership()).equals(List.of(inquiry.getSenderId()))) {
             // The library would elect the sender as soon as it starts from this snapshot.
-            requestNewerSnapshot(report);
+            requestNewerSnapshot(inquiry, report);
         } else {
             report.setOfferedSnapshotIndex(pinnedSnapshot.getPosition().index());
         }
     }
 
-    private void requestNewerSnapshot(ProbeReport.Builder report) {
-        driver.requestSnapshot();
+    private void requestNewerSnapshot(SnapshotInquiry inquiry, ProbeReport.Builder report) {
+        driver.requestSnapshot(false);
         report.setSnapshotPending(true);
     }
 

@@ -18,10 +18,10 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Copies a follower's recent snapshot to a starting replica or a standby, if that is quicker than applying the entries. The
- * library would send only the leader's snapshot, which is old, and only once the leader's log is compacted.
+ * Copies a peer's recent snapshot to a replica that is behind, if that is quicker than applying the entries. The library would send
+ * only the leader's latest snapshot, however old, and only once the leader's log is compacted.
  *
- * <p>Meanwhile a starting replica acknowledges nothing and a standby applies nothing, so the pull is abandoned as soon as the leader or the follower fails.
+ * <p>Meanwhile a starting replica acknowledges nothing, so the pull is abandoned as soon as the leader or the other follower fails.
  */
 final class SnapshotPull {
     private static final Logger LOG = LoggerFactory.getLogger(SnapshotPull.class);
@@ -30,29 +30,31 @@ final class SnapshotPull {
 
     private final ReplicaContext context;
     private final PeerProber prober;
-    private final String leaderId;
+    private final String otherPeerId;
     private final String sourceId;
     private final BooleanSupplier isAllowed;
 
-    SnapshotPull(ReplicaContext context, String leaderId, String sourceId, BooleanSupplier isAllowed) {
+    SnapshotPull(ReplicaContext context, PeerRoles.Roles roles, BooleanSupplier isAllowed) {
         this.context = context;
         this.prober = new PeerProber(context.transport(), context.groupId());
-        this.leaderId = leaderId;
-        this.sourceId = sourceId;
+        this.sourceId = roles.getSnapshotSourceId();
+        this.otherPeerId = sourceId.equals(roles.leaderId()) ? roles.followerId() : roles.leaderId();
         this.isAllowed = isAllowed;
     }
 
     /** Blocks until the storage has the snapshot, or the pull is needless or has been abandoned. */
     static void pullIfQuicker(ReplicaContext context, ReportSet reports) throws IOException {
         Map.Entry<String, ProbeReport> leader = reports.findRunningMember(/* leading= */ true);
-        Map.Entry<String, ProbeReport> source = reports.findRunningMember(/* leading= */ false);
-        if (leader == null || source == null) {
+        Map.Entry<String, ProbeReport> follower = reports.findRunningMember(/* leading= */ false);
+        if (leader == null || follower == null) {
             return;
         }
-        SnapshotPull pull = new SnapshotPull(context, leader.getKey(), source.getKey(), () -> true);
+        PeerRoles.Roles roles = PeerRoles.Roles.of(leader.getKey(), follower.getKey(), follower.getValue());
+        SnapshotPull pull = new SnapshotPull(context, roles, () -> true);
         long index = pull.requestOffer(
                 context.storage().snapshots().getLatestPosition().index(),
-                source.getValue().getAppliedIndex());
+                (roles.isFollowerExecuting() ? follower : leader).getValue().getAppliedIndex(),
+                /* isUrgent= */ true);
         if (index > 0) {
             pull.downloadSnapshot(index);
         }
@@ -61,7 +63,7 @@ final class SnapshotPull {
     }
 
     /** Returns the index of a snapshot that the source has pinned, or 0. {@link SnapshotInquiry} describes the parameters. */
-    long requestOffer(long ownIndex, long sufficientIndex) throws IOException {
+    long requestOffer(long ownIndex, long sufficientIndex, boolean isUrgent) {
         SnapshotInquiry inquiry = SnapshotInquiry.newBuilder()
                 .setOwnIndex(ownIndex)
                 .setSufficientIndex(sufficientIndex)
@@ -69,10 +71,10 @@ final class SnapshotPull {
                 .build();
         long startNanos = System.nanoTime();
         try {
-            ProbeReport report = awaitWithLeader(prober.requestSnapshot(sourceId, inquiry));
+            ProbeReport report = awaitWithOtherPeer(prober.requestSnapshot(sourceId, inquiry));
             while (report.getSnapshotPending() && System.nanoTime() - startNanos < OFFER_TIMEOUT_NANOS) {
                 LockSupport.parkNanos(POLL_INTERVAL.toNanos());
-                report = awaitWithLeader(prober.requestSnapshot(sourceId, inquiry));
+                report = awaitWithOtherPeer(prober.requestSnapshot(sourceId, inquiry));
             }
             if (report.getOfferedSnapshotIndex() > 0) {
                 LOG.info(
@@ -90,12 +92,12 @@ final class SnapshotPull {
     }
 
     /** Blocks until the storage has the snapshot, or the download has been abandoned. */
-    void downloadSnapshot(long index) throws IOException {
+    void downloadSnapshot(long index) {
         SnapshotTransfer transfer = new SnapshotTransfer(context, SnapshotTransfer.formatUri(sourceId, index));
         transfer.start();
         try {
             while (!transfer.awaitEnd(POLL_INTERVAL)) {
-                awaitWithLeader(prober.requestReport(sourceId));
+                awaitWithOtherPeer(prober.requestReport(sourceId));
             }
         } catch (CompletionException e) {
             logFailure(e);
@@ -112,16 +114,15 @@ final class SnapshotPull {
                 String.valueOf(failure.getCause()));
     }
 
-    /** Throws {@link CompletionException} unless the source and the leader both answer. */
-    private ProbeReport awaitWithLeader(CompletableFuture<ProbeReport> sourceReport) throws IOException {
-        context.requireRunning();
+    /** Throws {@link CompletionException} unless both peers answer. */
+    private ProbeReport awaitWithOtherPeer(CompletableFuture<ProbeReport> sourceReport) {
         return sourceReport
-                .thenCombine(prober.requestReport(leaderId), (report, leaderReport) -> {
-                    if (!report.getRejoined() || !leaderReport.getRejoined()) {
-                        throw new IllegalStateException("node " + sourceId + " or " + leaderId + " has restarted");
+                .thenCombine(prober.requestReport(otherPeerId), (report, otherReport) -> {
+                    if (!report.getRejoined() || !otherReport.getRejoined()) {
+                        throw new IllegalStateException("node " + sourceId + " or " + otherPeerId + " has restarted");
                     }
-                    if (!isAllowed.getAsBoolean()) {
-                        throw new IllegalStateException("the group needs this replica to execute");
+                    if (context.termination().isDone() || !isAllowed.getAsBoolean()) {
+                        throw new IllegalStateException("the replica has stopped, or the group needs it to execute");
                     }
                     return report;
                 })

@@ -14,7 +14,7 @@ final class SnapshotTrigger {
     /** Bounds the cost of a large state's snapshots, at the price of a longer replay. */
     static final int MIN_REPLAY_TO_SNAPSHOT_RATIO = 10;
 
-    private static final int LEADER_BYTES_FACTOR = 4;
+    private static final int LEADER_FACTOR = 4;
     /** A transfer writes, copies and loads the state. */
     private static final int TRANSFER_TO_SNAPSHOT_RATIO = 3;
 
@@ -72,10 +72,9 @@ final class SnapshotTrigger {
 
     /** A leader's snapshot stalls its clients, so a leader accepts a longer replay. */
     boolean isDue(boolean leading) {
-        return byteCount >= jitterFactor * options.snapshotLogBytes() * (leading ? LEADER_BYTES_FACTOR : 1)
+        double factor = jitterFactor * (leading ? LEADER_FACTOR : 1);
+        return byteCount >= factor * options.snapshotLogBytes()
                 || entryCount >= jitterFactor * options.snapshotEntryCount()
-                || (!leading
-                        && applyNanos
-                                >= jitterFactor * Math.max(REPLAY_NANOS, MIN_REPLAY_TO_SNAPSHOT_RATIO * snapshotNanos));
+                || applyNanos >= factor * Math.max(REPLAY_NANOS, MIN_REPLAY_TO_SNAPSHOT_RATIO * snapshotNanos);
     }
 }

@@ -1,16 +1,10 @@
 package org.gridmarket.replication;
 
 import com.alipay.sofa.jraft.Closure;
-import com.alipay.sofa.jraft.Iterator;
 import com.alipay.sofa.jraft.Status;
-import com.alipay.sofa.jraft.closure.SaveSnapshotClosure;
 import com.alipay.sofa.jraft.core.NodeImpl;
-import com.alipay.sofa.jraft.core.StateMachineAdapter;
 import com.alipay.sofa.jraft.entity.RaftOutter.SnapshotMeta;
 import com.alipay.sofa.jraft.error.RaftError;
-import com.alipay.sofa.jraft.error.RaftException;
-import com.alipay.sofa.jraft.storage.snapshot.SnapshotReader;
-import com.alipay.sofa.jraft.storage.snapshot.SnapshotWriter;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
@@ -22,8 +16,6 @@ import java.util.concurrent.locks.LockSupport;
 import org.gridmarket.replication.raft.RaftConversions;
 import org.gridmarket.replication.raft.RaftEndpoint;
 import org.gridmarket.replication.raft.ReplicaContext;
-import org.gridmarket.replication.raft.SnapshotStorageAdapter;
-import org.gridmarket.replication.rejoin.PeerProber;
 import org.gridmarket.replication.storage.LogPosition;
 import org.gridmarket.replication.storage.LogRecord;
 import org.gridmarket.replication.storage.ReplicaStorage;
@@ -34,13 +26,9 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/**
- * Translates the library's callbacks, which arrive on its apply thread, into the {@link StateMachine} contract.
- * While a standby has deferred entries, the worker of {@link DeferredApply} makes the calls instead.
- */
-final class StateMachineDriver<C> extends StateMachineAdapter {
+/** Makes the {@link StateMachine}'s calls for the {@link ApplyLoop}, and measures them. Any thread may call the getters. */
+final class StateMachineDriver<C> {
     private static final Logger LOG = LoggerFactory.getLogger(StateMachineDriver.class);
-    private static final long BATCHED_APPLY_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
     private static final long DURABILITY_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
 
     /** Until then, compilation and page faults make the CPU time of an entry say nothing about the machine. */
@@ -59,10 +47,8 @@ final class StateMachineDriver<C> extends StateMachineAdapter {
     private final BusyTimer applyTimer = new BusyTimer();
     private final AtomicLong applyCostNanos = new AtomicLong();
     private final long warmUpEndNanos = System.nanoTime() + WARM_UP_NANOS;
-    private final DeferredApply deferred;
-    /** Excludes the worker of {@link #deferred} while the library loads a snapshot. */
-    private final Object stateLock = new Object();
-
+    private final ApplyQueue queue;
+    private volatile boolean isSnapshotUrgent;
     private volatile boolean leading;
     private volatile long leaderTerm;
     private volatile LogPosition applied = LogPosition.EMPTY;
@@ -70,13 +56,16 @@ final class StateMachineDriver<C> extends StateMachineAdapter {
     /** It counts election and membership entries too, but advances only once per batch of entries. */
     private final AtomicLong libraryAppliedIndex = new AtomicLong();
 
+    private final AtomicLong appliedIndex = new AtomicLong();
+
     StateMachineDriver(
             ReplicaContext context,
             ReplicationOptions options,
             NodeImpl node,
             RaftEndpoint endpoint,
             StateMachine<C> stateMachine,
-            PendingAppends<C> pendingAppends) {
+            PendingAppends<C> pendingAppends,
+            ApplyQueue queue) {
         this.context = context;
         this.node = node;
         this.endpoint = endpoint;
@@ -84,9 +73,7 @@ final class StateMachineDriver<C> extends StateMachineAdapter {
         this.pendingAppends = pendingAppends;
         this.snapshotTrigger = new SnapshotTrigger(options);
         this.archiveRetention = options.archiveRetention();
-        PeerProber prober = new PeerProber(context.transport(), context.groupId());
-        this.deferred = new DeferredApply(
-                context, node, stateMachine, this, new ExecutingPeers(prober, endpoint::listFollowerIds));
+        this.queue = queue;
     }
 
     boolean isLeading() {
@@ -95,13 +82,40 @@ final class StateMachineDriver<C> extends StateMachineAdapter {
 
     /** Takes no lock, and may omit the election and membership entries since the last {@link #readAppliedIndex}. */
     long getAppliedIndex() {
-        // Read first, so that it includes no entry that is deferred after the check.
+        // Read first, so that it includes no entry that is queued after the check.
         long libraryIndex = libraryAppliedIndex.get();
-        return deferred.isActive() ? applied.index() : Math.max(libraryIndex, applied.index());
+        long index = applied.index();
+        return appliedIndex.accumulateAndGet(
+                index < queue.getLastPosition().index() ? index : Math.max(libraryIndex, index), Math::max);
     }
 
-    DeferredApply getDeferredApply() {
-        return deferred;
+    /** Returns the position of the state machine's state. */
+    LogPosition getAppliedPosition() {
+        return applied;
+    }
+
+    Backlog getBacklog() {
+        long lastIndex = Math.max(
+                context.storage().getLastPosition().index(),
+                queue.getLastPosition().index());
+        return estimateBacklog(lastIndex - getAppliedIndex());
+    }
+
+    Backlog estimateBacklog(long entryCount) {
+        return replayCost.estimateBacklog(entryCount);
+    }
+
+    ReplayCost getReplayCost() {
+        return replayCost;
+    }
+
+    boolean isStandby() {
+        return context.transport().getNodeId().equals(stateMachine.getStandbyNodeId());
+    }
+
+    /** Returns whether the storage has a snapshot that is newer than the state. */
+    boolean needsRestore() {
+        return context.storage().snapshots().getLatestPosition().index() > applied.index();
     }
 
     /** Can block on the library's lock. */
@@ -126,24 +140,6 @@ final class StateMachineDriver<C> extends StateMachineAdapter {
         }
     }
 
-    @Override
-    public void onApply(Iterator entries) {
-        long startNanos = System.nanoTime();
-        while (entries.hasNext()) {
-            if (!context.runOrFail(() -> applyEntry(entries))) {
-                entries.setErrorAndRollback(1, RaftStatuses.createStoppedStatus());
-                return;
-            }
-            entries.next();
-        }
-        if (!deferred.isActive()) {
-            requestSnapshotIfDue();
-        }
-        if (stateMachine.prefersBatchedApply()) {
-            endpoint.sleepWhileFollower(startNanos + BATCHED_APPLY_INTERVAL_NANOS - System.nanoTime());
-        }
-    }
-
     /** Returns whether a peer would take longer to apply the entries after {@code index} than to load a snapshot. */
     boolean isReplaySlow(long index) {
         return replayCost.estimateNanos(index) > snapshotTrigger.estimateTransferNanos();
@@ -151,14 +147,15 @@ final class StateMachineDriver<C> extends StateMachineAdapter {
 
     private void requestSnapshotIfDue() {
         if (snapshotTrigger.isDue(leading) && !isSnapshotPostponed()) {
-            requestSnapshot();
+            requestSnapshot(/* isUrgent= */ false);
         }
     }
 
-    /** Starts a snapshot, unless one is in progress. */
-    void requestSnapshot() {
+    /** Starts a snapshot, unless one is in progress. An urgent one is written at normal thread priority. */
+    void requestSnapshot(boolean isUrgent) {
         if (snapshotRequested.compareAndSet(false, true)) {
-            // The request waits for space in the apply thread's queue, so another thread must make it.
+            isSnapshotUrgent = isUrgent;
+            // The request takes the library's locks.
             context.workers().execute(() -> node.snapshot(status -> snapshotRequested.set(false)));
         }
     }
@@ -173,62 +170,48 @@ final class StateMachineDriver<C> extends StateMachineAdapter {
                         context.storage().snapshots().getLatestPosition().index());
     }
 
-    private void applyEntry(Iterator entry) throws IOException {
-        context.requireRunning();
-        LogPosition position = new LogPosition(entry.getTerm(), entry.getIndex());
-        if (!deferred.tryDefer(position)) {
-            applyData(position, entry.getData().slice(), pendingAppends.removeContext(entry.done()));
-        } else if (entry.done() != null) {
-            entry.done().run(new Status(RaftError.EPERM, "the replica no longer leads"));
-        }
-    }
-
-    /** Loads a newer snapshot, or else applies the next record. Returns false if the storage has neither up to {@code maxIndex}. */
-    boolean advanceFromStorage(long maxIndex) throws IOException {
-        synchronized (stateLock) {
-            if (restoreNewerSnapshot(maxIndex)) {
-                return true;
-            }
-            LogRecord record =
-                    applied.index() < maxIndex ? context.storage().log().readRecord(applied.index() + 1) : null;
-            if (record == null) {
-                return false;
-            }
-            if (record.isMembership()) {
-                applied = record.position();
-            } else {
-                applyData(record.position(), record.payload(), null);
-                requestSnapshotIfDue();
-            }
-            return true;
-        }
-    }
-
-    private boolean restoreNewerSnapshot(long maxIndex) throws IOException {
-        StoredSnapshot snapshot = context.storage().snapshots().pinLatest();
+    /** Loads the latest snapshot if it is newer than the state, and ends by {@code maxIndex}. Returns whether it did. */
+    boolean restoreNewerSnapshot(long maxIndex) throws IOException {
+        StoredSnapshot snapshot = needsRestore() ? context.storage().snapshots().pinLatest() : null;
         if (snapshot == null) {
             return false;
         }
         try {
             long index = snapshot.getPosition().index();
-            if (index <= applied.index() || index > maxIndex) {
+            if (index > maxIndex) {
                 return false;
             }
             LOG.info("Group {} resumes execution from snapshot {}", context.groupId(), index);
-            if (node.isLeader(false)) {
-                restoreSnapshot(snapshot);
-                return true;
-            }
-            return snapshotRunner.runTask(() -> {
-                restoreSnapshot(snapshot);
-                return true;
-            });
+            stopLeading();
+            queue.skipEntries(index);
+            runWithPriority(node.isLeader(false) || !isStandby(), () -> restoreSnapshot(snapshot));
+            return true;
         } finally {
             context.storage().snapshots().unpinSnapshot(snapshot);
         }
     }
 
-    private void applyData(LogPosition position, ByteBuffer data, @Nullable C appendContext) throws IOException {
+    private void runWithPriority(boolean isNormalPriority, ReplicaContext.CriticalAction action) throws IOException {
+        if (isNormalPriority) {
+            action.run();
+        } else {
+            snapshotRunner.runTask(() -> {
+                action.run();
+                return true;
+            });
+        }
+    }
+
+    void applyRecord(LogRecord record) throws IOException {
+        if (record.isMembership()) {
+            applied = record.position();
+        } else {
+            applyEntry(record.position(), record.payload(), null);
+        }
+    }
+
+    void applyEntry(LogPosition position, ByteBuffer data, @Nullable Closure proposal) throws IOException {
+        C appendContext = pendingAppends.removeContext(proposal);
         int sizeBytes = data.remaining();
         long startNanos = BackgroundRunner.getThreadCpuNanos();
         applyTimer.start();
@@ -241,44 +224,43 @@ final class StateMachineDriver<C> extends StateMachineAdapter {
         }
         replayCost.recordEntry(position.index(), cpuNanos);
         applied = position;
+        requestSnapshotIfDue();
     }
 
-    @Override
-    public void onSnapshotSave(SnapshotWriter writer, Closure done) {
-        runOrFailSave(done, () -> {
-            if (!stateMachine.allowsSnapshot() || stateMachine.isDisputed()) {
-                done.run(new Status(RaftError.EBUSY, "the state machine allows no snapshot now"));
-            } else if (!deferred.tryAcceptSave((SaveSnapshotClosure) done)) {
-                startSnapshot(writer.getCurrentMeta(), done);
+    /** Saves the present state. A standby's can be older than the one that the library expects. */
+    void saveSnapshot(ApplyQueue.Save save) {
+        if (!context.runOrFail(() -> startSaveIfAllowed(save))) {
+            save.done().run(RaftStatuses.createStoppedStatus());
+        }
+    }
+
+    private void startSaveIfAllowed(ApplyQueue.Save save) throws IOException {
+        ReplicaStorage storage = context.storage();
+        SnapshotMeta meta = save.meta();
+        if (applied.index() >= save.requiredIndex() && applied.index() < meta.getLastIncludedIndex()) {
+            // Only election and membership entries follow.
+            applied = new LogPosition(meta.getLastIncludedTerm(), meta.getLastIncludedIndex());
+        }
+        if (!stateMachine.allowsSnapshot() || stateMachine.isDisputed()) {
+            save.done().run(new Status(RaftError.EBUSY, "the state machine allows no snapshot now"));
+        } else if (applied.index() <= storage.snapshots().getLatestPosition().index()) {
+            save.done().run(new Status(RaftError.EBUSY, "the replica has applied no entry after its latest snapshot"));
+        } else {
+            if (applied.index() != meta.getLastIncludedIndex()) {
+                waitUntilDurable(applied);
+                meta = RaftConversions.toSnapshotMeta(applied, storage.getMembershipAt(applied.index()));
+                save.done().start(meta);
             }
-        });
-    }
-
-    /** Performs {@code save} at the last applied entry, instead of the last one that the library has delivered. */
-    void saveAppliedState(SaveSnapshotClosure save) {
-        runOrFailSave(save, () -> {
-            ReplicaStorage storage = context.storage();
-            if (applied.index() <= storage.snapshots().getLatestPosition().index()) {
-                save.run(new Status(RaftError.EBUSY, "the replica has applied no entry after its latest snapshot"));
-                return;
-            }
-            waitUntilDurable(applied);
-            SnapshotMeta meta = RaftConversions.toSnapshotMeta(applied, storage.getMembershipAt(applied.index()));
-            save.start(meta);
-            startSnapshot(meta, save);
-        });
-    }
-
-    private void runOrFailSave(Closure save, ReplicaContext.CriticalAction action) {
-        if (!context.runOrFail(action)) {
-            save.run(RaftStatuses.createStoppedStatus());
+            startSnapshot(meta, save.done());
         }
     }
 
     private void startSnapshot(SnapshotMeta meta, Closure done) throws IOException {
         context.requireRunning();
         snapshotTrigger.resetThresholds();
-        LogPosition position = new LogPosition(meta.getLastIncludedTerm(), meta.getLastIncludedIndex());
+        LogPosition position = applied;
+        boolean isUrgent = isSnapshotUrgent;
+        isSnapshotUrgent = false;
         RetentionPolicy policy = new RetentionPolicy(
                 archiveRetention, context.storage().snapshots().getUptimeMillis(), stateMachine.getRulesVersion());
         // Created before the capture, so that a captured task always runs and can release what it holds.
@@ -286,14 +268,13 @@ final class StateMachineDriver<C> extends StateMachineAdapter {
                 new SnapshotBuilder(context.storage(), position, RaftConversions.toMembership(meta), policy);
         SnapshotTask task = stateMachine.captureSnapshot();
         context.workers().execute(() -> {
-            boolean saved = context.runOrFail(() -> snapshotRunner.runTask(() -> {
+            boolean saved = context.runOrFail(() -> runWithPriority(isUrgent, () -> {
                 long startNanos = BackgroundRunner.getThreadCpuNanos();
                 task.writeTo(new BuilderSink(builder));
                 // The commit archives the log, which costs the same at any snapshot interval.
                 snapshotTrigger.recordSnapshot(BackgroundRunner.getThreadCpuNanos() - startNanos);
                 waitUntilDurable(position);
                 builder.commitSnapshot();
-                return position;
             }));
             done.run(saved ? Status.OK() : RaftStatuses.createStoppedStatus());
         });
@@ -309,14 +290,7 @@ final class StateMachineDriver<C> extends StateMachineAdapter {
         context.requireRunning();
     }
 
-    @Override
-    public boolean onSnapshotLoad(SnapshotReader reader) {
-        synchronized (stateLock) {
-            return context.runOrFail(() -> restoreSnapshot(SnapshotStorageAdapter.getSnapshot(reader)));
-        }
-    }
-
-    private void restoreSnapshot(StoredSnapshot snapshot) throws IOException {
+    void restoreSnapshot(StoredSnapshot snapshot) throws IOException {
         snapshotTrigger.resetThresholds();
         long startNanos = BackgroundRunner.getThreadCpuNanos();
         stateMachine.restore(StoredSnapshotSource.openLatestState(snapshot));
@@ -326,11 +300,8 @@ final class StateMachineDriver<C> extends StateMachineAdapter {
         replayCost.recordSnapshot(applied.index(), cpuNanos * SnapshotTrigger.MIN_REPLAY_TO_SNAPSHOT_RATIO);
     }
 
-    @Override
-    public void onLeaderStart(long term) {
+    void startLeading(long term) {
         stopLeading();
-        context.runOrFail(() -> deferred.applyUpTo(
-                deferred.getLastIndex(), () -> term >= context.storage().getTerm()));
         // A slow apply thread can reach this event long after the term has ended.
         if (!context.termination().isDone() && term >= context.storage().getTerm()) {
             context.runOrFail(() -> stateMachine.onLeaderStart(term));
@@ -340,27 +311,12 @@ final class StateMachineDriver<C> extends StateMachineAdapter {
         }
     }
 
-    @Override
-    public void onLeaderStop(Status status) {
-        stopLeading();
-    }
-
-    @Override
-    public void onShutdown() {
-        stopLeading();
-    }
-
     /** The library also reports the end of a leadership whose start it never reported. */
-    private void stopLeading() {
+    void stopLeading() {
         if (leading) {
             leading = false;
             context.runOrFail(stateMachine::onLeaderStop);
         }
-    }
-
-    @Override
-    public void onError(RaftException error) {
-        context.termination().complete(new IOException("Raft error: " + error.getStatus(), error));
     }
 
     private record BuilderSink(SnapshotBuilder builder) implements SnapshotSink {

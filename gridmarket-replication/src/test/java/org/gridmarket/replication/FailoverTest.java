@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
+import org.gridmarket.replication.proto.SnapshotReadRequest;
 import org.gridmarket.replication.raft.RaftSettings;
+import org.gridmarket.replication.transport.ChannelType;
 import org.junit.jupiter.api.Test;
 
 class FailoverTest extends ClusterFixture {
@@ -13,11 +15,12 @@ class FailoverTest extends ClusterFixture {
         cluster.options = FREQUENT_SNAPSHOTS;
         startMembers();
         cluster.moveLeadership("a");
-        // The blocked apply thread also blocks the install.
-        cluster.getNode("c").stateMachine().applyPermission = new CompletableFuture<>();
-        cluster.commitValues(1);
-        cluster.waitFor(
-                () -> cluster.getNode("c").stateMachine().applyPermission.getNumberOfDependents() > 0);
+        CompletableFuture<Void> readPermission = new CompletableFuture<>();
+        RaftNode<?> source = ((Replica<?>) cluster.getNode("a").log()).requireNode();
+        cluster.getNode("a").transport().setRequestHandler(ChannelType.SNAPSHOT, (senderId, payload) -> {
+            SnapshotReadRequest request = SnapshotReadRequest.parseFrom(payload);
+            return readPermission.thenApplyAsync(unused -> source.readSnapshot(request));
+        });
         cluster.isolateNode("c");
         // Until then the leader keeps its log and its pending requests for c, which would need no snapshot.
         cluster.waitFor(() ->
@@ -31,7 +34,7 @@ class FailoverTest extends ClusterFixture {
             return leader.appliedIndex() - leader.snapshotIndex() > 12 * FREQUENT_SNAPSHOTS.snapshotEntryCount();
         });
 
-        cluster.getNode("c").stateMachine().applyPermission.complete(null);
+        readPermission.complete(null);
         cluster.assertNoValueLost("c");
         cluster.waitFor(() -> cluster.getStatus("c").waitingFor().isEmpty());
     }

@@ -3,7 +3,6 @@ package org.gridmarket.replication;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.gridmarket.core.fixture.ExpectedFailure;
 import org.junit.jupiter.api.Test;
 
 class SnapshotTriggerTest {
@@ -22,9 +21,9 @@ class SnapshotTriggerTest {
     }
 
     @Test
-    void leaderIgnoresApplyTimeAndWaitsForMoreBytes() {
+    void leaderWaitsForMoreApplyTimeAndBytes() {
         int logBytes = Math.toIntExact(ReplicationOptions.DEFAULTS.snapshotLogBytes());
-        trigger.recordEntry(2 * logBytes, SECONDS.toNanos(60));
+        trigger.recordEntry(2 * logBytes, SECONDS.toNanos(14));
         assertThat(trigger.isDue(true)).isFalse();
 
         trigger.recordEntry(3 * logBytes, 0);
@@ -32,10 +31,8 @@ class SnapshotTriggerTest {
     }
 
     @Test
-    @ExpectedFailure(
-            "Only size and count bound a leader's log, which it may have to replay after a whole cell's restart")
     void leaderTakesASnapshotBeforeItsReplayExceedsTheRecoveryLimit() {
-        trigger.recordEntry(1, SECONDS.toNanos(90));
+        trigger.recordEntry(1, SECONDS.toNanos(25));
 
         assertThat(trigger.isDue(true)).isTrue();
     }

@@ -19,12 +19,6 @@ final class BatchingPolicy {
     private static final int MIN_COMMANDS_PER_ENTRY = 64;
     private static final int MAX_COMMANDS_PER_ENTRY = 16_384;
 
-    private static final int LAG_ENTRIES_PER_PAUSE_RATIO = 125;
-
-    /** Commands keep a fifth of the time, which is about each of three replicas' share after the node's other work. */
-    private static final int MAX_PAUSE_RATIO = 4;
-
-    private static final long MAX_PAUSE_NANOS = CommandQueue.MAX_WAIT_NANOS / 2;
     private static final double COST_DECAY = 0.8;
     private static final double LATENCY_DECAY = 0.95;
     private double meanLatencyNanos;
@@ -84,15 +78,6 @@ final class BatchingPolicy {
             intervalNanos *= 2;
         }
         return new Rounds(rounds.originNanos(), intervalNanos).findNextStart(nowNanos);
-    }
-
-    /**
-     * Returns for how long commands wait after some took {@code commandNanos}, so that a lagging replica gets the core. A lower
-     * thread priority for commands would also delay the ticks behind them.
-     */
-    static long extendCommandPause(long remainingPauseNanos, long commandNanos, long excessLagEntries) {
-        double pauseRatio = Math.min(MAX_PAUSE_RATIO, (double) excessLagEntries / LAG_ENTRIES_PER_PAUSE_RATIO);
-        return Math.min(MAX_PAUSE_NANOS, Math.max(0, remainingPauseNanos) + (long) (pauseRatio * commandNanos));
     }
 
     int getEntryCommandLimit() {

@@ -64,7 +64,6 @@ final class Sequencer {
     private long nextTickNanos;
     private long lastBatchNanos;
     private long retryNanos;
-    private long commandResumeNanos;
     private int inFlightEntryCount;
     private int inFlightCommandCount;
     private int inFlightOperationBatchCount;
@@ -83,9 +82,9 @@ final class Sequencer {
 
         Rounds getRounds();
 
-        /** Returns the most entries by which another replica that needs this leader's core exceeds its tolerated lag. */
-        default long getExcessLagEntries() {
-            return 0;
+        /** Returns whether every input, ticks included, must wait for a follower to execute the earlier entries. */
+        default boolean isTooFarAhead() {
+            return false;
         }
 
         default MemoryState getMemoryState() {
@@ -180,12 +179,7 @@ final class Sequencer {
         submissions.forEach(submission -> submission.outcome().completeExceptionally(cause));
     }
 
-    void onApplied(Proposal proposal, EntryOutcome outcome) {
-        // Reading the status of other replicas takes their locks.
-        recordOutcome(proposal, outcome, proposal.commandCount > 0 ? environment.getExcessLagEntries() : 0);
-    }
-
-    private synchronized void recordOutcome(Proposal proposal, EntryOutcome outcome, long excessLagEntries) {
+    synchronized void onApplied(Proposal proposal, EntryOutcome outcome) {
         policy.recordLatency(time.getMonotonicNanos()
                 - (proposal.entry.getMonotonicMillis() - suspensions.getSuspendedMillis()) * TimeSource.NANOS_PER_MILLI
                 - outcome.commandNanos());
@@ -195,10 +189,6 @@ final class Sequencer {
         }
         if (proposal.commandCount > 0) {
             policy.recordCost(proposal.commandCount, outcome.commandNanos());
-            long nowNanos = time.getMonotonicNanos();
-            commandResumeNanos = nowNanos
-                    + BatchingPolicy.extendCommandPause(
-                            commandResumeNanos - nowNanos, outcome.commandNanos(), excessLagEntries);
         }
         countInFlight(proposal, -1);
     }
@@ -248,7 +238,7 @@ final class Sequencer {
             return NEVER;
         }
         boolean isFull = commands.getCommandCount() >= policy.getEntryCommandLimit();
-        return Math.max(commandResumeNanos, isFull ? lastBatchNanos : nextEntryNanos);
+        return isFull ? lastBatchNanos : nextEntryNanos;
     }
 
     private long computeDueNanos() {
@@ -293,7 +283,7 @@ final class Sequencer {
         // Both stamps are read under the lock, so they are later than the arrival of every input in the entry.
         long nowNanos = time.getMonotonicNanos();
         OptionalLong marketMillis = environment.findMarketMillis();
-        if (marketMillis.isEmpty()) {
+        if (marketMillis.isEmpty() || environment.isTooFarAhead()) {
             retryNanos = nowNanos + RETRY_NANOS;
         }
         if (computeDueNanos() > nowNanos) {
@@ -336,8 +326,7 @@ final class Sequencer {
             entry.setTick(
                     entry.getTick() || ShardHandoff.needsTick(request.batch().getHandoffStep()));
         }
-        List<Submission> submissions =
-                commands.take(nowNanos < commandResumeNanos ? 0 : getCommandLimit(), ENTRY_COMMAND_BYTES);
+        List<Submission> submissions = commands.take(getCommandLimit(), ENTRY_COMMAND_BYTES);
         submissions.forEach(submission -> entry.addCommandBatches(submission.batch()));
         return new Proposal(
                 this,

@@ -234,7 +234,6 @@ public final class ShardHost implements AutoCloseable {
         long nowNanos = System.nanoTime();
         node.cpu().takeSample(nowNanos);
         node.standbyPolicy().takeSample(node.cpu().getUtilization(), nowNanos);
-        node.roundClock().setSpareUtilization(node.standbyPolicy().getSpareUtilization());
         long commonMillis = (long) (node.clock().findMarketMillis().orElse(0) / clockSpeed);
         node.roundClock()
                 .update(node.cpu().getUtilization(), commonMillis, node.time().getMonotonicNanos());

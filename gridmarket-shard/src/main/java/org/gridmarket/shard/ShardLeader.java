@@ -234,8 +234,8 @@ public final class ShardLeader {
         }
 
         @Override
-        public long getExcessLagEntries() {
-            return replica.getNodeExcessLagEntries();
+        public boolean isTooFarAhead() {
+            return replica.getLog().isTooFarAhead();
         }
 
         @Override

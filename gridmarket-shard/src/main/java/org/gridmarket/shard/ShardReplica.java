@@ -13,7 +13,6 @@ import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
-import java.util.stream.Stream;
 import org.gridmarket.protocol.control.DiskState;
 import org.gridmarket.protocol.control.MemoryState;
 import org.gridmarket.protocol.control.NodeResponse;
@@ -41,9 +40,6 @@ import org.slf4j.LoggerFactory;
 public final class ShardReplica {
     private static final Logger LOGGER = LoggerFactory.getLogger(ShardReplica.class);
     private static final long SLOW_ENTRY_MILLIS = 500;
-
-    /** About 15 s of entries under load, so that a leader has the whole core through a herd; see journal/order-path.md. */
-    private static final long MAX_BACKGROUND_LAG_ENTRIES = 500;
 
     private static final double BATCHED_APPLY_CPU_UTILIZATION = 0.25;
 
@@ -258,32 +254,6 @@ public final class ShardReplica {
         }
     }
 
-    /** Returns the most by which a follower on this node exceeds its tolerated lag, or 0 if each replica has a core. */
-    long getNodeExcessLagEntries() {
-        return computeExcessLagEntries(
-                node.cpu().getCoreCount(),
-                node.replicas().size(),
-                node.replicas().stream()
-                        .filter(replica -> replica.leader == null)
-                        .map(replica -> replica.getLog().getStatus()));
-    }
-
-    static long computeExcessLagEntries(int coreCount, int replicaCount, Stream<ReplicaStatus> followerStatuses) {
-        return coreCount >= replicaCount
-                ? 0
-                : followerStatuses.mapToLong(ShardReplica::getExcessLagEntries).reduce(0, Math::max);
-    }
-
-    private static long getExcessLagEntries(ReplicaStatus status) {
-        // A standby has as long again to copy a snapshot, or to start catching up.
-        long deferrableEntries = status.hasDeferredEntries() ? 2 * StandbyPolicy.MAX_DEFERRED_ENTRIES : 0;
-        long lagEntries = status.lastLogIndex() - Math.max(status.appliedIndex(), status.snapshotIndex());
-        return switch (status.state()) {
-            case CATCHING_UP, FOLLOWER, LEADER -> lagEntries - MAX_BACKGROUND_LAG_ENTRIES - deferrableEntries;
-            case PROBING, FAILED, CLOSED -> 0;
-        };
-    }
-
     /** A cell rotates its shards' assignments, so each of its nodes comes last in one. */
     private @Nullable String findStandbyNodeId() {
         List<String> nodeIds = node.routing().getReplicaNodeIds(shardId);
@@ -294,8 +264,9 @@ public final class ShardReplica {
         return log.isDone() && getLog().isElected();
     }
 
-    private boolean isPreferredLeader() {
-        return node.routing().getReplicaNodeIds(shardId).indexOf(node.nodeId()) == 0;
+    /** Returns whether clients wait for this replica to apply its log. */
+    private boolean isTakingOver() {
+        return leader == null && isElected();
     }
 
     private boolean isStandby() {
@@ -311,7 +282,7 @@ public final class ShardReplica {
 
     private final class LogCallbacks implements StateMachine<Proposal> {
         private final long historySegmentBytes;
-        private final BackgroundRunner backgroundRunner = new BackgroundRunner("apply");
+        private final BackgroundRunner backgroundRunner = new BackgroundRunner("background-apply");
         private SkippedInputs skippedInputs = new SkippedInputs();
 
         LogCallbacks(long historySegmentBytes) {
@@ -393,21 +364,20 @@ public final class ShardReplica {
                 currentLeader.publish(index, entry, outcome);
             }
             recordLoad(index, outcome, System.nanoTime() - startNanos);
-            long cpuNanos = BackgroundRunner.getThreadCpuNanos() - startCpuNanos;
-            node.standbyPolicy().recordApply(isStandby(), cpuNanos);
-            if (currentLeader != null) {
-                node.standbyPolicy().recordLeaderShare(cpuNanos);
-            }
+            node.standbyPolicy().recordApply(isStandby(), BackgroundRunner.getThreadCpuNanos() - startCpuNanos);
         }
 
         /**
-         * A leader has priority, and so has an elected replica that has yet to apply its log, because clients wait for both.
-         * On a node that leads nothing, the preferred leader catches up before the other replicas and the compiler.
+         * Clients wait for a leader and for an elected replica. A follower uses the CPU that they leave, until it falls behind. It
+         * then competes with them, because it is the next leader. A standby never does.
          */
         private boolean hasPriority() {
             return leader != null
                     || isElected()
-                    || (isPreferredLeader() && node.replicas().stream().noneMatch(ShardReplica::isElected));
+                    || (log.isDone()
+                            && getLog().getBacklog().needsPriority()
+                            && !isStandby()
+                            && node.replicas().stream().noneMatch(ShardReplica::isTakingOver));
         }
 
         private void recordLoad(long index, EntryOutcome outcome, long elapsedNanos) {

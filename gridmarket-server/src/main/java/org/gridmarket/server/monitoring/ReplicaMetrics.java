@@ -14,7 +14,8 @@ import org.gridmarket.shard.ShardReplica;
 /** Samples the node's replicas, that of the control shard included. */
 public record ReplicaMetrics(ControlPlane control, ShardHost host) implements MeterBinder {
     static boolean isReady(ReplicaStatus status) {
-        return status.state() == State.LEADER || (status.state() == State.FOLLOWER && status.leaderId() != null);
+        return status.state() == State.LEADER
+                || (status.state() == State.FOLLOWER && status.waitingFor().isEmpty());
     }
 
     @Override
@@ -36,6 +37,10 @@ public record ReplicaMetrics(ControlPlane control, ShardHost host) implements Me
                     "disk.full",
                     "1 if new orders are refused for lack of disk space",
                     replica.getDiskState() != DiskState.DISK_OK);
+            samples.addGauge(
+                    "backlog.seconds",
+                    "Estimated CPU time for the stored entries that are not applied",
+                    (double) replica.getLog().getBacklog().cpuNanos() / 1e9);
             addLoad(samples, replica.getLoad());
         }
     }

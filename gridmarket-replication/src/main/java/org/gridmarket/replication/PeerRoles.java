@@ -7,13 +7,31 @@ import org.gridmarket.replication.proto.ProbeReport;
 import org.gridmarket.replication.rejoin.PeerProber;
 import org.jspecify.annotations.Nullable;
 
-/** Tells a standby whether the two other members execute the log. It probes them only while it is asked, and never blocks. */
-final class ExecutingPeers {
+/** Tells a follower what the two other members do. It probes them only while it is asked, and never blocks. */
+final class PeerRoles {
     private static final long PROBE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
     /** Exceeds a probe's timeout, so it expires only a result that nobody has refreshed. */
     private static final long MAX_RESULT_AGE_NANOS = TimeUnit.SECONDS.toNanos(3);
 
-    record Roles(String leaderId, String followerId) {}
+    /** Leaves room for a follower that the leader's {@link AdmissionLimit} holds at its limit. */
+    private static final long MAX_EXECUTING_BACKLOG_ENTRIES = 256;
+
+    /** @param isFollowerExecuting whether the follower neither defers entries nor is far behind */
+    record Roles(String leaderId, String followerId, boolean isFollowerExecuting) {
+        static Roles of(String leaderId, String followerId, ProbeReport follower) {
+            return new Roles(
+                    leaderId,
+                    followerId,
+                    !follower.getHasDeferredEntries()
+                            && follower.getLastLogIndex() - follower.getAppliedIndex()
+                                    <= MAX_EXECUTING_BACKLOG_ENTRIES);
+        }
+
+        /** Returns the peer whose snapshot is current, and whose clients it delays least. */
+        String getSnapshotSourceId() {
+            return isFollowerExecuting ? followerId : leaderId;
+        }
+    }
 
     private final PeerProber prober;
     private final Supplier<List<String>> peerIds;
@@ -21,12 +39,12 @@ final class ExecutingPeers {
     private long resultNanos = System.nanoTime() - PROBE_INTERVAL_NANOS;
     private boolean probing;
 
-    ExecutingPeers(PeerProber prober, Supplier<List<String>> peerIds) {
+    PeerRoles(PeerProber prober, Supplier<List<String>> peerIds) {
         this.prober = prober;
         this.peerIds = peerIds;
     }
 
-    /** Returns null unless one peer has recently reported that it leads, and the other that it follows without deferring. */
+    /** Returns null unless one peer has recently reported that it leads, and the other that it follows. */
     @SuppressWarnings("FutureReturnValueIgnored") // A failed probe records null.
     synchronized @Nullable Roles findRoles() {
         if (!probing && System.nanoTime() - resultNanos >= PROBE_INTERVAL_NANOS) {
@@ -49,13 +67,9 @@ final class ExecutingPeers {
     }
 
     private static @Nullable Roles assignRoles(List<String> ids, ProbeReport first, ProbeReport second) {
-        if (!isExecuting(first) || !isExecuting(second) || first.getLeading() == second.getLeading()) {
+        if (!first.getRejoined() || !second.getRejoined() || first.getLeading() == second.getLeading()) {
             return null;
         }
-        return first.getLeading() ? new Roles(ids.get(0), ids.get(1)) : new Roles(ids.get(1), ids.get(0));
-    }
-
-    private static boolean isExecuting(ProbeReport report) {
-        return report.getRejoined() && !report.getHasDeferredEntries();
+        return first.getLeading() ? Roles.of(ids.get(0), ids.get(1), second) : Roles.of(ids.get(1), ids.get(0), first);
     }
 }

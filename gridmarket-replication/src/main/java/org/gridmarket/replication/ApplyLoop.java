@@ -1,0 +1,142 @@
+package org.gridmarket.replication;
+
+import com.alipay.sofa.jraft.core.NodeImpl;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.IOException;
+import java.util.concurrent.TimeUnit;
+import org.gridmarket.replication.raft.ReplicaContext;
+import org.gridmarket.replication.storage.LogPosition;
+import org.gridmarket.replication.storage.LogRecord;
+import org.gridmarket.replication.storage.SegmentedLog;
+
+/**
+ * The thread that drives a replica's state machine, in every role. It applies the committed entries, skips them by loading a newer
+ * snapshot, or, on a standby, leaves them in the log.
+ */
+final class ApplyLoop {
+    private static final long DEFERRAL_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+    private static final long DURABILITY_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
+
+    private final ReplicaContext context;
+    private final NodeImpl node;
+    private final StateMachine<?> stateMachine;
+    private final StateMachineDriver<?> driver;
+    private final ApplyQueue queue;
+    private final PeerRoles peers;
+    private final SnapshotCatchUp catchUp;
+    private final Thread thread;
+    private volatile boolean started;
+    private volatile boolean hasDeferredEntries;
+
+    /** Up to this index, the log on disk is known to hold the committed entries. */
+    private long durableIndex;
+
+    ApplyLoop(
+            ReplicaContext context,
+            ReplicationOptions options,
+            NodeImpl node,
+            StateMachine<?> stateMachine,
+            StateMachineDriver<?> driver,
+            ApplyQueue queue,
+            PeerRoles peers) {
+        this.context = context;
+        this.node = node;
+        this.stateMachine = stateMachine;
+        this.driver = driver;
+        this.queue = queue;
+        this.peers = peers;
+        this.catchUp = new SnapshotCatchUp(context, options.maxCatchUpReplay(), node, driver, queue, peers);
+        this.thread = new DefaultThreadFactory("apply-" + context.groupId(), true).newThread(this::runUntilTermination);
+    }
+
+    void start() {
+        var unused = context.termination().thenRun(queue::signalChange);
+        started = true;
+        thread.start();
+    }
+
+    boolean isStarted() {
+        return started;
+    }
+
+    /** After the replica's termination, waits until the state machine is no longer in use. */
+    void join() throws InterruptedException {
+        thread.join();
+    }
+
+    /** Returns whether this replica is a standby that has left entries in its log, or is behind because it runs on spare CPU. */
+    boolean hasDeferredEntries() {
+        return hasDeferredEntries || (driver.isStandby() && driver.getBacklog().isExcessive());
+    }
+
+    private void runUntilTermination() {
+        context.runOrFail(() -> {
+            while (!context.termination().isDone()) {
+                runStep();
+            }
+        });
+        queue.close();
+        driver.stopLeading();
+    }
+
+    private void runStep() throws IOException {
+        // Read before the tasks, so that no entry is applied ahead of a task that precedes it.
+        LogPosition committed = queue.getLastPosition();
+        long appliedIndex = driver.getAppliedPosition().index();
+        ApplyQueue.Task task = queue.pollTask(appliedIndex);
+        if (task != null) {
+            task.action().run();
+            return;
+        }
+        long deferralLimit = getDeferralLimit();
+        ApplyQueue.Save save = queue.pollSave(deferralLimit > 0 ? Long.MAX_VALUE : appliedIndex);
+        if (save != null) {
+            driver.saveSnapshot(save);
+        } else if (appliedIndex >= committed.index()) {
+            hasDeferredEntries = false;
+            queue.waitForChange(Long.MAX_VALUE);
+        } else if (deferralLimit > 0) {
+            hasDeferredEntries = true;
+            catchUp.copyIfBehindBy(deferralLimit);
+            queue.waitForChange(DEFERRAL_POLL_NANOS);
+        } else {
+            catchUp.copyIfReplayIsSlow();
+            if (!driver.restoreNewerSnapshot(queue.getLastPosition().index()) && !applyNextEntry(committed)) {
+                queue.waitForChange(DURABILITY_POLL_NANOS);
+            }
+        }
+    }
+
+    /** Returns how many entries this replica may leave in its log, or 0 if it must execute. */
+    private long getDeferralLimit() {
+        if (node.isLeader(false) || driver.isLeading() || queue.hasTasks() || catchUp.isReplayRequired()) {
+            return 0;
+        }
+        long entryLimit = stateMachine.getMaxDeferredEntries(driver.needsRestore());
+        PeerRoles.Roles roles = entryLimit > 0 ? peers.findRoles() : null;
+        return roles != null && roles.isFollowerExecuting() ? entryLimit : 0;
+    }
+
+    /** Returns false if the next entry is neither cached nor on this replica's disk yet. */
+    private boolean applyNextEntry(LogPosition committed) throws IOException {
+        long appliedIndex = driver.getAppliedPosition().index();
+        ApplyQueue.Entry entry = queue.pollEntry(appliedIndex);
+        if (entry != null) {
+            driver.applyEntry(entry.position(), entry.data(), entry.proposal());
+            return true;
+        }
+        SegmentedLog log = context.storage().log();
+        if (durableIndex <= appliedIndex) {
+            // The disk can still hold an earlier leader's entries at committed indexes.
+            LogPosition stored = log.getLastPosition();
+            if (stored.term() == committed.term() || log.containsPosition(committed)) {
+                durableIndex = Math.min(stored.index(), committed.index());
+            }
+        }
+        LogRecord record = appliedIndex < durableIndex ? log.readRecord(appliedIndex + 1) : null;
+        if (record != null) {
+            driver.applyRecord(record);
+        }
+        return record != null;
+    }
+}
