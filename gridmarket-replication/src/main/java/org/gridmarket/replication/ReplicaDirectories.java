@@ -2,14 +2,14 @@ package org.gridmarket.replication;
 
 import com.google.protobuf.ByteString;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
-import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.function.LongUnaryOperator;
 import org.gridmarket.replication.proto.GroupMembership;
 import org.gridmarket.replication.proto.SnapshotManifest;
 import org.gridmarket.replication.storage.CorruptDataException;
@@ -43,7 +43,7 @@ public final class ReplicaDirectories {
             if (ReplicaStorage.hasReplica(directory)) {
                 throw new IOException(directory + " already holds a replica");
             }
-            appendMembership(directory, nodeId, members, term -> 1);
+            appendEntries(directory, nodeId, members, 1, List.of());
         }
     }
 
@@ -52,22 +52,33 @@ public final class ReplicaDirectories {
      * it, then add replicas with {@link ReplicatedLog#changeMembers}. Entries that it lacks are lost. Call it on one
      * replica only, while the others are stopped; when they return, they quarantine their data.
      *
-     * @param now orders this recovery after an earlier one of another replica
+     * @param epoch must exceed that of every earlier recovery, also of one from another replica
+     * @param firstEntries the state machine's first entries of the epoch
      */
-    public static void forceRecovery(Path directory, Instant now) throws IOException {
+    public static void forceRecovery(Path directory, int epoch, ByteBuffer... firstEntries) throws IOException {
         if (readLastIndex(directory) == 0) {
             throw new IOException(directory + " holds no log to recover from");
         }
         try (DirectoryLock lock = DirectoryLock.acquire(directory)) {
             String nodeId = ReplicaStorage.readNodeId(directory);
-            appendMembership(directory, nodeId, Set.of(nodeId), term -> RecoveryEpochs.computeRecoveryTerm(term, now));
+            appendEntries(directory, nodeId, Set.of(nodeId), RecoveryEpochs.getFirstTerm(epoch), List.of(firstEntries));
             RecoveryPermit.writePermit(directory);
         }
     }
 
     /** Returns a number that each restore or forced recovery before {@code term} has raised from 0. Each may have lost committed entries. */
     public static int countRecoveries(long term) {
-        return (int) (term >> Integer.SIZE);
+        return RecoveryEpochs.getEpoch(term);
+    }
+
+    /** Returns the highest epoch that a stopped replica or a backup has seen, or 0 if {@code directory} holds neither. */
+    public static int readEpoch(Path directory) throws IOException {
+        if (!hasReplica(directory)) {
+            return 0;
+        }
+        try (ReplicaStorage storage = ReplicaStorage.openReadOnly(directory)) {
+            return RecoveryEpochs.getEpoch(storage.getTerm());
+        }
     }
 
     /** Returns {@link #countRecoveries} for the last entry of a stopped replica, or empty if it has no readable entry. */
@@ -131,25 +142,34 @@ public final class ReplicaDirectories {
     }
 
     /** Creates the replica of a new group from an imported snapshot. Call it once for each of {@code members}. */
-    public static void restoreReplica(Path backupDirectory, Path directory, String nodeId, Set<String> members)
-            throws IOException {
+    public static void restoreReplica(
+            Path backupDirectory, Path directory, String nodeId, Set<String> members, int epoch) throws IOException {
         try (ReplicaStorage backup = ReplicaStorage.openReadOnly(backupDirectory);
                 SnapshotExport export = new SnapshotExport(backup.snapshots(), damage -> {})) {
             importSnapshot(directory, nodeId, export);
         }
-        appendMembership(directory, nodeId, members, RecoveryEpochs::getFirstTermOfNextEpoch);
+        appendEntries(directory, nodeId, members, RecoveryEpochs.getFirstTerm(epoch), List.of());
     }
 
-    private static void appendMembership(
-            Path directory, String nodeId, Set<String> members, LongUnaryOperator advanceTerm) throws IOException {
+    /** Starts {@code term} with the membership {@code members}, which {@code entries} follow in the same write. */
+    private static void appendEntries(
+            Path directory, String nodeId, Set<String> members, long term, List<ByteBuffer> entries)
+            throws IOException {
         try (ReplicaStorage storage = ReplicaStorage.open(directory, nodeId, ReplicaStorage.MAX_SEGMENT_BYTES)) {
-            LogPosition position = new LogPosition(
-                    advanceTerm.applyAsLong(storage.getTerm()),
-                    storage.getLastPosition().index() + 1);
+            if (term <= storage.getTerm()) {
+                throw new IOException("epoch " + RecoveryEpochs.getEpoch(term) + " must exceed epoch "
+                        + RecoveryEpochs.getEpoch(storage.getTerm()) + " of " + directory);
+            }
+            long firstIndex = storage.getLastPosition().index() + 1;
             GroupMembership membership = GroupMembership.newBuilder()
                     .addAllMembers(new TreeSet<>(members))
                     .build();
-            storage.log().appendRecords(List.of(LogRecord.ofMembership(position, membership)));
+            List<LogRecord> records = new ArrayList<>();
+            records.add(LogRecord.ofMembership(new LogPosition(term, firstIndex), membership));
+            for (ByteBuffer entry : entries) {
+                records.add(new LogRecord(new LogPosition(term, firstIndex + records.size()), false, entry));
+            }
+            storage.log().appendRecords(records);
         }
     }
 

@@ -4,6 +4,7 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -11,7 +12,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import org.gridmarket.replication.proto.ProbeReport;
 import org.gridmarket.replication.proto.ProbeRequest;
-import org.gridmarket.replication.raft.RaftSettings;
 import org.gridmarket.replication.raft.ReplicaContext;
 import org.gridmarket.replication.rejoin.PeerProber;
 import org.gridmarket.replication.rejoin.RejoinGate;
@@ -42,28 +42,18 @@ final class ReplicaRun<C> {
     private static final long ARCHIVE_INTERVAL_MILLIS = 10_000;
     private static final int MIN_SEGMENTS_PER_SNAPSHOT = 4;
 
-    /** Twice the entries that a market shard's leader can have appended without a commit. */
-    private static final int MAX_UNCOMMITTED_ENTRIES = 32;
-
     /**
      * Damage that a run must repair.
      *
      * @param lastPosition the end of the damaged log
-     * @param isFoundAtLoad whether the peers may have stopped together with this replica
      */
-    record Damage(CorruptDataException cause, LogPosition lastPosition, boolean isFoundAtLoad) {
+    record Damage(CorruptDataException cause, LogPosition lastPosition) {
         /**
          * A damaged log may still hold the only copy of an acknowledged entry. Running peers soon pass it, in a new term. Peers
-         * that have restarted wait for this replica, so a tail that a stop of all members explains is given up.
-         * Such a stop leaves both peers current. An outdated one may have acknowledged the tail before it was rolled back.
+         * that have restarted without its last entries wait with it for an operator.
          */
         boolean isRepairable(ReportSet reports) {
-            LogPosition peerPosition = reports.computeTarget().position();
-            return peerPosition.isAtLeast(lastPosition)
-                    || ((isFoundAtLoad || !reports.hasRejoinedPeer())
-                            && !reports.hasOutdatedPeer(
-                                    lastPosition.term(), peerPosition.index() - RaftSettings.MAX_CAUGHT_UP_LAG)
-                            && lastPosition.index() - peerPosition.index() <= MAX_UNCOMMITTED_ENTRIES);
+            return reports.computeTarget().position().isAtLeast(lastPosition);
         }
     }
 
@@ -79,6 +69,7 @@ final class ReplicaRun<C> {
 
     private volatile @Nullable ReplicaStorage storage;
     private volatile @Nullable RaftNode<C> node;
+    private volatile @Nullable ReplicaContext raftContext;
     private @Nullable SnapshotArchiver archiver;
     private volatile boolean overrideRequested;
     private volatile List<String> missingMembers = List.of();
@@ -130,10 +121,10 @@ final class ReplicaRun<C> {
         }
         if (damage != null) {
             // This run never opened the log, which still ends where it did at the first report.
-            return new Damage(cause, damage.lastPosition(), damage.isFoundAtLoad());
+            return new Damage(cause, damage.lastPosition());
         }
         ReplicaStorage loaded = storage;
-        return new Damage(cause, loaded == null ? LogPosition.EMPTY : loaded.getLastPosition(), false);
+        return new Damage(cause, loaded == null ? LogPosition.EMPTY : loaded.getLastPosition());
     }
 
     boolean isDiskCurrent() {
@@ -153,7 +144,7 @@ final class ReplicaRun<C> {
             }
         } catch (CorruptDataException e) {
             LOG.error("The replica of group {} is damaged: {}", config.groupId(), e.getMessage());
-            damage = new Damage(e, ReplicaStorage.findLastPosition(config.directory()), true);
+            damage = new Damage(e, ReplicaStorage.findLastPosition(config.directory()));
         }
     }
 
@@ -206,7 +197,7 @@ final class ReplicaRun<C> {
         List<String> probedMembers;
         do {
             probedMembers = reports.listMembers();
-            prober.collectReports(reports, config.memberHint().get(), termination);
+            prober.collectReports(reports, listHintedPeers(), termination);
         } while (!reports.listMembers().equals(probedMembers));
         if (termination.isDone() || probedMembers.isEmpty()) {
             return false;
@@ -219,6 +210,17 @@ final class ReplicaRun<C> {
                     reports.listMissingMembers());
         }
         return isOverridden || reports.isSufficient();
+    }
+
+    private List<String> listHintedPeers() {
+        List<String> peerIds = new ArrayList<>(config.memberHint().get());
+        ReplicaStorage loaded = storage;
+        if (loaded != null
+                && RecoveryEpochs.isInLaterEpoch(
+                        loaded.getTerm(), loaded.getLastPosition().term())) {
+            peerIds.add(loaded.vote().getState().getEpochWitnessId());
+        }
+        return peerIds;
     }
 
     private ReplicaStorage prepareStorage(RejoinTarget target) throws IOException {
@@ -268,6 +270,7 @@ final class ReplicaRun<C> {
         ReplicaStorage prepared = context.storage();
         // A recorded vote for itself makes the replica refuse every candidate of that term.
         prepared.vote().saveVote(Math.max(target.term(), prepared.getTerm()), nodeId);
+        raftContext = context;
         waitingFor = "its snapshot to load";
         RejoinGate gate = new RejoinGate(target.position(), prepared::getLastPosition);
         RaftNode<C> raftNode = new RaftNode<>(context, config.options(), gate, config.stateMachine(), config.backoff());
@@ -359,6 +362,10 @@ final class ReplicaRun<C> {
         RaftNode<C> raftNode = node;
         if (storage == null || termination.getNow(null) instanceof CorruptDataException) {
             throw new IllegalStateException("the replica of group " + config.groupId() + " has no readable log");
+        }
+        ReplicaContext context = raftContext;
+        if (context != null) {
+            context.runOrFail(() -> context.requireCurrentEpoch(request.getSenderTerm(), request.getSenderId()));
         }
         return raftNode != null ? raftNode.createReport(request) : ReportSet.createReport(storage);
     }

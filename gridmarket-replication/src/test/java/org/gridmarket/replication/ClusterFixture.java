@@ -7,7 +7,6 @@ import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
 import com.google.protobuf.Message;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.time.Instant;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -70,7 +69,7 @@ abstract class ClusterFixture {
     void recoverAlone() throws IOException {
         startMembers();
         cluster.stopNodes("a", "b", "c");
-        ReplicaDirectories.forceRecovery(cluster.getDirectory("c"), Instant.EPOCH);
+        ReplicaDirectories.forceRecovery(cluster.getDirectory("c"), 1);
         cluster.startNodes("c");
         cluster.commitValues(1);
     }

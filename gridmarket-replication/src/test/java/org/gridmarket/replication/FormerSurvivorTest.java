@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -69,7 +68,7 @@ class FormerSurvivorTest extends ClusterFixture {
         cluster.callLeader(leader -> leader.appendValue("y".repeat(300_000)));
         cluster.assertNoValueLost("c");
         cluster.stopNodes("a", "b", "c");
-        ReplicaDirectories.forceRecovery(cluster.getDirectory("c"), Instant.EPOCH);
+        ReplicaDirectories.forceRecovery(cluster.getDirectory("c"), 1);
         cluster.startNodes("c", "d", "e");
         cluster.changeMembers("c", "d", "e");
         cluster.moveLeadership("d");

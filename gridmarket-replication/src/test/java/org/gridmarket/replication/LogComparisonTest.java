@@ -47,7 +47,7 @@ class LogComparisonTest {
     @Test
     void acceptsATermThatAForcedRecoveryLost() throws IOException {
         appendTerm("a", 2, 3);
-        appendTerm("b", RecoveryEpochs.getFirstTermOfNextEpoch(1), 3);
+        appendTerm("b", RecoveryEpochs.getFirstTerm(1), 3);
 
         assertThat(listDisagreements()).isEmpty();
     }

@@ -7,7 +7,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import org.gridmarket.core.fixture.ExpectedFailure;
 import org.gridmarket.files.DurableFiles;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -137,7 +136,6 @@ class RecoveryTest extends ClusterFixture {
     }
 
     @Test
-    @ExpectedFailure("a disk that was rolled back by a few entries equals one that never received them")
     void unloadableLogKeepsAShortTailIfAPeerHasLostOnlyThatTail() throws IOException {
         rollBackPeerWithinTerm(0);
 
@@ -161,7 +159,7 @@ class RecoveryTest extends ClusterFixture {
     }
 
     @Test
-    void unloadableLogWithAnUnacknowledgedTailRecoversAfterAllMembersStop() throws IOException {
+    void unloadableLogWithAnUnacknowledgedTailWaitsForAnOperatorAfterAllMembersStop() throws IOException {
         startMembers();
 
         assertUnacknowledgedTailIsDropped(".log");
@@ -185,8 +183,29 @@ class RecoveryTest extends ClusterFixture {
         damageFiles("a", damagedFileSuffix);
 
         cluster.startNodes("a", "b", "c");
+        // Only the scrubber finds a damaged archive, and by then the peers may have the tail.
+        cluster.waitFor(() -> cluster.getStatus("a").waitingFor().startsWith("a peer with a log as complete")
+                || (damagedFileSuffix.equals(".zst")
+                        && Files.exists(cluster.getDirectory("a").resolve("quarantine"))));
+        cluster.getNode("a").log().overrideRejoinGate();
 
         cluster.assertNoValueLost("a", "b", "c");
+    }
+
+    @Test
+    void secondQuarantineKeepsTheFirst() throws IOException {
+        startMembers();
+        Path quarantine = cluster.getDirectory("b").resolve("quarantine");
+
+        for (String name : List.of("1", "2")) {
+            cluster.getNode("b").log().reportCorruption("report " + name);
+            cluster.waitFor(() -> Files.exists(quarantine.resolve(name)));
+            cluster.commitValues(1);
+            cluster.assertNoValueLost("b");
+        }
+
+        assertThat(quarantine.resolve("1/log")).isNotEmptyDirectory();
+        assertThat(quarantine.resolve("2/log")).isNotEmptyDirectory();
     }
 
     private void assertUnloadableReplicaWaits(String damagedFileSuffix) throws IOException {

@@ -1,6 +1,7 @@
 package org.gridmarket.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assumptions.assumeThat;
 
 import java.io.IOException;
@@ -9,11 +10,10 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.FileTime;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
-import org.gridmarket.core.fixture.ExpectedFailure;
+import org.gridmarket.replication.storage.RecoveryEpochs;
 import org.gridmarket.replication.storage.RecoveryPermit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -120,7 +120,7 @@ class RejoinTest extends ClusterFixture {
         List<String> abandonedValues = List.copyOf(cluster.acknowledgedValues.subList(1, 4));
         cluster.acknowledgedValues.removeAll(abandonedValues);
 
-        ReplicaDirectories.forceRecovery(cluster.getDirectory("c"), Instant.EPOCH);
+        ReplicaDirectories.forceRecovery(cluster.getDirectory("c"), 1);
         cluster.startNodes("c");
         cluster.commitValues(1);
         cluster.startNodes("a", "d");
@@ -137,7 +137,7 @@ class RejoinTest extends ClusterFixture {
         startMembers();
         cluster.assertNoValueLost("c");
         cluster.stopNodes("a", "b", "c");
-        ReplicaDirectories.forceRecovery(cluster.getDirectory("c"), Instant.EPOCH);
+        ReplicaDirectories.forceRecovery(cluster.getDirectory("c"), 1);
         cluster.backUpDisk("c");
         cluster.startNodes("c");
         cluster.commitValues(1);
@@ -159,30 +159,20 @@ class RejoinTest extends ClusterFixture {
     @ParameterizedTest
     @ValueSource(ints = {1, 2})
     void earlierSurvivorQuarantinesItsDataAfterTheRecoveryOfAnotherReplica(int firstRecoveryCount) throws IOException {
-        assertLaterRecoveryWins(firstRecoveryCount, Duration.ofSeconds(30));
-    }
 
-    @Test
-    @ExpectedFailure("The two survivors share only the wall clock, which orders their recoveries")
-    void laterRecoveryWinsAlthoughItsClockIsBehind() throws IOException {
-        assertLaterRecoveryWins(1, Duration.ofSeconds(-30));
-    }
-
-    /** @param clockDifference the second host's clock at its recovery, minus the first host's at the earlier one */
-    private void assertLaterRecoveryWins(int firstRecoveryCount, Duration clockDifference) throws IOException {
         startMembers();
         cluster.assertNoValueLost("a", "b", "c");
         cluster.stopNodes("a", "b", "c");
         List<String> sharedValues = List.copyOf(cluster.acknowledgedValues);
-        Instant firstTime = Instant.parse("2027-01-01T00:00:00Z");
+
         for (int count = 0; count < firstRecoveryCount; count++) {
-            ReplicaDirectories.forceRecovery(cluster.getDirectory("c"), firstTime);
+            ReplicaDirectories.forceRecovery(cluster.getDirectory("c"), count + 1);
             cluster.startNodes("c");
             cluster.commitValues(20);
             cluster.stopNodes("c");
         }
         cluster.acknowledgedValues.retainAll(sharedValues);
-        ReplicaDirectories.forceRecovery(cluster.getDirectory("a"), firstTime.plus(clockDifference));
+        ReplicaDirectories.forceRecovery(cluster.getDirectory("a"), firstRecoveryCount + 1);
         cluster.startNodes("a", "b");
         cluster.changeMembers("a", "b");
         cluster.commitValues(1);
@@ -197,8 +187,6 @@ class RejoinTest extends ClusterFixture {
     }
 
     @Test
-    @ExpectedFailure(
-            "the members probe only each other, so each request of the survivor restarts them with their old logs")
     void membersYieldToASurvivorThatTheyHadReplaced() throws IOException {
         startMembers();
         cluster.stopNodes("c");
@@ -206,7 +194,7 @@ class RejoinTest extends ClusterFixture {
         cluster.changeMembers("a", "b", "d");
         cluster.assertNoValueLost("a", "b", "d");
         cluster.stopNodes("a", "b", "d");
-        ReplicaDirectories.forceRecovery(cluster.getDirectory("c"), Instant.EPOCH);
+        ReplicaDirectories.forceRecovery(cluster.getDirectory("c"), 1);
         cluster.startNodes("c");
         cluster.commitValues(1);
 
@@ -217,11 +205,48 @@ class RejoinTest extends ClusterFixture {
                         () -> TestCluster.isSuccessful(
                                 cluster.getNode("c").log().changeMembers(Set.of("a", "b", "c")))))
                 .isTrue();
+        cluster.assertNoValueLost("a", "b", "c");
+        assertThat(cluster.getDirectory("a").resolve("quarantine")).isNotEmptyDirectory();
+        cluster.waitFor(() -> cluster.getStatus("d").state() != ReplicaStatus.State.LEADER);
+    }
+
+    @Test
+    void replacedMembersCommitOnlyUntilTheirFirstContactWithTheSurvivor() throws IOException {
+        startMembers();
+        cluster.stopNodes("c");
+        cluster.startNodes("d");
+        cluster.changeMembers("a", "b", "d");
+        ReplicaDirectories.forceRecovery(cluster.getDirectory("c"), 1);
+        // No member has heard of the recovery.
+        cluster.commitValues(1);
+        cluster.assertNoValueLost("a", "b", "d");
+
+        cluster.memberHint = TestCluster.MEMBERS;
+        cluster.startNodes("c");
+        cluster.waitFor(() -> Stream.of("a", "b", "d")
+                .allMatch(nodeId ->
+                        RecoveryEpochs.getEpoch(cluster.getStatus(nodeId).term()) == 1));
+        cluster.stopNodes("a", "b", "c", "d");
+        cluster.memberHint = List.of("a", "b", "d");
+        cluster.startNodes("a", "b", "d");
+
+        Conditions.pollCondition(
+                TestCluster.OPTIONS.electionTimeout().multipliedBy(10),
+                () -> cluster.findLeader().isPresent());
+        assertThat(cluster.findLeader()).isEmpty();
+    }
+
+    @Test
+    void recoveryRefusesAnEpochThatTheReplicaHasSeen() throws IOException {
+        ReplicaDirectories.forceRecovery(cluster.getDirectory("c"), 2);
+
+        assertThatThrownBy(() -> ReplicaDirectories.forceRecovery(cluster.getDirectory("c"), 2))
+                .hasMessageContaining("epoch 2 must exceed epoch 2");
     }
 
     @Test
     void recoveryPermitSurvivesAChangeOfPermissions() throws IOException {
-        ReplicaDirectories.forceRecovery(cluster.getDirectory("c"), Instant.EPOCH);
+        ReplicaDirectories.forceRecovery(cluster.getDirectory("c"), 1);
         Path vote = cluster.getDirectory("c").resolve("current/vote");
         Object changeTime = Files.getAttribute(vote, "unix:ctime");
         Path probe = Files.createFile(cluster.getDirectory("c").resolve("probe"));
@@ -242,7 +267,7 @@ class RejoinTest extends ClusterFixture {
     @ValueSource(booleans = {false, true})
     void usedRecoveryPermitIsNotRestored(boolean usesHardLinks) throws IOException {
         Path survivor = cluster.getDirectory("c");
-        ReplicaDirectories.forceRecovery(survivor, Instant.EPOCH);
+        ReplicaDirectories.forceRecovery(survivor, 1);
         Path permit = survivor.resolve("recovery-permit");
         Path vote = survivor.resolve("current/vote");
         Path backup = survivor.resolveSibling("permit-backup");
@@ -275,7 +300,7 @@ class RejoinTest extends ClusterFixture {
         cluster.stopNodes("a", "b");
         for (int startCount = 0; startCount < 2; startCount++) {
             cluster.stopNodes("c");
-            ReplicaDirectories.forceRecovery(cluster.getDirectory("c"), Instant.EPOCH);
+            ReplicaDirectories.forceRecovery(cluster.getDirectory("c"), 2);
             cluster.startNodes("c");
             cluster.commitValues(1);
         }

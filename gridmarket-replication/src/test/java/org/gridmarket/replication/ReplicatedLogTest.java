@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
-import java.time.Instant;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -112,9 +111,9 @@ class ReplicatedLogTest extends ClusterFixture {
     void offlineOperationsRefuseUnsuitableDirectories() throws IOException {
         startSingleMember();
         assertThatThrownBy(() -> cluster.openCommittedLog("a")).hasMessageContaining("in use");
-        assertThatThrownBy(() -> ReplicaDirectories.forceRecovery(cluster.getDirectory("a"), Instant.EPOCH))
+        assertThatThrownBy(() -> ReplicaDirectories.forceRecovery(cluster.getDirectory("a"), 1))
                 .hasMessageContaining("in use");
-        assertThatThrownBy(() -> ReplicaDirectories.forceRecovery(cluster.getDirectory("d"), Instant.EPOCH))
+        assertThatThrownBy(() -> ReplicaDirectories.forceRecovery(cluster.getDirectory("d"), 1))
                 .hasMessageContaining("no log");
         assertThatThrownBy(() -> ReplicaDirectories.format(cluster.getDirectory("b"), "b", Set.of("b")))
                 .hasMessageContaining("already holds");

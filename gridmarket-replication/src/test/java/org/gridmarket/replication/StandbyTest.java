@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.BeforeEach;
@@ -46,7 +45,7 @@ class StandbyTest extends ClusterFixture {
                 cluster.getStatus("c").lastLogIndex() >= cluster.getStatus("a").appliedIndex());
         cluster.stopNodes("c", "a", "b");
         cluster.assertReplayLosesNoValue("c", "b");
-        ReplicaDirectories.forceRecovery(cluster.getDirectory("c"), Instant.EPOCH);
+        ReplicaDirectories.forceRecovery(cluster.getDirectory("c"), 1);
         cluster.assertReplayLosesNoValue("c");
         cluster.startNodes("c");
         cluster.assertNoValueLost("c");

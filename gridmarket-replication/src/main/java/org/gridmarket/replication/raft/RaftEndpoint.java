@@ -35,7 +35,6 @@ import org.gridmarket.replication.proto.GroupMembership;
 import org.gridmarket.replication.rejoin.RejoinGate;
 import org.gridmarket.replication.storage.LogPosition;
 import org.gridmarket.replication.storage.Memberships;
-import org.gridmarket.replication.storage.RecoveryEpochs;
 import org.gridmarket.replication.transport.ChannelType;
 import org.jspecify.annotations.Nullable;
 
@@ -354,12 +353,8 @@ public final class RaftEndpoint {
 
     /** Returns false for the leader of an older term. */
     private boolean recordLeaderContact(String senderId, long term) throws IOException {
+        context.requireCurrentEpoch(term, senderId);
         long currentTerm = getTerm();
-        if (RecoveryEpochs.isInLaterEpoch(term, currentTerm)) {
-            // The restart probes the peers again, and quarantines the log from before the recovery.
-            context.termination().complete(new IOException("node " + senderId + " leads after a forced recovery"));
-            context.requireRunning();
-        }
         if (term >= currentTerm) {
             leaderMonitor.recordContact(senderId, term);
         }

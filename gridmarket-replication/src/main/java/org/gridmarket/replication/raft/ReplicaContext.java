@@ -5,6 +5,7 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import org.gridmarket.replication.storage.ExternalArchive;
+import org.gridmarket.replication.storage.RecoveryEpochs;
 import org.gridmarket.replication.storage.ReplicaStorage;
 import org.gridmarket.replication.transport.NodeTransport;
 import org.jspecify.annotations.Nullable;
@@ -44,6 +45,17 @@ public record ReplicaContext(
     public void requireRunning() throws IOException {
         if (termination.isDone()) {
             throw new IOException("the replica of group " + groupId + " has stopped");
+        }
+    }
+
+    /**
+     * Ends the run and throws if {@code term}, which {@code peerId} has, follows a later recovery than this replica knows. The epoch is stored
+     * first, so no later run continues the abandoned log.
+     */
+    public void requireCurrentEpoch(long term, String peerId) throws IOException {
+        if (storage.vote().saveLaterEpoch(term, peerId)) {
+            termination.complete(new IOException("a forced recovery has begun epoch " + RecoveryEpochs.getEpoch(term)));
+            requireRunning();
         }
     }
 }

@@ -64,6 +64,7 @@ record StorageFactory(ReplicaContext context) implements JRaftServiceFactory {
         public boolean setTermAndVotedFor(long term, PeerId peerId) {
             return context.runOrFail(() -> {
                 context.requireRunning();
+                context.requireCurrentEpoch(term, RaftConversions.toNodeId(peerId));
                 file.saveVote(term, RaftConversions.toNodeId(peerId));
             });
         }

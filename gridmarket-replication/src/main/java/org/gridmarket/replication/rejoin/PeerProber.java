@@ -57,11 +57,15 @@ public final class PeerProber {
      * Waiting for all lets a hinted peer reveal a newer membership before the reports are judged.
      */
     public void collectReports(ReportSet reports, Collection<String> hintedMembers, CompletableFuture<?> cancellation) {
+        ProbeRequest probe = request.toBuilder()
+                .setSenderId(transport.getNodeId())
+                .setSenderTerm(reports.getOwnTerm())
+                .build();
         Map<String, CompletableFuture<ProbeReport>> responses = Stream.concat(
                         reports.listMembers().stream(), hintedMembers.stream())
                 .distinct()
-                .filter(peerId -> !peerId.equals(transport.getNodeId()))
-                .collect(Collectors.toMap(peerId -> peerId, this::requestReport));
+                .filter(peerId -> !peerId.isEmpty() && !peerId.equals(transport.getNodeId()))
+                .collect(Collectors.toMap(peerId -> peerId, peerId -> sendProbe(peerId, probe)));
         responses.forEach((peerId, response) -> {
             try {
                 if (CompletableFuture.anyOf(response, cancellation).join() instanceof ProbeReport report) {

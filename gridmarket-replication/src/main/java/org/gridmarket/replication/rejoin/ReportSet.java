@@ -49,8 +49,8 @@ public final class ReportSet {
         assignedMembers = members;
     }
 
-    public boolean hasRejoinedPeer() {
-        return reports.values().stream().anyMatch(ProbeReport::getRejoined);
+    long getOwnTerm() {
+        return Objects.requireNonNull(reports.get(nodeId)).getTerm();
     }
 
     /** Returns the members of the newest membership. */
@@ -95,15 +95,6 @@ public final class ReportSet {
                         .map(ReportSet::getPosition)
                         .max(Comparator.naturalOrder())
                         .orElse(LogPosition.EMPTY));
-    }
-
-    /** Returns whether another member's disk is empty, ends before {@code minIndex} or has not seen {@code minTerm}. */
-    public boolean hasOutdatedPeer(long minTerm, long minIndex) {
-        return listMembers().stream()
-                .filter(member -> !member.equals(nodeId))
-                .map(reports::get)
-                .filter(Objects::nonNull)
-                .anyMatch(report -> report.getTerm() < minTerm || report.getLastLogIndex() < Math.max(1, minIndex));
     }
 
     /** Returns the leader or a follower of the highest term, with its report, or null if none has rejoined. */

@@ -64,12 +64,21 @@ public record ReplicaStorage(VoteFile vote, SnapshotStore snapshots, SegmentedLo
         }
     }
 
-    /** Atomically empties a closed storage. Its files replace those in {@code quarantine/}, for inspection. */
+    /** Atomically empties a closed storage. Its files move to a new, numbered directory in {@code quarantine/}, which only an operator deletes. */
     public static void quarantineData(Path directory) throws IOException {
         if (Files.exists(directory.resolve(CURRENT))) {
-            DurableFiles.deleteRecursively(directory.resolve(QUARANTINE));
-            DurableFiles.moveAtomically(directory.resolve(CURRENT), directory.resolve(QUARANTINE));
+            Path quarantine = getQuarantineDirectory(directory);
+            DurableFiles.createDirectories(quarantine);
+            int number = 1;
+            while (Files.exists(quarantine.resolve(Integer.toString(number)))) {
+                number++;
+            }
+            DurableFiles.moveAtomically(directory.resolve(CURRENT), quarantine.resolve(Integer.toString(number)));
         }
+    }
+
+    public static Path getQuarantineDirectory(Path directory) {
+        return directory.resolve(QUARANTINE);
     }
 
     private static ReplicaStorage load(Path directory, long segmentBytes, boolean writable) throws IOException {

@@ -41,9 +41,31 @@ public final class VoteFile {
 
     /** Stores {@code term} and {@code votedFor}, which is empty for no vote. */
     public synchronized void saveVote(long term, String votedFor) throws IOException {
+        if (RecoveryEpochs.isInLaterEpoch(state.getTerm(), term)) {
+            throw new IOException("term " + term + " precedes the epoch of the stored term " + state.getTerm());
+        }
         termListener.accept(term);
-        VoteState updated =
-                state.toBuilder().setTerm(term).setVotedFor(votedFor).build();
+        writeState(state.toBuilder().setTerm(term).setVotedFor(votedFor).build());
+    }
+
+    /** Stores {@code term} if it is of a later epoch than the stored one, and returns whether it is. */
+    public boolean saveLaterEpoch(long term, String witnessId) throws IOException {
+        // The first test takes no lock, because a vote's write holds it.
+        if (!RecoveryEpochs.isInLaterEpoch(term, state.getTerm())) {
+            return false;
+        }
+        synchronized (this) {
+            if (term > state.getTerm()) {
+                writeState(state.toBuilder()
+                        .setTerm(term)
+                        .setEpochWitnessId(witnessId)
+                        .build());
+            }
+        }
+        return true;
+    }
+
+    private void writeState(VoteState updated) throws IOException {
         Files.write(file, encodeSector(updated), StandardOpenOption.WRITE, StandardOpenOption.DSYNC);
         state = updated;
     }
