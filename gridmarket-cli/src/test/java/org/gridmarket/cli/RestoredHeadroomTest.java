@@ -30,7 +30,6 @@ import org.gridmarket.server.launcher.ClusterSpecification;
 import org.gridmarket.server.launcher.LocalCluster;
 import org.gridmarket.server.launcher.LocalClusterOptions;
 import org.gridmarket.server.launcher.LoopbackPorts;
-import org.gridmarket.server.node.DataDirectory;
 import org.gridmarket.server.node.NodeBundle;
 import org.gridmarket.shard.ShardDirectory;
 import org.gridmarket.shard.clock.ClockDefinition;
@@ -108,7 +107,7 @@ class RestoredHeadroomTest {
     @Test
     void limitHoldsAfterAForcedRecoveryOfALaggingReplica() throws Exception {
         copyOldShard(directory.resolve("old-disk"), survivor.getDataDirectory());
-        new DataDirectory(survivor).forceRecovery();
+        new ClusterDirectory(directory.resolve("original")).forceRecovery(survivor);
 
         assertOnlyTheSecondBuyerKeepsTheHeadroom("original");
     }
@@ -116,6 +115,8 @@ class RestoredHeadroomTest {
     private static void assertOnlyTheSecondBuyerKeepsTheHeadroom(String clusterName) throws Exception {
         try (LocalCluster cluster = LocalCluster.start(createOptions(clusterName), null);
                 GridClient client = GridClient.create(cluster.getClusterFile())) {
+            ClusterMaintenance maintenance = new ClusterMaintenance(client);
+            maintenance.confirmRecovery(maintenance.readRecovery(Duration.ofSeconds(60)));
             assertThat(client.getQueries()
                             .getDevice(firstBuyer.deviceId())
                             .join()

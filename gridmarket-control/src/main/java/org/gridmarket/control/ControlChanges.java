@@ -138,6 +138,7 @@ final class ControlChanges {
             return NONE;
         }
         boolean hasOtherOperator = view.getState().getTokensList().stream()
+                .filter(token -> token.getUnconfirmedEpoch() == 0)
                 .map(Token::getScope)
                 .anyMatch(scope -> scope.getRole() == TokenScope.Role.OPERATOR
                         && !scope.getName().equals(name));

@@ -3,7 +3,10 @@ package org.gridmarket.control;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import org.gridmarket.protocol.control.ControlChange;
 import org.gridmarket.protocol.control.ControlState;
+import org.gridmarket.protocol.control.RecoveryStart;
+import org.gridmarket.replication.ReplicaDirectories;
 
 /** The directory with a node's cached control state and, if it has one, its replica of the control shard. */
 public record ControlDirectory(Path path) {
@@ -14,6 +17,20 @@ public record ControlDirectory(Path path) {
     /** Stores the state of a new cluster, so that its nodes need not ask each other for it. */
     public void writeInitialState(ControlState initialState) throws IOException {
         ControlStateFile.writeState(prepareCacheFile(), initialState);
+    }
+
+    /** Makes a stopped node the only member of the control shard. Its cache refuses the earlier tokens even before the log is applied. */
+    public void forceRecovery(RecoveryStart recovery) throws IOException {
+        ReplicaDirectories.forceRecovery(
+                getLogDirectory(),
+                recovery.getEpoch(),
+                ControlReplica.encodeEntry(
+                        ControlChange.newBuilder().setRecovery(recovery).build()));
+        Path cacheFile = prepareCacheFile();
+        if (Files.exists(cacheFile)) {
+            ControlStateFile.writeState(
+                    cacheFile, TokenRecovery.beginRecovery(ControlStateFile.readState(cacheFile), recovery));
+        }
     }
 
     public ControlCache openCache(ControlState initialState) throws IOException {

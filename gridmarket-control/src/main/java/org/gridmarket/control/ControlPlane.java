@@ -55,6 +55,7 @@ public final class ControlPlane implements AutoCloseable {
     private final MemoryAdmission memoryAdmission = new MemoryAdmission(this::fetchStatus);
     private final ExecutorService threads = Executors.newFixedThreadPool(4, new DefaultThreadFactory("control", true));
     private volatile Map<Integer, String> recoveryProblemsByShardId = Map.of();
+    private volatile Map<Integer, Integer> unconfirmedCountsByShardId = Map.of();
 
     /** The node is paused until the control state's resume count exceeds this. */
     private volatile long pauseResumeCount = NOT_PAUSED;
@@ -197,6 +198,7 @@ public final class ControlPlane implements AutoCloseable {
                                 leader -> StatusReports.hashParameters(
                                         leader.getState().getParameters()))))
                 .putAllRecoveryProblems(recoveryProblemsByShardId)
+                .putAllUnconfirmedMarketCounts(unconfirmedCountsByShardId)
                 .build();
     }
 
@@ -217,6 +219,12 @@ public final class ControlPlane implements AutoCloseable {
                     entry.getKey(), entry.getValue(), getView().getReplicaNodeIds(entry.getKey()));
         }
         replicas.deleteRetiredReplicas(getView(), peers);
+        unconfirmedCountsByShardId = listLeaders().stream()
+                .collect(Collectors.toMap(
+                        leader -> leader.getReplica().getShardId(),
+                        leader -> leader.getState()
+                                .query(shard ->
+                                        shard.queries().getUnconfirmedEpochs().size())));
         recoveryProblemsByShardId = listLeaders().stream()
                 .collect(Collectors.toMap(
                         leader -> leader.getReplica().getShardId(),

@@ -40,11 +40,16 @@ final class ControlReplica {
 
     /** Completes when the cache reflects the log up to {@code change}, whether or not its base version matched. */
     CompletableFuture<Void> proposeChange(ControlChange change) {
-        ByteBuffer entry = ByteBuffer.allocate(1 + change.getSerializedSize());
-        entry.put((byte) ENTRY_FORMAT_VERSION).put(change.toByteArray()).flip();
         CompletableFuture<Void> applied = new CompletableFuture<>();
-        log.append(entry, machine.leaderTerm, applied);
+        log.append(encodeEntry(change), machine.leaderTerm, applied);
         return applied;
+    }
+
+    static ByteBuffer encodeEntry(ControlChange change) {
+        return ByteBuffer.allocate(1 + change.getSerializedSize())
+                .put((byte) ENTRY_FORMAT_VERSION)
+                .put(change.toByteArray())
+                .flip();
     }
 
     private static final class Machine implements StateMachine<CompletableFuture<Void>> {
@@ -76,8 +81,11 @@ final class ControlReplica {
             if (formatVersion != ENTRY_FORMAT_VERSION) {
                 throw new IOException("control entry " + index + " has the unknown format version " + formatVersion);
             }
-            skipLostVersions(term);
             ControlChange change = ControlChange.parseFrom(entry);
+            if (change.hasRecovery()) {
+                view = new ControlView(TokenRecovery.beginRecovery(view.getState(), change.getRecovery()));
+            }
+            skipLostVersions(term);
             view = view.applyChange(change);
             publishUpdate(ControlUpdate.newBuilder().addChanges(change));
             if (applied != null) {

@@ -8,6 +8,7 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.gridmarket.control.placement.CellLayout;
@@ -28,8 +29,8 @@ import org.jspecify.annotations.Nullable;
 
 /** One immutable version of the control state, with indexes. */
 public final class ControlView {
-    /** A state of version 1 keeps it until its upgrade completes. From then on, an earlier release refuses to start. */
-    public static final int FORMAT_VERSION = 2;
+    /** A state of an earlier version keeps it until its upgrade completes. From then on, an earlier release refuses to start. */
+    public static final int FORMAT_VERSION = 3;
 
     private static final int DEFAULT_REPLACEMENT_DELAY_SECONDS = 30;
     private static final int MAX_CHANGE_LEDGER_ENTRIES = 4096;
@@ -40,6 +41,7 @@ public final class ControlView {
     private final Map<String, MarketAssignment> marketsById;
     private final Map<String, Token> tokensByName;
     private final Map<ByteString, Caller> callersBySecretHash;
+    private final Set<ByteString> unconfirmedSecretHashes;
 
     public ControlView(ControlState state) {
         if (state.getFormatVersion() < 1 || state.getFormatVersion() > FORMAT_VERSION) {
@@ -51,7 +53,12 @@ public final class ControlView {
         shardsById = indexByKey(state.getShardsList(), ShardAssignment::getId);
         marketsById = indexByKey(state.getMarketsList(), ControlView::getMarketId);
         tokensByName = indexByKey(state.getTokensList(), ControlView::getTokenName);
+        unconfirmedSecretHashes = state.getTokensList().stream()
+                .filter(token -> token.getUnconfirmedEpoch() != 0)
+                .map(Token::getSecretSha256)
+                .collect(Collectors.toUnmodifiableSet());
         callersBySecretHash = state.getTokensList().stream()
+                .filter(token -> token.getUnconfirmedEpoch() == 0)
                 .collect(Collectors.toUnmodifiableMap(
                         Token::getSecretSha256, token -> Tokens.toCaller(token.getScope())));
     }
@@ -192,6 +199,17 @@ public final class ControlView {
         return tokensByName.get(name);
     }
 
+    /** Returns whether the token is refused until an operator confirms a recovery. */
+    public boolean isUnconfirmedToken(String secret) {
+        return !unconfirmedSecretHashes.isEmpty() && unconfirmedSecretHashes.contains(Tokens.hashSecret(secret));
+    }
+
+    /** Returns whether the token is from a forced recovery that this version precedes. */
+    public boolean precedesToken(String secret) {
+        return TokenRecovery.parseEpoch(secret) > state.getRecoveryEpoch();
+    }
+
+    /** Omits the unconfirmed tokens. */
     public Map<ByteString, Caller> getCallersBySecretHash() {
         return callersBySecretHash;
     }

@@ -34,6 +34,9 @@ public final class StatusReports {
     /** Ends a problem that is permanent, so no command waits for its end. */
     public static final String LOST_TRADES = "; only the restore of an earlier backup corrects that";
 
+    /** Ends a problem that only an operator resolves, so no command waits for its end. */
+    public static final String UNCONFIRMED_RECOVERY = " until an operator runs 'gridmarket cluster confirm-recovery'";
+
     static final String OUTDATED_PARAMETERS = "the latest parameters are not applied yet";
 
     private StatusReports() {}
@@ -74,9 +77,24 @@ public final class StatusReports {
             if (view.isUpgradePending() && shard.getId() != CellLayout.CONTROL_SHARD_ID) {
                 status.addProblems(UpgradeGate.PENDING_UPGRADE);
             }
+            int tokenCount = shard.getId() == CellLayout.CONTROL_SHARD_ID
+                    ? TokenRecovery.listUnconfirmedTokens(view).size()
+                    : 0;
+            if (tokenCount > 0) {
+                status.addProblems(tokenCount + " tokens are refused" + UNCONFIRMED_RECOVERY);
+            }
+            int marketCount = leaderNode.getUnconfirmedMarketCountsOrDefault(shard.getId(), 0);
+            if (marketCount > 0) {
+                status.addProblems(marketCount + " markets fill nothing" + UNCONFIRMED_RECOVERY);
+            }
             cluster.addShards(status.setMarketCount(marketCounts.getOrDefault(shard.getId(), 0)));
         }
         return cluster.build();
+    }
+
+    /** Returns whether {@code problem} lasts until an operator acts, and prevents no maintenance. */
+    public static boolean needsOperator(String problem) {
+        return problem.endsWith(LOST_TRADES) || problem.endsWith(UNCONFIRMED_RECOVERY);
     }
 
     static long hashParameters(MarketParameters parameters) {

@@ -10,7 +10,6 @@ import com.google.common.collect.Iterables;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Instant;
 import java.util.List;
 import org.gridmarket.core.audit.Check;
 import org.gridmarket.core.market.Operation;
@@ -95,7 +94,7 @@ class DivergedLeaderTest {
                 getReplica("b").createHashReport().toBuilder().clearHashes().clearUnverifiedCopy();
         cluster.awaitHistory("a", FAR_SHARD);
         ShardCluster.NODE_IDS.forEach(cluster::stopNode);
-        ReplicaDirectories.forceRecovery(cluster.getDirectory("a", FAR_SHARD).getLogDirectory(), Instant.EPOCH);
+        ReplicaDirectories.forceRecovery(cluster.getDirectory("a", FAR_SHARD).getLogDirectory(), 1);
         cluster.startNode("a");
         cluster.startNode("b");
         awaitCondition().until(() -> getReplica("a").findLeader() != null);

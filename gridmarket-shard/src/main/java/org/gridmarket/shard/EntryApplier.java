@@ -121,13 +121,13 @@ public final class EntryApplier {
                 recoveryCount = ReplicaDirectories.countRecoveries(term);
                 // The epoch must also cover the events of the slots that advanceClock closes.
                 output.startEpoch(Hashing.combine(entry.getMarketMillis(), entry.getMonotonicMillis()));
-                handoff.applyRecoveryPlan(entry.getRecoveryPlan());
+                handoff.applyRecoveryPlan(entry.getRecoveryPlan(), recoveryCount);
             }
 
             markets.advanceClock(term, entry.getMarketMillis(), entry.getMonotonicMillis());
             monotonicMillis = entry.getMonotonicMillis();
             if (startsRecovery) {
-                markets.beginRecovery();
+                markets.beginRecovery(recoveryCount);
                 observer.onRecovery(markets.getQueries().getMarketMillis());
             }
             return applyInputs(index, entry);

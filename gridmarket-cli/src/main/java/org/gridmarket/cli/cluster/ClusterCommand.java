@@ -54,7 +54,9 @@ import picocli.CommandLine.Option;
             RecoveryCommands.Backup.class,
             RecoveryCommands.Restore.class,
             RecoveryCommands.OverrideGate.class,
-            RecoveryCommands.ForceRecovery.class
+            RecoveryCommands.IssueEpoch.class,
+            RecoveryCommands.ForceRecovery.class,
+            ConfirmRecoveryCommand.class
         })
 @SuppressWarnings("NullAway.Init") // picocli sets the fields.
 public final class ClusterCommand {

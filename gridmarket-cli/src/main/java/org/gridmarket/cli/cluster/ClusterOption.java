@@ -18,6 +18,11 @@ public final class ClusterOption {
     private Path path = Path.of("");
 
     ClusterDirectory getDirectory() {
+        return findDirectory(path);
+    }
+
+    /** @param path cluster.json or its directory */
+    static ClusterDirectory findDirectory(Path path) {
         return new ClusterDirectory(Files.isDirectory(path) ? path : path.resolveSibling("."));
     }
 

@@ -5,7 +5,10 @@ import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Stream;
 import org.gridmarket.core.InvalidInputException;
+import org.gridmarket.files.DurableFiles;
 import org.gridmarket.server.launcher.ClusterBackup;
 import org.gridmarket.server.launcher.ClusterDirectory;
 import org.gridmarket.server.launcher.ClusterException;
@@ -14,6 +17,7 @@ import org.gridmarket.server.launcher.ClusterSpecification;
 import org.gridmarket.server.node.DataDirectory;
 import org.gridmarket.server.node.NodeBundle;
 import org.gridmarket.shard.clock.ClockDefinition;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -22,6 +26,9 @@ import picocli.CommandLine.Parameters;
 /** The {@code cluster} commands for upgrades, backups and shards without a majority. */
 @SuppressWarnings("NullAway.Init") // picocli sets the fields.
 final class RecoveryCommands {
+    private static final String CONFIRMATION_ADVICE =
+            "Nothing fills in the recovered markets until you run 'gridmarket cluster confirm-recovery'.";
+
     private RecoveryCommands() {}
 
     @Command(name = "pause", description = "Stops trading and takes the final snapshots that an upgrade needs.")
@@ -79,6 +86,7 @@ final class RecoveryCommands {
             }
             ClusterCommand.printBundles(output, directory);
             output.println("The new operator token is in " + directory.getClusterFilePath());
+            output.println(CONFIRMATION_ADVICE);
             return true;
         }
     }
@@ -103,6 +111,26 @@ final class RecoveryCommands {
     }
 
     @Command(
+            name = "issue-epoch",
+            description = "Prints a new epoch, for a force-recovery on a host that lacks the cluster's directory.")
+    static final class IssueEpoch extends ClusterAction {
+        @Mixin
+        private ClusterOption cluster;
+
+        @Option(
+                names = "--above",
+                paramLabel = "N",
+                description = "The epoch that force-recovery has printed (default: 0).")
+        private int knownEpoch;
+
+        @Override
+        protected boolean execute(PrintWriter output) throws IOException {
+            output.println(cluster.getDirectory().issueEpoch(knownEpoch));
+            return true;
+        }
+    }
+
+    @Command(
             name = "force-recovery",
             description = "Makes a stopped node the only member of its shards, after both peers are lost.")
     static final class ForceRecovery extends ClusterAction {
@@ -114,23 +142,73 @@ final class RecoveryCommands {
                 description = "Confirms that both peers are stopped. Without it, nothing changes.")
         private boolean confirmed;
 
+        @Option(
+                names = "--cluster",
+                defaultValue = "${env:GRIDMARKET_CLUSTER}",
+                paramLabel = "PATH",
+                description =
+                        "The cluster's directory, which issues the epoch (default: the variable GRIDMARKET_CLUSTER, or the directory that holds BUNDLE).")
+        private @Nullable Path clusterPath;
+
+        @Option(
+                names = "--epoch",
+                paramLabel = "N",
+                description = "From 'cluster issue-epoch', if this host lacks the cluster's directory.")
+        private @Nullable Integer epoch;
+
         @Override
         protected boolean execute(PrintWriter output) throws IOException, InterruptedException {
-            DataDirectory data = new DataDirectory(NodeBundle.read(bundleDirectory));
+            NodeBundle bundle = NodeBundle.read(bundleDirectory);
+            DataDirectory data = new DataDirectory(bundle);
             Map<Integer, Long> lastIndexes = readLastIndexes(data);
             lastIndexes.forEach((shardId, index) -> output.println("Shard " + shardId + " ends at entry " + index));
             // Entry 1 is the membership that formatting writes.
             if (lastIndexes.values().stream().allMatch(index -> index <= 1)) {
                 throw new InvalidInputException("bundle " + bundleDirectory + " has no data to recover from");
             }
+            output.println("The node's last epoch is " + data.readEpoch());
             if (!confirmed) {
                 throw new InvalidInputException(
                         "later entries, even acknowledged ones, would be lost; to proceed, add --accept-data-loss");
             }
-            data.forceRecovery();
+            if (epoch == null) {
+                recoverWithDirectory(bundle, output);
+            } else {
+                recoverInEpoch(bundle, epoch, output);
+            }
             output.println("Start the node. Its peers or spares then copy its data.");
+            output.println(CONFIRMATION_ADVICE);
             output.println("If you copy, chown or chmod its files before that start, repeat this command afterwards.");
             return true;
+        }
+
+        private void recoverWithDirectory(NodeBundle bundle, PrintWriter output)
+                throws IOException, InterruptedException {
+            ClusterDirectory directory = Stream.concat(
+                            Stream.ofNullable(clusterPath).map(ClusterOption::findDirectory),
+                            Stream.of(new ClusterDirectory(bundleDirectory.resolve("../.."))))
+                    .filter(candidate -> candidate.ownsBundle(bundle))
+                    .findFirst()
+                    .orElse(null);
+            if (directory == null) {
+                throw new InvalidInputException(
+                        "a recovery needs an epoch: run 'gridmarket cluster issue-epoch --above "
+                                + new DataDirectory(bundle).readEpoch()
+                                + "' with the directory that created the cluster, and add --epoch with its result");
+            }
+            if (directory.forceRecovery(bundle)) {
+                output.println("The new operator token is in " + directory.getClusterFilePath());
+            }
+        }
+
+        private static void recoverInEpoch(NodeBundle bundle, int newEpoch, PrintWriter output)
+                throws IOException, InterruptedException {
+            Optional<String> secret = new DataDirectory(bundle).forceRecovery(newEpoch);
+            if (secret.isPresent()) {
+                Path tokenFile = bundle.getDataDirectory().resolve("recovery-token");
+                DurableFiles.writePrivateFile(tokenFile, secret.get() + "\n");
+                output.println("Move the new operator token from " + tokenFile + " to operatorToken in cluster.json.");
+            }
         }
 
         private static Map<Integer, Long> readLastIndexes(DataDirectory data) {

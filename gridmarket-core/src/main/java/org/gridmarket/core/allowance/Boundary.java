@@ -37,6 +37,7 @@ public final class Boundary {
     private final Link link;
     private final int depth;
     private final long ratingWatts;
+    private int unconfirmedEpoch;
     private RecoveryPhase recoveryPhase = RecoveryPhase.NONE;
 
     /** By row of the running slot, the target that applies while a feeder defers a lower one. */
@@ -98,6 +99,20 @@ public final class Boundary {
     public void setRecoveryPhase(RecoveryPhase recoveryPhase) {
         this.recoveryPhase = recoveryPhase;
         copyAllFromLink();
+    }
+
+    /** Returns the epoch of a recovery that may have lost a limit of this market, or 0 once an operator has confirmed the limits. */
+    public int getUnconfirmedEpoch() {
+        return unconfirmedEpoch;
+    }
+
+    public void setUnconfirmedEpoch(int epoch) {
+        unconfirmedEpoch = epoch;
+    }
+
+    /** Returns whether the market must neither fill nor grant for new fills. Releases and curtailments continue. */
+    public boolean isHeld() {
+        return unconfirmedEpoch != 0;
     }
 
     public boolean isOpen(int row) {
@@ -201,7 +216,8 @@ public final class Boundary {
     private boolean isSlotTradable(int row) {
         int oppositeRow = Horizon.toOppositeRow(row);
         int terms = rows.get(row, Row.TERMS) | rows.get(oppositeRow, Row.TERMS);
-        return isOpen(row)
+        return !isHeld()
+                && isOpen(row)
                 && isOpen(oppositeRow)
                 && (terms & (Signal.MANDATORY | Signal.DEADLOCKED)) == 0
                 && recoveryPhase == RecoveryPhase.NONE;
@@ -458,6 +474,9 @@ public final class Boundary {
         recoveryPhase = recoveryPhase.transfer(codec);
         if (codec.getVersion() > 2) {
             minTargets = codec.transferDeltas(minTargets);
+        }
+        if (codec.getVersion() > 3) {
+            unconfirmedEpoch = codec.transfer(unconfirmedEpoch);
         }
     }
 }

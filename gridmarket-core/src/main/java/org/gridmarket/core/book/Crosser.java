@@ -293,6 +293,7 @@ final class Crosser {
     private long computeAddedWatts(int order, int slot, int freedWatts) {
         int row = Horizon.toRow(slot, orders.getDirection(order));
         if (!orders.isQueued(order)
+                || book.boundary.isHeld()
                 || book.isOverloaded(row)
                 || book.recentCurtailments.hasSlot(slot)
                 || isCurtailing(row)

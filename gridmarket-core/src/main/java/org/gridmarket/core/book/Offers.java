@@ -289,7 +289,7 @@ final class Offers {
 
     private int countOpenLevels(int row) {
         int minWatts = horizon.hasReachedGate(Horizon.toSlot(row)) ? 1 : MIN_ADVANCE_WATTS;
-        int count = boundary.isOpen(row) ? boundary.getOpenLevelCount(row) : 0;
+        int count = boundary.isOpen(row) && !boundary.isHeld() ? boundary.getOpenLevelCount(row) : 0;
         while (count > 0 && getHeadroom(row, count - 1) < minWatts) {
             count--;
         }

@@ -75,7 +75,7 @@ final class Escrow {
         long safeLimit = deadlocked
                 ? boundary.getDeadlockLimit(row, drained, computeRequiredRelief(Horizon.toOppositeRow(row)))
                 : boundary.getTurnLimit(row, drained);
-        if (grantUpTo(row, true, safeLimit, safeLimit)) {
+        if (grantUpTo(row, true, safeLimit, safeLimit) && !boundary.isHeld()) {
             grantUpTo(row, false, relief.limitGrants(row, boundary.getTradingLimit(row)), safeLimit);
         }
     }

@@ -4,6 +4,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.stream.StreamSupport;
 import org.gridmarket.core.InvalidInputException;
@@ -70,20 +71,42 @@ public final class MarketShard {
 
     /**
      * Declares that committed inputs after the present state were lost. Each market stops selling and granting until it
-     * has reconciled its allowances with its peers. Call it directly after the first {@link #advanceClock} of a term.
+     * has reconciled its allowances with its peers, and until {@link #confirmRecovery}. Call it directly after the first {@link
+     * #advanceClock} of a term.
+     *
+     * @param epoch positive, and above that of every earlier recovery
      */
-    public void beginRecovery() {
-        // Market time exceeds any count of lost versions, and differs between two restores of one backup.
-        context.clock.skipQuoteVersions(context.clock.getMarketMillis());
+    public void beginRecovery(int epoch) {
+        context.clock.beginRecovery(epoch);
         for (Market market : markets.listParentsFirst()) {
+            setUnconfirmedEpoch(market, epoch);
             MarketRecovery.beginRecovery(market);
         }
     }
 
     /** Like {@link #beginRecovery}, for markets that ran on after their encoding. Call it directly after their import. */
-    public void beginImportRecovery(List<String> marketIds) {
-        context.clock.skipQuoteVersions(context.clock.getMarketMillis());
-        marketIds.forEach(id -> MarketRecovery.beginSeparateRecovery(markets.get(id), markets));
+    public void beginImportRecovery(List<String> marketIds, int epoch) {
+        context.clock.beginRecovery(epoch);
+        for (String marketId : marketIds) {
+            setUnconfirmedEpoch(markets.get(marketId), epoch);
+            MarketRecovery.beginSeparateRecovery(markets.get(marketId), markets);
+        }
+    }
+
+    /** Lets each listed market fill again, if this shard has it and its last recovery had the listed epoch. */
+    public void confirmRecovery(Map<String, Integer> epochsByMarketId) {
+        for (Market market : markets.listParentsFirst()) {
+            Integer epoch = epochsByMarketId.get(market.getNode().id());
+            if (epoch != null && epoch == market.getBoundary().getUnconfirmedEpoch()) {
+                setUnconfirmedEpoch(market, 0);
+            }
+        }
+    }
+
+    private static void setUnconfirmedEpoch(Market market, int epoch) {
+        market.prepareForChange();
+        market.getBoundary().setUnconfirmedEpoch(epoch);
+        market.getAllocator().review();
     }
 
     private void wakeAllMarkets() {

@@ -5,8 +5,10 @@ import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.LongSummaryStatistics;
+import java.util.Map;
 import java.util.SortedMap;
 import java.util.SortedSet;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.gridmarket.core.allowance.Capacity;
@@ -49,6 +51,15 @@ public final class ShardQueries {
         return (int) Arrays.stream(markets.listParentsFirst())
                 .filter(Market::isRecovering)
                 .count();
+    }
+
+    /** Returns the epoch of each market that waits for {@link MarketShard#confirmRecovery}. */
+    public Map<String, Integer> getUnconfirmedEpochs() {
+        return Arrays.stream(markets.listParentsFirst())
+                .filter(market -> market.getBoundary().isHeld())
+                .collect(Collectors.toMap(
+                        market -> market.getNode().id(),
+                        market -> market.getBoundary().getUnconfirmedEpoch()));
     }
 
     /** Returns the recovering parents that wait for an {@link Operation.OpenMarket} to declare their children complete. */

@@ -18,11 +18,14 @@ public final class ShardClock {
     /** Longer than the life of a quote or a summary. */
     private static final int UNKNOWN_GAP_MILLIS = 2000;
 
-    /** Far above the rate of any counter. It is odd, because stamps keep only the low 32 bits of a version. */
-    private static final long VERSIONS_PER_MARKET_MILLI = 32_771;
+    /** Exceeds every version of the releases before rules version 4, which derived them from market time. */
+    private static final long FIRST_RECOVERY_VERSION = 1L << 57;
 
-    /** Covers the lost versions if market time has not advanced since the previous recovery. */
-    private static final long MIN_SKIPPED_VERSIONS = 1000 * VERSIONS_PER_MARKET_MILLI;
+    /** More than a counter issues in years. It is odd, because stamps keep only the low 32 bits of a version. */
+    private static final long VERSIONS_PER_EPOCH = (1L << 32) + 1_000_000_007;
+
+    /** Covers the lost versions of a counter that is already in the latest epoch. */
+    private static final long MIN_SKIPPED_VERSIONS = 1 << 25;
 
     private long term = Long.MIN_VALUE;
     private long marketMillis;
@@ -31,6 +34,7 @@ public final class ShardClock {
     private long stalledMillis;
 
     private long quoteVersion;
+    private int recoveryEpoch;
 
     /** The real times of the latest ticks, newest first. */
     private long[] tickMillis = new long[VALID_QUOTE_COUNT];
@@ -55,21 +59,23 @@ public final class ShardClock {
         marketMillis = Math.max(marketMillis, source.marketMillis);
         stalledMillis = Math.max(stalledMillis, source.stalledMillis);
         quoteVersion = Math.max(quoteVersion, source.quoteVersion);
+        recoveryEpoch = Math.max(recoveryEpoch, source.recoveryEpoch);
     }
 
-    /** Skips the quote versions that lost log entries may have issued. The term must be new, so that no quote is valid. */
-    public void skipQuoteVersions(long versionCount) {
-        quoteVersion += versionCount;
+    /** Skips the versions that lost log entries may have issued. The term must be new, so that no quote is valid. */
+    public void beginRecovery(int epoch) {
+        recoveryEpoch = Math.max(recoveryEpoch, epoch);
+        // Market time exceeds any count of lost quotes, and differs between two restores of one backup, which share an
+        // epoch.
+        quoteVersion += marketMillis;
     }
 
     /**
-     * Returns the value at which a counter that peers compare continues from {@code version} after a recovery. Its lower bound
-     * rises with market time, so it also exceeds the values after recoveries that were themselves lost.
+     * Returns the value at which a counter that peers compare continues from {@code version} after a recovery. It exceeds the values of
+     * every earlier epoch, also of one whose entries were lost.
      */
     public long computeRecoveryVersion(long version) {
-        // The remainder orders two recoveries at one market time, as under a stalled clock, by the age of their states.
-        long minVersion = marketMillis * VERSIONS_PER_MARKET_MILLI + version % VERSIONS_PER_MARKET_MILLI;
-        return Math.max(version + MIN_SKIPPED_VERSIONS, minVersion);
+        return Math.max(version + MIN_SKIPPED_VERSIONS, FIRST_RECOVERY_VERSION + recoveryEpoch * VERSIONS_PER_EPOCH);
     }
 
     public void issueQuoteVersion() {
@@ -126,5 +132,8 @@ public final class ShardClock {
 
         quoteVersion = codec.transfer(quoteVersion);
         tickMillis = codec.transfer(tickMillis);
+        if (codec.getVersion() > 3) {
+            recoveryEpoch = codec.transfer(recoveryEpoch);
+        }
     }
 }

@@ -12,6 +12,7 @@ import java.util.Random;
 import org.gridmarket.core.fixture.ExpectedFailure;
 import org.gridmarket.core.fixture.GridBuilder;
 import org.gridmarket.core.fixture.RecordedEvent;
+import org.gridmarket.core.fixture.Recoveries;
 import org.gridmarket.core.fixture.Snapshots;
 import org.gridmarket.core.fixture.TestGrid;
 import org.gridmarket.core.fixture.TestOrder;
@@ -52,7 +53,7 @@ class RecoveryTest {
         assertThat(sumWatts(1, "e")).isEqualTo(8000);
 
         rollback.run();
-        grid.applyInput(grid.getShard("substation"), MarketShard::beginRecovery);
+        grid.applyInput(grid.getShard("substation"), Recoveries::beginConfirmedRecovery);
         if (isChildCutOff) {
             grid.getNetwork().isolateMarket("added");
         }
@@ -126,7 +127,6 @@ class RecoveryTest {
     }
 
     @Test
-    @ExpectedFailure("the second survivor's link versions are below the first one's, so its peers drop every update")
     void marketTradesAlthoughTheSecondSurvivorResumesAnEarlierMarketTime() {
         createGrid(0, 0, 1, 0);
         Runnable secondRecovery = prepareRollback("left", true);
@@ -188,7 +188,7 @@ class RecoveryTest {
         grid.applyInput(grid.getShard("left"), engine -> {
             engine.removeMarket("left");
             engine.prepareImport(List.of(encoding)).commit();
-            engine.beginImportRecovery(recovers ? List.of("left") : List.of());
+            Recoveries.beginConfirmedImportRecovery(engine, recovers ? List.of("left") : List.of());
         });
         grid.runPriceRounds();
 
@@ -438,7 +438,7 @@ class RecoveryTest {
         return () -> {
             shard.rollBack(snapshot);
             if (recovers) {
-                grid.applyInput(shard, MarketShard::beginRecovery);
+                grid.applyInput(shard, Recoveries::beginConfirmedRecovery);
                 shard.getEngine()
                         .getQueries()
                         .listUnconfirmedParentIds()

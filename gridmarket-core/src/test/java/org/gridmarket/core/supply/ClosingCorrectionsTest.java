@@ -13,10 +13,10 @@ import java.util.Map;
 import java.util.Random;
 import org.gridmarket.core.fixture.GridBuilder;
 import org.gridmarket.core.fixture.RecordedEvent;
+import org.gridmarket.core.fixture.Recoveries;
 import org.gridmarket.core.fixture.Snapshots;
 import org.gridmarket.core.fixture.TestGrid;
 import org.gridmarket.core.fixture.TestOrder;
-import org.gridmarket.core.market.MarketShard;
 import org.gridmarket.core.market.Operation;
 import org.gridmarket.core.network.BaseLoad;
 import org.gridmarket.core.order.Action;
@@ -144,7 +144,7 @@ class ClosingCorrectionsTest {
 
     private void restoreRoot(List<ByteBuffer> snapshot) {
         grid.getShard("gsp").rollBack(snapshot);
-        grid.applyInput(grid.getShard("gsp"), MarketShard::beginRecovery);
+        grid.applyInput(grid.getShard("gsp"), Recoveries::beginConfirmedRecovery);
         grid.apply(new Operation.OpenMarket("gsp"));
         grid.runTicks(80);
     }

@@ -10,10 +10,15 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import org.gridmarket.client.ClientOptions;
 import org.gridmarket.client.ClusterFile;
+import org.gridmarket.client.GridClient;
 import org.gridmarket.faultcheck.history.Findings;
+import org.gridmarket.protocol.control.RecoveryReport;
 import org.gridmarket.scenario.Scenario;
 import org.gridmarket.server.launcher.ClusterDirectory;
+import org.gridmarket.server.launcher.ClusterException;
+import org.gridmarket.server.launcher.ClusterMaintenance;
 import org.gridmarket.server.launcher.LocalCluster;
 import org.gridmarket.server.launcher.LocalClusterOptions;
 import org.gridmarket.server.node.NodeBundle;
@@ -35,6 +40,8 @@ public final class FaultCluster implements Closeable {
     /** The workload is too light to make a standby defer execution by itself. */
     public static final List<String> STANDBY_JVM_OPTIONS =
             List.of("-Dgridmarket.standby.maxCpuPercent=0", "-Dgridmarket.standby.maxDeferredEntries=400");
+
+    private static final Duration RECOVERY_TIMEOUT = Duration.ofSeconds(90);
 
     private final PeerNetwork network = new PeerNetwork();
     private final Map<String, NodeProcess> nodesById = new LinkedHashMap<>();
@@ -72,6 +79,28 @@ public final class FaultCluster implements Closeable {
             }
         }
         return proxyPortsByPeerPort;
+    }
+
+    /** Does what {@code cluster force-recovery} does. Call it after a kill. */
+    synchronized void forceRecovery(NodeProcess survivor) throws IOException, InterruptedException {
+        getDirectory(survivor).forceRecovery(survivor.getBundle());
+    }
+
+    /** Does what {@code cluster confirm-recovery --yes} does, once the shards have listed their markets. */
+    void confirmRecovery(NodeProcess survivor) throws InterruptedException {
+        ClusterFile file = ClusterFile.read(getDirectory(survivor).getClusterFilePath());
+        try (GridClient client = GridClient.create(ClientOptions.of(file).withTimeout(RECOVERY_TIMEOUT))) {
+            ClusterMaintenance maintenance = new ClusterMaintenance(client);
+            RecoveryReport report = maintenance.readRecovery(RECOVERY_TIMEOUT);
+            if (report.getProblemsCount() > 0) {
+                throw new ClusterException("the recovery cannot be confirmed: " + report.getProblemsList());
+            }
+            maintenance.confirmRecovery(report);
+        }
+    }
+
+    private static ClusterDirectory getDirectory(NodeProcess node) {
+        return new ClusterDirectory(node.getBundle().directory().resolve("../.."));
     }
 
     PeerNetwork getNetwork() {

@@ -80,7 +80,7 @@ final class LossyRecovery {
         long addedWatts = awaitFills(List.of(addedBuyer), limitWatts * 2L / 5);
 
         NodeProcess.killProcesses(cell);
-        MaintenanceFaults.recoverCell(cell);
+        MaintenanceFaults.recoverCell(target.cluster(), cell);
         for (NodeProcess node : cell) {
             target.observer().awaitServing(node);
         }

@@ -106,16 +106,17 @@ final class MaintenanceFaults {
         target.awaitDecisions();
         target.sleepBetween(2000, 3000);
         NodeProcess.killProcesses(target.listNodes());
-        recoverCell(Lists.reverse(target.listNodes()));
+        recoverCell(target.cluster(), Lists.reverse(target.listNodes()));
     }
 
-    /** Forces a recovery from the first of the stopped nodes {@code cell}, and starts the others with empty disks. */
-    static void recoverCell(List<NodeProcess> cell) throws IOException, InterruptedException {
-        cell.get(0).forceRecovery();
+    /** Forces a recovery from the first of the stopped nodes {@code cell}, starts the others with empty disks, and confirms it. */
+    static void recoverCell(FaultCluster cluster, List<NodeProcess> cell) throws IOException, InterruptedException {
+        cluster.forceRecovery(cell.get(0));
         cell.get(0).startProcess();
         for (NodeProcess node : cell.subList(1, cell.size())) {
             node.getDisk().eraseFiles();
             node.startProcess();
         }
+        cluster.confirmRecovery(cell.get(0));
     }
 }

@@ -16,7 +16,6 @@ import org.gridmarket.client.ClusterFile;
 import org.gridmarket.faultcheck.history.Findings;
 import org.gridmarket.faultcheck.history.Promise;
 import org.gridmarket.server.launcher.ClusterException;
-import org.gridmarket.server.node.DataDirectory;
 import org.gridmarket.server.node.NodeBundle;
 import org.jspecify.annotations.Nullable;
 
@@ -97,9 +96,8 @@ final class NodeProcess {
         return disk.dropUnsyncedBytes(shim.readSyncedSizesByInode(), new Random(seed));
     }
 
-    /** Does what {@code cluster force-recovery} does. Call it after a kill. */
-    void forceRecovery() throws IOException, InterruptedException {
-        new DataDirectory(bundle).forceRecovery();
+    NodeBundle getBundle() {
+        return bundle;
     }
 
     /** Clears the shim's settings, and resumes or starts the node. */

@@ -11,6 +11,7 @@ import io.grpc.ServerCall;
 import io.grpc.ServerCallHandler;
 import io.grpc.ServerInterceptor;
 import io.grpc.Status;
+import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import org.gridmarket.protocol.control.ControlGrpc;
@@ -33,14 +34,22 @@ public final class TokenInterceptor implements ServerInterceptor {
     private static final Status UNCONFIRMED = Status.UNAVAILABLE.withDescription(UNCONFIRMED_TOKENS);
 
     private final Function<ByteString, @Nullable Caller> callersBySecretHash;
+    private final Function<String, Optional<String>> findRetryReason;
     private final BooleanSupplier isConfirmed;
 
     public TokenInterceptor(Function<ByteString, @Nullable Caller> callersBySecretHash) {
-        this(callersBySecretHash, () -> true);
+        this(callersBySecretHash, secret -> Optional.empty(), () -> true);
     }
 
-    /** @param isConfirmed false while the tokens may be outdated; then only the cluster's status is served, for diagnosis */
-    public TokenInterceptor(Function<ByteString, @Nullable Caller> callersBySecretHash, BooleanSupplier isConfirmed) {
+    /**
+     * @param findRetryReason says why a secret without a caller may become valid. Such a refusal is retryable
+     * @param isConfirmed false while the tokens may be outdated; then only the cluster's status is served, for diagnosis
+     */
+    public TokenInterceptor(
+            Function<ByteString, @Nullable Caller> callersBySecretHash,
+            Function<String, Optional<String>> findRetryReason,
+            BooleanSupplier isConfirmed) {
+        this.findRetryReason = findRetryReason;
         this.isConfirmed = isConfirmed;
         this.callersBySecretHash = callersBySecretHash;
     }
@@ -59,26 +68,35 @@ public final class TokenInterceptor implements ServerInterceptor {
                         .getFullMethodName()
                         .equals(ControlGrpc.getGetClusterStatusMethod().getFullMethodName());
         if (isUnavailable || caller == null) {
-            call.close(isUnavailable ? UNCONFIRMED : INVALID_TOKEN, new Metadata());
+            call.close(isUnavailable ? UNCONFIRMED : getRefusal(secret), new Metadata());
             return new ServerCall.Listener<>() {};
         }
         Context context = Context.current().withValues(Caller.CONTEXT_KEY, caller, SECRET_KEY, secret);
         if (call.getMethodDescriptor().getType() == MethodType.UNARY) {
             return Contexts.interceptCall(context, call, headers, next);
         }
-        RevocableCall<I, O> revocableCall = new RevocableCall<>(call, secretHash);
+        RevocableCall<I, O> revocableCall = new RevocableCall<>(call, secret);
         return revocableCall.wrapListener(Contexts.interceptCall(context, revocableCall, headers, next));
+    }
+
+    private Status getRefusal(String secret) {
+        return findRetryReason
+                .apply(secret)
+                .map(Status.UNAVAILABLE::withDescription)
+                .orElse(INVALID_TOKEN);
     }
 
     /** A stream that closes itself at its first message after a revocation. The service sees a cancellation. */
     private final class RevocableCall<I, O> extends SimpleForwardingServerCall<I, O> {
+        private final String secret;
         private final ByteString secretHash;
         private boolean closed;
         private volatile boolean revoked;
 
-        RevocableCall(ServerCall<I, O> call, ByteString secretHash) {
+        RevocableCall(ServerCall<I, O> call, String secret) {
             super(call);
-            this.secretHash = secretHash;
+            this.secret = secret;
+            secretHash = Tokens.hashSecret(secret);
         }
 
         @Override
@@ -106,7 +124,7 @@ public final class TokenInterceptor implements ServerInterceptor {
         private boolean closeIfRevoked() {
             if (!revoked && callersBySecretHash.apply(secretHash) == null) {
                 revoked = true;
-                close(INVALID_TOKEN, new Metadata());
+                close(getRefusal(secret), new Metadata());
             }
             if (!revoked && !isConfirmed.getAsBoolean()) {
                 revoked = true;

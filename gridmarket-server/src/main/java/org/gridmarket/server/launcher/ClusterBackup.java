@@ -26,10 +26,10 @@ import org.gridmarket.client.ClientException;
 import org.gridmarket.client.Futures;
 import org.gridmarket.control.ControlStateFile;
 import org.gridmarket.control.ControlView;
+import org.gridmarket.control.TokenRecovery;
 import org.gridmarket.control.placement.CellLayout;
 import org.gridmarket.core.InvalidInputException;
 import org.gridmarket.files.DurableFiles;
-import org.gridmarket.protocol.access.Tokens;
 import org.gridmarket.protocol.control.ControlState;
 import org.gridmarket.protocol.control.ExportRead;
 import org.gridmarket.protocol.control.Load;
@@ -37,6 +37,7 @@ import org.gridmarket.protocol.control.MarketAssignment;
 import org.gridmarket.protocol.control.Member;
 import org.gridmarket.protocol.control.NodeRequest;
 import org.gridmarket.protocol.control.NodeResponse;
+import org.gridmarket.protocol.control.RecoveryStart;
 import org.gridmarket.protocol.control.ShardAssignment;
 import org.gridmarket.protocol.control.ShardStatus;
 import org.gridmarket.replication.ReplicaDirectories;
@@ -182,8 +183,18 @@ public record ClusterBackup(Path directory) {
         BackupSnapshots.checkDirectories(getShardsDirectory(), new ControlView(readState()));
     }
 
-    /** Returns the stored state with the identity, the nodes and the operator token of {@code newCluster}. */
-    ControlState mergeState(ControlState newCluster) {
+    /** Returns an epoch above every epoch in the backup. */
+    int computeRestoreEpoch() throws IOException {
+        ControlView view = new ControlView(readState());
+        int epoch = view.getState().getRecoveryEpoch();
+        for (int shardId : view.getMarketShardIds()) {
+            epoch = Math.max(epoch, ReplicaDirectories.readEpoch(getLogDirectory(shardId)));
+        }
+        return epoch + 1;
+    }
+
+    /** Returns the stored state with the identity, the nodes and the operator token of {@code newCluster}. The stored tokens are unconfirmed. */
+    ControlState mergeState(ControlState newCluster, int epoch) {
         ControlState stored = readState();
         int shardCount = stored.getShardsCount() - 1;
         if (newCluster.getMembersCount() < shardCount) {
@@ -192,7 +203,11 @@ public record ClusterBackup(Path directory) {
         }
         List<String> nodeIds =
                 newCluster.getMembersList().stream().map(Member::getId).toList();
-        return stored.toBuilder()
+        RecoveryStart recovery = RecoveryStart.newBuilder()
+                .setEpoch(epoch)
+                .setOperatorToken(newCluster.getTokens(0))
+                .build();
+        return TokenRecovery.beginRecovery(stored, recovery).toBuilder()
                 .setClusterId(newCluster.getClusterId())
                 .setVersion(stored.getVersion() + 1)
                 .clearChanges()
@@ -201,11 +216,6 @@ public record ClusterBackup(Path directory) {
                 .addAllMembers(newCluster.getMembersList())
                 .clearShards()
                 .addAllShards(CellLayout.assignShards(nodeIds, nodeIds.size() - shardCount))
-                .clearTokens()
-                .addAllTokens(newCluster.getTokensList())
-                .addAllTokens(stored.getTokensList().stream()
-                        .filter(token -> !token.getScope().getName().equals(Tokens.INITIAL_TOKEN_NAME))
-                        .toList())
                 .build();
     }
 

@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Collectors;
 import org.gridmarket.client.ClusterFile;
 import org.gridmarket.control.MemberAddresses;
@@ -47,8 +48,9 @@ public record ClusterDirectory(Path path) {
         }
         String operatorSecret = Tokens.generateSecret();
         ControlState state = specification.createInitialState(operatorSecret);
+        int epoch = backup == null ? 0 : backup.computeRestoreEpoch();
         if (backup != null) {
-            state = backup.mergeState(state);
+            state = backup.mergeState(state, epoch);
             backup.checkSnapshots();
         }
         createDirectory();
@@ -57,7 +59,11 @@ public record ClusterDirectory(Path path) {
         List<NodeBundle> bundles = new ArrayList<>();
         for (Member member : state.getMembersList()) {
             NodeBundle bundle = writeBundle(stagingDirectory, specification, member, state);
-            new DataDirectory(bundle).formatReplicas(backup == null ? null : backup.getShardsDirectory());
+            if (backup == null) {
+                new DataDirectory(bundle).formatReplicas();
+            } else {
+                new DataDirectory(bundle).restoreReplicas(backup.getShardsDirectory(), epoch);
+            }
             bundles.add(bundle);
         }
         List<ClusterFile.Node> nodes = state.getMembersList().stream()
@@ -65,6 +71,7 @@ public record ClusterDirectory(Path path) {
                 .toList();
         new ClusterFile(operatorSecret, tls ? new ClusterCertificates(path).createAuthority(bundles) : null, nodes)
                 .write(getClusterFilePath());
+        getEpochFile().writeEpoch(epoch);
         DurableFiles.moveAtomically(stagingDirectory, getBundlesDirectory());
     }
 
@@ -136,6 +143,43 @@ public record ClusterDirectory(Path path) {
                 ? certificates.createAuthority(readBundles())
                 : certificates.renewAuthority(readBundles());
         new ClusterFile(file.operatorToken(), certificatePem, file.nodes()).write(getClusterFilePath());
+    }
+
+    /** Returns an epoch for a forced recovery, above {@code knownEpoch} and above every epoch that this directory has issued. */
+    public int issueEpoch(int knownEpoch) throws IOException {
+        if (!hasCluster()) {
+            throw new InvalidInputException(
+                    "directory " + path + " has no cluster; name the one that created its bundles");
+        }
+        return getEpochFile().issueEpoch(knownEpoch);
+    }
+
+    /** Makes the stopped node of {@code bundle} the only member of its shards in a new epoch. Returns whether cluster.json has a new operator token. */
+    public boolean forceRecovery(NodeBundle bundle) throws IOException, InterruptedException {
+        DataDirectory data = new DataDirectory(bundle);
+        Optional<String> secret = data.forceRecovery(issueEpoch(data.readEpoch()));
+        secret.ifPresent(this::setOperatorToken);
+        return secret.isPresent();
+    }
+
+    /** Returns whether this directory created the cluster of {@code bundle}. */
+    public boolean ownsBundle(NodeBundle bundle) {
+        return hasCluster()
+                && Files.exists(getClusterFilePath())
+                && readBundles()
+                        .get(0)
+                        .initialState()
+                        .getClusterId()
+                        .equals(bundle.initialState().getClusterId());
+    }
+
+    private void setOperatorToken(String secret) {
+        ClusterFile file = ClusterFile.read(getClusterFilePath());
+        new ClusterFile(secret, file.caCertificate(), file.nodes()).write(getClusterFilePath());
+    }
+
+    private EpochFile getEpochFile() {
+        return new EpochFile(path.resolve("recovery-epoch"));
     }
 
     public Path getBundleDirectory(String nodeId) {

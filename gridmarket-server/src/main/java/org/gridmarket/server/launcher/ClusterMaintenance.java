@@ -3,6 +3,7 @@ package org.gridmarket.server.launcher;
 import io.grpc.MethodDescriptor;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -26,6 +27,7 @@ import org.gridmarket.protocol.control.ClusterStatus;
 import org.gridmarket.protocol.control.ControlState;
 import org.gridmarket.protocol.control.ExportRead;
 import org.gridmarket.protocol.control.GetControlStateRequest;
+import org.gridmarket.protocol.control.GetRecoveryRequest;
 import org.gridmarket.protocol.control.MaintenanceGrpc;
 import org.gridmarket.protocol.control.Member;
 import org.gridmarket.protocol.control.NodeReference;
@@ -33,6 +35,7 @@ import org.gridmarket.protocol.control.NodeRequest;
 import org.gridmarket.protocol.control.NodeResponse;
 import org.gridmarket.protocol.control.NodeStatus;
 import org.gridmarket.protocol.control.PauseReference;
+import org.gridmarket.protocol.control.RecoveryReport;
 import org.gridmarket.protocol.control.ReplacementDelay;
 import org.gridmarket.protocol.control.ReplicaReport;
 import org.gridmarket.protocol.control.ShardAssignment;
@@ -149,6 +152,23 @@ public final class ClusterMaintenance {
         callMethod(
                 MaintenanceGrpc.getSetReplacementDelayMethod(),
                 ReplacementDelay.newBuilder().setSeconds(seconds).build());
+    }
+
+    /** Lists the unconfirmed markets and tokens. For up to {@code timeout} it waits for the shards that cannot list their markets yet. */
+    public RecoveryReport readRecovery(Duration timeout) throws InterruptedException {
+        long deadlineNanos = System.nanoTime() + timeout.toNanos();
+        while (true) {
+            RecoveryReport report =
+                    callMethod(MaintenanceGrpc.getGetRecoveryMethod(), GetRecoveryRequest.getDefaultInstance());
+            if (report.getProblemsCount() == 0 || System.nanoTime() - deadlineNanos > 0) {
+                return report;
+            }
+            Thread.sleep(SETTLE_POLL_MILLIS);
+        }
+    }
+
+    public void confirmRecovery(RecoveryReport report) {
+        callMethod(MaintenanceGrpc.getConfirmRecoveryMethod(), report.getItems());
     }
 
     /** Returns one line for each of the node's replicas that was waiting. */
@@ -295,7 +315,7 @@ public final class ClusterMaintenance {
         return status.getShardsList().stream()
                 .flatMap(shard -> shard.getProblemsList().stream())
                 .filter(problem ->
-                        !problem.equals(StatusReports.PAUSED_LEADER) && !problem.endsWith(StatusReports.LOST_TRADES))
+                        !problem.equals(StatusReports.PAUSED_LEADER) && !StatusReports.needsOperator(problem))
                 .toList();
     }
 

@@ -90,11 +90,12 @@ public final class ClusterMonitor {
 
     private static List<String> listHealthProblems(ClusterStatus status) {
         List<String> problems = listProblems(status);
-        problems.removeIf(problem -> problem.contains(StatusReports.LOST_TRADES));
+        problems.removeIf(StatusReports::needsOperator);
         for (ShardStatus shard : status.getShardsList()) {
             checkRulesVersion(shard);
             String preferredId = shard.getAssignment().getReplicaNodeIds(0);
-            if (shard.getProblemsCount() == 0 && !shard.getLeaderNodeId().equals(preferredId)) {
+            if (shard.getProblemsList().stream().allMatch(StatusReports::needsOperator)
+                    && !shard.getLeaderNodeId().equals(preferredId)) {
                 problems.add("shard " + shard.getAssignment().getId() + ": " + preferredId + " does not lead");
             }
         }

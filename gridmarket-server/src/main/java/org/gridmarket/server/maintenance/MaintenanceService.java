@@ -17,12 +17,15 @@ import org.gridmarket.protocol.control.AddNodesRequest;
 import org.gridmarket.protocol.control.ChangeResponse;
 import org.gridmarket.protocol.control.ControlState;
 import org.gridmarket.protocol.control.GetControlStateRequest;
+import org.gridmarket.protocol.control.GetRecoveryRequest;
 import org.gridmarket.protocol.control.MaintenanceGrpc;
 import org.gridmarket.protocol.control.NodeReference;
 import org.gridmarket.protocol.control.NodeRequest;
 import org.gridmarket.protocol.control.NodeResponse;
 import org.gridmarket.protocol.control.PauseReference;
+import org.gridmarket.protocol.control.RecoveryReport;
 import org.gridmarket.protocol.control.ReplacementDelay;
+import org.gridmarket.protocol.control.UnconfirmedItems;
 import org.gridmarket.protocol.v1.ChangeSubject;
 import org.gridmarket.shard.rpc.CallExecutors;
 import org.gridmarket.shard.rpc.Statuses;
@@ -32,16 +35,18 @@ public final class MaintenanceService extends MaintenanceGrpc.MaintenanceImplBas
     private final ControlPlane control;
     private final ControlProposer proposer;
     private final NodeRequests nodes;
+    private final RecoveryConfirmer confirmer;
     private final ExecutorService executor = CallExecutors.createExecutor("maintenance-call", 1);
 
-    private interface BlockingCall {
-        ControlView run() throws InterruptedException;
+    private interface BlockingCall<T> {
+        T run() throws InterruptedException;
     }
 
     public MaintenanceService(ControlPlane control, NodeRequests nodes) {
         this.control = control;
         this.nodes = nodes;
         proposer = control.createProposer();
+        confirmer = new RecoveryConfirmer(proposer, nodes);
     }
 
     @Override
@@ -80,6 +85,16 @@ public final class MaintenanceService extends MaintenanceGrpc.MaintenanceImplBas
     }
 
     @Override
+    public void getRecovery(GetRecoveryRequest request, StreamObserver<RecoveryReport> observer) {
+        Statuses.respond(observer, () -> runCall(confirmer::createReport));
+    }
+
+    @Override
+    public void confirmRecovery(UnconfirmedItems items, StreamObserver<ChangeResponse> observer) {
+        runChange(observer, () -> confirmer.confirmItems(items));
+    }
+
+    @Override
     public void callNode(NodeRequest request, StreamObserver<NodeResponse> observer) {
         Statuses.respond(observer, () -> {
             Caller.getCurrent().requireOperator();
@@ -97,7 +112,7 @@ public final class MaintenanceService extends MaintenanceGrpc.MaintenanceImplBas
         executor.shutdownNow();
     }
 
-    private void runChange(StreamObserver<ChangeResponse> observer, BlockingCall call) {
+    private void runChange(StreamObserver<ChangeResponse> observer, BlockingCall<ControlView> call) {
         Statuses.respond(
                 observer,
                 () -> runCall(call)
@@ -106,7 +121,7 @@ public final class MaintenanceService extends MaintenanceGrpc.MaintenanceImplBas
                                 .build()));
     }
 
-    private CompletableFuture<ControlView> runCall(BlockingCall call) {
+    private <T> CompletableFuture<T> runCall(BlockingCall<T> call) {
         Caller.getCurrent().requireOperator();
         return CompletableFuture.supplyAsync(
                 () -> {

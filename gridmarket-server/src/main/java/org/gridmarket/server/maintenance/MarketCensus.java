@@ -59,6 +59,18 @@ final class MarketCensus {
         return copiesByMarketId.keySet().stream().anyMatch(this::isLost);
     }
 
+    boolean hasRunningMove() {
+        return view.getState().getMarketsList().stream()
+                .anyMatch(market -> market.getMove().getRunning());
+    }
+
+    int getLatestEpoch() {
+        return responsesByShardId.values().stream()
+                .mapToInt(NodeResponse::getEpoch)
+                .max()
+                .orElse(0);
+    }
+
     boolean needsReinstatement(MarketCopy retained) {
         return isLost(retained.getMarketId())
                 && findNewest(retained.getMarketId()).copy().equals(retained);

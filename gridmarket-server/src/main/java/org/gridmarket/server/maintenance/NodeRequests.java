@@ -117,6 +117,10 @@ public final class NodeRequests implements AutoCloseable {
                                 index -> RecoveryCensus.describeMarkets(leader, request.getReceiptSelection()),
                                 executor);
             }
+            case CONFIRM_RECOVERY_SHARD_ID -> {
+                return RecoveryConfirmer.confirmMarkets(
+                        shards.requireLeader(request.getConfirmRecoveryShardId()), request.getConfirmedEpochsMap());
+            }
             case LIST_COPIES_SHARD_ID ->
                 response.mergeFrom(
                         shards.requireReplica(request.getListCopiesShardId()).describeMarketCopies());

@@ -37,6 +37,7 @@ import org.gridmarket.protocol.v1.log.HandoffStep;
 import org.gridmarket.protocol.v1.log.OperationBatch;
 import org.gridmarket.protocol.v1.log.RecoveryPlan;
 import org.gridmarket.protocol.v1.log.RetainedCopyChange;
+import org.gridmarket.replication.storage.RecoveryEpochs;
 import org.gridmarket.shard.ShardHost;
 import org.gridmarket.shard.ShardLeader;
 import org.gridmarket.shard.ShardReplica;
@@ -73,6 +74,9 @@ public final class RecoveryCensus implements AutoCloseable {
     static NodeResponse describeMarkets(ShardLeader leader, ReceiptSelection selection) {
         NodeResponse.Builder response = NodeResponse.newBuilder()
                 .setRecoveryPending(leader.isRecoveryPending())
+                .setEpoch(RecoveryEpochs.getEpoch(leader.getTerm()))
+                .putAllUnconfirmedEpochs(
+                        leader.getState().query(view -> view.queries().getUnconfirmedEpochs()))
                 .addAllImportReceipts(leader.getState()
                         .query(view -> view.handoff().getReceipts().selectReceipts(selection, view.queries())))
                 .addAllMarketCopies(
@@ -195,12 +199,18 @@ public final class RecoveryCensus implements AutoCloseable {
             throws InterruptedException, ExecutionException, TimeoutException {
         commitChange(leader, change.toBuilder().clearReinstated().build());
         if (change.getReinstatedCount() > 0) {
+            MarketCensus census = collectMarkets();
             List<MarketCopy> lost = change.getReinstatedList().stream()
-                    .filter(collectMarkets()::needsReinstatement)
+                    .filter(census::needsReinstatement)
                     .toList();
-            commitChange(
-                    leader,
-                    RetainedCopyChange.newBuilder().addAllReinstated(lost).build());
+            if (!lost.isEmpty()) {
+                commitChange(
+                        leader,
+                        RetainedCopyChange.newBuilder()
+                                .addAllReinstated(lost)
+                                .setEpoch(census.getLatestEpoch())
+                                .build());
+            }
         }
     }
 

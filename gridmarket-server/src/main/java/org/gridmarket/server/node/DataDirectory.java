@@ -10,7 +10,6 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -19,11 +18,17 @@ import java.util.Set;
 import java.util.TreeMap;
 import org.gridmarket.control.ControlDirectory;
 import org.gridmarket.control.ControlView;
+import org.gridmarket.control.TokenRecovery;
 import org.gridmarket.control.placement.CellLayout;
 import org.gridmarket.core.InvalidInputException;
+import org.gridmarket.core.Limits;
 import org.gridmarket.files.DurableFiles;
+import org.gridmarket.protocol.access.Tokens;
+import org.gridmarket.protocol.control.RecoveryStart;
 import org.gridmarket.protocol.control.ShardAssignment;
+import org.gridmarket.protocol.control.TokenScope;
 import org.gridmarket.replication.ReplicaDirectories;
+import org.gridmarket.replication.storage.RecoveryEpochs;
 import org.gridmarket.shard.ShardDirectory;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -53,9 +58,17 @@ public final class DataDirectory {
         lockFile = path.resolve("node.lock");
     }
 
-    /** Creates the node's replicas of a new cluster, empty or from a backup.
-     * Only cluster creation calls it: a node never bootstraps. */
-    public void formatReplicas(@Nullable Path backupShardsDirectory) throws IOException {
+    /** Creates the node's empty replicas of a new cluster. Only cluster creation calls it: a node never bootstraps. */
+    public void formatReplicas() throws IOException {
+        createReplicas(null, 0);
+    }
+
+    /** As {@link #formatReplicas}, but the market shards start {@code epoch} from their snapshots in {@code backupShardsDirectory}. */
+    public void restoreReplicas(Path backupShardsDirectory, int epoch) throws IOException {
+        createReplicas(backupShardsDirectory, epoch);
+    }
+
+    private void createReplicas(@Nullable Path backupShardsDirectory, int epoch) throws IOException {
         DurableFiles.createPrivateDirectories(path);
         checkIdentity();
         getControlDirectory().writeInitialState(bundle.initialState());
@@ -67,7 +80,7 @@ public final class DataDirectory {
             } else {
                 Path source =
                         ShardDirectory.of(backupShardsDirectory, shard.getId()).getLogDirectory();
-                ReplicaDirectories.restoreReplica(source, logDirectory, bundle.getNodeId(), memberIds);
+                ReplicaDirectories.restoreReplica(source, logDirectory, bundle.getNodeId(), memberIds, epoch);
             }
         }
     }
@@ -84,13 +97,52 @@ public final class DataDirectory {
         return indexesByShardId;
     }
 
-    /** Makes a stopped node the only member of each of its shards. Entries that it lacks are lost. */
-    public void forceRecovery() throws IOException, InterruptedException {
-        try (Closeable lock = acquireLock()) {
-            for (int shardId : readLastIndexes().keySet()) {
-                ReplicaDirectories.forceRecovery(getLogDirectory(shardId), Instant.now());
-            }
+    /** Returns the highest recovery epoch that the replicas of a stopped node have seen. */
+    public int readEpoch() throws IOException {
+        int epoch = 0;
+        for (int shardId : readLastIndexes().keySet()) {
+            epoch = Math.max(epoch, ReplicaDirectories.readEpoch(getLogDirectory(shardId)));
         }
+        return epoch;
+    }
+
+    /**
+     * Makes a stopped node the only member of each of its shards. Entries that it lacks are lost.
+     *
+     * @param epoch from {@code ClusterDirectory.issueEpoch}
+     * @return the secret of a new operator token if the control shard was among them. Every other token is then refused
+     */
+    public Optional<String> forceRecovery(int epoch) throws IOException, InterruptedException {
+        try (Closeable lock = acquireLock()) {
+            Limits.checkRange(
+                    "the epoch of a recovery of " + bundle.getNodeId(),
+                    epoch,
+                    readEpoch() + 1L,
+                    RecoveryEpochs.MAX_EPOCH);
+            Optional<String> operatorSecret = Optional.empty();
+            for (int shardId : readLastIndexes().keySet()) {
+                if (shardId == CellLayout.CONTROL_SHARD_ID) {
+                    operatorSecret = Optional.of(recoverControlShard(epoch));
+                } else {
+                    ReplicaDirectories.forceRecovery(getLogDirectory(shardId), epoch);
+                }
+            }
+            return operatorSecret;
+        }
+    }
+
+    private String recoverControlShard(int epoch) throws IOException {
+        String secret = TokenRecovery.generateSecret(epoch);
+        TokenScope scope = TokenScope.newBuilder()
+                .setName("recovery-" + epoch)
+                .setRole(TokenScope.Role.OPERATOR)
+                .build();
+        getControlDirectory()
+                .forceRecovery(RecoveryStart.newBuilder()
+                        .setEpoch(epoch)
+                        .setOperatorToken(Tokens.createToken(scope, secret))
+                        .build());
+        return secret;
     }
 
     private Path getLogDirectory(int shardId) {

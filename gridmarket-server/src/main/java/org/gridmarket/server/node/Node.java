@@ -18,8 +18,6 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
-import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import org.gridmarket.client.ClientOptions;
@@ -39,14 +37,12 @@ import org.gridmarket.gateway.api.HttpApi;
 import org.gridmarket.gateway.dashboard.Dashboard;
 import org.gridmarket.gateway.http.Authenticator;
 import org.gridmarket.gateway.http.Gateway;
-import org.gridmarket.gateway.http.HttpException;
 import org.gridmarket.gateway.http.HttpLimits;
 import org.gridmarket.gateway.http.HttpServer;
 import org.gridmarket.gateway.http.Router;
 import org.gridmarket.gateway.openadr.OpenAdrApi;
 import org.gridmarket.gateway.stream.GatewayService;
 import org.gridmarket.protocol.access.TokenInterceptor;
-import org.gridmarket.protocol.access.Tokens;
 import org.gridmarket.protocol.control.Member;
 import org.gridmarket.replication.ReplicationHost;
 import org.gridmarket.replication.ReplicationOptions;
@@ -202,6 +198,7 @@ public final class Node {
                                 .getCallersBySecretHash()
                                 .getOrDefault(
                                         hash, nodeRequests.getGatewayTokens().findCaller(hash)),
+                        new NodeTokens(cache)::findRetryReason,
                         cache::isConfirmed),
                 rates,
                 services));
@@ -222,10 +219,7 @@ public final class Node {
         Router router = new Router();
         Gateway gateway = new Gateway(router, client);
         // The node's own copy of the tokens answers even when no shard has a leader.
-        Authenticator authenticator = secret -> cache.isConfirmed()
-                ? CompletableFuture.completedFuture(Optional.ofNullable(
-                        cache.getView().getCallersBySecretHash().get(Tokens.hashSecret(secret))))
-                : CompletableFuture.failedFuture(HttpException.unavailable(TokenInterceptor.UNCONFIRMED_TOKENS));
+        Authenticator authenticator = new NodeTokens(cache);
         HttpApi.addRoutes(router, gateway, metrics);
         OpenAdrApi.addRoutes(router, gateway, authenticator, MemberAddresses.formatHttpUrl(member, tls != null));
         Dashboard.addRoutes(router, /* demo= */ false);

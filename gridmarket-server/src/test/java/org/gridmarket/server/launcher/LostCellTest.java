@@ -21,7 +21,6 @@ import org.gridmarket.protocol.control.ControlGrpc;
 import org.gridmarket.protocol.control.ControlState;
 import org.gridmarket.protocol.control.RebalancingGrpc;
 import org.gridmarket.protocol.control.StartMoveRequest;
-import org.gridmarket.server.node.DataDirectory;
 import org.gridmarket.server.node.NodeBundle;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -59,8 +58,10 @@ class LostCellTest {
                 }
                 cluster.stopNode("node-2");
                 cluster.stopNode("node-1");
-                new DataDirectory(files.readBundles().get(0)).forceRecovery();
+                TestClusters.forceRecovery(directory);
                 startNodes(cluster, List.of("node-1", "node-2", "node-3"));
+                TestClusters.confirmTokens(cluster);
+
                 awaitCondition()
                         .during(Duration.ofSeconds(3))
                         .until(() -> ClusterMonitor.listProblems(maintenance.readStatus()).stream()
@@ -90,10 +91,11 @@ class LostCellTest {
 
             cluster.stopNode("node-2");
             cluster.stopNode("node-3");
-            new DataDirectory(files.readBundles().get(0)).forceRecovery();
+            TestClusters.forceRecovery(directory);
             startNodes(cluster, List.of("node-1", "node-2", "node-3"));
 
             cluster.awaitHealthy();
+            TestClusters.confirmRecovery(cluster);
             ControlState state = maintenance.readState();
             assertThat(state.getShardsList()).isEqualTo(expected.getShardsList());
             assertThat(state.getMembersList()).isEqualTo(expected.getMembersList());
@@ -125,8 +127,9 @@ class LostCellTest {
             DurableFiles.deleteRecursively(survivor.getDataDirectory());
             Files.move(oldDisk, survivor.getDataDirectory());
 
-            new DataDirectory(survivor).forceRecovery();
+            TestClusters.forceRecovery(directory);
             startNodes(cluster, List.of("node-1", "node-2", "node-4"));
+            TestClusters.confirmRecovery(cluster);
 
             awaitCondition()
                     .ignoreExceptions()

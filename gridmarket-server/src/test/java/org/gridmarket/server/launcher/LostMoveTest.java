@@ -33,7 +33,6 @@ import org.gridmarket.protocol.control.NodeRequest;
 import org.gridmarket.protocol.control.NodeResponse;
 import org.gridmarket.protocol.control.ReceiptSelection;
 import org.gridmarket.protocol.control.ReplicaReport;
-import org.gridmarket.server.node.DataDirectory;
 import org.gridmarket.shard.audit.Audit;
 import org.gridmarket.shard.audit.Replay;
 import org.junit.jupiter.api.AfterEach;
@@ -391,10 +390,11 @@ class LostMoveTest {
         cluster.stopNode("node-2");
         cluster.stopNode("node-3");
 
-        new DataDirectory(new ClusterDirectory(directory).readBundles().get(0)).forceRecovery();
+        TestClusters.forceRecovery(directory);
         for (String nodeId : List.of("node-1", "node-2", "node-3")) {
             cluster.startNode(nodeId);
         }
+        TestClusters.confirmTokens(cluster);
     }
 
     private void moveMarkets(List<String> marketIds, int shardId) throws InterruptedException {
@@ -404,7 +404,8 @@ class LostMoveTest {
     }
 
     /** Also waits for the fill, which shows that the market sells. */
-    private void placeOrder(String orderId) {
+    private void placeOrder(String orderId) throws InterruptedException {
+        TestClusters.confirmRecovery(cluster);
         TestClusters.assertDecided(TestClusters.placeOrder(client, "ev-1", FEEDER_ID, orderId));
         awaitCondition()
                 .until(() -> client.getQueries().getDevice("ev-1").join().orders().stream()

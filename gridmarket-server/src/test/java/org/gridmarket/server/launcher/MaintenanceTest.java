@@ -42,7 +42,6 @@ import org.gridmarket.protocol.control.ControlGrpc;
 import org.gridmarket.protocol.control.NodeRequest;
 import org.gridmarket.protocol.control.Parameters;
 import org.gridmarket.protocol.control.TokenScope;
-import org.gridmarket.server.node.DataDirectory;
 import org.gridmarket.shard.audit.Audit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -158,8 +157,9 @@ class MaintenanceTest {
 
             cluster.stopNode("node-2");
             cluster.stopNode("node-1");
-            new DataDirectory(new ClusterDirectory(directory).readBundles().get(0)).forceRecovery();
+            TestClusters.forceRecovery(directory);
             cluster.startNode("node-1");
+            TestClusters.confirmRecovery(cluster);
             maintenance.readState();
             cluster.startNode("node-3");
             awaitCondition().until(() -> maintenance.readStatus().getNodes(2).getServing());
@@ -211,6 +211,7 @@ class MaintenanceTest {
 
         try (LocalCluster cluster = LocalCluster.start(TestClusters.createOptions(restored), null);
                 GridClient client = GridClient.create(cluster.getClusterFile())) {
+            TestClusters.confirmRecovery(cluster);
             placeOrder(client, "new");
             assertThat(listOrderIds(client)).containsExactlyInAnyOrder("kept", "new");
             assertThatThrownBy(() -> client.subscribeEvents(

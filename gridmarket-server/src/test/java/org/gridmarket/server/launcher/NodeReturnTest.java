@@ -9,7 +9,6 @@ import org.gridmarket.client.GridClient;
 import org.gridmarket.control.ControlStateFile;
 import org.gridmarket.core.market.MarketShard;
 import org.gridmarket.protocol.control.ControlState;
-import org.gridmarket.server.node.DataDirectory;
 import org.gridmarket.shard.audit.Audit;
 import org.gridmarket.shard.audit.Replay;
 import org.junit.jupiter.api.Test;
@@ -53,10 +52,11 @@ class NodeReturnTest {
             cluster.stopNode("node-3");
             cluster.stopNode("node-2");
             cluster.stopNode("node-1");
-            new DataDirectory(new ClusterDirectory(directory).readBundles().get(0)).forceRecovery();
+            TestClusters.forceRecovery(directory);
 
             cluster.startNode("node-1");
 
+            TestClusters.confirmRecovery(cluster);
             assertOrderDecided(client, "alone");
         }
     }
@@ -71,7 +71,7 @@ class NodeReturnTest {
             }
             cluster.stopNode("node-3");
             cluster.stopNode("node-2");
-            new DataDirectory(new ClusterDirectory(directory).readBundles().get(0)).forceRecovery();
+            TestClusters.forceRecovery(directory);
             cluster.startNode("node-1");
             try (GridClient newClient = GridClient.create(cluster.getClusterFile())) {
                 assertOrderDecided(newClient, "alone");

@@ -2,7 +2,9 @@ package org.gridmarket.server.launcher;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import org.gridmarket.client.CommandRequest;
 import org.gridmarket.client.CommandResult;
 import org.gridmarket.client.Futures;
@@ -11,6 +13,7 @@ import org.gridmarket.core.order.OrderTerms;
 import org.gridmarket.core.order.ServiceLevel;
 import org.gridmarket.core.order.Side;
 import org.gridmarket.protocol.control.ControlGrpc;
+import org.gridmarket.protocol.control.RecoveryReport;
 import org.gridmarket.protocol.control.RevokeTokenRequest;
 import org.gridmarket.protocol.control.TokenScope;
 import org.gridmarket.scenario.Scenario;
@@ -54,5 +57,31 @@ public final class TestClusters {
         Futures.await(operator.callAnyNode(
                 ControlGrpc.getRevokeTokenMethod(),
                 RevokeTokenRequest.newBuilder().setName(name).build()));
+    }
+
+    /** Forces a recovery from the stopped node-1 of the cluster in {@code directory}. */
+    static void forceRecovery(Path directory) throws IOException, InterruptedException {
+        ClusterDirectory files = new ClusterDirectory(directory);
+        files.forceRecovery(files.readBundles().get(0));
+    }
+
+    /** Confirms every market and token, with the token that is now in cluster.json. */
+    static void confirmRecovery(LocalCluster cluster) throws InterruptedException {
+        try (GridClient client = GridClient.create(cluster.getClusterFile())) {
+            ClusterMaintenance maintenance = new ClusterMaintenance(client);
+            RecoveryReport report = maintenance.readRecovery(Duration.ofSeconds(60));
+            assertThat(report.getProblemsList()).isEmpty();
+            maintenance.confirmRecovery(report);
+        }
+    }
+
+    /** Confirms only the tokens, which needs no market shard. */
+    static void confirmTokens(LocalCluster cluster) throws InterruptedException {
+        try (GridClient client = GridClient.create(cluster.getClusterFile())) {
+            ClusterMaintenance maintenance = new ClusterMaintenance(client);
+            RecoveryReport.Builder report = maintenance.readRecovery(Duration.ZERO).toBuilder();
+            report.getItemsBuilder().clearEpochsByMarketId();
+            maintenance.confirmRecovery(report.build());
+        }
     }
 }

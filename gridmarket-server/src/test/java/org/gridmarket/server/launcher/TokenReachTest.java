@@ -153,7 +153,7 @@ class TokenReachTest {
                 String secret = createSecret(operator);
                 original.stopNode("node-1");
                 Files.move(directory.resolve("nodes/node-1/data"), directory.resolve("lost-data"));
-                new DataDirectory(files.readBundles().get(0)).formatReplicas(null);
+                new DataDirectory(files.readBundles().get(0)).formatReplicas();
 
                 original.startNode("node-1");
 

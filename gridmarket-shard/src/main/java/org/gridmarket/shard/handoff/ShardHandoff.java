@@ -60,6 +60,7 @@ public final class ShardHandoff {
     private CopiedChains chains;
     private ByteString packageBytes;
     private long maxLostMoveId;
+    private int recoveryEpoch;
 
     /** Only selects between two kinds of rejection, so it is no part of the replicated state. */
     private volatile boolean lacksRoutedMarket;
@@ -83,6 +84,7 @@ public final class ShardHandoff {
         packageBytes = state.getPackageBytes();
         progress = state.getProgress();
         maxLostMoveId = state.getMaxLostMoveId();
+        recoveryEpoch = state.getRecoveryEpoch();
         minRoutingVersion = state.getMinRoutingVersion();
         expiredBeforeMillis = state.getExpiredBeforeMillis();
     }
@@ -98,6 +100,7 @@ public final class ShardHandoff {
         return copies.createState()
                 .setProgress(progress)
                 .setMaxLostMoveId(maxLostMoveId)
+                .setRecoveryEpoch(recoveryEpoch)
                 .setArrivals(arrivals.captureState())
                 .setPackageBytes(packageBytes)
                 .addAllCopiedChains(chains.listChains())
@@ -215,7 +218,8 @@ public final class ShardHandoff {
     }
 
     /** Must precede every other input after a loss of entries, so that an outdated copy of a market emits nothing. */
-    public void applyRecoveryPlan(RecoveryPlan plan) {
+    public void applyRecoveryPlan(RecoveryPlan plan, int epoch) {
+        recoveryEpoch = epoch;
         plan.getLostDeparturesList().forEach(move -> repairDeparture(move, plan));
         // Whether frozen markets arrived is unknown. If no shard has them, their retained packages are reinstated.
         if (isFrozen()) {
@@ -291,7 +295,14 @@ public final class ShardHandoff {
         if (step.hasRetainedCopies()) {
             step.getRetainedCopies().getDiscardedList().forEach(copies::discardPackage);
             receipts.discardReceipts(step.getRetainedCopies().getDiscardedReceiptsList());
-            step.getRetainedCopies().getReinstatedList().forEach(this::reinstateMarket);
+            step.getRetainedCopies()
+                    .getReinstatedList()
+                    .forEach(copy ->
+                            reinstateMarket(copy, step.getRetainedCopies().getEpoch()));
+            return;
+        }
+        if (step.hasConfirmation()) {
+            markets.confirmRecovery(step.getConfirmation().getEpochsByMarketIdMap());
             return;
         }
         if (!joinMove(step.getMoveId())) {
@@ -431,7 +442,7 @@ public final class ShardHandoff {
         commitImport(marketImport, contents);
         addReceipts(contents);
         if (progress.getMoveId() <= maxLostMoveId) {
-            beginImportRecovery(contents);
+            beginImportRecovery(contents, recoveryEpoch);
         }
         arrivals.completeTransfer(contents.getRecord().getMove());
         endMove(Phase.IMPORTED, "");
@@ -460,7 +471,7 @@ public final class ShardHandoff {
         commitImport(prepareImport(contents), contents);
     }
 
-    private void reinstateMarket(MarketCopy copy) {
+    private void reinstateMarket(MarketCopy copy, int epoch) {
         HandoffPackage retained = copies.findPackage(copy);
         if (retained == null || findPackage(copy.getMoveId()) != null) {
             return;
@@ -474,11 +485,12 @@ public final class ShardHandoff {
             return;
         }
         commitImport(marketImport, markAsRepair(addressToSource(retained)));
-        beginImportRecovery(retained);
+        beginImportRecovery(retained, epoch);
     }
 
-    private void beginImportRecovery(HandoffPackage contents) {
-        markets.beginImportRecovery(contents.getRecord().getMove().getMarketIdsList());
+    /** @param epoch is 0 if an earlier release ran the recovery, or if a peer's disk was rolled back under an override of its gate */
+    private void beginImportRecovery(HandoffPackage contents, int epoch) {
+        markets.beginImportRecovery(contents.getRecord().getMove().getMarketIdsList(), Math.max(1, epoch));
         output.onRecovery(markets.getQueries().getMarketMillis());
     }
 

@@ -1,0 +1,108 @@
+package org.gridmarket.cli.cluster;
+
+import com.google.common.collect.Iterables;
+import java.io.PrintWriter;
+import java.math.BigDecimal;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.gridmarket.client.Futures;
+import org.gridmarket.client.GridClient;
+import org.gridmarket.core.Limits;
+import org.gridmarket.core.network.NetworkNode;
+import org.gridmarket.core.network.ScheduledLimit;
+import org.gridmarket.core.view.MarketDetail;
+import org.gridmarket.protocol.control.RecoveryReport;
+import org.gridmarket.protocol.control.TokenScope;
+import org.gridmarket.server.launcher.ClusterMaintenance;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+        name = "confirm-recovery",
+        description =
+                "Lists the limits and tokens that a restore or a forced recovery left. With --yes, trading resumes.")
+@SuppressWarnings("NullAway.Init") // picocli sets the fields.
+final class ConfirmRecoveryCommand extends ClusterAction {
+    private static final Duration SHARD_TIMEOUT = Duration.ofSeconds(60);
+    private static final int MAX_CONCURRENT_QUERIES = 32;
+
+    @Mixin
+    private ClusterOption cluster;
+
+    @Option(
+            names = "--yes",
+            description = "Confirms that the listed limits are complete and that no listed token was revoked.")
+    private boolean confirmed;
+
+    @Override
+    protected boolean execute(PrintWriter output) throws InterruptedException {
+        try (GridClient client = GridClient.create(cluster.readClusterFile())) {
+            ClusterMaintenance maintenance = new ClusterMaintenance(client);
+            RecoveryReport report = maintenance.readRecovery(SHARD_TIMEOUT);
+            int marketCount = report.getItems().getEpochsByMarketIdCount();
+            printMarkets(output, client, report.getItems().getEpochsByMarketIdMap());
+            printTokens(output, report.getTokensList());
+            report.getProblemsList().forEach(problem -> output.println("The list is incomplete: " + problem));
+            if (marketCount + report.getTokensCount() == 0) {
+                output.println("No market or token awaits a confirmation.");
+            } else if (confirmed) {
+                maintenance.confirmRecovery(report);
+                output.println("Confirmed " + marketCount + " markets and " + report.getTokensCount() + " tokens.");
+            } else {
+                output.println("Send the missing limits and margins again, and revoke the tokens that had been revoked."
+                        + " Then repeat this command with --yes.");
+            }
+            return report.getProblemsCount() == 0;
+        }
+    }
+
+    private static void printMarkets(PrintWriter output, GridClient client, Map<String, Integer> epochsByMarketId) {
+        if (!epochsByMarketId.isEmpty()) {
+            output.println("Markets that fill nothing, with their limits:");
+        }
+        for (List<String> marketIds :
+                Iterables.partition(new TreeSet<>(epochsByMarketId.keySet()), MAX_CONCURRENT_QUERIES)) {
+            new TreeMap<>(Futures.await(Futures.gather(marketIds, client.getQueries()::getMarket)))
+                    .values()
+                    .forEach(market -> printMarket(output, market));
+        }
+    }
+
+    private static void printMarket(PrintWriter output, MarketDetail market) {
+        NetworkNode node = market.overview().node();
+        output.println("  " + node.id() + ": rating " + formatPower(node.importLimitWatts()) + " import, "
+                + formatPower(node.exportLimitWatts()) + " export, margin " + formatPower(market.marginWatts())
+                + (market.scheduledLimits().isEmpty() ? ", no other limit" : ""));
+        for (ScheduledLimit limit : market.scheduledLimits()) {
+            output.println(
+                    "    " + limit.direction().name().toLowerCase(Locale.ROOT) + " limit " + formatPower(limit.watts())
+                            + " from " + Instant.ofEpochMilli(limit.startMillis())
+                            + (limit.endMillis() < Limits.MAX_TIME_MILLIS
+                                    ? " to " + Instant.ofEpochMilli(limit.endMillis())
+                                    : ", with no end"));
+        }
+    }
+
+    private static void printTokens(PrintWriter output, List<TokenScope> tokens) {
+        if (!tokens.isEmpty()) {
+            output.println("Tokens that are refused:");
+        }
+        for (TokenScope token : tokens) {
+            output.println("  " + token.getName() + ": "
+                    + token.getRole().name().toLowerCase(Locale.ROOT).replace('_', '-')
+                    + (token.getDeviceIdPrefixesCount() == 0
+                            ? ""
+                            : " of " + String.join(", ", token.getDeviceIdPrefixesList())));
+        }
+    }
+
+    private static String formatPower(long watts) {
+        return BigDecimal.valueOf(watts, 3).stripTrailingZeros().toPlainString() + " kW";
+    }
+}

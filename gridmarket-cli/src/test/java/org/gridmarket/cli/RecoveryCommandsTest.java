@@ -1,0 +1,198 @@
+package org.gridmarket.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+import static org.gridmarket.cli.TestCommandLine.runCommand;
+
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.Stream;
+import org.awaitility.core.ConditionFactory;
+import org.gridmarket.client.ClusterFile;
+import org.gridmarket.client.GridClient;
+import org.gridmarket.protocol.control.ControlGrpc;
+import org.gridmarket.protocol.control.RevokeTokenRequest;
+import org.gridmarket.protocol.control.TokenScope;
+import org.gridmarket.scenario.Scenario;
+import org.gridmarket.server.launcher.ClusterBackup;
+import org.gridmarket.server.launcher.ClusterDirectory;
+import org.gridmarket.server.launcher.ClusterSpecification;
+import org.gridmarket.server.launcher.InProcessCluster;
+import org.gridmarket.server.launcher.LocalCluster;
+import org.gridmarket.server.launcher.LocalClusterOptions;
+import org.gridmarket.server.launcher.LoopbackPorts;
+import org.gridmarket.shard.clock.ClockDefinition;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A restore and a forced recovery each lose a derating and a revocation, and an operator repeats both before trading resumes. */
+@Timeout(180)
+class RecoveryCommandsTest {
+    private static final Scenario SCENARIO =
+            Scenario.open(Path.of(System.getProperty("gridmarket.projectDirectory"), "examples", "small-network"));
+    private static final ClockDefinition CLOCK = new ClockDefinition(true, SCENARIO.getStartMillis(), 1);
+
+    private final HttpClient http = HttpClient.newHttpClient();
+
+    @TempDir
+    private Path directory;
+
+    private String revokedSecret;
+    private String keptSecret;
+
+    @Test
+    void restoreTradesOnlyAfterItsConfirmation() throws Exception {
+        Path original = directory.resolve("original");
+        Path restored = directory.resolve("restored");
+        try (LocalCluster cluster = InProcessCluster.start(original, 3, SCENARIO, CLOCK)) {
+            createTokens(cluster);
+            runOn(original, 0, "cluster backup --output-directory " + directory.resolve("backup"));
+            sendRestrictions(original);
+        }
+
+        new ClusterDirectory(restored)
+                .createCluster(
+                        new ClusterSpecification(
+                                List.of(LoopbackPorts.HOST, LoopbackPorts.HOST, LoopbackPorts.HOST),
+                                LoopbackPorts.findFreeRange(9),
+                                0,
+                                CLOCK,
+                                false),
+                        new ClusterBackup(directory.resolve("backup")));
+
+        assertTradingAwaitsConfirmation(restored);
+        assertThat(runOn(restored, 0, "cluster issue-epoch")).isEqualToIgnoringWhitespace("2");
+    }
+
+    @Test
+    void forcedRecoveryTradesOnlyAfterItsConfirmation() throws Exception {
+        String oldOperatorSecret;
+        try (LocalCluster cluster = InProcessCluster.start(directory, 3, SCENARIO, CLOCK)) {
+            oldOperatorSecret = cluster.getClusterFile().operatorToken();
+            createTokens(cluster);
+            awaitCondition()
+                    .until(() -> cluster.awaitHealthy().getNodesList().stream()
+                                    .map(node -> node.getReplicas(0).getLastLogIndex())
+                                    .distinct()
+                                    .count()
+                            == 1);
+            cluster.stopNode("node-1");
+            sendRestrictions(directory);
+        }
+
+        runCommand(0, "cluster", "force-recovery", directory.resolve("nodes/node-1"), "--accept-data-loss");
+
+        assertThat(ClusterFile.read(directory.resolve(ClusterFile.FILE_NAME)).operatorToken())
+                .isNotEqualTo(oldOperatorSecret);
+        assertTradingAwaitsConfirmation(directory);
+    }
+
+    @Test
+    void hostWithoutTheClusterDirectoryNeedsAnIssuedEpoch() throws Exception {
+        Path original = directory.resolve("original");
+        InProcessCluster.start(original, 3, SCENARIO, CLOCK).close();
+        Path bundle = Files.move(original.resolve("nodes/node-3"), directory.resolve("remote"));
+
+        assertThat(runCommand(2, "cluster", "force-recovery", bundle, "--accept-data-loss"))
+                .contains("cluster issue-epoch --above 0");
+        List<String> epochs = Stream.of(0, 0, 5)
+                .map(known -> runOn(original, 0, "cluster issue-epoch --above " + known)
+                        .strip())
+                .toList();
+        String output = runCommand(0, "cluster", "force-recovery", bundle, "--accept-data-loss", "--epoch", 2);
+
+        assertThat(epochs).containsExactly("1", "2", "6");
+        assertThat(output)
+                .doesNotContain(
+                        Files.readString(bundle.resolve("data/recovery-token")).strip());
+        assertThat(runCommand(2, "cluster", "force-recovery", bundle, "--accept-data-loss", "--epoch", 2))
+                .contains("epoch of a recovery of node-3");
+    }
+
+    private void assertTradingAwaitsConfirmation(Path clusterDirectory) throws Exception {
+        LocalClusterOptions options =
+                LocalClusterOptions.create(clusterDirectory).withMode(LocalClusterOptions.Mode.IN_PROCESS);
+        try (LocalCluster cluster = LocalCluster.start(options, null)) {
+            runOn(clusterDirectory, 0, "order place ev-1 derated --energy-kwh 5 --deadline 23:00");
+            runOn(clusterDirectory, 0, "order place ev-2 free --energy-kwh 5 --deadline 23:00");
+            awaitCondition()
+                    .during(Duration.ofSeconds(2))
+                    .until(() -> !hasFill(cluster, "ev-1") && !hasFill(cluster, "ev-2"));
+            assertThat(List.of(revokedSecret, keptSecret))
+                    .allMatch(secret -> fetchCallerStatus(cluster, secret) == 401);
+            assertThat(runOn(clusterDirectory, 1, "cluster status"))
+                    .contains("markets fill nothing until", "tokens are refused until");
+
+            sendRestrictions(clusterDirectory);
+            assertThat(runOn(clusterDirectory, 0, "cluster confirm-recovery"))
+                    .contains("north-1: rating", "import limit 0 kW", "kept: read-only", "--yes")
+                    .doesNotContain("leaked");
+            assertThat(fetchCallerStatus(cluster, keptSecret)).isEqualTo(401);
+            runOn(clusterDirectory, 0, "cluster confirm-recovery --yes");
+
+            awaitCondition().until(() -> hasFill(cluster, "ev-2"));
+            assertThat(hasFill(cluster, "ev-1")).isFalse();
+            assertThat(fetchCallerStatus(cluster, keptSecret)).isEqualTo(200);
+            assertThat(fetchCallerStatus(cluster, revokedSecret)).isEqualTo(401);
+            awaitCondition().untilAsserted(() -> runOn(clusterDirectory, 0, "cluster status"));
+            assertThat(runOn(clusterDirectory, 0, "cluster confirm-recovery --yes"))
+                    .contains("No market or token");
+        }
+    }
+
+    private void createTokens(LocalCluster cluster) {
+        try (GridClient client = GridClient.create(cluster.getClusterFile())) {
+            revokedSecret = createToken(client, "leaked", TokenScope.Role.OPERATOR);
+            keptSecret = createToken(client, "kept", TokenScope.Role.READ_ONLY);
+        }
+    }
+
+    private static String createToken(GridClient client, String name, TokenScope.Role role) {
+        TokenScope scope = TokenScope.newBuilder().setName(name).setRole(role).build();
+        return client.callAnyNode(ControlGrpc.getCreateTokenMethod(), scope)
+                .join()
+                .getSecret();
+    }
+
+    private static void sendRestrictions(Path clusterDirectory) {
+        runOn(clusterDirectory, 0, "limit north-1 --import-kw 0");
+        try (GridClient client = GridClient.create(ClusterFile.read(clusterDirectory.resolve(ClusterFile.FILE_NAME)))) {
+            client.callAnyNode(
+                            ControlGrpc.getRevokeTokenMethod(),
+                            RevokeTokenRequest.newBuilder().setName("leaked").build())
+                    .join();
+        }
+    }
+
+    private static boolean hasFill(LocalCluster cluster, String deviceId) {
+        try (GridClient client = GridClient.create(cluster.getClusterFile())) {
+            return client.getQueries().getDevice(deviceId).join().orders().stream()
+                    .anyMatch(order -> !order.schedule().isEmpty());
+        }
+    }
+
+    private int fetchCallerStatus(LocalCluster cluster, String secret) {
+        HttpRequest request = HttpRequest.newBuilder(
+                        URI.create(cluster.getClusterFile().nodes().get(0).httpUrl() + "/v1/caller"))
+                .header("Authorization", "Bearer " + secret)
+                .build();
+        return http.sendAsync(request, HttpResponse.BodyHandlers.discarding())
+                .join()
+                .statusCode();
+    }
+
+    private static String runOn(Path clusterDirectory, int expectedExitCode, String command) {
+        return runCommand(expectedExitCode, (Object[]) (command + " --cluster " + clusterDirectory).split(" "));
+    }
+
+    private static ConditionFactory awaitCondition() {
+        return await().atMost(Duration.ofSeconds(60));
+    }
+}

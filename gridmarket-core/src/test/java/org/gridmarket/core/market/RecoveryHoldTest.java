@@ -1,0 +1,127 @@
+package org.gridmarket.core.market;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.gridmarket.core.fixture.TestOrder.buy;
+import static org.gridmarket.core.fixture.TestOrder.sell;
+
+import java.util.List;
+import java.util.Map;
+import org.gridmarket.core.fixture.GridBuilder;
+import org.gridmarket.core.fixture.Snapshots;
+import org.gridmarket.core.fixture.TestGrid;
+import org.gridmarket.core.fixture.TestShard;
+import org.junit.jupiter.api.Test;
+
+/** A recovered market fills nothing until an operator has confirmed its limits. Each order of 5 kWh needs the whole limit of a slot. */
+class RecoveryHoldTest {
+    private static final int EPOCH = 7;
+    private static final int LIMIT_WATTS = 10_000;
+    private static final int ORDER_WH = 5000;
+
+    private final TestGrid grid = GridBuilder.describeTree(4 * LIMIT_WATTS, 4 * LIMIT_WATTS, LIMIT_WATTS)
+            .assignShard("gsp", 0)
+            .assignShard("substation", 0)
+            .assignShard("left", 1)
+            .assignShard("right", 2)
+            .build();
+
+    @Test
+    void feederQueuesOrdersUntilItsOwnEpochIsConfirmed() {
+        recoverShard("left");
+
+        grid.place("a", buy(ORDER_WH));
+        grid.place("b", sell(ORDER_WH).withSlots(2, 2));
+        grid.place("c", buy(ORDER_WH));
+        confirmMarket("left", EPOCH - 1);
+
+        assertThat(grid.getQueries("left").countRecoveringMarkets()).isZero();
+        assertThat(listEnergiesWh("a", "b", "c")).containsExactly(0L, 0L, (long) ORDER_WH);
+        confirmMarket("left", EPOCH);
+        assertThat(listEnergiesWh("a", "b")).containsOnly((long) ORDER_WH);
+    }
+
+    @Test
+    void cancelsAndDeratingsTakeEffectMeanwhile() {
+        grid.place("a", buy(ORDER_WH));
+        grid.place("b", buy(ORDER_WH).withSlots(2, 2));
+        grid.runTicks(40);
+        recoverShard("left");
+        recoverShard("substation");
+
+        grid.cancel("b");
+        grid.setLimits("substation", LIMIT_WATTS / 2, LIMIT_WATTS);
+        grid.runTicks(40);
+
+        assertThat(listEnergiesWh("a", "b")).containsExactly(ORDER_WH / 2L, 0L);
+        assertThat(grid.getChangeStatus("substation").isPending()).isFalse();
+    }
+
+    @Test
+    void cancelOfAnOffsettingFillStartsNoQueuedOrder() {
+        grid.enrolDevice(TestGrid.createDevice("e", "left"));
+        grid.enrolDevice(TestGrid.createDevice("f", "left"));
+        grid.place("a", buy(ORDER_WH));
+        grid.runTicks(40);
+        grid.place("b", sell(ORDER_WH));
+        grid.runTicks(40);
+        grid.setLimits("left", 1, 1);
+        grid.runTicks(40);
+        assertThat(listEnergiesWh("a", "b")).containsOnly((long) ORDER_WH);
+        recoverShard("left");
+
+        grid.place("e", sell(ORDER_WH));
+        grid.place("f", buy(ORDER_WH));
+        grid.cancel("b");
+        grid.runTicks(40);
+
+        assertThat(listEnergiesWh("e", "f")).containsOnly(0L);
+    }
+
+    @Test
+    void parentGrantsNoMoreHeadroom() {
+        grid.setLimits("substation", 0, LIMIT_WATTS);
+        grid.runTicks(40);
+        recoverShard("substation");
+
+        // The limit disappears, as it does if the recovery has lost it.
+        grid.setLimits("substation", LIMIT_WATTS, LIMIT_WATTS);
+        grid.place("a", buy(ORDER_WH));
+        confirmMarket("gsp", EPOCH);
+
+        assertThat(listEnergiesWh("a")).containsExactly(0L);
+        confirmMarket("substation", EPOCH);
+        assertThat(listEnergiesWh("a")).containsExactly((long) ORDER_WH);
+    }
+
+    @Test
+    void holdSurvivesASnapshotAndAMove() {
+        recoverShard("left");
+        TestShard shard = grid.getShard("left");
+        shard.rollBack(Snapshots.takeSnapshot(shard.getEngine()));
+
+        grid.moveMarket("left", grid.getShard("right"));
+        grid.place("a", buy(ORDER_WH));
+        grid.runTicks(40);
+
+        assertThat(listEnergiesWh("a")).containsExactly(0L);
+        assertThat(grid.getQueries("right").getUnconfirmedEpochs()).isEqualTo(Map.of("left", EPOCH));
+    }
+
+    private void recoverShard(String marketId) {
+        grid.setChecksEnabled(false);
+        grid.applyInput(grid.getShard(marketId), shard -> shard.beginRecovery(EPOCH));
+        grid.getQueries(marketId).listUnconfirmedParentIds().forEach(id -> grid.apply(new Operation.OpenMarket(id)));
+        grid.runTicks(40);
+    }
+
+    private void confirmMarket(String marketId, int epoch) {
+        grid.applyInput(grid.getShard(marketId), shard -> shard.confirmRecovery(Map.of(marketId, epoch)));
+        grid.runTicks(40);
+    }
+
+    private List<Long> listEnergiesWh(String... deviceIds) {
+        return List.of(deviceIds).stream()
+                .map(id -> Math.abs(grid.sumEnergyWh(id)))
+                .toList();
+    }
+}

@@ -1,0 +1,44 @@
+package org.gridmarket.server.node;
+
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.gridmarket.control.ControlCache;
+import org.gridmarket.control.ControlView;
+import org.gridmarket.gateway.http.Authenticator;
+import org.gridmarket.gateway.http.HttpException;
+import org.gridmarket.protocol.access.Caller;
+import org.gridmarket.protocol.access.TokenInterceptor;
+import org.gridmarket.protocol.access.Tokens;
+
+/** Checks tokens against a node's cached control state. */
+record NodeTokens(ControlCache cache) implements Authenticator {
+    private static final String UNCONFIRMED_RECOVERY =
+            "a recovery may have lost this token's revocation, so it is refused"
+                    + " until an operator runs 'gridmarket cluster confirm-recovery'";
+    private static final String UNKNOWN_RECOVERY = "the node has not heard of the recovery that issued this token";
+
+    @Override
+    public CompletableFuture<Optional<Caller>> findCaller(String secret) {
+        ControlView view = cache.getView();
+        if (!cache.isConfirmed()) {
+            return CompletableFuture.failedFuture(HttpException.unavailable(TokenInterceptor.UNCONFIRMED_TOKENS));
+        }
+        if (view.precedesToken(secret)) {
+            return CompletableFuture.failedFuture(HttpException.unavailable(UNKNOWN_RECOVERY));
+        }
+        if (view.isUnconfirmedToken(secret)) {
+            return CompletableFuture.failedFuture(HttpException.unauthenticated(UNCONFIRMED_RECOVERY));
+        }
+        return CompletableFuture.completedFuture(
+                Optional.ofNullable(view.getCallersBySecretHash().get(Tokens.hashSecret(secret))));
+    }
+
+    /** Over gRPC an unconfirmed token is retryable too, because a client ends its streams when its token is invalid. */
+    Optional<String> findRetryReason(String secret) {
+        ControlView view = cache.getView();
+        if (view.precedesToken(secret)) {
+            return Optional.of(UNKNOWN_RECOVERY);
+        }
+        return view.isUnconfirmedToken(secret) ? Optional.of(UNCONFIRMED_RECOVERY) : Optional.empty();
+    }
+}
