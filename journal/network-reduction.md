@@ -9,9 +9,27 @@ loops. SimBench's MV1.101 with its low-voltage networks has 16,447 buses and 5,3
 
 | Option | Result |
 |---|---|
-| Every branch | Not built: about 5,500 markets for 2,286 devices |
 | Transformers and feeder heads only | Not built: it misses a weak line behind a strong one |
-| Those, and every line weaker than the node above it (chosen) | 495 nodes; the 8 MV and 385 LV feeders and 27,990.1 kW match the model |
+| Those, and every line weaker than the node above it | 495 nodes in 6 levels. **Wrong:** see below |
+| Those, and every line that an opposite flow of the model's own elements can overload (chosen) | 785 nodes in 14 levels; 1,450 in 23 with three times the load |
+| The same, as if every customer could import any amount | 3,649 nodes in 32 levels. Used only for a model without devices |
+| The same, and export any amount: nearly every branch | 10,050 nodes in 60 levels, for 2,286 devices |
+
+The second option assumed that a line carries at most what the line above it does. With 120 kW of generation between two equal cables, the
+market committed 276 kW to a 178 kW cable. The same holds for export behind a load, and inside a loop. The importer now bounds the import
+and the export of each subtree, and merges a line only where those bounds prove it safe.
+
+| `simulate`, seed 1, two shared cores | Weaker lines only | Chosen |
+|---|---|---|
+| `evening-peak` at three times the load: branch half hours overloaded in the AC power flow | 1 | 0 |
+| Energy served | 99.17% | 99.25% |
+| Time | 65 s | 150 s |
+| `export-congestion` at 1.2 times the generation: branch half hours overloaded | 20 | 20 |
+| Time | 53 s | 152 s |
+
+Those 20 are on one line that base load loads to 104.6%, and below which no fill flows: schedules elsewhere lower the voltage. The last two options were
+imported but not simulated. They would also cover devices that are enrolled later, which have no bus, at 5 to 13 times the markets.
+Assuming that a model without devices gains batteries too made every customer's line a node, and was dropped.
 
 A loop is contracted to one node with its lowest rating. Opening it at its weakest branch looks conservative and is
 not, because that branch still carries flow.
@@ -36,7 +54,8 @@ above 1 − 1 ÷ 1.128.
 ## Wrong guesses and open points
 
 - The first default was 5%. That covers only the median ratio of 1.047.
-- No margin tried removes the last overload. Its cause was not traced.
+- No margin tried removed the last overload. It went when lines kept their own limits.
+- A placeholder was first any current above 10 kA. SimBench has a real line type of 10.4 kA, so the bound is 50 kA.
 - In `export-congestion` with generation at 1.2 times and no margin, base load alone loads a line to 104.6%. Schedules
   that respect every linear limit raised the highest loading to 104.9%, and added to an overload in 17 branch half hours.
 - Solar at its stored power overloaded 39 nodes with base load alone, by up to 2.8 times, on a January date. The default

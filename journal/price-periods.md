@@ -8,6 +8,14 @@ stays an error. Steps are also measured on the local clock, because daily prices
 change. A whole hourly day in a finer file counts as hourly. A single day of 24 numbered periods could be half a day of
 half hours, so it needs `--period-minutes`.
 
+A row that states its end needs none of this, so only such rows may differ in length.
+
+## Units and zones
+
+Column names were compared without punctuation, and then discarded, so `Unit rate (p/kWh)` was read as pounds per MWh and `Datetime (UTC)` as
+London time. The name as written now decides. A guess from the size of the prices was rejected: 24.5 is plausible in both units. Half a unit,
+such as `price_per_kwh`, is an error, because pence and pounds differ by a factor of 100.
+
 ## The repeated hour
 
 A local time is the later instant if the previous row is not before its earlier one. The first version excluded a previous

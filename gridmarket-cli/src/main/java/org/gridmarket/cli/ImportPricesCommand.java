@@ -16,6 +16,7 @@ import org.gridmarket.scenario.generator.ScenarioCalendar;
 import org.gridmarket.scenario.importer.PriceColumn;
 import org.gridmarket.scenario.importer.PriceImporter;
 import org.gridmarket.scenario.importer.PriceSeries;
+import org.gridmarket.scenario.importer.PriceUnit;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -24,9 +25,7 @@ import picocli.CommandLine.Parameters;
 
 @Command(name = "prices", description = "Converts a price series to a scenario's supply.csv.", sortOptions = false)
 final class ImportPricesCommand implements Runnable {
-    @Parameters(
-            paramLabel = "FILE",
-            description = "A CSV file of prices in pounds per MWh, such as Elexon's system prices.")
+    @Parameters(paramLabel = "FILE", description = "A CSV file of prices, such as Elexon's system prices.")
     private Path file = Path.of("");
 
     @Option(
@@ -46,13 +45,14 @@ final class ImportPricesCommand implements Runnable {
     @Option(
             names = "--column",
             paramLabel = "ROLE=NAME",
-            description = "Names the column for price, start, date or period.")
+            description = "Names the column for price, start, end, date or period.")
     private Map<PriceColumn, String> columns = new HashMap<>();
 
     @Option(
             names = "--time-zone",
             paramLabel = "ZONE",
-            description = "The zone of settlement days and of times without an offset. Default: ${DEFAULT-VALUE}.")
+            description =
+                    "The zone of settlement days and of times for which FILE states none. Default: ${DEFAULT-VALUE}.")
     private ZoneId zone = ScenarioCalendar.ZONE;
 
     @Option(
@@ -61,13 +61,21 @@ final class ImportPricesCommand implements Runnable {
             description = "The time that one row covers. Default: inferred from the rows.")
     private @Nullable Integer periodMinutes;
 
+    @Option(
+            names = "--price-unit",
+            paramLabel = "gbp_per_mwh|gbp_per_kwh|pence_per_kwh",
+            description = "The unit of the prices. Default: the one in the column's name, or else pounds per MWh.")
+    private @Nullable PriceUnit unit;
+
     @Mixin
     CsvOptions csvOptions = new CsvOptions();
 
     @Override
     public void run() {
+        Duration periodLength = periodMinutes == null ? null : Duration.ofMinutes(periodMinutes);
         List<TimedOperation> publications = PriceImporter.buildSupply(
-                PriceSeries.read(file, columns, zone, periodMinutes == null ? null : Duration.ofMinutes(periodMinutes)),
+                PriceSeries.read(
+                        file, new PriceSeries.Options(columns, zone, periodLength, unit), ImportCommand::printNote),
                 Scenario.openPartial(directory),
                 priceDate,
                 ImportCommand::printNote);

@@ -15,6 +15,7 @@ import org.gridmarket.scenario.Scenario;
 import org.gridmarket.scenario.generator.ScenarioCalendar;
 import org.gridmarket.scenario.importer.ChargingSession;
 import org.gridmarket.scenario.importer.SessionColumn;
+import org.gridmarket.scenario.importer.SessionLog;
 import org.gridmarket.scenario.importer.SessionScenario;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -35,13 +36,13 @@ final class ImportSessionsCommand implements Runnable {
     @Option(
             names = "--time-zone",
             paramLabel = "ZONE",
-            description = "The zone of times without an offset. Default: ${DEFAULT-VALUE}.")
+            description = "The zone of times for which FILE states none. Default: ${DEFAULT-VALUE}.")
     private ZoneId zone = ScenarioCalendar.ZONE;
 
     @Option(
             names = "--column",
             paramLabel = "ROLE=NAME",
-            description = "Names the column for device, start, end, energy (kWh), start_date or end_date.")
+            description = "Names the column for device, start, end, energy, start_date or end_date.")
     private Map<SessionColumn, String> columns = new HashMap<>();
 
     @Option(
@@ -85,7 +86,7 @@ final class ImportSessionsCommand implements Runnable {
                     "--capacity-percent sets the limits, so it cannot be combined with --network");
         }
         SessionScenario.Options options = new SessionScenario.Options(Units.fromKilo(chargerKw), seed);
-        List<ChargingSession> sessions = ChargingSession.readLog(file, columns, zone, ImportCommand::printNote).stream()
+        List<ChargingSession> sessions = SessionLog.readSessions(file, columns, zone, ImportCommand::printNote).stream()
                 .map(session -> overlayDate == null ? session : session.moveToDate(overlayDate, zone))
                 .toList();
         output.writeScenario(

@@ -19,9 +19,10 @@ import org.gridmarket.core.InvalidInputException;
 /**
  * The header row of a file, which may follow title rows.
  *
+ * @param labels the column names as written
  * @param names the column names, as {@link #normalizeName} returns them
  */
-record CsvHeader(Path file, char separator, long lineNumber, List<String> names) {
+record CsvHeader(Path file, char separator, long lineNumber, List<String> labels, List<String> names) {
     private static final String SEPARATORS = ",;\t|";
     private static final int MAX_TITLE_ROWS = 50;
     private static final int MAX_FIELD_CHARS = 1 << 20;
@@ -35,7 +36,7 @@ record CsvHeader(Path file, char separator, long lineNumber, List<String> names)
         }
         Set<String> expectedNames =
                 expectedColumns.stream().map(CsvHeader::normalizeName).collect(Collectors.toSet());
-        CsvHeader best = new CsvHeader(file, ',', 0, List.of());
+        CsvHeader best = new CsvHeader(file, ',', 0, List.of(), List.of());
         long bestMatchCount = 0;
         for (int index = 0; index < SEPARATORS.length() && bestMatchCount < expectedNames.size(); index++) {
             for (CsvHeader candidate : readCandidates(file, SEPARATORS.charAt(index))) {
@@ -90,6 +91,7 @@ record CsvHeader(Path file, char separator, long lineNumber, List<String> names)
                             file,
                             separator,
                             record.getStartingLineNumber(),
+                            record.getFields(),
                             record.getFields().stream()
                                     .map(CsvHeader::normalizeName)
                                     .toList())));

@@ -76,6 +76,11 @@ public final class CsvTable implements AutoCloseable {
                 .toList();
     }
 
+    /** Returns the names of the header row that has the most of {@code candidates}, as written. */
+    public static List<String> readLabels(Path file, Collection<String> candidates) {
+        return CsvHeader.find(file, candidates).labels();
+    }
+
     /** Returns {@code name} without letter case, spaces and punctuation. */
     public static String normalizeName(String name) {
         return CsvHeader.normalizeName(name);
@@ -121,6 +126,10 @@ public final class CsvTable implements AutoCloseable {
 
     public long getRowNumber() {
         return rowNumber;
+    }
+
+    public List<String> getFields() {
+        return fields;
     }
 
     public boolean isEmpty(String column) {
@@ -232,16 +241,21 @@ public final class CsvTable implements AutoCloseable {
         return parseTime(column, getText(column));
     }
 
-    /** As {@link #getTime}, but a local time that occurs twice at a clock change is the later instant. */
-    public long getLaterTime(String column) {
-        getTime(column);
-        return timeParser.parseLater(getText(column));
+    /** Returns the field's time, or both ends of an interval such as {@code 2030-07-15 17:00 - 2030-07-15 18:00}. */
+    public List<LoggedTime> getLoggedTimes(String column) {
+        return TimeParser.splitInterval(getText(column)).stream()
+                .map(text -> parseLoggedTime(column, text))
+                .toList();
     }
 
-    /** Returns the epoch milliseconds of a date and a time of day in separate columns. */
-    public long getTime(String dateColumn, String timeColumn) {
-        getDate(dateColumn);
-        return parseTime(timeColumn, getText(dateColumn) + " " + getText(timeColumn));
+    public LoggedTime getLoggedTime(String column) {
+        return parseLoggedTime(column, getText(column));
+    }
+
+    /** Returns a date and a time of day in separate columns. */
+    public LoggedTime getLoggedTime(String dateColumn, String timeColumn) {
+        getLoggedTime(dateColumn);
+        return parseLoggedTime(timeColumn, getText(dateColumn) + " " + getText(timeColumn));
     }
 
     /** Returns epoch milliseconds that are a multiple of {@code periodMillis}. */
@@ -321,6 +335,14 @@ public final class CsvTable implements AutoCloseable {
             long millis = timeParser.parse(text);
             Limits.checkTime("the time", millis);
             return millis;
+        } catch (InvalidInputException exception) {
+            throw createError(column, exception);
+        }
+    }
+
+    private LoggedTime parseLoggedTime(String column, String text) {
+        try {
+            return timeParser.parseLogged(text);
         } catch (InvalidInputException exception) {
             throw createError(column, exception);
         }

@@ -9,7 +9,9 @@ import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.time.ZonedDateTime;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.regex.Matcher;
@@ -22,8 +24,15 @@ final class TimeParser {
     private static final Pattern FORMAT = Pattern.compile(
             "(?<first>\\d{1,4}|[a-z]{3,9})(?<separator>[-/. ])(?<second>\\d{1,2}|[a-z]{3,9}),?[-/. ](?<third>\\d{1,4})"
                     + "(?:(?:T|,? +)(?<hour>\\d{1,2}):(?<minute>\\d{2})(?::(?<seconds>\\d{2})(?:[.,](?<fraction>\\d{1,9}))?)?"
-                    + "\\h*(?<half>[ap]m)? *(?<offset>Z|UTC|GMT|[-+]\\d{2}(?::?\\d{2})?)?)?",
+                    + "\\h*(?<half>[ap]m)? *(?:\\(?(?<offset>Z|UTC|GMT|BST|[WCE]ES?T|[-+]\\d{2}(?::?\\d{2})?)\\)?)?)?",
             Pattern.CASE_INSENSITIVE);
+
+    /** Follows a time of day, so it cannot be a separator inside a date. */
+    private static final Pattern INTERVAL_SEPARATOR =
+            Pattern.compile("(?<=:\\d\\d.{0,12})(?:\\h+(?:\\p{Pd}|to)\\h+|/)");
+
+    private static final Map<String, String> OFFSETS_BY_ABBREVIATION =
+            Map.of("WET", "Z", "WEST", "+01", "BST", "+01", "CET", "+01", "CEST", "+02", "EET", "+02", "EEST", "+03");
     private static final String EXPECTED_FORMAT = "expected a time such as 2027-01-12T17:30:00Z";
     private static final String SECONDS_TEMPLATE = "0000-00-00T00:00:00Z";
     private static final String MILLIS_TEMPLATE = "0000-00-00T00:00:00.000Z";
@@ -42,15 +51,27 @@ final class TimeParser {
         try {
             return matchesTemplate(text, SECONDS_TEMPLATE) || matchesTemplate(text, MILLIS_TEMPLATE)
                     ? parseCanonical(text)
-                    : parseGeneral(text).toInstant().toEpochMilli();
+                    : parseGeneral(text).earlierMillis();
         } catch (DateTimeException | NumberFormatException exception) {
-            throw new InvalidInputException(EXPECTED_FORMAT + " (" + exception.getMessage() + ")", exception);
+            throw createFormatError(exception);
         }
     }
 
-    /** Returns the later instant of a local time that occurs twice. Requires that {@link #parse} accepts {@code text}. */
-    long parseLater(String text) {
-        return parseGeneral(text).withLaterOffsetAtOverlap().toInstant().toEpochMilli();
+    LoggedTime parseLogged(String text) {
+        try {
+            return parseGeneral(text);
+        } catch (DateTimeException | NumberFormatException exception) {
+            throw createFormatError(exception);
+        }
+    }
+
+    /** Returns the start and the end of an interval, or only {@code text} if it is none. */
+    static List<String> splitInterval(String text) {
+        return List.of(INTERVAL_SEPARATOR.split(text, 2));
+    }
+
+    private static InvalidInputException createFormatError(RuntimeException cause) {
+        return new InvalidInputException(EXPECTED_FORMAT + " (" + cause.getMessage() + ")", cause);
     }
 
     LocalDate toDate(long millis) {
@@ -64,14 +85,18 @@ final class TimeParser {
         return date.toEpochSecond(time, ZoneOffset.UTC) * 1000 + parseDigits(text, 20, text.length() - 1);
     }
 
-    private ZonedDateTime parseGeneral(String text) {
+    private LoggedTime parseGeneral(String text) {
         Matcher match = FORMAT.matcher(text);
         if (!match.matches()) {
             throw new InvalidInputException(EXPECTED_FORMAT);
         }
-        String offset = match.group("offset");
-        ZoneId timeZone = offset == null ? zone : ZoneId.of(offset.toUpperCase(Locale.ROOT));
-        return ZonedDateTime.of(parseDate(match), parseTimeOfDay(match), timeZone);
+        String offset = Objects.requireNonNullElse(match.group("offset"), "").toUpperCase(Locale.ROOT);
+        ZoneId timeZone = offset.isEmpty() ? zone : ZoneId.of(OFFSETS_BY_ABBREVIATION.getOrDefault(offset, offset));
+        ZonedDateTime time = ZonedDateTime.of(parseDate(match), parseTimeOfDay(match), timeZone);
+        return new LoggedTime(
+                time.toInstant().toEpochMilli(),
+                time.withLaterOffsetAtOverlap().toInstant().toEpochMilli(),
+                !offset.isEmpty());
     }
 
     private LocalDate parseDate(Matcher match) {
@@ -128,7 +153,7 @@ final class TimeParser {
     }
 
     private static Optional<Boolean> findDayFirst(String text) {
-        Matcher match = FORMAT.matcher(text);
+        Matcher match = FORMAT.matcher(splitInterval(text).get(0));
         if (!match.matches() || match.group("first").length() > 2 || !isNumeric(match.group("second"))) {
             return Optional.empty();
         }

@@ -1,6 +1,7 @@
 package org.gridmarket.scenario.importer;
 
 import java.math.BigInteger;
+import java.math.RoundingMode;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -19,7 +20,9 @@ import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.gridmarket.core.InvalidInputException;
 import org.gridmarket.core.Limits;
+import org.gridmarket.core.Units;
 import org.gridmarket.scenario.csv.CsvTable;
+import org.gridmarket.scenario.csv.LoggedTime;
 import org.gridmarket.scenario.importer.PriceSeries.Period;
 import org.jspecify.annotations.Nullable;
 
@@ -31,34 +34,55 @@ final class PriceFile {
     private static final List<Duration> SETTLEMENT_LENGTHS =
             List.of(Duration.ofMinutes(5), Duration.ofMinutes(15), HALF_HOUR, HOUR);
 
+    /** Periods start at multiples of this, so an end just before one is inclusive, as in 17:00 to 17:29. */
+    private static final long GRID_MILLIS = Duration.ofMinutes(5).toMillis();
+
     /**
-     * A row with a start time. The two instants differ only for a local time that occurs twice.
+     * A row with a start time.
      *
+     * @param end null if the row states none
      * @param location the file, row, field and value, for messages
      */
-    private record TimedRow(long earlierMillis, long laterMillis, int price, String location) {}
+    private record TimedRow(LoggedTime start, @Nullable LoggedTime end, int price, String location) {}
 
     private final Path file;
     private final ColumnMapping<PriceColumn> columns;
     private final boolean usesPeriodNumbers;
     private final ZoneId zone;
+    private final String zoneNote;
     private final @Nullable Duration statedLength;
 
-    PriceFile(Path file, Map<PriceColumn, String> columnOverrides, ZoneId zone, @Nullable Duration statedLength) {
+    /** The power of ten that converts the file's prices to pounds per MWh. */
+    private final int priceExponent;
+
+    private final Consumer<String> notes;
+
+    PriceFile(Path file, PriceSeries.Options options, Consumer<String> notes) {
+        statedLength = options.periodLength();
         if (statedLength != null) {
             Limits.checkRange("period minutes", statedLength.toMinutes(), 1, DAY.toMinutes());
         }
         this.file = file;
-        this.zone = zone;
-        this.statedLength = statedLength;
-        columns = new ColumnMapping<>(file, PriceColumn.values(), columnOverrides);
+        this.notes = notes;
+        columns = new ColumnMapping<>(file, PriceColumn.values(), options.columnOverrides());
         // A period is unambiguous at a clock change, whereas a start without an offset is not.
-        usesPeriodNumbers = columns.hasColumn(PriceColumn.PERIOD) && !columnOverrides.containsKey(PriceColumn.START);
+        usesPeriodNumbers = columns.hasColumn(PriceColumn.PERIOD)
+                && !options.columnOverrides().containsKey(PriceColumn.START);
+        List<PriceColumn> timeRoles =
+                usesPeriodNumbers ? List.of(PriceColumn.DATE) : List.of(PriceColumn.START, PriceColumn.END);
+        ColumnMapping.FileZone fileZone = columns.selectZone(timeRoles, options.zone());
+        zone = fileZone.id();
+        zoneNote = fileZone.note();
+        PriceUnit unit = options.unit();
+        priceExponent = unit != null
+                ? unit.getExponent()
+                : PriceUnit.inferExponent(
+                        columns.getLabel(PriceColumn.PRICE), columns.describeColumn(PriceColumn.PRICE), notes);
     }
 
     /** Returns the periods by their start in epoch milliseconds. */
     NavigableMap<Long, Period> readPeriods() {
-        return usesPeriodNumbers ? readNumberedPeriods() : assignEnds(readPricesByStart());
+        return usesPeriodNumbers ? readNumberedPeriods() : assignEnds(resolveStarts(readTimedRows()));
     }
 
     private NavigableMap<Long, Period> readNumberedPeriods() {
@@ -75,8 +99,10 @@ final class PriceFile {
                                 + " with --period-minutes " + length.toMinutes());
             }
             long startMillis = date.atStartOfDay(zone).toInstant().toEpochMilli() + (number - 1) * length.toMillis();
-            if (periods.put(startMillis, new Period(startMillis + length.toMillis(), readPrice(row))) != null) {
-                throw row.createError(periodColumn, "the period already has a price");
+            Period period = new Period(startMillis + length.toMillis(), readPrice(row));
+            Period first = periods.putIfAbsent(startMillis, period);
+            if (first != null) {
+                checkRepeatedRow(first.equals(period), row.describeField(periodColumn));
             }
         });
         return periods;
@@ -111,53 +137,115 @@ final class PriceFile {
                 .dividedBy(length);
     }
 
-    /** A local time that occurs twice is resolved by the order of the rows, which may be oldest or newest first. */
-    private NavigableMap<Long, Integer> readPricesByStart() {
+    private List<TimedRow> readTimedRows() {
         String column = columns.getColumn(PriceColumn.START);
         List<TimedRow> rows = new ArrayList<>();
-        forEachRow(
-                PriceColumn.START,
-                row -> rows.add(new TimedRow(
-                        row.getTime(column), row.getLaterTime(column), readPrice(row), row.describeField(column))));
+        forEachRow(PriceColumn.START, row -> {
+            List<LoggedTime> times = row.getLoggedTimes(column);
+            Limits.checkTime(
+                    row.describeField(column) + ": the time", times.get(0).earlierMillis());
+            LoggedTime end = readEnd(row, times);
+            // With stated ends, an omitted row cannot lengthen another one. It is an error only if a slot needs it.
+            if (end == null || !columns.isMissing(row, PriceColumn.PRICE)) {
+                rows.add(new TimedRow(times.get(0), end, readPrice(row), row.describeField(column)));
+            }
+        });
+        if (rows.stream().anyMatch(row -> !row.start().hasOffset())) {
+            notes.accept(zoneNote);
+        }
+        return rows;
+    }
+
+    private @Nullable LoggedTime readEnd(CsvTable row, List<LoggedTime> startFieldTimes) {
+        if (statedLength != null) {
+            return null;
+        }
+        if (startFieldTimes.size() > 1) {
+            return startFieldTimes.get(1);
+        }
+        return columns.hasColumn(PriceColumn.END) && !columns.isMissing(row, PriceColumn.END)
+                ? row.getLoggedTime(columns.getColumn(PriceColumn.END))
+                : null;
+    }
+
+    /** A local time that occurs twice is resolved by the order of the rows, which may be oldest or newest first. */
+    private NavigableMap<Long, TimedRow> resolveStarts(List<TimedRow> rows) {
         if (!rows.isEmpty()
-                && rows.get(0).earlierMillis() > rows.get(rows.size() - 1).earlierMillis()) {
+                && rows.get(0).start().earlierMillis()
+                        > rows.get(rows.size() - 1).start().earlierMillis()) {
             Collections.reverse(rows);
         }
-        NavigableMap<Long, Integer> prices = new TreeMap<>();
+        NavigableMap<Long, TimedRow> rowsByStart = new TreeMap<>();
         long previousMillis = Long.MIN_VALUE;
         for (TimedRow row : rows) {
-            boolean isSecondOccurrence = row.earlierMillis() <= previousMillis && previousMillis <= row.laterMillis();
-            long startMillis = isSecondOccurrence ? row.laterMillis() : row.earlierMillis();
-            if (prices.put(startMillis, row.price()) != null) {
-                throw new InvalidInputException(row.location() + ": the period already has a price"
-                        + (row.earlierMillis() == row.laterMillis()
-                                ? ""
-                                : "; this time occurs twice in " + zone
-                                        + ", so put the rows in chronological order or add offsets"));
+            LoggedTime start = row.start();
+            long startMillis =
+                    previousMillis <= start.laterMillis() ? start.resolveAfter(previousMillis) : start.earlierMillis();
+            TimedRow first = rowsByStart.putIfAbsent(startMillis, row);
+            if (first != null && start.earlierMillis() != start.laterMillis()) {
+                throw new InvalidInputException(
+                        row.location() + ": the period already has a price; this time occurs twice in " + zone
+                                + ", so put the rows in chronological order or add offsets");
+            } else if (first != null) {
+                checkRepeatedRow(
+                        first.price() == row.price() && Objects.equals(first.end(), row.end()), row.location());
             }
             previousMillis = startMillis;
         }
-        return prices;
+        return rowsByStart;
     }
 
-    private NavigableMap<Long, Period> assignEnds(NavigableMap<Long, Integer> pricesByStart) {
-        Duration fileLength = findCommonStep(List.copyOf(pricesByStart.keySet()));
-        Map<LocalDate, Duration> lengthsByDate = pricesByStart.keySet().stream()
+    private void checkRepeatedRow(boolean isEqual, String location) {
+        if (!isEqual) {
+            throw new InvalidInputException(location + ": the period already has a price");
+        }
+        notes.accept(location + ": the row is repeated, and counts once");
+    }
+
+    private NavigableMap<Long, Period> assignEnds(NavigableMap<Long, TimedRow> rowsByStart) {
+        Duration fileLength = findCommonStep(List.copyOf(rowsByStart.keySet()));
+        Map<LocalDate, Duration> lengthsByDate = rowsByStart.keySet().stream()
                 .collect(Collectors.groupingBy(
                         startMillis -> toLocalTime(startMillis).toLocalDate(),
                         Collectors.collectingAndThen(Collectors.toList(), starts -> selectLength(starts, fileLength))));
         NavigableMap<Long, Period> periods = new TreeMap<>();
-        pricesByStart.forEach((startMillis, price) -> {
-            Duration length =
-                    lengthsByDate.getOrDefault(toLocalTime(startMillis).toLocalDate(), fileLength);
-            long endMillis = startMillis + length.toMillis();
-            long nextMillis = Objects.requireNonNullElse(pricesByStart.higherKey(startMillis), endMillis);
-            // A block of local time is an hour longer in the night when clocks go back.
-            boolean isLocalBlock =
-                    length.compareTo(HOUR) > 0 && measureLocalMillis(startMillis, nextMillis) == length.toMillis();
-            periods.put(startMillis, new Period(isLocalBlock ? nextMillis : Math.min(endMillis, nextMillis), price));
+        rowsByStart.forEach((startMillis, row) -> {
+            long nextMillis = Objects.requireNonNullElse(rowsByStart.higherKey(startMillis), Limits.MAX_TIME_MILLIS);
+            LoggedTime end = row.end();
+            long endMillis = end != null
+                    ? resolveEnd(startMillis, end, nextMillis, row.location())
+                    : inferEnd(
+                            startMillis,
+                            lengthsByDate.getOrDefault(toLocalTime(startMillis).toLocalDate(), fileLength),
+                            nextMillis);
+            periods.put(startMillis, new Period(endMillis, row.price()));
         });
         return periods;
+    }
+
+    private long resolveEnd(long startMillis, LoggedTime end, long nextMillis, String location) {
+        long endMillis = end.resolveAfter(startMillis);
+        long shortfallMillis = Math.floorMod(-endMillis, GRID_MILLIS);
+        if (startMillis % GRID_MILLIS == 0
+                && shortfallMillis <= Duration.ofMinutes(1).toMillis()) {
+            endMillis += shortfallMillis;
+        }
+        // When clocks go back, the first of the two rows "02:00 - 03:00" ends at the second one's start.
+        if (!end.hasOffset() && measureLocalMillis(startMillis, endMillis) == nextMillis - startMillis) {
+            return nextMillis;
+        }
+        if (endMillis <= startMillis || endMillis > nextMillis) {
+            throw new InvalidInputException(location + ": the period ends at " + Instant.ofEpochMilli(endMillis)
+                    + (endMillis > nextMillis ? ", after the next one starts" : ", which is not after its start"));
+        }
+        return endMillis;
+    }
+
+    private long inferEnd(long startMillis, Duration length, long nextMillis) {
+        // A block of local time is an hour longer in the night when clocks go back.
+        boolean isLocalBlock =
+                length.compareTo(HOUR) > 0 && measureLocalMillis(startMillis, nextMillis) == length.toMillis();
+        return isLocalBlock ? nextMillis : Math.min(startMillis + length.toMillis(), nextMillis);
     }
 
     /** A whole day of hourly rows is hourly even in a finer file, because markets change their resolution. */
@@ -202,7 +290,9 @@ final class PriceFile {
     }
 
     private int readPrice(CsvTable row) {
-        return row.getPrice(columns.getColumn(PriceColumn.PRICE));
+        return (int) row.getNumber(
+                columns.getColumn(PriceColumn.PRICE),
+                price -> Units.fromPoundsPerMwh(price.scaleByPowerOfTen(priceExponent), RoundingMode.HALF_EVEN));
     }
 
     private LocalDateTime toLocalTime(long millis) {

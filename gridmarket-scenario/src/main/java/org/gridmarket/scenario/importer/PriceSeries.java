@@ -9,6 +9,7 @@ import java.time.ZonedDateTime;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.function.Consumer;
 import org.gridmarket.core.InvalidInputException;
 import org.jspecify.annotations.Nullable;
 
@@ -30,13 +31,21 @@ public final class PriceSeries {
     }
 
     /**
-     * Reads a file in which settlement period 1 starts at midnight in {@code zone}.
+     * How to read a price file.
      *
-     * @param periodLength the time that one row covers, or null to infer it from the rows
+     * @param zone the zone of days, and of times for which the file states none
+     * @param periodLength the time that one row covers, or null to take it from the rows
+     * @param unit the unit of the prices, or null to take it from the header
      */
-    public static PriceSeries read(
-            Path file, Map<PriceColumn, String> columnOverrides, ZoneId zone, @Nullable Duration periodLength) {
-        return new PriceSeries(file, zone, new PriceFile(file, columnOverrides, zone, periodLength).readPeriods());
+    public record Options(
+            Map<PriceColumn, String> columnOverrides,
+            ZoneId zone,
+            @Nullable Duration periodLength,
+            @Nullable PriceUnit unit) {}
+
+    /** Reads a file in which settlement period 1 starts at midnight. {@code notes} receives each assumption. */
+    public static PriceSeries read(Path file, Options options, Consumer<String> notes) {
+        return new PriceSeries(file, options.zone(), new PriceFile(file, options, notes).readPeriods());
     }
 
     /** Returns the time-weighted mean price, and throws if the file omits any part of the interval. */

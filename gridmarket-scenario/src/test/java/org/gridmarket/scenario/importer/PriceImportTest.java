@@ -153,9 +153,114 @@ class PriceImportTest {
 
         Path file = writeDay("2027-01-12", 24);
         assertThatThrownBy(() -> readSeries(file)).hasMessageContaining("--period-minutes 60");
-        assertThat(PriceSeries.read(file, Map.of(), ScenarioCalendar.ZONE, Duration.ofHours(1))
+        assertThat(PriceSeries.read(
+                                file,
+                                new PriceSeries.Options(Map.of(), ScenarioCalendar.ZONE, Duration.ofHours(1), null),
+                                notes::add)
                         .computeMeanPrice(startMillis, BaseLoad.PERIOD_MILLIS))
                 .isEqualTo(600);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "Unit rate (p/kWh), 24500,",
+        "pence_per_kwh, 24500,",
+        "Price (£/kWh), 2450000,",
+        "PriceGBPPerKWh, 2450000,",
+        "price_per_mwh, 2450,",
+        "Preis [ct/kWh], 24500, not in pounds",
+        "Day-ahead Price [EUR/MWh], 2450, not in pounds",
+        "SystemSellPrice, 2450, read per MWh"
+    })
+    void usesTheUnitOfTheHeader(String label, int expectedPrice, String expectedNote) {
+        assertThat(sortPrices(readColumns("start", label, null, "2030-07-15T17:00:00Z,24.5"), "2030-07-15T17:00:00Z"))
+                .containsExactly(expectedPrice);
+        assertThat(notes).hasSize(expectedNote == null ? 0 : 1).allMatch(note -> note.contains(expectedNote));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"price_per_kwh", "Rate (pence)"})
+    void needsAnOptionForAPartlyStatedUnit(String label) {
+        String row = "2030-07-15T17:00:00Z,24.5";
+
+        assertThatThrownBy(() -> readColumns("start", label, null, row)).hasMessageContainingAll(label, "--price-unit");
+        assertThat(sortPrices(readColumns("start", label, PriceUnit.PENCE_PER_KWH, row), "2030-07-15T17:00:00Z"))
+                .containsExactly(24_500);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "Datetime (UTC), 17:00", "HourUTC, 17:00", "utc_timestamp, 17:00", "Time (GMT), 17:00", "Time (GMT/BST), 16:00",
+        "MTU (CET/CEST), 15:00", "Time (UTC+5:30), 11:30", "Time (UTC-4), 21:00", "From [America/New_York], 21:00",
+                "Outcome, 16:00"
+    })
+    void usesTheZoneOfTheHeader(String label, String expectedTime) {
+        PriceSeries series = readColumns(label, "price_per_mwh", null, "2030-07-15 17:00,1");
+
+        assertThat(series.getEndMillis() - BaseLoad.PERIOD_MILLIS)
+                .isEqualTo(toMillis("2030-07-15T" + expectedTime + ":00Z"));
+        assertThat(notes).singleElement().asString().contains(label.equals("Outcome") ? "--time-zone" : "header");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "15.07.2030 17:00 - 15.07.2030 18:00",
+                "15/07/2030 19:00:00 (CEST) - 15/07/2030 20:00:00 (CEST)",
+                "2030-07-15T17:00:00Z/2030-07-15T18:00:00Z",
+                "2030-07-15 17:00 to 2030-07-15 17:59"
+            })
+    void readsAnIntervalInOneColumn(String interval) {
+        assertThat(sortPrices(readColumns("MTU (UTC)", "price", null, interval + ",17"), "2030-07-15T17:00:00Z"))
+                .containsExactly(1700, 1700);
+    }
+
+    @Test
+    void readsLocalIntervalsAcrossBothClockChanges() {
+        PriceSeries autumn = readColumns(
+                "MTU (CET)",
+                "price",
+                null,
+                "27.10.2024 01:00 - 27.10.2024 02:00,1",
+                "27.10.2024 02:00 - 27.10.2024 03:00,2",
+                "27.10.2024 02:00 - 27.10.2024 03:00,3",
+                "27.10.2024 03:00 - 27.10.2024 04:00,4");
+        PriceSeries spring = readColumns(
+                "MTU (CET)",
+                "price",
+                null,
+                "30.03.2025 01:00 - 30.03.2025 02:00,1",
+                "30.03.2025 02:00 - 30.03.2025 03:00,",
+                "30.03.2025 03:00 - 30.03.2025 04:00,2");
+
+        assertThat(sortPrices(autumn, "2024-10-26T23:00:00Z")).containsExactly(100, 100, 200, 200, 300, 300, 400, 400);
+        assertThat(sortPrices(spring, "2025-03-30T00:00:00Z")).containsExactly(100, 100, 200, 200);
+    }
+
+    @Test
+    void readsPeriodsOfUnequalLengthFromTheirEnds() {
+        String text = """
+                start,end,price
+                2030-07-15T17:00Z,2030-07-15T17:10Z,10
+                2030-07-15T17:10Z,2030-07-15T17:30Z,40
+                2030-07-15T17:30Z,2030-07-15T18:30Z,35
+                """;
+
+        assertThat(sortPrices(readSeries(TestFiles.writeFile(directory, "a.csv", text)), "2030-07-15T17:00:00Z"))
+                .containsExactly(3000, 3500, 3500);
+        assertThatThrownBy(() -> readSeries(TestFiles.writeFile(directory, "b.csv", text.replace("10Z,10", "20Z,10"))))
+                .hasMessageContainingAll("row 2", "after the next one starts");
+    }
+
+    @Test
+    void countsARepeatedRowOnceUnlessItsPriceDiffers() {
+        String row = "2030-07-15T17:00:00Z,5";
+
+        assertThat(sortPrices(readColumns("start", "price_per_mwh", null, row, row), "2030-07-15T17:00:00Z"))
+                .containsExactly(500);
+        assertThat(notes).singleElement().asString().contains("row 3", "repeated");
+        assertThatThrownBy(() -> readColumns("start", "price", null, row, row + "0"))
+                .hasMessageContaining("already has a price");
     }
 
     /** Returns rows in local time from midnight, in which each price in pounds is the row's index. */
@@ -185,8 +290,16 @@ class PriceImportTest {
         return TestFiles.writeFile(directory, "prices.csv", "settlement_date,settlement_period,ssp\n" + rows);
     }
 
-    private static PriceSeries readSeries(Path file) {
-        return PriceSeries.read(file, Map.of(), ScenarioCalendar.ZONE, null);
+    private PriceSeries readSeries(Path file) {
+        return PriceSeries.read(file, new PriceSeries.Options(Map.of(), ScenarioCalendar.ZONE, null, null), notes::add);
+    }
+
+    /** Reads a file whose first column is the start and whose second is the price. */
+    private PriceSeries readColumns(String startLabel, String priceLabel, PriceUnit unit, String... rows) {
+        Path file = TestFiles.writeFile(
+                directory, "prices.csv", startLabel + "," + priceLabel + "\n" + String.join("\n", rows));
+        Map<PriceColumn, String> columns = Map.of(PriceColumn.START, startLabel, PriceColumn.PRICE, priceLabel);
+        return PriceSeries.read(file, new PriceSeries.Options(columns, ScenarioCalendar.ZONE, null, unit), notes::add);
     }
 
     /** Returns the price by slot for a scenario of 50 half hours from local midnight. */

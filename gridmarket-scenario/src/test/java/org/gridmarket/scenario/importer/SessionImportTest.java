@@ -25,6 +25,8 @@ import org.gridmarket.scenario.generator.ScenarioCalendar;
 import org.gridmarket.scenario.generator.ScenarioKind;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class SessionImportTest {
     private static final ZoneId OSLO = ZoneId.of("Europe/Oslo");
@@ -40,7 +42,11 @@ class SessionImportTest {
         Scenario scenario =
                 SessionScenario.createWithNetwork(readSample(Map.of(SessionColumn.DEVICE, "socket")), OPTIONS, 50);
 
-        assertThat(notes).containsExactly("skipped 1 rows in which a value is missing; the first is row 4");
+        assertThat(notes)
+                .containsExactly(
+                        "times without an offset are read in Europe/Oslo; see --time-zone",
+                        "1 sessions overlap another of the same device, and count as further vehicles; the first is row 3",
+                        "skipped 1 rows in which a value is missing; the first is row 4");
         assertThat(readDevices(scenario))
                 .containsExactly(
                         new Device("a", "a", "f1", DeviceKind.EV, 7000, 0),
@@ -69,13 +75,48 @@ class SessionImportTest {
                 b,2025-10-01 18:00,2025-10-04 08:00,300
                 """);
 
-        List<ChargingSession> sessions = ChargingSession.readLog(
+        List<ChargingSession> sessions = SessionLog.readSessions(
                 directory.resolve("stays.csv"), Map.of(SessionColumn.DEVICE, "socket"), OSLO, notes::add);
 
         assertThat(sessions)
                 .map(session -> (session.endMillis() - session.startMillis()) / 60_000)
                 .containsExactly(40L, 1440L);
-        assertThat(notes).singleElement().asString().startsWith("shortened 1 stays to 24 hours");
+        assertThat(notes).hasSize(2).last().asString().startsWith("shortened 1 stays to 24 hours");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            a,2030-01-15T18:00:00Z,2030-01-16T07:00:00Z,20.0 | repeat an earlier one
+            b,1970-01-01T00:00:12Z,2030-01-15T22:00:00Z,8    | placeholder
+            b,1970-01-01T00:00:12Z,1970-01-01T04:00:00Z,8    | placeholder
+            b,1900-01-01T00:00:00Z,2030-01-15T22:00:00Z,8    | placeholder
+            b,2030-01-15T18:00:00Z,2099-12-31T00:00:00Z,8    | placeholder
+            b,2030-01-15T18:00:00Z,9999-12-31T23:59:59Z,8    | placeholder
+            """)
+    void skipsARepeatedRowOrAPlaceholderTime(String row, String expectedReason) {
+        Path file = TestFiles.writeFile(
+                directory,
+                "log.csv",
+                "device_id,start,end,energy_kwh\na,2030-01-15T18:00:00Z,2030-01-16T07:00:00Z,20\n" + row);
+
+        assertThat(SessionLog.readSessions(file, Map.of(), OSLO, notes::add))
+                .map(ChargingSession::energyWh)
+                .containsExactly(20_000L);
+        assertThat(notes).singleElement().asString().contains("skipped 1 rows", expectedReason, "row 3");
+    }
+
+    @Test
+    void usesTheZoneAndTheUnitOfTheHeader() {
+        Path file = TestFiles.writeFile(
+                directory,
+                "log.csv",
+                "device_id,Start (UTC),end,Energy (Wh)\na,2030-07-15 18:00,2030-07-15 20:00,7500");
+        Map<SessionColumn, String> columns =
+                Map.of(SessionColumn.START, "start_utc", SessionColumn.ENERGY, "energy_wh");
+
+        assertThat(SessionLog.readSessions(file, columns, OSLO, notes::add))
+                .containsExactly(new ChargingSession(
+                        "a", toMillis("2030-07-15T18:00:00Z"), toMillis("2030-07-15T20:00:00Z"), 7500));
     }
 
     @Test
@@ -101,12 +142,12 @@ class SessionImportTest {
 
     @Test
     void readsThePublicLogs() {
-        List<ChargingSession> domestic = ChargingSession.readLog(
+        List<ChargingSession> domestic = SessionLog.readSessions(
                 TestFiles.getPublicData("sessions/dft-domestic-2017-sample.csv"),
                 Map.of(),
                 ScenarioCalendar.ZONE,
                 notes::add);
-        List<ChargingSession> trondheim = ChargingSession.readLog(
+        List<ChargingSession> trondheim = SessionLog.readSessions(
                 TestFiles.getPublicData("sessions/trondheim-apartments.csv"), Map.of(), OSLO, notes::add);
 
         assertThat(domestic).hasSize(5000);
@@ -121,6 +162,6 @@ class SessionImportTest {
                 a;01.07.2019 19:00;01.07.2019 20:00;11
                 b;01.07.2019 19:00;NA;3
                 """);
-        return ChargingSession.readLog(file, columns, OSLO, notes::add);
+        return SessionLog.readSessions(file, columns, OSLO, notes::add);
     }
 }

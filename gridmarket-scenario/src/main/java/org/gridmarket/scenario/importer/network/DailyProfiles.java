@@ -1,6 +1,7 @@
 package org.gridmarket.scenario.importer.network;
 
 import java.nio.file.Path;
+import java.util.DoubleSummaryStatistics;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -49,6 +50,7 @@ final class DailyProfiles {
         if (options.profileDate() != null && factorsByColumn.isEmpty()) {
             notes.accept("--profile-date " + options.profileDate() + " has no effect, because no profile was read");
         }
+        reportNegativePowers(injections);
         reportConstantGenerators(injections);
     }
 
@@ -62,31 +64,56 @@ final class DailyProfiles {
                 .toList();
     }
 
+    /** Covers the stored power as well as the selected day, so that the bounds also hold for other days' forecasts. */
+    FlowBounds computeBounds(Injection injection) {
+        DoubleSummaryStatistics watts = IntStream.range(0, ProfileDay.PERIOD_COUNT)
+                .mapToDouble(period -> computeWatts(injection, period))
+                .summaryStatistics();
+        watts.accept(0);
+        watts.accept(computeScaledWatts(injection));
+        return new FlowBounds(Math.round(watts.getMax()), Math.round(-watts.getMin()));
+    }
+
+    /** Returns the stored power as an import. A negative load generates. */
+    private double computeScaledWatts(Injection injection) {
+        double watts = injection.kind().isLoad() ? injection.watts() : -injection.watts();
+        return watts * (injection.kind().isLoad() && watts > 0 ? options.loadScale() : options.generationScale());
+    }
+
     private double computeWatts(Injection injection, int period) {
-        double watts =
-                injection.watts() * (injection.kind().isLoad() ? options.loadScale() : -options.generationScale());
+        double watts = computeScaledWatts(injection);
         double[] factors = factorsByColumn.get(getColumn(injection));
         if (factors != null) {
             return watts * factors[period];
         }
         long millis = START_MILLIS + period * BaseLoad.PERIOD_MILLIS;
         return switch (injection.kind()) {
-            case LOAD -> watts * LoadShapes.computeDemand(millis);
+            case LOAD -> watts < 0 ? watts : watts * LoadShapes.computeDemand(millis);
             case SOLAR -> watts * options.solarFactor() * LoadShapes.computeSolar(millis);
             case CONSTANT_LOAD, OTHER_GENERATION -> watts;
         };
     }
 
+    private void reportNegativePowers(List<Injection> injections) {
+        for (Injection injection : injections) {
+            if (injection.watts() < 0) {
+                notes.accept("'" + injection.name() + "' has a negative power, "
+                        + Math.round(injection.watts()) / 1000.0 + " kW, so it counts as "
+                        + (injection.kind().isLoad() ? "a generator" : "consumption"));
+            }
+        }
+    }
+
     /** Generation adds import headroom, so an assumed output must not go unnoticed. */
     private void reportConstantGenerators(List<Injection> injections) {
         List<Injection> generators = injections.stream()
-                .filter(injection -> injection.kind() == InjectionKind.OTHER_GENERATION
+                .filter(injection -> injection.kind() != InjectionKind.SOLAR
+                        && computeScaledWatts(injection) < 0
                         && !factorsByColumn.containsKey(getColumn(injection)))
                 .toList();
-        double watts = -generators.stream()
-                .mapToDouble(generator -> computeWatts(generator, 0))
-                .sum();
-        if (watts > 0) {
+        if (!generators.isEmpty()) {
+            double watts =
+                    -generators.stream().mapToDouble(this::computeScaledWatts).sum();
             notes.accept("constant output of " + Math.round(watts / 1000) + " kW is assumed for " + generators.size()
                     + " generator(s) without a profile, such as '"
                     + generators.get(0).name() + "'; see --generation-profiles and --generation-scale");

@@ -72,7 +72,9 @@ public final class NetworkImporter {
             throw new InvalidInputException(path + ": the model has no external grid in service");
         }
         NetworkImporter importer = new NetworkImporter(options, model, notes);
-        Section.reduceModel(model, notes).forEach(root -> importer.addSection(root, null, 1));
+        double usableWattsPerVa = options.powerFactor() * (100 - options.marginPercent()) / 100;
+        NetworkReducer.reduceModel(model, importer.profiles::computeBounds, usableWattsPerVa, notes)
+                .forEach(root -> importer.addSection(root, null, 1));
         return new NetworkScenario(
                 new Network(importer.nodes), importer.marginsByNode, importer.baseLoadByNode, importer.devices);
     }
@@ -84,8 +86,12 @@ public final class NetworkImporter {
         NodeKind interiorKind = parentId == null ? NodeKind.GSP : NodeKind.SUBSTATION;
         List<BaseLoad> ownLoad = profiles.computeBaseLoad(section.injections());
         long limitWatts = parentId == null ? computeSourceLimitWatts(section, ownLoad) : computeLimitWatts(section);
-        long importLimitWatts = applySourceLimits(section, PowerModel.Source::importWatts, limitWatts);
-        long exportLimitWatts = applySourceLimits(section, PowerModel.Source::exportWatts, limitWatts);
+        long importLimitWatts = Math.min(
+                toWatts(section.importRatingVa()),
+                applySourceLimits(section, PowerModel.Source::importWatts, limitWatts));
+        long exportLimitWatts = Math.min(
+                toWatts(section.exportRatingVa()),
+                applySourceLimits(section, PowerModel.Source::exportWatts, limitWatts));
         String id = addNode(
                 section.name(),
                 parentId,
@@ -131,7 +137,11 @@ public final class NetworkImporter {
     }
 
     private long computeLimitWatts(Section section) {
-        return Math.min(Limits.MAX_NODE_WATTS, Math.round(section.ratingVa() * options.powerFactor()));
+        return toWatts(Math.max(section.importRatingVa(), section.exportRatingVa()));
+    }
+
+    private long toWatts(double ratingVa) {
+        return Math.min(Limits.MAX_NODE_WATTS, Math.round(ratingVa * options.powerFactor()));
     }
 
     /** Returns the sum of all that is connected to an external grid. */

@@ -13,8 +13,8 @@ import java.io.FileInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -98,10 +98,19 @@ final class PandapowerFile {
         return positions;
     }
 
-    List<PandapowerRow> readRows(String table) {
-        List<PandapowerRow> rows = new ArrayList<>();
-        forEachRow(table, rows::add);
-        return rows;
+    /** A repeated branch would count as a parallel one, and double a limit. */
+    List<PandapowerRow> readRows(String table, Consumer<String> notes) {
+        Map<String, PandapowerRow> rowsByIndex = new LinkedHashMap<>();
+        forEachRow(table, row -> {
+            PandapowerRow first = rowsByIndex.putIfAbsent(row.index(), row);
+            if (first != null && !first.equals(row)) {
+                throw new InvalidInputException(
+                        describeTable(table) + ": the index " + row.index() + " occurs twice, with different values");
+            } else if (first != null) {
+                notes.accept(describeTable(table) + ": '" + row.getName() + "' is repeated, and counts once");
+            }
+        });
+        return List.copyOf(rowsByIndex.values());
     }
 
     /** Parses one row at a time, because a year of profiles has millions of values. An absent table has no rows. */

@@ -39,7 +39,7 @@ final class PandapowerReader {
     private PandapowerReader(Path path, Consumer<String> notes) {
         this.notes = notes;
         file = new PandapowerFile(path);
-        file.readRows("bus").forEach(row -> busesByIndex.put(row.index(), row));
+        file.readRows("bus", notes).forEach(row -> busesByIndex.put(row.index(), row));
     }
 
     static PowerModel readModel(Path path, Consumer<String> notes) {
@@ -139,14 +139,14 @@ final class PandapowerReader {
     /** Returns infinity for a switch with neither a rated current nor a fuse. */
     private double computeSwitchRatingVa(PandapowerRow row) {
         double fuseAmperes = fuseAmperesBySwitchIndex.getOrDefault(row.index(), Double.POSITIVE_INFINITY);
-        double switchAmperes = 1000 * row.getNumber("in_ka", 0);
+        double switchAmperes = 1000 * readRating(row, "in_ka", PowerModel.MAX_KILOAMPERES);
         return PowerModel.toVoltAmperes(
                 getBus(row, "bus").getNumber("vn_kv"),
                 switchAmperes > 0 ? Math.min(switchAmperes, fuseAmperes) : fuseAmperes);
     }
 
     private void addLine(PandapowerRow row) {
-        double parallelCount = row.getNumber("parallel", 1);
+        double parallelCount = readPositive(row, "parallel");
         double ohmsPerKm =
                 StrictMath.hypot(row.getNumber("r_ohm_per_km", Double.NaN), row.getNumber("x_ohm_per_km", Double.NaN));
         addBranch(
@@ -157,12 +157,16 @@ final class PandapowerReader {
                         getBusId(row, "from_bus"),
                         getBusId(row, "to_bus"),
                         getBus(row, "from_bus").getNumber("vn_kv"),
-                        1000 * row.getNumber("max_i_ka", Double.NaN) * parallelCount * getDerating(row),
+                        1000
+                                * readRating(row, "max_i_ka", PowerModel.MAX_KILOAMPERES)
+                                * parallelCount
+                                * getDerating(row),
                         ohmsPerKm * row.getNumber("length_km", Double.NaN) / parallelCount));
     }
 
     private void addTransformer(PandapowerRow row) {
-        double ratingVa = PowerModel.MEGA * row.getNumber("sn_mva", Double.NaN) * row.getNumber("parallel", 1);
+        double ratingVa = PowerModel.MEGA * readRating(row, "sn_mva", PowerModel.MAX_TRANSFORMER_MVA);
+        double parallelCount = readPositive(row, "parallel");
         addBranch(
                 "t",
                 row,
@@ -172,15 +176,18 @@ final class PandapowerReader {
                         getBusId(row, "lv_bus"),
                         BranchKind.TRANSFORMER,
                         getBus(row, "lv_bus").getNumber("vn_kv"),
-                        ratingVa * getDerating(row),
-                        row.getNumber("vk_percent", Double.NaN) / ratingVa));
+                        applyCurrentLimit(row, "hv", applyCurrentLimit(row, "lv", ratingVa))
+                                * parallelCount
+                                * getDerating(row),
+                        row.getNumber("vk_percent", Double.NaN) / ratingVa / parallelCount));
     }
 
     private void addThreeWindingTransformer(PandapowerRow row) {
         for (String side : List.of("hv", "mv", "lv")) {
             String busColumn = side + "_bus";
             if (isBusActive(row, busColumn)) {
-                double ratingVa = PowerModel.MEGA * row.getNumber("sn_" + side + "_mva", Double.NaN) * getDerating(row);
+                double ratingVa =
+                        PowerModel.MEGA * readRating(row, "sn_" + side + "_mva", PowerModel.MAX_TRANSFORMER_MVA);
                 addBranch(
                         "t3",
                         row,
@@ -189,9 +196,21 @@ final class PandapowerReader {
                                 row.index(),
                                 getBusId(row, busColumn),
                                 getBus(row, busColumn).getNumber("vn_kv"),
-                                ratingVa));
+                                applyCurrentLimit(row, side, ratingVa) * getDerating(row)));
             }
         }
+    }
+
+    /** The CGMES converter stores each winding's operational limit, in amperes, beside the rating. */
+    private double applyCurrentLimit(PandapowerRow row, String side, double ratingVa) {
+        double limitVa = PowerModel.toVoltAmperes(
+                getBus(row, side + "_bus").getNumber("vn_kv"), row.getNumber("CurrentLimit.value_" + side, 0));
+        return limitVa > 0 ? Math.min(ratingVa, limitVa) : ratingVa;
+    }
+
+    private double readRating(PandapowerRow row, String column, double maximum) {
+        return PowerModel.discardPlaceholder(
+                row.getNumber(column, Double.NaN), maximum, row.describeField(column), notes);
     }
 
     private void addBranch(String elementType, PandapowerRow row, Branch branch) {
@@ -255,6 +274,12 @@ final class PandapowerReader {
     private void addStorage(PandapowerRow row) {
         String bus = getBusId(row, "bus");
         double megawatts = row.getNumber("sn_mva", Math.abs(row.getNumber("p_mw")));
+        if (Double.isNaN(row.getNumber(
+                "sn_mva", row.getNumber("max_p_mw", Double.NaN) - row.getNumber("min_p_mw", Double.NaN)))) {
+            notes.accept("storage '" + row.getName()
+                    + "' has neither sn_mva nor both of min_p_mw and max_p_mw; a missing"
+                    + " bound is its stored power, " + Math.round(PowerModel.MEGA * megawatts) / 1000.0 + " kW");
+        }
         double inverterWatts = PowerModel.MEGA * row.getNumber("sn_mva", Double.POSITIVE_INFINITY);
         double importWatts = Math.min(inverterWatts, getMaxImportWatts(row, megawatts));
         double exportWatts = Math.min(inverterWatts, getMaxExportWatts(row, megawatts));
@@ -279,7 +304,7 @@ final class PandapowerReader {
     /** Returns the rows that are in service and whose buses are too, and marks {@code table} as supported. */
     private List<PandapowerRow> readActiveRows(String table, String... busColumns) {
         supportedTables.add(table);
-        return file.readRows(table).stream()
+        return file.readRows(table, notes).stream()
                 .filter(row -> !row.isFalse("in_service")
                         && Arrays.stream(busColumns).allMatch(column -> isBusActive(row, column)))
                 .toList();
@@ -301,7 +326,20 @@ final class PandapowerReader {
         return bus;
     }
 
-    private static double getDerating(PandapowerRow row) {
-        return row.getNumber("df", 1) * PowerModel.toLoadingFactor(row.getNumber("max_loading_percent", 0));
+    private double getDerating(PandapowerRow row) {
+        double factor = readPositive(row, "df");
+        if (factor > 1) {
+            notes.accept(row.describeField("df") + ": a derating factor is at most 1, so it counts as 1");
+        }
+        return Math.min(1, factor) * PowerModel.toLoadingFactor(row.getNumber("max_loading_percent", 0));
+    }
+
+    /** Returns a factor of a rating, by default 1. With a factor of 0, the rating would count as missing. */
+    private static double readPositive(PandapowerRow row, String column) {
+        double factor = row.getNumber(column, 1);
+        if (factor <= 0) {
+            throw row.createError(column, "expected a number above 0");
+        }
+        return factor;
     }
 }

@@ -66,8 +66,12 @@ record PandapowerRow(Path file, String table, String index, Map<String, Integer>
         return Set.of("false", "0", "0.0").contains(getText(column).toLowerCase(Locale.ROOT));
     }
 
+    /** Returns the file, table, row, field and value, as the prefix of a message. */
+    String describeField(String column) {
+        return file + ", table " + table + ", row " + index + ", field " + column + ", value '" + getText(column) + "'";
+    }
+
     InvalidInputException createError(String column, String reason) {
-        return new InvalidInputException(file + ", table " + table + ", row " + index + ", field " + column
-                + ", value '" + getText(column) + "': " + reason);
+        return new InvalidInputException(describeField(column) + ": " + reason);
     }
 }

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -20,6 +21,14 @@ record PowerModel(
         List<ProfileTable> loadProfiles,
         List<ProfileTable> generationProfiles) {
     static final double MEGA = 1e6;
+
+    /**
+     * No single circuit or transformer has a higher rating. For an unknown one, pandapower's converters write 999, 9999 or
+     * 99999.
+     */
+    static final double MAX_KILOAMPERES = 50;
+
+    static final double MAX_TRANSFORMER_MVA = 5000;
 
     private static final Map<String, DeviceKind> DEVICE_KINDS_BY_PROFILE_PREFIX = Map.of(
             "HLS", DeviceKind.EV, "APLS", DeviceKind.EV, "AIR", DeviceKind.HEAT_PUMP, "SOIL", DeviceKind.HEAT_PUMP);
@@ -155,6 +164,15 @@ record PowerModel(
     /** Returns the apparent power of a balanced three-phase current. */
     static double toVoltAmperes(double kilovolts, double amperes) {
         return Math.sqrt(3) * kilovolts * 1000 * amperes;
+    }
+
+    /** Returns {@code rating}, or NaN if it is a placeholder. {@code location} names the field and its value. */
+    static double discardPlaceholder(double rating, double maximum, String location, Consumer<String> notes) {
+        if (rating > maximum) {
+            notes.accept(location + ": no equipment has such a rating, so it counts as missing");
+            return Double.NaN;
+        }
+        return rating;
     }
 
     /** Returns the usable share of a rating. A maximum loading of 0 or NaN means that none is set. */

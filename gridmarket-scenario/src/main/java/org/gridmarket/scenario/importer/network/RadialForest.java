@@ -22,8 +22,8 @@ import org.jspecify.annotations.Nullable;
  * A model's buses as one tree per supplied island. Closed switches merge buses, and parallel branches become one.
  *
  * <p>The buses of a closed loop become one vertex with the loop's lowest rating. No branch of a mesh carries more than
- * the total that the mesh delivers, so that is safe however the flow divides. Opening the loop would not be: the
- * branch that is left out still carries flow.
+ * the gross total that the mesh delivers, however the flow divides. Opening the loop would not be safe: the branch that
+ * is left out still carries flow.
  */
 final class RadialForest {
     /**

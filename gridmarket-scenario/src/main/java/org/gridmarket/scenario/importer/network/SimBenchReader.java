@@ -38,8 +38,10 @@ final class SimBenchReader {
     private final List<ProfileTable> generationProfiles;
     private final PowerModel model = new PowerModel();
     private final Map<String, Double> kilovoltsByBus = new HashMap<>();
+    private final Consumer<String> notes;
 
-    private SimBenchReader(Path directory, @Nullable Path generationProfiles) {
+    private SimBenchReader(Path directory, @Nullable Path generationProfiles, Consumer<String> notes) {
+        this.notes = notes;
         this.directory = directory;
         addProfileTable("LoadProfile", model.loadProfiles());
         addProfileTable("RESProfile", model.generationProfiles());
@@ -50,9 +52,9 @@ final class SimBenchReader {
     }
 
     static PowerModel readModel(Path directory, @Nullable Path generationProfiles, Consumer<String> notes) {
-        SimBenchReader reader = new SimBenchReader(directory, generationProfiles);
+        SimBenchReader reader = new SimBenchReader(directory, generationProfiles, notes);
         reader.readBuses();
-        reader.readLines(notes);
+        reader.readLines();
         reader.readTransformers();
         reader.readThreeWindingTransformers();
         reader.readConnections();
@@ -80,7 +82,7 @@ final class SimBenchReader {
         });
     }
 
-    private void readLines(Consumer<String> notes) {
+    private void readLines() {
         Set<String> directCurrentTypes = new HashSet<>();
         readTable("DCLineType", List.of("id"), row -> directCurrentTypes.add(row.getId("id")));
         Map<String, BranchType> types = new HashMap<>();
@@ -90,7 +92,7 @@ final class SimBenchReader {
                 row -> types.put(
                         row.getId("id"),
                         new BranchType(
-                                readOptional(row, "iMax"),
+                                readRating(row, "iMax", 1000 * PowerModel.MAX_KILOAMPERES),
                                 StrictMath.hypot(readOptional(row, "r"), readOptional(row, "x")))));
         readTable("Line", List.of("id", "nodeA", "nodeB", "type"), row -> {
             if (directCurrentTypes.contains(row.getText("type"))) {
@@ -115,7 +117,10 @@ final class SimBenchReader {
         readTable(
                 "TransformerType",
                 List.of("id", "sR"),
-                row -> types.put(row.getId("id"), new BranchType(readOptional(row, "sR"), readOptional(row, "vmImp"))));
+                row -> types.put(
+                        row.getId("id"),
+                        new BranchType(
+                                readRating(row, "sR", PowerModel.MAX_TRANSFORMER_MVA), readOptional(row, "vmImp"))));
         readTable("Transformer", List.of("id", "nodeHV", "nodeLV", "type"), row -> {
             BranchType type = types.getOrDefault(row.getText("type"), BranchType.UNKNOWN);
             String bus = readBus(row, "nodeLV");
@@ -137,7 +142,8 @@ final class SimBenchReader {
             readTable(
                     "Transformer3WType",
                     List.of("id", "sR" + side),
-                    row -> ratingsMvaByType.put(row.getId("id"), readOptional(row, "sR" + side)));
+                    row -> ratingsMvaByType.put(
+                            row.getId("id"), readRating(row, "sR" + side, PowerModel.MAX_TRANSFORMER_MVA)));
             readTable("Transformer3W", List.of("id", "node" + side, "type"), row -> {
                 String bus = readBus(row, "node" + side);
                 double ratingMva = ratingsMvaByType.getOrDefault(row.getText("type"), Double.NaN);
@@ -236,8 +242,24 @@ final class SimBenchReader {
                         row.getId("id"), readBus(row, "node"), kind, watts, readOptionalText(row, "profile")));
     }
 
+    /** Reads each id once. A repeated branch would count as a parallel one, and double a limit. */
     private void readTable(String name, List<String> columns, Consumer<CsvTable> action) {
-        CsvTable.readOptional(findTable(name), columns, ProblemHandler.THROWING, action);
+        Map<String, List<String>> fieldsById = new HashMap<>();
+        CsvTable.readOptional(findTable(name), columns, ProblemHandler.THROWING, row -> {
+            List<String> firstFields =
+                    row.isEmpty("id") ? null : fieldsById.putIfAbsent(row.getText("id"), row.getFields());
+            if (firstFields == null) {
+                action.accept(row);
+            } else if (firstFields.equals(row.getFields())) {
+                notes.accept(row.describeField("id") + ": the row is repeated, and counts once");
+            } else {
+                throw row.createError("id", "an earlier row has the same id and other values");
+            }
+        });
+    }
+
+    private double readRating(CsvTable row, String column, double maximum) {
+        return PowerModel.discardPlaceholder(readOptional(row, column), maximum, row.describeField(column), notes);
     }
 
     /** Ignores letter case, because most tables are optional: an overlooked load.csv would mean no base load. */

@@ -120,6 +120,26 @@ class NetworkImporterTest {
     }
 
     @Test
+    void repeatedRowOrPlaceholderWidensNoSimBenchLimit() {
+        TestFiles.writeFile(directory, "Node.csv", "id;vmR\na;0.4\nb;0.4\nc;0.4\n");
+        TestFiles.writeFile(directory, "ExternalNet.csv", "id;node\ngrid;a\n");
+        TestFiles.writeFile(directory, "LineType.csv", "id;iMax;r;x\nknown;100;1;1\nunknown;99999;1;1\n");
+        String lines = "id;nodeA;nodeB;type;length\nab;a;b;known;1\nac;a;c;unknown;1\nab;a;b;known;";
+        TestFiles.writeFile(directory, "Line.csv", lines + "1");
+
+        assertThat(NetworkImporter.importNetwork(directory, OPTIONS, notes::add)
+                        .getNetwork()
+                        .getNodes())
+                .map(node -> node.importLimitWatts() / 1000)
+                .containsExactly(138L, 69L, 69L);
+        assertThat(String.join("\n", notes)).contains("value '99999'", "row 4, field id, value 'ab'");
+
+        TestFiles.writeFile(directory, "Line.csv", lines + "2");
+        assertThatThrownBy(() -> NetworkImporter.importNetwork(directory, OPTIONS, notes::add))
+                .hasMessageContainingAll("Line.csv", "row 4", "same id");
+    }
+
+    @Test
     void reportsGeneratorsThatAreAssumedConstant() {
         TestFiles.writeFile(directory, "Node.csv", "id;vmR\nbus;0.4\n");
         TestFiles.writeFile(directory, "ExternalNet.csv", "id;node\ngrid;bus\n");

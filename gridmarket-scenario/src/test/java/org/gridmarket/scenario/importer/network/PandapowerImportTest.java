@@ -117,6 +117,64 @@ class PandapowerImportTest {
         assertThat(describeLimits(scenario)).endsWith("cable 69");
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            max_i_ka    | 99999  | value '99999'
+            max_i_ka    | 999    | value '999'
+            max_i_ka df | 0.27,5 | field df
+            """)
+    void impossibleValueWidensNoLimit(String columns, String values, String expectedNote) throws IOException {
+        Scenario scenario = importStreet(Map.of(
+                "line",
+                formatFrame(
+                        "name from_bus to_bus " + columns,
+                        "'head',1,2," + values,
+                        "'tail',2,3,0.27" + (columns.endsWith("df") ? ",1" : ""))));
+
+        assertThat(describeLimits(scenario)).isEqualTo("grid 400, T 400, head 187");
+        assertThat(notes).first().asString().contains("table line, row 0", expectedNote);
+    }
+
+    @Test
+    void repeatedLineIsNotAParallelOne() throws IOException {
+        String frame = formatFrame(
+                "name from_bus to_bus max_i_ka r_ohm_per_km x_ohm_per_km length_km",
+                "'cable',1,2,0.27,1,1,1",
+                "'cable',1,2,0.27,1,1,1");
+
+        assertThat(describeLimits(importStreet(Map.of("line", frame.replace("[0, 1]", "[0, 0]")))))
+                .endsWith("cable 187");
+        assertThat(notes)
+                .containsExactly(
+                        directory.resolve("network.json") + ", table line: 'cable' is repeated, and counts once");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"lv, 400, 277", "hv, 10, 346", "lv, 9999, 400", "lv, null, 400"})
+    void limitsATransformerToItsOperationalCurrent(String side, String amperes, int expectedKw) throws IOException {
+        Scenario scenario = importStreet(Map.of(
+                "trafo",
+                formatFrame("name hv_bus lv_bus sn_mva CurrentLimit.value_" + side, "'T',0,1,0.4," + amperes)));
+
+        assertThat(describeLimits(scenario)).contains("T " + expectedKw);
+    }
+
+    @Test
+    void negativeLoadIsAGenerator() throws IOException {
+        Scenario scenario = importStreet(Map.of("load", formatFrame("name bus p_mw", "'roof',2,-0.05")));
+
+        assertThat(scenario.getBaseLoad("cable")).map(BaseLoad::watts).containsOnly(-50_000L);
+        assertThat(notes).hasSize(2).allMatch(note -> note.contains("'roof'") && note.contains("generator"));
+    }
+
+    @Test
+    void reportsStorageWithoutARating() throws IOException {
+        Scenario scenario = importStreet(Map.of("storage", formatFrame("name bus p_mw sn_mva", "'idle',2,0,null")));
+
+        assertThat(describeDevices(scenario)).containsExactly("BATTERY 0 0");
+        assertThat(notes).singleElement().asString().contains("'idle'", "sn_mva", "0.0 kW");
+    }
+
     @Test
     void limitsTheRootToTheBoundsOfTheExternalGrid() throws IOException {
         Scenario scenario =
