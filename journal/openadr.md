@@ -43,3 +43,18 @@ The limit event grows from a few intervals to one for each open slot, 72 at most
 
 ElaadNL's `openadr3-client` (334619c) authenticated against a running cluster and parsed its program, VEN, resources and both
 events, with priorities 1 and 0 and all four payloads in the limit event. openleadr-rs itself was read, not run.
+
+## A schedule is a setpoint
+
+The first version sent a device's firm power as `IMPORT_CAPACITY_LIMIT` and `EXPORT_CAPACITY_LIMIT`, and asked in prose that clients
+follow them. The payload schema defines both as a maximum "for the site". A conforming client could therefore export nothing although a
+neighbour's import relied on it, and could apply one device's 0 kW to the whole home. The schema validation could not see this.
+
+| Option | Verdict |
+|---|---|
+| `DISPATCH_SETPOINT` for import, and the export limit for export | Export stays optional |
+| `CONTROL_SETPOINT`, which may be negative | Its meaning is private to each program, so a general client ignores it |
+| A signed `DISPATCH_SETPOINT`, beside the limits | The limits still bind the whole site |
+| A signed `DISPATCH_SETPOINT` alone: chosen | `openadr3.yaml` accepts it. The separate payload schema has `minimum: 0`, as it has for the relative setpoint. A client that enforces that rejects an export visibly |
+
+No third-party client was run against the new payload.

@@ -52,7 +52,7 @@ public final class HttpException extends RuntimeException {
                 HttpStatus.INTERNAL_SERVER_ERROR_500, "internal_error", "request failed; see the node's log");
     }
 
-    HttpException withHeader(String name, String value) {
+    public HttpException withHeader(String name, String value) {
         headers.put(name, value);
         return this;
     }
@@ -90,7 +90,7 @@ public final class HttpException extends RuntimeException {
             response = response.withHeader(header.getKey(), header.getValue());
         }
         return switch (status) {
-            case 401 -> response.withHeader("WWW-Authenticate", "Bearer");
+            case 401 -> response.withHeader("WWW-Authenticate", headers.getOrDefault("WWW-Authenticate", "Bearer"));
             case 429, 503 -> response.withHeader("Retry-After", Long.toString((retryAfterMillis + 999) / 1000));
             default -> response;
         };

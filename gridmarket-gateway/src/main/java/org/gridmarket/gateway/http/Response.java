@@ -80,9 +80,9 @@ public record Response(int status, Map<String, String> headers, Body body) {
         return of(contentType, body);
     }
 
-    /** Returns Server-Sent Events. The connection serves no further request. */
+    /** Returns Server-Sent Events. The connection serves no further request, and nginx does not buffer it. */
     public static Response eventStream(StreamedBody body) {
-        return of(EVENT_STREAM_TYPE, body).withHeader("Connection", "close");
+        return of(EVENT_STREAM_TYPE, body).withHeader("Connection", "close").withHeader("X-Accel-Buffering", "no");
     }
 
     boolean isEventStream() {

@@ -19,7 +19,7 @@ import org.gridmarket.core.view.Quote;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A feeder's prices or a device's limits. An event keeps its id, and its intervals move with the horizon. Where events
+ * A feeder's prices or a device's schedule. An event keeps its id, and its intervals move with the horizon. Where events
  * overlap, a client may keep only that of the highest priority, so a device's event outranks and repeats its prices.
  */
 record EventJson(
@@ -35,11 +35,11 @@ record EventJson(
 
     private static final PayloadDescriptor PRICE = new PayloadDescriptor("PRICE", "KWH", "GBP");
     private static final PayloadDescriptor EXPORT_PRICE = new PayloadDescriptor("EXPORT_PRICE", "KWH", "GBP");
-    private static final PayloadDescriptor IMPORT_LIMIT = new PayloadDescriptor("IMPORT_CAPACITY_LIMIT", "KW", null);
-    private static final PayloadDescriptor EXPORT_LIMIT = new PayloadDescriptor("EXPORT_CAPACITY_LIMIT", "KW", null);
 
-    static final List<PayloadDescriptor> ALL_PAYLOAD_DESCRIPTORS =
-            List.of(PRICE, EXPORT_PRICE, IMPORT_LIMIT, EXPORT_LIMIT);
+    /** The consumption that a resource must have. It is negative for export, for which OpenADR has no setpoint of its own. */
+    private static final PayloadDescriptor SETPOINT = new PayloadDescriptor("DISPATCH_SETPOINT", "KW", null);
+
+    static final List<PayloadDescriptor> ALL_PAYLOAD_DESCRIPTORS = List.of(PRICE, EXPORT_PRICE, SETPOINT);
 
     record PayloadDescriptor(
             String objectType,
@@ -80,7 +80,7 @@ record EventJson(
                 nowMillis);
     }
 
-    /** Returns an event whose intervals cover the horizon without a gap, so both limits are 0 outside the fills. */
+    /** Returns an event whose intervals cover the horizon without a gap, so the setpoint is 0 outside the fills. */
     static EventJson ofSchedule(DeviceDetail detail, Quote quote, MarketParameters parameters, long nowMillis) {
         long startMillis = nowMillis - nowMillis % 1000;
         long endMillis = startMillis + TimeUnit.HOURS.toMillis(parameters.get(Parameter.HORIZON_HOURS));
@@ -93,8 +93,7 @@ record EventJson(
             importWatts += powerSteps.getOrDefault(startMillis, 0L);
             long nextMillis = Objects.requireNonNullElse(powerSteps.higherKey(startMillis), endMillis);
             List<ValuesMap> payloads = new ArrayList<>();
-            payloads.add(IMPORT_LIMIT.createPayload(Units.toKilo(Math.max(0, importWatts))));
-            payloads.add(EXPORT_LIMIT.createPayload(Units.toKilo(Math.max(0, -importWatts))));
+            payloads.add(SETPOINT.createPayload(Units.toKilo(importWatts)));
             payloads.addAll(
                     Objects.requireNonNull(priceSteps.floorEntry(startMillis)).getValue());
             intervals.add(Interval.of(intervals.size(), startMillis, nextMillis - startMillis, payloads));
@@ -102,9 +101,9 @@ record EventJson(
         }
         return create(
                 ObjectIds.formatResourceId(detail.device()),
-                "Limits of " + detail.device().id(),
+                "Schedule of " + detail.device().id(),
                 DEVICE_PRIORITY,
-                List.of(IMPORT_LIMIT, EXPORT_LIMIT, PRICE, EXPORT_PRICE),
+                List.of(SETPOINT, PRICE, EXPORT_PRICE),
                 intervals,
                 nowMillis);
     }

@@ -1,6 +1,8 @@
 package org.gridmarket.gateway.openadr;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
+import java.net.URI;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -38,12 +40,17 @@ public final class OpenAdrApi {
         }
     }
 
-    /** OpenADR's error body. {@code error} makes it a valid OAuth 2 error as well. */
-    private record ProblemJson(String title, int status, String detail, String error) {
+    /** OpenADR's error body. The last two fields make it a valid OAuth 2 error as well. */
+    private record ProblemJson(
+            String title,
+            int status,
+            String detail,
+            String error,
+            @JsonProperty("error_description") String errorDescription) {
         static ProblemJson of(HttpException exception) {
             int status = exception.getStatus();
-            return new ProblemJson(
-                    HttpStatus.getMessage(status), status, String.valueOf(exception.getMessage()), exception.getCode());
+            String message = String.valueOf(exception.getMessage());
+            return new ProblemJson(HttpStatus.getMessage(status), status, message, exception.getCode(), message);
         }
     }
 
@@ -60,9 +67,15 @@ public final class OpenAdrApi {
     /** Adds the routes to {@code router}, which clients reach at {@code httpUrl}. */
     public static void addRoutes(Router router, Gateway gateway, Authenticator authenticator, String httpUrl) {
         router.addErrorFormat(BASE_PATH + "/", ProblemJson::of);
-        Response serverInfo = Response.json(Map.of("tokenURL", httpUrl + BASE_PATH + "/auth/token"));
         router.add(
-                HttpMethod.GET, BASE_PATH + "/auth/server", request -> CompletableFuture.completedFuture(serverInfo));
+                HttpMethod.GET,
+                BASE_PATH + "/auth/server",
+                request -> CompletableFuture.completedFuture(
+                        Response.json(Map.of("tokenURL", formatTokenUrl(request, httpUrl)))));
+        gateway.add(
+                HttpMethod.GET,
+                BASE_PATH + "/notifiers",
+                (request, client) -> CompletableFuture.completedFuture(Response.json(Map.of("WEBHOOK", false))));
         TokenEndpoint tokens = new TokenEndpoint(authenticator);
         router.add(HttpMethod.POST, BASE_PATH + "/auth/token", tokens::issueToken);
 
@@ -82,7 +95,7 @@ public final class OpenAdrApi {
                 "resources", "resourceName,venID,targets", OpenAdrApi::searchResources, OpenAdrApi::findResource);
         api.addCollection(
                 "events",
-                "programID,targets,active",
+                "programID,targets,active,dateStart,dateEnd",
                 OpenAdrApi::searchEvents,
                 (id, devices) -> new EventFinder(devices).listPage(Search.ofTarget(ObjectIds.extractTarget(id))));
         api.addCollection(
@@ -95,6 +108,17 @@ public final class OpenAdrApi {
                 "programID,clientName,objects",
                 (request, devices) -> listNothing(),
                 (id, devices) -> listNothing());
+    }
+
+    /** Names the address that the client called, which may be a load balancer's. Jetty has validated the Host header. */
+    private static String formatTokenUrl(Request request, String httpUrl) {
+        URI node = URI.create(httpUrl);
+        Field forwardedScheme = request.getHeader("X-Forwarded-Proto");
+        boolean isForwardedTls =
+                forwardedScheme.isPresent() && forwardedScheme.asText().equalsIgnoreCase("https");
+        String authority =
+                request.getHeader("Host").asOptional().map(Field::asText).orElse(node.getAuthority());
+        return (isForwardedTls ? "https" : node.getScheme()) + "://" + authority + BASE_PATH + "/auth/token";
     }
 
     private void addCollection(
@@ -167,7 +191,7 @@ public final class OpenAdrApi {
                         .toList());
     }
 
-    /** No event ever ends, so the parameter {@code active} selects all of them. */
+    /** No event ever ends, so {@code active}, {@code dateStart} and {@code dateEnd} select all of them. */
     private static CompletableFuture<List<EventJson>> searchEvents(Request request, DeviceFinder devices) {
         Search search = Search.read(request);
         return isAbsentOrEqual(request, "programID", ObjectIds.PROGRAM_ID)

@@ -6,7 +6,7 @@ import org.gridmarket.core.Units;
 import org.gridmarket.core.network.Device;
 import org.gridmarket.protocol.access.Caller;
 
-/** A device. Its targets select the event with its limits and the event with its feeder's prices. */
+/** A device. Its targets select the event with its schedule and the event with its feeder's prices. */
 record ResourceJson(
         @JsonUnwrapped Metadata metadata,
         String resourceName,

@@ -5,6 +5,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.Base64;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.eclipse.jetty.http.HttpStatus;
 import org.eclipse.jetty.util.MultiMap;
@@ -21,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 record TokenEndpoint(Authenticator authenticator) {
     private static final String BASIC_SCHEME = "Basic ";
 
-    private record Credentials(String clientId, String secret) {}
+    private record Credentials(String clientId, String secret, boolean isBasic) {}
 
     CompletableFuture<Response> issueToken(Request request) {
         MultiMap<String> form = new MultiMap<>();
@@ -38,18 +39,25 @@ record TokenEndpoint(Authenticator authenticator) {
         }
         return authenticator
                 .findCaller(credentials.secret())
-                .thenApply(caller -> grantToken(credentials, caller.orElse(null)));
+                .thenApply(caller -> grantToken(credentials, caller.orElse(null), form.containsKey("scope")));
     }
 
-    private static Response grantToken(Credentials credentials, @Nullable Caller caller) {
+    private static Response grantToken(Credentials credentials, @Nullable Caller caller, boolean requestsScope) {
         if (caller == null || !caller.name().equals(credentials.clientId())) {
-            throw new HttpException(
+            HttpException failure = new HttpException(
                     HttpStatus.UNAUTHORIZED_401,
                     "invalid_client",
                     "client_id and client_secret are not the name and secret of a token");
+            throw credentials.isBasic()
+                    ? failure.withHeader("WWW-Authenticate", "Basic realm=\"gridmarket\"")
+                    : failure;
         }
-        String scope = caller.canReadAllDevices() ? "read_all" : "read_targets read_ven_objects";
-        return Response.json(Map.of("access_token", credentials.secret(), "token_type", "Bearer", "scope", scope));
+        Map<String, String> grant = new TreeMap<>(Map.of("access_token", credentials.secret(), "token_type", "Bearer"));
+        // The token's role decides access, so no scope is refused. Some clients fail if the answer names other scopes.
+        if (!requestsScope) {
+            grant.put("scope", caller.canReadAllDevices() ? "read_all" : "read_targets read_ven_objects");
+        }
+        return Response.json(grant).withHeader("Pragma", "no-cache");
     }
 
     private static Credentials readCredentials(Request request, Map<String, List<String>> form) {
@@ -58,7 +66,8 @@ record TokenEndpoint(Authenticator authenticator) {
                 .map(Field::asText)
                 .orElse("");
         if (!header.regionMatches(true, 0, BASIC_SCHEME, 0, BASIC_SCHEME.length())) {
-            return new Credentials(readParameter(form, "client_id"), readParameter(form, "client_secret"));
+            return new Credentials(
+                    readParameter(form, "client_id"), readParameter(form, "client_secret"), /* isBasic= */ false);
         }
         byte[] decoded = Base64.getDecoder()
                 .decode(header.substring(BASIC_SCHEME.length()).strip());
@@ -68,7 +77,8 @@ record TokenEndpoint(Authenticator authenticator) {
         }
         return new Credentials(
                 URLDecoder.decode(parts[0], StandardCharsets.UTF_8),
-                URLDecoder.decode(parts[1], StandardCharsets.UTF_8));
+                URLDecoder.decode(parts[1], StandardCharsets.UTF_8),
+                /* isBasic= */ true);
     }
 
     private static String readParameter(Map<String, List<String>> form, String name) {

@@ -20,7 +20,7 @@ class EventJsonTest {
     private static final long MINUTE_MILLIS = 60_000;
 
     @Test
-    void limitsAreNetPowerOfAllOrdersFromNowAndZeroElsewhere() {
+    void setpointIsNetPowerOfAllOrdersFromNowAndZeroElsewhere() {
         DeviceDetail.Order buy =
                 createOrder(Side.BUY, createFill(0, 10, 1000), createFill(10, 30, 5000), createFill(30, 60, 5000));
         DeviceDetail.Order sell = createOrder(Side.SELL, createFill(45, 60, -1500), createFill(90, 100, -2000));
@@ -35,33 +35,31 @@ class EventJsonTest {
         assertThat(event.intervals())
                 .map(EventJsonTest::describeInterval)
                 .containsExactly(
-                        "1970-01-01T00:20:00Z PT25M import 5.0 export 0.0",
-                        "1970-01-01T00:45:00Z PT15M import 3.5 export 0.0",
-                        "1970-01-01T01:00:00Z PT30M import 0.0 export 0.0",
-                        "1970-01-01T01:30:00Z PT10M import 0.0 export 2.0",
-                        "1970-01-01T01:40:00Z PT34H40M import 0.0 export 0.0");
+                        "1970-01-01T00:20:00Z PT25M 5.0",
+                        "1970-01-01T00:45:00Z PT15M 3.5",
+                        "1970-01-01T01:00:00Z PT30M 0.0",
+                        "1970-01-01T01:30:00Z PT10M -2.0",
+                        "1970-01-01T01:40:00Z PT34H40M 0.0");
     }
 
     @Test
     void runningFillThatWasTrimmedToTheNextSecondHasNoGap() {
-        assertThat(describeFirstInterval(5000, createTrimmedFill(5000)))
-                .isEqualTo("1970-01-01T00:20:00Z PT10M import 5.0 export 0.0");
+        assertThat(describeFirstInterval(5000, createTrimmedFill(5000))).isEqualTo("1970-01-01T00:20:00Z PT10M 5.0");
     }
 
     @Test
     void newFillDoesNotStartEarly() {
-        assertThat(describeFirstInterval(831)).isEqualTo("1970-01-01T00:20:00Z PT1S import 0.0 export 0.0");
+        assertThat(describeFirstInterval(831)).isEqualTo("1970-01-01T00:20:00Z PT1S 0.0");
     }
 
     @Test
     void higherPowerDoesNotStartEarly() {
-        assertThat(describeFirstInterval(5000, createTrimmedFill(2000)))
-                .isEqualTo("1970-01-01T00:20:00Z PT1S import 2.0 export 0.0");
+        assertThat(describeFirstInterval(5000, createTrimmedFill(2000))).isEqualTo("1970-01-01T00:20:00Z PT1S 2.0");
     }
 
     @Test
     void newFillAfterDeliveredEnergyDoesNotStartEarly() {
-        assertThat(describeFirstInterval(5000)).isEqualTo("1970-01-01T00:20:00Z PT1S import 0.0 export 0.0");
+        assertThat(describeFirstInterval(5000)).isEqualTo("1970-01-01T00:20:00Z PT1S 0.0");
     }
 
     private static DeviceDetail.Fill createTrimmedFill(int powerWatts) {
@@ -89,11 +87,10 @@ class EventJsonTest {
     private static String describeInterval(EventJson.Interval interval) {
         return String.format(
                 Locale.ROOT,
-                "%s %s import %.1f export %.1f",
+                "%s %s %.1f",
                 interval.intervalPeriod().start(),
                 interval.intervalPeriod().duration(),
-                (BigDecimal) interval.payloads().get(0).values().get(0),
-                (BigDecimal) interval.payloads().get(1).values().get(0));
+                (BigDecimal) interval.payloads().get(0).values().get(0));
     }
 
     private static DeviceDetail.Order createOrder(Side side, DeviceDetail.Fill... fills) {

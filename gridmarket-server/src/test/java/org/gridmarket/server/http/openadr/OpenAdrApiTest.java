@@ -6,6 +6,7 @@ import static org.awaitility.Awaitility.await;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
+import java.net.Socket;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -121,7 +122,49 @@ class OpenAdrApiTest {
     void refusesBadTokenRequestWithoutEchoingSecret(int status, String error, String form) {
         JsonNode problem = requestToken(status, form.replace("SECRET", token));
         assertThat(problem.get("error").asText()).isEqualTo(error);
+        assertThat(problem.get("error_description")).isNotNull().isEqualTo(problem.get("detail"));
         assertThat(problem.toString()).doesNotContain(token);
+    }
+
+    @Test
+    void tokenEndpointFollowsOAuth() throws Exception {
+        String form = "grant_type=client_credentials&client_id=batteries&client_secret=" + batteryToken;
+        HttpResponse<Void> granted =
+                HTTP_CLIENT.send(createTokenRequest(form).build(), HttpResponse.BodyHandlers.discarding());
+        HttpResponse<Void> refused = HTTP_CLIENT.send(
+                createTokenRequest("grant_type=client_credentials")
+                        .header("Authorization", "Basic YTpi")
+                        .build(),
+                HttpResponse.BodyHandlers.discarding());
+
+        assertThat(granted.headers().allValues("Pragma")).containsExactly("no-cache");
+        assertThat(refused.headers().allValues("WWW-Authenticate")).containsExactly("Basic realm=\"gridmarket\"");
+        assertThat(requestToken(200, form + "&scope=read_targets+write_reports").has("scope"))
+                .isFalse();
+    }
+
+    @Test
+    void tokenUrlHasTheAuthorityThatTheClientCalled() throws IOException {
+        URI node = URI.create(formatUrl(0, "/auth/server"));
+        try (Socket socket = new Socket(node.getHost(), node.getPort())) {
+            String request =
+                    "GET " + node.getPath() + " HTTP/1.0\r\nHost: vtn.example\r\nX-Forwarded-Proto: https\r\n\r\n";
+            socket.getOutputStream().write(request.getBytes(StandardCharsets.US_ASCII));
+
+            assertThat(socket.getInputStream())
+                    .asString(StandardCharsets.UTF_8)
+                    .contains("\"https://vtn.example/openadr3/3.1.0/auth/token\"");
+        }
+    }
+
+    @Test
+    void acceptsAPeriodOnEventsAndListsNoNotifier() throws IOException {
+        assertThat(get(token, "/events?dateStart=2030-01-15T00:00:00Z&dateEnd=2030-01-17T00:00:00Z"))
+                .hasSize(5);
+        JsonNode notifiers = get(token, "/notifiers");
+        assertThat(notifiers).hasToString("{\"WEBHOOK\":false}");
+        assertThat(Specification.readOrSkipTest().listViolations("get", "/notifiers", 200, notifiers))
+                .isEmpty();
     }
 
     @Test
@@ -130,9 +173,9 @@ class OpenAdrApiTest {
         List<String> eventNames = List.of(
                 "Prices of north-1",
                 "Prices of south-1",
-                "Limits of ev-1",
-                "Limits of " + LONG_DEVICE_ID,
-                "Limits of ev-2");
+                "Schedule of ev-1",
+                "Schedule of " + LONG_DEVICE_ID,
+                "Schedule of ev-2");
         for (int skip = 0; skip <= 5; skip++) {
             for (int limit = 0; limit <= 3; limit++) {
                 String query = "?skip=" + skip + "&limit=" + limit;
@@ -148,13 +191,13 @@ class OpenAdrApiTest {
     }
 
     @Test
-    void resourceTargetsSelectFeederPricesAndFirmLimits() {
+    void resourceTargetsSelectFeederPricesAndFirmSchedule() {
         JsonNode targets = get(token, "/resources?resourceName=ev-1").at("/0/targets");
         JsonNode events = get(
                 token,
                 "/events?programID=gridmarket&targets=" + targets.get(0).asText() + "&targets="
                         + targets.get(1).asText());
-        assertThat(events.findValuesAsText("eventName")).containsExactly("Prices of north-1", "Limits of ev-1");
+        assertThat(events.findValuesAsText("eventName")).containsExactly("Prices of north-1", "Schedule of ev-1");
 
         JsonNode firstSlot = events.at("/0/intervals/0");
         assertThat(firstSlot.get("intervalPeriod"))
@@ -165,8 +208,9 @@ class OpenAdrApiTest {
 
         double importKwh = 0;
         for (JsonNode interval : events.at("/1/intervals")) {
-            assertThat(interval.findValuesAsText("type")).startsWith("IMPORT_CAPACITY_LIMIT", "EXPORT_CAPACITY_LIMIT");
-            assertThat(interval.at("/payloads/1/values/0").decimalValue()).isZero();
+            assertThat(interval.findValuesAsText("type"))
+                    .startsWith("DISPATCH_SETPOINT")
+                    .noneMatch(type -> type.endsWith("_LIMIT"));
             Duration duration =
                     Duration.parse(interval.at("/intervalPeriod/duration").asText());
             importKwh += interval.at("/payloads/0/values/0").asDouble() * (double) duration.toSeconds() / 3600;
@@ -180,7 +224,7 @@ class OpenAdrApiTest {
         for (JsonNode interval : events.at("/1/intervals")) {
             pricesByEnd.put(
                     formatEnd(interval),
-                    interval.get("payloads").valueStream().skip(2).toList());
+                    interval.get("payloads").valueStream().skip(1).toList());
         }
         for (JsonNode slot : events.at("/0/intervals")) {
             assertThat(pricesByEnd.get(formatEnd(slot))).containsExactlyElementsOf(slot.get("payloads"));
@@ -196,7 +240,7 @@ class OpenAdrApiTest {
     @Test
     void hidesObjectsOfOtherAggregators() {
         assertThat(get(batteryToken, "/events").findValuesAsText("eventName"))
-                .containsExactly("Prices of north-1", "Limits of battery-1");
+                .containsExactly("Prices of north-1", "Schedule of battery-1");
         for (JsonNode resource : get(token, "/resources")) {
             String id = resource.get("id").asText();
             assertThat(get(token, "/resources/" + id)).isEqualTo(resource);
