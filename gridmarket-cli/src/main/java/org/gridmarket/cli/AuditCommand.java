@@ -67,7 +67,8 @@ final class AuditCommand implements Callable<Integer> {
                     Instant.ofEpochMilli(report.checkedFromMillis()));
         }
         if (totals.skippedInputCount() > 0) {
-            output.printf("Inputs left out because they caused an internal error: %d%n", totals.skippedInputCount());
+            output.printf(
+                    "Inputs ever dropped because they caused an internal error: %d%n", totals.skippedInputCount());
         }
     }
 }

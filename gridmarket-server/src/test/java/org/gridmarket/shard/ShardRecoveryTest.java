@@ -15,6 +15,8 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
+import org.gridmarket.core.audit.Check;
+import org.gridmarket.core.audit.Violations;
 import org.gridmarket.core.order.Action;
 import org.gridmarket.core.order.Command;
 import org.gridmarket.core.order.DeviceEvent;
@@ -35,9 +37,13 @@ class ShardRecoveryTest {
     @TempDir
     Path directory;
 
+    private int expectedDroppedCount;
+
     @AfterEach
     void auditCluster() {
-        assertThat(Audit.checkCluster(directory).violations().listExamples()).isEmpty();
+        Violations violations = Audit.checkCluster(directory).violations();
+        assertThat(violations.listExamples()).hasSize(expectedDroppedCount);
+        assertThat(violations.getCount(Check.DROPPED_INPUTS)).isEqualTo(expectedDroppedCount);
     }
 
     @Test
@@ -137,6 +143,7 @@ class ShardRecoveryTest {
             assertThat(failureCount).hasValue(ShardCluster.NODE_IDS.size());
         }
         assertThat(Audit.checkCluster(directory).totals().skippedInputCount()).isEqualTo(1);
+        expectedDroppedCount = 1;
     }
 
     @Test

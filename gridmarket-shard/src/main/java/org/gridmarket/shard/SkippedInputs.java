@@ -48,6 +48,11 @@ public final class SkippedInputs {
         return stepsByIndex.getOrDefault(index, new BitSet(0));
     }
 
+    /** Returns the indexes of the entries after {@code index} that have a skipped input. */
+    public List<Long> listIndexesAfter(long index) {
+        return stepsByIndex.keySet().stream().filter(other -> other > index).toList();
+    }
+
     public int getCount() {
         return stepsByIndex.values().stream().mapToInt(BitSet::cardinality).sum();
     }

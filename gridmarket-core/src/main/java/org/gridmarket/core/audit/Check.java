@@ -3,6 +3,8 @@ package org.gridmarket.core.audit;
 /** A promise that an audit checks. */
 public enum Check {
     LIMITS("committed flow stays within every node's limits"),
+    PENDING_CHANGES("a change takes effect within 60 s while all markets are connected"),
+    DROPPED_INPUTS("no input is dropped because of an internal error"),
     EVENT_SEQUENCE("each device's events are gapless and in order"),
     ONE_DECISION("each command has exactly one decision"),
     QUOTE_AGE("no quote older than 1 s executes"),

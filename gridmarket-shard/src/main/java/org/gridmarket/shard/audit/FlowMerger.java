@@ -31,6 +31,7 @@ final class FlowMerger {
     private final Violations violations;
     private final FlowAudit flows;
     private final MoveAudit moves;
+    private final PendingAudit pendingChanges;
     private final Map<Integer, Input> inputsByShardId = new HashMap<>();
     private final TreeSet<Input> inputsByTime =
             new TreeSet<>(Comparator.<Input>comparingLong(input -> input.nextStep.marketMillis)
@@ -83,6 +84,7 @@ final class FlowMerger {
         this.violations = violations;
         this.flows = new FlowAudit(violations);
         this.moves = new MoveAudit(violations);
+        this.pendingChanges = new PendingAudit(violations);
         shardIds.forEach(shardId -> inputsByShardId.put(shardId, new Input(shardId)));
     }
 
@@ -112,6 +114,9 @@ final class FlowMerger {
             }
             if (step.marketMillis >= fromMillis) {
                 flows.checkCommit();
+            }
+            if (step.pendingSample != null) {
+                pendingChanges.acceptSample(input.shardId, step.pendingSample);
             }
             input.mergedIndex = step.index;
             takeNextStep(input);

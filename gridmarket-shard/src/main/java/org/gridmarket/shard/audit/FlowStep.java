@@ -11,6 +11,7 @@ import org.gridmarket.core.market.Operation;
 import org.gridmarket.core.order.DeviceEvent;
 import org.gridmarket.core.order.FillKind;
 import org.gridmarket.protocol.v1.MarketMove;
+import org.jspecify.annotations.Nullable;
 
 /** What one log entry of one shard did to flows and limits. */
 final class FlowStep {
@@ -26,6 +27,7 @@ final class FlowStep {
 
     long index;
     long marketMillis;
+    PendingAudit.@Nullable Sample pendingSample;
     private final List<String> feederIds = new ArrayList<>();
     private final List<FillKind> kinds = new ArrayList<>();
 

@@ -103,6 +103,12 @@ final class ShardAudit implements StoredShard.Visitor {
     @Override
     public void onStart(long index, ShardView view, HistoryPrefix prefix) throws IOException {
         hashedAfterIndex = index;
+        for (long skippedIndex : shard.loadSkippedInputs().listIndexesAfter(index)) {
+            violations.add(
+                    Check.DROPPED_INPUTS,
+                    "an input in entry " + skippedIndex + " of shard " + shard.shardId()
+                            + " made the engine throw; the node's log has the exception");
+        }
         long startMillis = view.queries().getMarketMillis();
         long expiredBeforeMillis = prefix.readExpiredBeforeMillis();
         if (expiredBeforeMillis > 0) {
@@ -240,6 +246,9 @@ final class ShardAudit implements StoredShard.Visitor {
                         step.sourceIndexesByShardId.merge(batch.getSourceShardId(), batch.getSourceIndex(), Math::max));
         if (entry.getTick()) {
             supply.acceptTick(view.queries());
+        }
+        if (entry.getTick() && view.tickCount() % PendingAudit.TICKS_PER_SAMPLE == 0) {
+            step.pendingSample = PendingAudit.Sample.take(view.queries());
         }
         if (entry.getTick() && !changedMarketIds.isEmpty()) {
             for (MarketOverview market : view.queries().listMarkets()) {

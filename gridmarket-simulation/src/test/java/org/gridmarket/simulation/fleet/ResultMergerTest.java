@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -75,6 +76,31 @@ class ResultMergerTest {
         new PartitionManifest(recorder, Map.of(2, copyPosition), Map.of(), Set.of())
                 .writeFile(writeResults("first/partition-2", 5));
         return inputs;
+    }
+
+    /** Each input is a partition, or "none" for results without a manifest. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            1/3 3/3     | results of partition 2/3
+            2/2         | results of partition 1/2
+            1/2 1/2 2/2 | both partition 1/2
+            1/2 2/3     | fleet of 2 partitions
+            1/2 none    | has no partition.json
+            """)
+    void requiresEachPartitionOnce(String partitions, String expectedMessage) throws IOException {
+        List<Path> inputs = new ArrayList<>();
+        for (String text : partitions.split(" ", -1)) {
+            Path input = writeResults("input " + inputs.size(), 1);
+            if (!text.equals("none")) {
+                new PartitionManifest(Partition.parseText(text), Map.of(), Map.of(), Set.of()).writeFile(input);
+            }
+            inputs.add(input);
+        }
+
+        assertThatThrownBy(() -> ResultMerger.mergeResults(inputs, directory))
+                .isInstanceOf(InvalidInputException.class)
+                .hasMessageContaining(expectedMessage);
+        assertThat(directory.resolve("settlement.csv")).doesNotExist();
     }
 
     @Test
