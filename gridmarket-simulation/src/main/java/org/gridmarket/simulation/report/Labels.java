@@ -37,16 +37,20 @@ final class Labels {
 
     static String formatEnergy(long energyWh) {
         return Math.abs(energyWh) < 10_000_000
-                ? String.format(Locale.ROOT, "%,.1f kWh", Units.toKilo(energyWh))
+                ? String.format(Locale.ROOT, "%,.1f kWh", round(Units.toKilo(energyWh), 1))
                 : String.format(Locale.ROOT, "%,.1f MWh", BigDecimal.valueOf(energyWh, 6));
     }
 
     static String formatMoney(long amount) {
-        return String.format(Locale.ROOT, "%,.2f GBP", Units.toPounds(amount));
+        return formatMoney(Units.toPounds(amount));
+    }
+
+    static String formatMoney(BigDecimal pounds) {
+        return String.format(Locale.ROOT, "%,.2f GBP", round(pounds, 2));
     }
 
     static String formatPower(long watts) {
-        return String.format(Locale.ROOT, "%,.1f kW", Units.toKilo(watts));
+        return String.format(Locale.ROOT, "%,.1f kW", round(Units.toKilo(watts), 1));
     }
 
     static String formatHours(long millis) {
@@ -58,5 +62,10 @@ final class Labels {
 
     static String formatTime(long epochMillis) {
         return TIME_FORMAT.format(Instant.ofEpochMilli(epochMillis));
+    }
+
+    /** The formatter would keep the sign of a negative value that it rounds to zero. */
+    private static BigDecimal round(BigDecimal value, int digitCount) {
+        return value.setScale(digitCount, RoundingMode.HALF_UP);
     }
 }

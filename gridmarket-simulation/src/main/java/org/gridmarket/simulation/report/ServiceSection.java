@@ -28,6 +28,7 @@ final class ServiceSection {
         html.addHeading(
                 "Service", "The share of requested energy that was served, over the orders that were not cancelled.");
         writeComparison(html, "Orders", ServiceSection::describeService);
+        writeComparison(html, "Payments", ServiceSection::describePayments);
         writeComparison(html, "Day of the deadline", ServiceSection::describeDays);
         html.addHeading(
                 "Spread over homes",
@@ -84,15 +85,24 @@ final class ServiceSection {
         addTallies(cells, "Buy", summary.buy().byLevel());
         addTallies(cells, "Sell", Map.of("all", summary.sell().total()));
         addTallies(cells, "Sell", summary.sell().byLevel());
-        summary.levels()
-                .forEach((name, level) -> cells.put("Mean price paid, " + name, formatPrice(level.meanPricePerMwh())));
-        summary.sellLevels()
-                .forEach((name, level) ->
-                        cells.put("Mean price received by sellers, " + name, formatPrice(level.meanPricePerMwh())));
         cells.put(
                 "Energy filled at the time of the command",
                 formatPercent(summary.commands().energyFilledAtCommandPercent()));
         return cells;
+    }
+
+    private static Map<String, String> describePayments(Summary summary) {
+        Map<String, String> cells = new LinkedHashMap<>();
+        addPayments(cells, "Paid by buyers, ", summary.levels(), summary.buy());
+        addPayments(cells, "Received by sellers, ", summary.sellLevels(), summary.sell());
+        return cells;
+    }
+
+    private static void addPayments(
+            Map<String, String> cells, String prefix, Map<String, Summary.Level> levels, Summary.Service service) {
+        levels.forEach((name, level) -> cells.put(
+                prefix + name, Labels.formatMoney(level.amountGbp()) + " at " + formatPrice(level.meanPricePerMwh())));
+        cells.put(prefix + "cancelled orders", Labels.formatMoney(service.cancelledAmountGbp()));
     }
 
     private static Map<String, String> describeDays(Summary summary) {

@@ -25,6 +25,9 @@ final class ServiceStatistics {
         final SortedMap<LocalDate, ServiceTally> byDay = new TreeMap<>();
         private final Map<ServiceLevel, LevelTallies> levels = new EnumMap<>(ServiceLevel.class);
 
+        /** What the cancelled orders paid, net of refunds. */
+        long cancelledAmount;
+
         private void add(OrderRecord order) {
             total.add(order);
             byLevel.computeIfAbsent(order.terms.serviceLevel(), key -> new ServiceTally())
@@ -34,7 +37,7 @@ final class ServiceStatistics {
         }
     }
 
-    /** The orders of one side and service level. The energy and the amount include cancelled orders. */
+    /** The orders of one side and service level. Like every tally, it omits cancelled orders. */
     static final class LevelTallies {
         final Map<DeviceKind, ArrivalFifths> arrivalsByKind = new EnumMap<>(DeviceKind.class);
         long importWh;
@@ -57,11 +60,12 @@ final class ServiceStatistics {
         for (OrderRecord order : orders) {
             ServiceLevel level = order.terms.serviceLevel();
             Side side = order.terms.side();
-            getLevel(side, level).importWh += order.importWh;
-            getLevel(side, level).paidAmount += order.amount;
             if (order.isCancelled()) {
+                getSide(side).cancelledAmount += order.amount;
                 continue;
             }
+            getLevel(side, level).importWh += order.importWh;
+            getLevel(side, level).paidAmount += order.amount;
             getSide(order.terms.side()).add(order);
             feeder.countOrder(order);
             cohorts.computeIfAbsent(

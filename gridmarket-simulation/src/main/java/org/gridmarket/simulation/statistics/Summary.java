@@ -28,12 +28,24 @@ public record Summary(
         Curtailment curtailment,
         Map<String, Long> parameters) {
 
-    /** The uncancelled orders of one side, at their last revision. */
-    public record Service(ServiceTally total, Map<String, ServiceTally> byLevel, Map<String, ServiceTally> byDay) {}
+    /**
+     * The uncancelled orders of one side, at their last revision.
+     *
+     * @param cancelledAmountGbp what the other orders paid for buys, or received for sells, net of refunds
+     */
+    public record Service(
+            ServiceTally total,
+            Map<String, ServiceTally> byLevel,
+            Map<String, ServiceTally> byDay,
+            BigDecimal cancelledAmountGbp) {}
 
-    /** The orders of one service level: buys under {@code levels}, and sells under {@code sellLevels}. */
+    /** The uncancelled orders of one service level: buys under {@code levels}, and sells under {@code sellLevels}. */
     public record Level(
-            @Nullable BigDecimal meanPricePerMwh, Homes homes, Feeders feeders, Map<String, Arrivals> arrivals) {}
+            BigDecimal amountGbp,
+            @Nullable BigDecimal meanPricePerMwh,
+            Homes homes,
+            Feeders feeders,
+            Map<String, Arrivals> arrivals) {}
 
     public record Homes(
             long homeCount,

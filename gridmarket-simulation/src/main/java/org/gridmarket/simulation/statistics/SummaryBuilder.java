@@ -36,8 +36,8 @@ final class SummaryBuilder {
                 run.getLoading().getNodes().size(),
                 run.feeders.stream().mapToLong(feeder -> feeder.deviceCount).sum(),
                 overall.getServedPercent(),
-                buildService(buy),
-                buildService(sell),
+                buildService(buy, Side.BUY),
+                buildService(sell, Side.SELL),
                 mapByName(buy.byLevel, (level, tally) -> buildLevel(run, Side.BUY, level)),
                 mapByName(sell.byLevel, (level, tally) -> buildLevel(run, Side.SELL, level)),
                 buildOverloads(run.getRankedAssets()),
@@ -53,11 +53,12 @@ final class SummaryBuilder {
                 parameters.toMap());
     }
 
-    private static Summary.Service buildService(ServiceStatistics.SideTallies tallies) {
+    private static Summary.Service buildService(ServiceStatistics.SideTallies tallies, Side orderSide) {
         return new Summary.Service(
                 tallies.total,
                 mapByName(tallies.byLevel, (level, tally) -> tally),
-                mapByName(tallies.byDay, (day, tally) -> tally));
+                mapByName(tallies.byDay, (day, tally) -> tally),
+                Units.toPounds(orderSide.getDirection().getSign() * tallies.cancelledAmount));
     }
 
     private static Summary.Overloads buildOverloads(List<AssetLoading> assets) {
@@ -70,6 +71,7 @@ final class SummaryBuilder {
     private static Summary.Level buildLevel(RunStatistics run, Side side, ServiceLevel level) {
         ServiceStatistics.LevelTallies tallies = run.service.getLevel(side, level);
         return new Summary.Level(
+                Units.toPounds(side.getDirection().getSign() * tallies.paidAmount),
                 Ratios.toPoundsPerMwh(tallies.paidAmount, tallies.importWh),
                 buildHomes(run.computeHomeDistribution(side, level)),
                 buildFeeders(run.feeders, side, level),

@@ -7,6 +7,7 @@ import static org.gridmarket.simulation.SmallScenario.formatTime;
 import static org.gridmarket.simulation.SmallScenario.writeScenario;
 
 import java.io.IOException;
+import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -294,8 +295,7 @@ class ReportTest {
                 .isEqualByComparingTo("50");
         assertThat(renderAssets(run).get(0)).isEqualTo("1,f,feeder,export,3,3,0,18:00:00Z,2,0,0,10,none,5,10");
         String html = renderReport(run);
-        assertThat(html)
-                .contains("Silver sellers (% served)", "50.00% / 50.00%", "Mean price received by sellers, silver");
+        assertThat(html).contains("Silver sellers (% served)", "50.00% / 50.00%", "Received by sellers, silver");
         int chartIndex = html.indexOf("&gt;, export (kW)");
         assertThat(html.substring(chartIndex, html.indexOf("</figure>", chartIndex)))
                 .contains(">8</text>")
@@ -334,6 +334,34 @@ class ReportTest {
                 .contains("<strong>0</strong>\n<span>nodes overloaded (1 if unmanaged)", "<td>1 (183%)</td>")
                 .contains("&lt;script&gt;feeder&lt;/script&gt;")
                 .doesNotContain("<script", "<img", "://");
+    }
+
+    @Test
+    void showsPoundsByLevelWithCancelledOrdersApart() throws IOException {
+        writeScenario(
+                directory,
+                formatOrder("17:00", "place", "ev0", 2, "18:30"),
+                formatOrder("18:59", "place", "ev1", 10, "20:00"),
+                formatOrder("19:30", "cancel", "ev1", 10, "20:00"));
+        replaceText("supply.csv", "19:00:00Z,50", "19:00:00Z,40");
+        RunStatistics run = runScenario();
+        Summary summary = run.computeSummary();
+        Summary.Level silver = summary.levels().get("silver");
+
+        assertThat(silver.amountGbp())
+                .isEqualByComparingTo(silver.meanPricePerMwh().multiply(new BigDecimal("0.002")));
+        assertThat(silver.meanPricePerMwh()).isEqualByComparingTo("50");
+        assertThat(summary.buy().cancelledAmountGbp())
+                .isPositive()
+                .isEqualByComparingTo(summary.money().chargedGbp().subtract(silver.amountGbp()));
+        assertThat(renderReport(run))
+                .contains("Paid by buyers, silver", "0.10 GBP at 50.00 GBP/MWh", "Paid by buyers, cancelled orders");
+    }
+
+    @Test
+    void formatsNoNegativeZero() {
+        assertThat(List.of(Labels.formatMoney(-1), Labels.formatEnergy(-1), Labels.formatPower(-1)))
+                .containsExactly("0.00 GBP", "0.0 kWh", "0.0 kW");
     }
 
     @Test
