@@ -9,6 +9,7 @@ import itertools
 import json
 import sys
 import time
+from collections import deque
 from collections.abc import Iterator
 from pathlib import Path
 from queue import Empty, Queue
@@ -23,6 +24,9 @@ order_pb2 = grpc.protos("gridmarket/v1/order.proto")
 gateway_pb2, gateway_grpc = grpc.protos_and_services("gridmarket/v1/gateway.proto")
 routing_pb2, routing_grpc = grpc.protos_and_services("gridmarket/v1/routing.proto")
 
+MAX_BATCH_COMMANDS = 4096
+# A gateway refuses a token's commands beyond 32,768 unanswered ones.
+MAX_UNANSWERED_COMMANDS = 16_384
 RESPONSE_TIMEOUT_SECONDS = 2
 RETRY_DELAY_SECONDS = 0.2
 RETRYABLE_CODES = ("UNAVAILABLE", "RESOURCE_EXHAUSTED", "DEADLINE_EXCEEDED", "CANCELLED")
@@ -47,16 +51,19 @@ class FleetClient:
             self.base_millis = clock.market_millis
         requests: Queue[Any] = Queue()
         sent_commands: list[Any] = []  # Indexed by command number.
+        unsent_commands = deque(self.undecided.values())
+        answered_count = 0
 
-        def send_commands(commands: list[Any]) -> None:
-            if commands:
+        def send_batches() -> None:
+            while unsent_commands and len(sent_commands) - answered_count < MAX_UNANSWERED_COMMANDS:
+                commands = [unsent_commands.popleft() for _ in range(min(len(unsent_commands), MAX_BATCH_COMMANDS))]
                 sent_commands.extend(commands)
                 batch = order_pb2.CommandBatch(base_millis=self.base_millis, commands=commands)
                 requests.put(gateway_pb2.GatewayRequest(commands=batch.SerializeToString()))
 
         requests.put(gateway_pb2.GatewayRequest(event_cursor=self.cursor))
         if self.cursor != "now":  # The events from `now` begin only with the first cursor.
-            send_commands(list(self.undecided.values()))
+            send_batches()
         call = gateway_grpc.GatewayServiceStub(channel).Trade(iter(requests.get, None), metadata=self.metadata)
         try:
             for response in read_with_timeout(call):
@@ -64,12 +71,13 @@ class FleetClient:
                     del self.undecided[sent_commands[number].device_id]
                 outcomes = [(sent_commands[outcome.command_number], outcome) for outcome in response.undecided]
                 time.sleep(max((outcome.retry_after_millis for _, outcome in outcomes), default=0) / 1000)
-                send_commands([command for command, outcome in outcomes if self.handle_undecided(command, outcome)])
+                unsent_commands += [command for command, outcome in outcomes if self.handle_undecided(command, outcome)]
+                answered_count += len(response.command_number_deltas) + len(outcomes)
                 for shard_events in response.events:
                     yield from order_pb2.DeviceEventList.FromString(shard_events.batch.events).events
-                if self.cursor == "now" and response.event_cursor:
-                    send_commands(list(self.undecided.values()))
                 self.cursor = response.event_cursor or self.cursor
+                if self.cursor != "now":
+                    send_batches()
         finally:
             requests.put(None)
 

@@ -21,6 +21,19 @@
       <groupId>org.gridmarket</groupId>
       <artifactId>gridmarket-protocol</artifactId>
     </dependency>
+    <!-- Maven passes no managed version to a consumer, which would get the older Netty that gRPC names. -->
+    <dependency>
+      <groupId>io.netty</groupId>
+      <artifactId>netty-codec-http2</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.netty</groupId>
+      <artifactId>netty-handler-proxy</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.netty</groupId>
+      <artifactId>netty-transport-native-unix-common</artifactId>
+    </dependency>
     <dependency>
       <groupId>io.grpc</groupId>
       <artifactId>grpc-netty</artifactId>
