@@ -13,6 +13,7 @@ import org.gridmarket.cli.demo.DemoDirectory;
 import org.gridmarket.cli.demo.DemoScenario;
 import org.gridmarket.cli.demo.DemoServer;
 import org.gridmarket.cli.demo.FigureTable;
+import org.gridmarket.client.ClientException;
 import org.gridmarket.client.ClusterFile;
 import org.gridmarket.client.Futures;
 import org.gridmarket.client.GridClient;
@@ -116,10 +117,14 @@ final class DemoCommand extends ClusterAction {
             while (endNanos - System.nanoTime() > 0
                     && !stopRequest.await(
                             Math.min(ROW_INTERVAL_NANOS, endNanos - System.nanoTime()), TimeUnit.NANOSECONDS)) {
-                table.printRow(
-                        fleet.getFigures(),
-                        Futures.await(client.getQueries().listMarkets()),
-                        Futures.await(client.getQueries().getQuote(scenario.getIdleDeviceFeederId())));
+                try {
+                    table.printRow(
+                            fleet.getFigures(),
+                            Futures.await(client.getQueries().listMarkets()),
+                            Futures.await(client.getQueries().getQuote(scenario.getIdleDeviceFeederId())));
+                } catch (ClientException exception) {
+                    output.println("No figures: " + exception.getMessage());
+                }
             }
             return fleet.getViolations().listExamples();
         }

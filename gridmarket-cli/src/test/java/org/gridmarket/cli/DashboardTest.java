@@ -10,6 +10,7 @@ import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.LongStream;
 import org.gridmarket.cli.demo.DemoServer;
 import org.gridmarket.client.CommandRequest;
@@ -42,7 +43,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.openqa.selenium.By;
 import org.openqa.selenium.Keys;
+import org.openqa.selenium.WebElement;
+import org.openqa.selenium.interactions.Actions;
 
 /** Uses the dashboard in Chromium, on a cluster with the feeders in one cell and their ancestors in another. */
 @Timeout(180)
@@ -146,6 +150,74 @@ class DashboardTest {
         } finally {
             resetBaseLoad();
         }
+    }
+
+    @Test
+    @Order(Order.DEFAULT + 1)
+    void presentOverloadComesFirstAndTheOthersAreBehindALink() {
+        long startMillis = SCENARIO.getStartMillis();
+        List<String> plannedIds = List.of("north", "north-1", "south");
+        try {
+            for (String marketId : plannedIds) {
+                BaseLoad load = new BaseLoad(startMillis + 8 * HOUR_MILLIS, 900_000);
+                publishZeroLoad(marketId, 48);
+                client.getOperations()
+                        .apply(new Operation.SetBaseLoad(marketId, List.of(load)))
+                        .join();
+            }
+            publishZeroLoad("south-1", 48);
+            client.getOperations()
+                    .apply(new Operation.SetBaseLoad("south-1", List.of(new BaseLoad(startMillis, 101_000))))
+                    .join();
+            openAsOperator();
+
+            browser.waitForText("#alerts .alert:first-child", "south-1 exceeds its import limit by 1 kW");
+            browser.waitForText("#alerts", "1 more overloaded");
+            browser.clickElement("#alerts a[href*='alerts=overloaded']");
+            browser.waitForText(
+                    "#alerts", "gsp exceeds", "north exceeds", "north-1 exceeds", "south exceeds", "Show fewer");
+        } finally {
+            plannedIds.forEach(marketId -> publishZeroLoad(marketId, 48));
+            resetBaseLoad();
+        }
+    }
+
+    @Test
+    void readoutStaysOnThePhoneScreen() {
+        browser.driver()
+                .executeCdpCommand(
+                        "Emulation.setDeviceMetricsOverride",
+                        Map.of("width", 360, "height", 2000, "deviceScaleFactor", 1, "mobile", false));
+        try {
+            openAsOperator();
+            Browser.retryUntilPassing(() -> {
+                WebElement column =
+                        browser.driver().findElement(By.cssSelector("#market .column[href*='T18%3A00'] rect"));
+                new Actions(browser.driver()).moveToElement(column).perform();
+                Object rightEdge = browser.driver()
+                        .executeScript(
+                                "const range = document.createRange(); const readout = document.querySelector('.column:hover .readout');"
+                                        + " range.selectNodeContents(readout.firstElementChild ?? readout); return range.getBoundingClientRect().right");
+                assertThat(((Number) rightEdge).doubleValue()).isBetween(200.0, 360.0);
+            });
+        } finally {
+            browser.driver().executeCdpCommand("Emulation.clearDeviceMetricsOverride", Map.of());
+        }
+    }
+
+    @Test
+    void signsInOnceTheNodeAnswersAgain() {
+        browser.driver().executeCdpCommand("Network.enable", Map.of());
+        browser.driver().executeCdpCommand("Network.setBlockedURLs", Map.of("urls", List.of("*/v1/*")));
+        try {
+            openAsOperator();
+            browser.waitForText("#sign-in-error", "Cannot sign in");
+        } finally {
+            browser.driver().executeCdpCommand("Network.setBlockedURLs", Map.of("urls", List.of()));
+        }
+
+        browser.waitForText("#cluster", "6 of 6 nodes");
+        assertThat(browser.listTexts("#sign-in")).isEmpty();
     }
 
     @Test
@@ -282,6 +354,12 @@ class DashboardTest {
             browser.clickElement("button[value=wind-drop]");
             browser.clickElement("#market .column[href*='T20%3A00'] rect");
             browser.waitForText("#market", "Allowance 40 kW");
+
+            cluster.killNode("node-6");
+            browser.clickElement("button[value=node-failure]");
+            browser.waitForText("#demo-status", "node-6 is down already");
+            cluster.startNode("node-6");
+            cluster.awaitHealthy();
 
             browser.clickElement("button[value=node-failure]");
             browser.waitForText("#cluster", "node-1 down", "5 of 6 nodes");

@@ -2,11 +2,14 @@ package org.gridmarket.cli.demo;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.List;
 import org.eclipse.jetty.http.HttpStatus;
+import org.gridmarket.client.ClientException;
 import org.gridmarket.client.ClusterFile;
 import org.gridmarket.gateway.http.HttpException;
+import org.gridmarket.server.launcher.ClusterException;
 import org.gridmarket.server.launcher.LocalCluster;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -28,15 +31,31 @@ final class NodeFailure implements AutoCloseable {
         nodes = cluster.getClusterFile().nodes();
     }
 
-    /** Starts a failure and describes it. It refuses while the last node recovers, since two are a majority. */
+    /** Starts a failure and describes it. It refuses while any node is down or recovers, since two are a majority. */
     synchronized String startFailure() {
         if (failureThread != null && failureThread.isAlive()) {
             throw new HttpException(HttpStatus.CONFLICT_409, "conflict", "The last failed node has not recovered yet.");
+        }
+        for (ClusterFile.Node node : nodes) {
+            if (!isRunning(node.id())) {
+                throw new HttpException(
+                        HttpStatus.CONFLICT_409,
+                        "conflict",
+                        node.id() + " is down already, and a second failure would stop trading.");
+            }
         }
         String nodeId = nodes.get(failureCount++ % nodes.size()).id();
         failureThread = new Thread(() -> killAndRestart(nodeId), "node-failure");
         failureThread.start();
         return "Killed " + nodeId + ". It restarts after " + outage.toSeconds() + " s.";
+    }
+
+    private boolean isRunning(String nodeId) {
+        try {
+            return cluster.isRunning(nodeId);
+        } catch (IOException exception) {
+            throw new UncheckedIOException(exception);
+        }
     }
 
     private void killAndRestart(String nodeId) {
@@ -47,8 +66,8 @@ final class NodeFailure implements AutoCloseable {
             cluster.awaitHealthy();
         } catch (InterruptedException exception) {
             Thread.currentThread().interrupt();
-        } catch (IOException exception) {
-            LOGGER.error("Cannot kill and restart {}", nodeId, exception);
+        } catch (IOException | ClusterException | ClientException exception) {
+            LOGGER.error("Cannot kill and restart {}: {}", nodeId, exception.getMessage());
         }
     }
 

@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.function.ToLongFunction;
 import org.gridmarket.client.RoutingTable;
 import org.gridmarket.core.network.NodeKind;
+import org.gridmarket.core.view.ChangeStatus;
 import org.gridmarket.core.view.MarketOverview;
 import org.gridmarket.gateway.http.Field;
 import org.gridmarket.gateway.http.Request;
@@ -27,6 +28,7 @@ final class MarketSearch {
     private enum SortKey {
         ID,
         LOADING,
+        OVERLOAD,
         QUEUE,
         PRICE
     }
@@ -142,10 +144,16 @@ final class MarketSearch {
         ToLongFunction<MarketOverview> figure = switch (sortKey) {
             case ID -> market -> 0;
             case LOADING -> MarketOverview::peakLoadingPermille;
+            case OVERLOAD ->
+                market -> {
+                    ChangeStatus.Overload overload = market.changeStatus().overload();
+                    return overload == null ? Long.MIN_VALUE : -overload.slotStartMillis();
+                };
             case QUEUE -> MarketOverview::queuedOrderCount;
             case PRICE -> market -> market.currentSlotOpen() ? market.price() : Long.MIN_VALUE;
         };
         return Comparator.comparingLong(figure)
+                .thenComparingLong(market -> sortKey == SortKey.OVERLOAD ? market.peakLoadingPermille() : 0)
                 .thenComparingLong(market -> queuedWh.getOrDefault(market.node().id(), 0L))
                 .reversed()
                 .thenComparing(market -> market.node().id(), IdOrder::compareIds);

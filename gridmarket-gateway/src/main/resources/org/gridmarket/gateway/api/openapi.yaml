@@ -187,8 +187,8 @@ paths:
           schema: {type: string, enum: [overloaded, missing_forecast, pending, cut_off, root]}
         - name: sort
           in: query
-          description: Ids ascend (default); figures descend.
-          schema: {type: string, enum: [id, loading, queue, price]}
+          description: Ids ascend (default); figures descend. `overload` puts the earliest overload first.
+          schema: {type: string, enum: [id, loading, overload, queue, price]}
         - name: offset
           in: query
           description: The number of matches to skip.

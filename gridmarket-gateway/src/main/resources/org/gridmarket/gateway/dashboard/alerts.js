@@ -1,30 +1,37 @@
 // Failed nodes, unavailable shards, overloaded or cut-off markets and pending changes of limit.
 
 import { getJson, searchMarkets } from "./api.js";
-import { createMarketLink, createNote } from "./components.js";
+import { createMarketLink } from "./components.js";
 import { createElement } from "./dom.js";
 import { formatDateTime, formatNumber, formatPower } from "./format.js";
+import { formatLink, readRoute } from "./route.js";
 
 const MAX_ALERTS_PER_KIND = 4;
+const MAX_EXPANDED_ALERTS = 1000;
 const MAX_LISTED_IDS = 5;
 
 export async function loadAlerts() {
   const [overloaded, cutOff, pending, missingForecast] = await Promise.all(
     ["overloaded", "cut_off", "pending", "missing_forecast"].map((state) =>
-      searchMarkets({ state, sort: "loading", limit: MAX_ALERTS_PER_KIND }),
+      searchMarkets({
+        state,
+        // A present overload comes before any that is planned.
+        sort: state === "overloaded" ? "overload" : "loading",
+        limit: state === readRoute().alerts ? MAX_EXPANDED_ALERTS : MAX_ALERTS_PER_KIND,
+      }),
     ),
   );
   const alerts = [
     ...(await loadClusterAlerts()),
     cutOff.unavailableShardIds.length > 0 && createShardAlert(cutOff),
     ...overloaded.markets.map(createOverloadAlert),
-    createOverflowNote(overloaded, "overloaded"),
+    createOverflowLink(overloaded, "overloaded", "overloaded"),
     ...cutOff.markets.map(createCutOffAlert),
-    createOverflowNote(cutOff, "cut off"),
+    createOverflowLink(cutOff, "cut_off", "cut off"),
     ...pending.markets.map(createPendingAlert),
-    createOverflowNote(pending, "pending"),
+    createOverflowLink(pending, "pending", "pending"),
     ...missingForecast.markets.map(createForecastAlert),
-    createOverflowNote(missingForecast, "without a forecast"),
+    createOverflowLink(missingForecast, "missing_forecast", "without a forecast"),
   ];
   return alerts.some(Boolean)
     ? alerts
@@ -122,11 +129,18 @@ function createPendingAlert({ marketId, change }) {
 }
 
 /**
+ * Returns a link that expands or collapses the alerts of one state.
  * @param {MarketPage} page
  * @param {string} state
+ * @param {string} label
  */
-function createOverflowNote({ matchCount, markets }, state) {
-  return matchCount > markets.length && createNote(`${formatNumber(matchCount - markets.length)} more ${state}`);
+function createOverflowLink({ matchCount, markets }, state, label) {
+  const text = `${formatNumber(matchCount - markets.length)} more ${label}`;
+  if (markets.length <= MAX_ALERTS_PER_KIND) {
+    return matchCount > markets.length && createElement("a", { href: formatLink({ alerts: state }) }, text);
+  }
+  const suffix = matchCount > markets.length ? ` (${text})` : "";
+  return createElement("a", { href: formatLink({ alerts: "" }) }, `Show fewer${suffix}`);
 }
 
 /** @param {(string | number)[]} ids */

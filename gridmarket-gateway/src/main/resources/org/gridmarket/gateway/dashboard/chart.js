@@ -120,7 +120,12 @@ function createColumn({ columns, series, heightPixels, formatValue }, index) {
     "a",
     { class: "column", href, tabindex: -1, "aria-current": selected },
     createSvgElement("rect", { x: `${index * widthPercent}%`, width: `${widthPercent}%`, height: heightPixels }),
-    createSvgElement("text", { class: "readout", x: -44, y: -10 }, [title, ...readings].join(" · ")),
+    // Unlike SVG text, HTML wraps on a narrow screen.
+    createSvgElement(
+      "foreignObject",
+      { class: "readout", x: -44, y: -22, height: heightPixels },
+      createElement("div", {}, [title, ...readings].join(" · ")),
+    ),
     axisLabel && createSvgElement("text", labelPosition, axisLabel),
   );
 }

@@ -15,7 +15,6 @@ const CONSTRAINT_DESCRIPTIONS = {
   limit_price: "The order's limit price",
   no_headroom: "No headroom",
   holdback: "Headroom is held back until nearer the slot",
-  advance_share: "The home has booked its advance share",
   part_slot: "The window covers only part of a scarce slot",
 };
 
@@ -78,7 +77,7 @@ function createOrderSection(explanation) {
             createPanel("Schedule", "kW", createScheduleChart(explanation)),
             createPanel("Current price", "£/MWh", createPriceChart(slots)),
           ),
-          createConstraintTable(slots),
+          createConstraintTable(explanation),
         ];
   return createElement("article", { class: "stack order" }, heading, createOrderFigures(explanation), ...details);
 }
@@ -92,7 +91,7 @@ function createOrderFigures({ order, queuedAheadCount, homeShortfallPercent, lev
     createFigure("Cost in open slots", formatMoney(order.schedule.reduce((sum, fill) => sum + fill.amountGbp, 0))),
     createFigure("Limit price per MWh", formatMoney(order.limitPricePerMwh)),
     order.status !== "filled" && createFigure("Orders ranked ahead", formatNumber(queuedAheadCount)),
-    createFigure(`Home's ${order.side} shortfall`, formatPercent(homeShortfallPercent), "of ended orders"),
+    createFigure(`Home's ${order.side} shortfall`, formatPercent(homeShortfallPercent), "starts at the mean"),
     createFigure(
       `Mean ${order.side} shortfall`,
       formatPercent(levelShortfallPercent),
@@ -117,9 +116,15 @@ function createScheduleChart({ order, slots }) {
 
 /**
  * Returns a row for each run of slots with the same constraint and binding market.
- * @param {ExplainedSlot[]} slots
+ * @param {Explanation} explanation
  */
-function createConstraintTable(slots) {
+function createConstraintTable({ slots, advanceLimitKwh }) {
+  const advanceShare = advanceLimitKwh > 0 ? `at most ${formatNumber(advanceLimitKwh, 1)} kWh` : "nothing";
+  /** @type {Record<string, string>} */
+  const descriptions = {
+    ...CONSTRAINT_DESCRIPTIONS,
+    advance_share: `A shortage is expected, so the order may book ${advanceShare} until nearer the slot`,
+  };
   const rows = slots
     .filter(
       (slot, index) =>
@@ -127,7 +132,7 @@ function createConstraintTable(slots) {
     )
     .map((slot) => [
       formatDateTime(slot.start),
-      CONSTRAINT_DESCRIPTIONS[slot.constraint] ?? formatLabel(slot.constraint),
+      descriptions[slot.constraint] ?? formatLabel(slot.constraint),
       slot.bindingMarketId ? createMarketLink(slot.bindingMarketId) : "–",
     ]);
   return createTable(["From", "What prevents more power", "Congested at"], rows);

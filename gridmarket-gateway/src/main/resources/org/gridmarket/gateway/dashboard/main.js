@@ -8,7 +8,7 @@ import { loadHome } from "./home.js";
 import { initializeLimitDialog } from "./limit-dialog.js";
 import { loadMarket, loadMembers } from "./market.js";
 import { loadClock, loadCluster, loadCongestion, loadSupplyPoints, loadTotals } from "./overview.js";
-import { startPolling } from "./polling.js";
+import { startPolling, waitForNextPoll } from "./polling.js";
 import { extractToken, formatLink, readRoute } from "./route.js";
 import { initializeSearch, listAllMarkets, loadTree } from "./tree.js";
 
@@ -25,20 +25,41 @@ function signOut() {
 
 /** @param {string} errorMessage */
 function showSignIn(errorMessage) {
-  getElement("sign-in").hidden = false;
   getElement("sign-in-error").textContent = errorMessage;
-  getElement("sign-in").addEventListener("submit", () => signIn(getInput("token").value));
-  getInput("token").focus();
+  if (getElement("sign-in").hidden) {
+    getElement("sign-in").hidden = false;
+    getElement("sign-in").addEventListener("submit", () => signIn(getInput("token").value));
+    getInput("token").focus();
+  }
+}
+
+/**
+ * Retries while the node cannot check the stored token, as after a restart without a majority.
+ * @returns {Promise<Caller>}
+ */
+async function waitForCaller() {
+  while (true) {
+    try {
+      return await getJson("/v1/caller");
+    } catch (error) {
+      if (hasStatus(error, 401)) {
+        throw error;
+      }
+      showSignIn(`Cannot sign in yet, and retrying: ${describeError(error)}`);
+      await waitForNextPoll();
+    }
+  }
 }
 
 async function showDashboard() {
-  /** @type {Caller} */
-  const caller = await getJson("/v1/caller");
+  const caller = await waitForCaller();
   if (caller.role === "aggregator") {
     deleteToken();
     throw new Error(`token '${caller.name}' is limited to its own devices`);
   }
-  await Promise.all([initializeDemo(caller), selectOnlyRoot()]);
+  // Neither is needed to show the panels, which report their own failures.
+  await Promise.allSettled([initializeDemo(caller), selectOnlyRoot()]);
+  getElement("sign-in").hidden = true;
   getElement("dashboard").hidden = false;
   getElement("caller").textContent = caller.role === "operator" ? caller.name : `${caller.name} (read-only)`;
   getElement("sign-out").addEventListener("click", signOut);

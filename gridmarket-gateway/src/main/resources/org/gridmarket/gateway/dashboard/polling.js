@@ -39,6 +39,6 @@ export async function startPolling(elementId, loadContent) {
 }
 
 /** A hidden tab gets no animation frames, so it sends no requests. */
-function waitForNextPoll() {
+export function waitForNextPoll() {
   return new Promise((resolve) => setTimeout(() => requestAnimationFrame(resolve), INTERVAL_MILLIS));
 }

@@ -9,6 +9,7 @@ const DEFAULT_ROUTE = {
   search: "",
   treeOffset: "",
   deviceOffset: "",
+  alerts: "",
 };
 
 /** @typedef {typeof DEFAULT_ROUTE} Route */

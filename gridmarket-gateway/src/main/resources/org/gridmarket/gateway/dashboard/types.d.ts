@@ -132,6 +132,7 @@ interface Explanation {
   queuedAheadCount: number;
   homeShortfallPercent: number;
   levelShortfallPercent: number;
+  advanceLimitKwh: number;
   slots: ExplainedSlot[];
 }
 
