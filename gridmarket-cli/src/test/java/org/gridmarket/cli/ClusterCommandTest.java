@@ -66,10 +66,13 @@ class ClusterCommandTest {
         process.onExit().get();
         assertThat(runCommand(1, "cluster", "status", "--data-directory", data)).contains("node-1 is unreachable");
         assertThat(placeOrder(cluster, 1, "ev-1", DEADLINE)).isEqualTo(decision);
+        assertThat(runCommand(1, "cluster", "wait-ready", "--data-directory", data, "--timeout-seconds=1"))
+                .contains("not ready after 1 s", "node-1 is unreachable");
 
         MoreFiles.deleteDirectoryContents(Path.of(node.dataDirectory()), RecursiveDeleteOption.ALLOW_INSECURE);
         Process restarted = startProcess(node.command());
-        waitUntil(() -> readProcessOutput().contains("node-1 serves"));
+        runCommand(0, "cluster", "wait-ready", "--data-directory", data);
+        assertThat(readProcessOutput()).contains("node-1 serves");
         assertThat(startCluster(0, 3)).contains("Resuming");
         assertThat(readClusterFile().nodes().get(0).pid()).isEqualTo(restarted.pid());
         assertThat(placeOrder(cluster, 0, "ev-1", DEADLINE)).isEqualTo(decision);

@@ -30,6 +30,8 @@ public final class AdmissionLimit {
     private long previousUpdateNanos;
 
     /**
+     * Recomputes the limit, several times a second.
+     *
      * @param leaderNanos the cost of the entries that the leader has applied
      * @param followerNanos the cost of those that the follower has applied too
      */

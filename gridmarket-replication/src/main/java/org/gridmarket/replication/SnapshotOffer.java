@@ -49,7 +49,7 @@ final class SnapshotOffer {
     }
 
     private void requestNewerSnapshot(SnapshotInquiry inquiry, ProbeReport.Builder report) {
-        driver.requestSnapshot(false);
+        driver.requestSnapshot(inquiry.getUrgent());
         report.setSnapshotPending(true);
     }
 

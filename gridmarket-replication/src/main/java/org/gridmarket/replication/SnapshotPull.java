@@ -67,6 +67,7 @@ final class SnapshotPull {
         SnapshotInquiry inquiry = SnapshotInquiry.newBuilder()
                 .setOwnIndex(ownIndex)
                 .setSufficientIndex(sufficientIndex)
+                .setUrgent(isUrgent)
                 .setSenderId(context.transport().getNodeId())
                 .build();
         long startNanos = System.nanoTime();

@@ -40,6 +40,7 @@ import picocli.CommandLine.Option;
             ClusterCommand.Start.class,
             ClusterCommand.Stop.class,
             ClusterCommand.Status.class,
+            WaitReadyCommand.class,
             MoveCommands.Move.class,
             MoveCommands.Rebalance.class,
             ClusterCommand.Init.class,

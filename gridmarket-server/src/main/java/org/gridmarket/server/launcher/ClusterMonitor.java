@@ -33,16 +33,22 @@ import org.slf4j.LoggerFactory;
 public final class ClusterMonitor {
     private static final Logger LOGGER = LoggerFactory.getLogger(ClusterMonitor.class);
     private static final Duration REPORT_INTERVAL = Duration.ofSeconds(20);
-    private static final Duration TIMEOUT = Duration.ofMinutes(5);
+    private static final Duration DEFAULT_TIMEOUT = Duration.ofMinutes(5);
     private static final long POLL_INTERVAL_MILLIS = 100;
     private static final long CALL_POLL_INTERVAL_MILLIS = 10;
     private static final int MAX_REPORTED_PROBLEMS = 10;
 
     private final GridClient client;
     private final Runnable failureCheck;
+    private final Duration timeout;
 
     /** Creates a monitor that calls {@code failureCheck} while it waits. An exception from it ends the wait. */
     public ClusterMonitor(GridClient client, Runnable failureCheck) {
+        this(client, failureCheck, DEFAULT_TIMEOUT);
+    }
+
+    public ClusterMonitor(GridClient client, Runnable failureCheck, Duration timeout) {
+        this.timeout = timeout;
         this.client = client;
         this.failureCheck = failureCheck;
     }
@@ -164,7 +170,7 @@ public final class ClusterMonitor {
 
     private <T> T pollUntilNoProblems(Supplier<CompletableFuture<T>> query, Function<T, List<String>> check)
             throws InterruptedException {
-        long deadlineNanos = System.nanoTime() + TIMEOUT.toNanos();
+        long deadlineNanos = System.nanoTime() + timeout.toNanos();
         long lastReportNanos = System.nanoTime();
         List<String> problems;
         do {
@@ -187,7 +193,7 @@ public final class ClusterMonitor {
             Thread.sleep(POLL_INTERVAL_MILLIS);
         } while (System.nanoTime() - deadlineNanos < 0);
         throw new ClusterException(
-                "the cluster is not ready after " + TIMEOUT.toSeconds() + " s: " + joinProblems(problems));
+                "the cluster is not ready after " + timeout.toSeconds() + " s: " + joinProblems(problems));
     }
 
     private static String joinProblems(List<String> problems) {
