@@ -1,6 +1,7 @@
 package org.gridmarket.control;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -29,6 +30,7 @@ public final class ControlCache implements AutoCloseable {
     private static final Duration CONFIRMATION_VALIDITY = Duration.ofSeconds(30);
 
     private final ControlStateWriter writer;
+    private final Path lostStateFile;
     private final ControlView seedView;
     private final Set<Waiter> waiters = ConcurrentHashMap.newKeySet();
     private volatile Content content;
@@ -53,13 +55,20 @@ public final class ControlCache implements AutoCloseable {
             LOGGER.warn("The control state will be fetched from a peer: {}", exception.toString());
         }
         content = new Content(new ControlView(state), List.of());
+        lostStateFile = file.resolveSibling(file.getFileName() + ".before-recovery");
+        try {
+            viewBeforeRecovery =
+                    Files.exists(lostStateFile) ? new ControlView(ControlStateFile.readState(lostStateFile)) : null;
+        } catch (IOException exception) {
+            LOGGER.warn("Ignoring the control state from before the last recovery: {}", exception.toString());
+        }
     }
 
     public ControlView getView() {
         return content.view();
     }
 
-    /** Returns the view that a forced recovery of the control shard has replaced since this node started. */
+    /** Returns the view that a forced recovery of the control shard has replaced on this node. It survives a restart. */
     @Nullable
     ControlView findViewBeforeRecovery() {
         return viewBeforeRecovery;
@@ -102,7 +111,7 @@ public final class ControlCache implements AutoCloseable {
         if (update.getState().getVersion() > view.getVersion()) {
             view = new ControlView(update.getState());
             if (populated && view.getRecoveryCount() > getView().getRecoveryCount()) {
-                viewBeforeRecovery = getView();
+                keepLostView(getView());
             }
             changes.clear();
         }
@@ -120,6 +129,22 @@ public final class ControlCache implements AutoCloseable {
                 view, List.copyOf(changes.subList(Math.max(0, changes.size() - MAX_RECENT_CHANGES), changes.size())));
         populated = true;
         waiters.forEach(this::completeIfNewer);
+    }
+
+    /** An earlier lost view stays if it has changes of nodes that the recovery before this one had not repeated yet. */
+    private void keepLostView(ControlView lostView) {
+        ControlView earlier = viewBeforeRecovery;
+        if (earlier != null
+                && MembershipChanges.getMembershipVersion(earlier.getState())
+                        > MembershipChanges.getMembershipVersion(lostView.getState())) {
+            return;
+        }
+        viewBeforeRecovery = lostView;
+        try {
+            ControlStateFile.writeState(lostStateFile, lostView.getState());
+        } catch (IOException exception) {
+            LOGGER.error("Cannot store the control state from before the recovery in {}", lostStateFile, exception);
+        }
     }
 
     /** Returns what a node with {@code knownVersion} lacks. */

@@ -5,6 +5,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import org.gridmarket.protocol.control.ControlChange;
 import org.gridmarket.protocol.control.ControlState;
+import org.gridmarket.protocol.control.ControlUpdate;
 import org.gridmarket.protocol.control.RecoveryStart;
 import org.gridmarket.replication.ReplicaDirectories;
 
@@ -19,17 +20,25 @@ public record ControlDirectory(Path path) {
         ControlStateFile.writeState(prepareCacheFile(), initialState);
     }
 
-    /** Makes a stopped node the only member of the control shard. Its cache refuses the earlier tokens even before the log is applied. */
-    public void forceRecovery(RecoveryStart recovery) throws IOException {
+    /**
+     * Makes a stopped node the only member of the control shard. Its cache at once outranks the caches of the earlier epochs, so from its
+     * start it neither accepts an earlier token nor adopts a peer's state.
+     */
+    public void forceRecovery(ControlState initialState, RecoveryStart recovery) throws IOException {
         ReplicaDirectories.forceRecovery(
                 getLogDirectory(),
                 recovery.getEpoch(),
                 ControlReplica.encodeEntry(
                         ControlChange.newBuilder().setRecovery(recovery).build()));
-        Path cacheFile = prepareCacheFile();
-        if (Files.exists(cacheFile)) {
-            ControlStateFile.writeState(
-                    cacheFile, TokenRecovery.beginRecovery(ControlStateFile.readState(cacheFile), recovery));
+        try (ControlCache cache = openCache(initialState)) {
+            if (cache.isPopulated()) {
+                ControlState state = TokenRecovery.beginRecovery(cache.getView().getState(), recovery);
+                long version = ControlReplica.computeFirstVersion(initialState, recovery.getEpoch()) - 1;
+
+                cache.applyUpdate(ControlUpdate.newBuilder()
+                        .setState(ControlReplica.skipVersions(state, version))
+                        .build());
+            }
         }
     }
 

@@ -8,13 +8,13 @@ import org.gridmarket.control.placement.CellLayout;
 import org.gridmarket.protocol.control.ControlChange;
 import org.gridmarket.protocol.control.ControlState;
 import org.gridmarket.protocol.control.ControlUpdate;
-import org.gridmarket.replication.ReplicaDirectories;
 import org.gridmarket.replication.ReplicatedLog;
 import org.gridmarket.replication.ReplicationException;
 import org.gridmarket.replication.ReplicationHost;
 import org.gridmarket.replication.SnapshotSource;
 import org.gridmarket.replication.SnapshotTask;
 import org.gridmarket.replication.StateMachine;
+import org.gridmarket.replication.storage.RecoveryEpochs;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,6 +50,20 @@ final class ControlReplica {
                 .put((byte) ENTRY_FORMAT_VERSION)
                 .put(change.toByteArray())
                 .flip();
+    }
+
+    /** Returns the first version of {@code epoch}, which exceeds every version of the earlier epochs. */
+    static long computeFirstVersion(ControlState initialState, int epoch) {
+        return initialState.getVersion() + ((long) epoch << Integer.SIZE);
+    }
+
+    /** Returns {@code state} with {@code version}. It records from which version on the changes of nodes may be lost. */
+    static ControlState skipVersions(ControlState state, long version) {
+
+        return state.toBuilder()
+                .setVersion(version)
+                .setRecoveredMembershipVersion(MembershipChanges.getMembershipVersion(state))
+                .build();
     }
 
     private static final class Machine implements StateMachine<CompletableFuture<Void>> {
@@ -95,13 +109,9 @@ final class ControlReplica {
 
         /** After a forced recovery, other nodes may have cached versions that this log has lost. */
         private void skipLostVersions(long term) {
-            long firstVersion =
-                    initialState.getVersion() + ((long) ReplicaDirectories.countRecoveries(term) << Integer.SIZE);
+            long firstVersion = computeFirstVersion(initialState, RecoveryEpochs.getEpoch(term));
             if (view.getVersion() < firstVersion) {
-                view = new ControlView(view.getState().toBuilder()
-                        .setVersion(firstVersion)
-                        .setRecoveredMembershipVersion(view.getVersion())
-                        .build());
+                view = new ControlView(skipVersions(view.getState(), firstVersion));
                 publishUpdate(ControlUpdate.newBuilder().setState(view.getState()));
             }
         }

@@ -6,14 +6,18 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Supplier;
 import org.gridmarket.control.placement.CellLayout;
 import org.gridmarket.files.DurableFiles;
+import org.gridmarket.protocol.control.ReplicaReport;
 import org.gridmarket.protocol.control.ShardAssignment;
 import org.gridmarket.replication.ReplicaDirectories;
 import org.gridmarket.replication.ReplicatedLog;
+import org.gridmarket.replication.storage.RecoveryEpochs;
+import org.gridmarket.replication.storage.ReplicaStorage;
 import org.gridmarket.shard.ShardDirectory;
 import org.gridmarket.shard.ShardHost;
 import org.jspecify.annotations.Nullable;
@@ -72,13 +76,15 @@ final class LocalReplicas {
     void deleteRetiredReplicas(ControlView view, ControlPeers peers) throws IOException {
         for (int shardId : listStoredShardIds()) {
             List<String> replicaIds = view.getReplicaNodeIds(shardId);
-            boolean retired = !replicaIds.contains(nodeId)
-                    && replicaIds.stream()
+            Optional<ReplicaReport> leader = replicaIds.contains(nodeId)
+                    ? Optional.empty()
+                    : replicaIds.stream()
                             .flatMap(id -> StatusReports.findReplica(peers.fetchStatus(id), shardId).stream())
-                            .anyMatch(report -> report.getLeader()
-                                    && Set.copyOf(report.getMemberNodeIdsList()).equals(Set.copyOf(replicaIds)));
-            if (retired) {
-                deleteReplica(shardId);
+                            .filter(report -> report.getLeader()
+                                    && Set.copyOf(report.getMemberNodeIdsList()).equals(Set.copyOf(replicaIds)))
+                            .findAny();
+            if (leader.isPresent()) {
+                removeReplica(shardId, RecoveryEpochs.getEpoch(leader.get().getTerm()));
             }
         }
     }
@@ -102,18 +108,30 @@ final class LocalReplicas {
         return shardIds;
     }
 
-    private void deleteReplica(int shardId) throws IOException {
-        LOGGER.info("Deleting the replica of shard {}, which another node has taken over", shardId);
+    /** A log of another epoch than {@code groupEpoch}, or a quarantined one, may have entries that the group lacks, so it is kept. */
+    private void removeReplica(int shardId, int groupEpoch) throws IOException {
         Path directory = getShardDirectory(shardId).path();
+        Path logDirectory = getShardDirectory(shardId).getLogDirectory();
         shardHost.stopReplica(shardId);
         if (shardId == CellLayout.CONTROL_SHARD_ID) {
             directory = controlDirectory.getLogDirectory();
+            logDirectory = directory;
             ControlReplica replica = controlReplica;
             controlReplica = null;
             if (replica != null) {
                 replica.getLog().close();
             }
         }
+        if (ReplicaDirectories.mayHaveOwnEntries(logDirectory, groupEpoch)) {
+            Path quarantine =
+                    ReplicaStorage.moveToQuarantine(directory, DurableFiles.getParent(controlDirectory.path()));
+            LOGGER.warn(
+                    "The retired replica of shard {} may have entries that its group lacks, and is kept in {}",
+                    shardId,
+                    quarantine);
+            return;
+        }
+        LOGGER.info("Deleting the replica of shard {}, which another node has taken over", shardId);
         // The rename keeps a crash from leaving part of a replica.
         Path trashDirectory = controlDirectory.path().resolveSibling("deleted");
         DurableFiles.deleteRecursively(trashDirectory);

@@ -4,7 +4,6 @@ import com.google.common.net.InternetDomainName;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -17,6 +16,7 @@ import org.gridmarket.core.config.MarketParameters;
 import org.gridmarket.core.market.MarketShard;
 import org.gridmarket.protocol.control.AddNodesRequest;
 import org.gridmarket.protocol.control.ControlChange;
+import org.gridmarket.protocol.control.ControlState;
 import org.gridmarket.protocol.control.DiskState;
 import org.gridmarket.protocol.control.MarketAssignment;
 import org.gridmarket.protocol.control.Member;
@@ -67,19 +67,19 @@ public final class MembershipChanges {
 
     /**
      * Repeats the additions, replacements and removals of nodes that a recovery of the control shard has lost, because the other
-     * cells' Raft groups have executed them. In the recovered cell only removed nodes are replaced. Such a node retires
+     * cells' Raft groups have executed them, and a drained node must not get its replicas back. A removed node of the recovered cell retires
      * before it is removed, because it may be the survivor or have rejoined.
      *
      * @param lostView the view that a node had before the recovery
      */
     static ControlChange restoreMembership(ControlView view, ControlView lostView) {
         long recoveredVersion = view.getState().getRecoveredMembershipVersion();
-        if (recoveredVersion == 0 || lostView.getVersion() <= recoveredVersion) {
+        long lostVersion = getMembershipVersion(lostView.getState());
+        if (recoveredVersion == 0 || lostVersion <= recoveredVersion) {
             return ControlChanges.NONE;
         }
 
-        ControlChange.Builder change =
-                ControlChanges.startChange(view).setRecoveredMembershipVersion(lostView.getVersion());
+        ControlChange.Builder change = ControlChanges.startChange(view).setRecoveredMembershipVersion(lostVersion);
         List<String> recoveredNodeIds = view.getReplicaNodeIds(CellLayout.CONTROL_SHARD_ID);
         List<String> removedIds = lostView.getState().getRemovedMemberIdsList();
         for (ShardAssignment lost : lostView.getState().getShardsList()) {
@@ -89,7 +89,13 @@ public final class MembershipChanges {
             } else if (Collections.disjoint(shard.getReplicaNodeIdsList(), recoveredNodeIds)) {
                 change.addShards(assignNodes(shard, listTargetIds(lost), lost.getRetiringNodeIdsList()));
             } else {
-                change.addShards(replaceRemovedNodes(shard, lost, removedIds));
+                List<String> targetIds = listTargetIds(lost);
+                change.addShards(assignNodes(
+                        shard,
+                        targetIds,
+                        shard.getReplicaNodeIdsList().stream()
+                                .filter(id -> !targetIds.contains(id))
+                                .toList()));
             }
         }
         for (String nodeId : removedIds) {
@@ -102,21 +108,9 @@ public final class MembershipChanges {
         return change.addAllMembers(lostView.getState().getMembersList()).build();
     }
 
-    /** Takes the successors from {@code lost} in the order of their ids, so that every shard of a cell gets the same nodes. */
-    private static ShardAssignment replaceRemovedNodes(
-            ShardAssignment shard, ShardAssignment lost, List<String> removedIds) {
-        List<String> targetIds = listTargetIds(shard);
-        Iterator<String> successorIds = listTargetIds(lost).stream()
-                .filter(id -> !targetIds.contains(id))
-                .sorted()
-                .iterator();
-        ShardAssignment replaced = shard;
-        for (String nodeId : removedIds) {
-            if (targetIds.contains(nodeId)) {
-                replaced = replaceReplica(replaced, nodeId, successorIds.next());
-            }
-        }
-        return replaced;
+    /** Returns the version up to which {@code state} includes all changes of nodes. A recovery raises the version, but not this. */
+    static long getMembershipVersion(ControlState state) {
+        return state.getRecoveredMembershipVersion() == 0 ? state.getVersion() : state.getRecoveredMembershipVersion();
     }
 
     /** Returns whether {@code change} adds a node, begins to replace one or removes one. */

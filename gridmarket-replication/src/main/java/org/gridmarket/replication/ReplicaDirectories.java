@@ -95,6 +95,17 @@ public final class ReplicaDirectories {
         }
     }
 
+    /** Returns whether a stopped replica has a quarantined or damaged log, or one of another epoch than {@code groupEpoch}. */
+    public static boolean mayHaveOwnEntries(Path directory, int groupEpoch) throws IOException {
+        try {
+            return ReplicaStorage.hasQuarantine(directory)
+                    || (readLastIndex(directory) > 0
+                            && findRecoveryCount(directory).orElseThrow() != groupEpoch);
+        } catch (CorruptDataException exception) {
+            return true;
+        }
+    }
+
     /** Returns the index of the replica's last entry, or 0 if {@code directory} holds no replica. */
     public static long readLastIndex(Path directory) throws IOException {
         if (!hasReplica(directory)) {

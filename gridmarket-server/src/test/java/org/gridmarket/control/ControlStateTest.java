@@ -103,6 +103,24 @@ class ControlStateTest {
     }
 
     @Test
+    void viewThatARecoveryReplacedSurvivesARestartAndASecondRecovery() {
+        ControlState lost;
+        try (ControlCache cache = openCache("cache")) {
+            addToken(cache, "lost");
+            lost = cache.getView().getState();
+
+            for (int epoch = 1; epoch <= 2; epoch++) {
+                long version = ControlReplica.computeFirstVersion(INITIAL.getState(), epoch);
+                cache.applyUpdate(ControlUpdate.newBuilder()
+                        .setState(ControlReplica.skipVersions(INITIAL.getState(), version))
+                        .build());
+            }
+        }
+
+        assertThat(openCache("cache").findViewBeforeRecovery().getState()).isEqualTo(lost);
+    }
+
+    @Test
     void aDamagedCacheFileCountsAsMissing() throws IOException {
         try (ControlCache cache = openCache("cache")) {
             addToken(cache, "first");

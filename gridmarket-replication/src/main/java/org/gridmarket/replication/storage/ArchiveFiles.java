@@ -39,10 +39,10 @@ final class ArchiveFiles {
 
     private ArchiveFiles() {}
 
-    static void writeRecords(Path file, SegmentedLog log, long firstIndex, long lastIndex) throws IOException {
-        try (OutputStream fileOutput = DirectFiles.createFile(file);
-                DataOutputStream output = new DataOutputStream(
-                        new BufferedOutputStream(new ZstdOutputStreamNoFinalizer(fileOutput, COMPRESSION_LEVEL)))) {
+    static void writeRecords(OutputStream fileOutput, SegmentedLog log, long firstIndex, long lastIndex)
+            throws IOException {
+        try (DataOutputStream output = new DataOutputStream(
+                new BufferedOutputStream(new ZstdOutputStreamNoFinalizer(fileOutput, COMPRESSION_LEVEL)))) {
             output.write(FileFormat.encodeBlock(new byte[0]));
             BlockWriter writer = new BlockWriter(output, lastIndex);
             log.forEachRecord(firstIndex, lastIndex, writer);

@@ -67,18 +67,25 @@ public record ReplicaStorage(VoteFile vote, SnapshotStore snapshots, SegmentedLo
     /** Atomically empties a closed storage. Its files move to a new, numbered directory in {@code quarantine/}, which only an operator deletes. */
     public static void quarantineData(Path directory) throws IOException {
         if (Files.exists(directory.resolve(CURRENT))) {
-            Path quarantine = getQuarantineDirectory(directory);
-            DurableFiles.createDirectories(quarantine);
-            int number = 1;
-            while (Files.exists(quarantine.resolve(Integer.toString(number)))) {
-                number++;
-            }
-            DurableFiles.moveAtomically(directory.resolve(CURRENT), quarantine.resolve(Integer.toString(number)));
+            moveToQuarantine(directory.resolve(CURRENT), directory);
         }
     }
 
-    public static Path getQuarantineDirectory(Path directory) {
-        return directory.resolve(QUARANTINE);
+    /** Atomically moves {@code source} to {@code parent/quarantine/N}, for the lowest unused N, and returns that path. */
+    public static Path moveToQuarantine(Path source, Path parent) throws IOException {
+        Path quarantine = parent.resolve(QUARANTINE);
+        DurableFiles.createDirectories(quarantine);
+        int number = 1;
+        while (Files.exists(quarantine.resolve(Integer.toString(number)))) {
+            number++;
+        }
+        Path target = quarantine.resolve(Integer.toString(number));
+        DurableFiles.moveAtomically(source, target);
+        return target;
+    }
+
+    public static boolean hasQuarantine(Path directory) {
+        return Files.exists(directory.resolve(QUARANTINE));
     }
 
     private static ReplicaStorage load(Path directory, long segmentBytes, boolean writable) throws IOException {

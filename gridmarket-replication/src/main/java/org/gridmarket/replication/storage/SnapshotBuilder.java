@@ -1,6 +1,7 @@
 package org.gridmarket.replication.storage;
 
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -10,6 +11,9 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.zip.CRC32C;
+import java.util.zip.CheckedOutputStream;
+import java.util.zip.Checksum;
 import org.gridmarket.files.DurableFiles;
 import org.gridmarket.replication.proto.GroupMembership;
 import org.gridmarket.replication.proto.SnapshotFile;
@@ -24,6 +28,7 @@ public final class SnapshotBuilder {
     private final StoredSnapshot staged;
     private final Map<String, SnapshotFile> previousAppendOnlyFiles = new HashMap<>();
     private final List<SnapshotFile> files = new ArrayList<>();
+    private final Map<Path, Checksum> writtenChecksums = new HashMap<>();
 
     public SnapshotBuilder(
             ReplicaStorage storage, LogPosition position, GroupMembership membership, RetentionPolicy policy)
@@ -50,6 +55,17 @@ public final class SnapshotBuilder {
     /** Returns the directory for the state machine's files. */
     public Path getDirectory() {
         return staged.getStateDirectory(index);
+    }
+
+    /** Creates a state file. The commit fails if the disk returns other bytes than the stream received. */
+    public OutputStream createStateFile(String name) throws IOException {
+        return createCheckedFile(getDirectory().resolve(name));
+    }
+
+    private OutputStream createCheckedFile(Path path) throws IOException {
+        Checksum checksum = new CRC32C();
+        writtenChecksums.put(path, checksum);
+        return new CheckedOutputStream(DirectFiles.createFile(path), checksum);
     }
 
     /** Returns the state files of the oldest kept snapshot, or null if the archive starts at entry 1. */
@@ -111,7 +127,9 @@ public final class SnapshotBuilder {
 
         long firstIndex = previous.manifest().getIndex() + 1;
         Path path = staged.directory().resolve(LogFiles.formatIndex(firstIndex) + ArchiveFiles.SUFFIX);
-        ArchiveFiles.writeRecords(path, storage.log(), firstIndex, index);
+        try (OutputStream output = createCheckedFile(path)) {
+            ArchiveFiles.writeRecords(output, storage.log(), firstIndex, index);
+        }
         SnapshotFile file = syncFile(SnapshotFile.Kind.ARCHIVE, path, Files.size(path));
         DurableFiles.moveAtomically(path, staged.getPath(file));
         return file;
@@ -136,12 +154,17 @@ public final class SnapshotBuilder {
     /** Fsyncs a file and returns its manifest entry. */
     private SnapshotFile syncFile(SnapshotFile.Kind kind, Path path, long lengthBytes) throws IOException {
         DurableFiles.syncPath(path);
+        int checksum = DirectFiles.computeChecksum(path, lengthBytes);
+        Checksum written = writtenChecksums.get(path);
+        if (written != null && (int) written.getValue() != checksum) {
+            throw new IOException(path + " was damaged after it was written");
+        }
         return SnapshotFile.newBuilder()
                 .setKind(kind)
                 .setSnapshotIndex(index)
                 .setName(path.getFileName().toString())
                 .setLengthBytes(lengthBytes)
-                .setCrc32C(DirectFiles.computeChecksum(path, lengthBytes))
+                .setCrc32C(checksum)
                 .build();
     }
 }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -38,6 +39,24 @@ class SnapshotStoreTest {
 
             assertThat(importSnapshot(third, target, 3)).containsExactly("state", "0000000000000000003.log.zst");
             assertThat(listRetainedIndexes(target)).containsExactly(1L, 2L, 3L);
+        }
+    }
+
+    @Test
+    void stateFileThatIsDamagedBeforeItsChecksumIsNotCommitted() throws IOException {
+        try (ReplicaStorage storage = openStorage("a")) {
+            LogPosition position = new LogPosition(1, 1);
+            storage.log().appendRecords(List.of(new LogRecord(position, false, ByteBuffer.allocate(10))));
+            SnapshotBuilder builder = new SnapshotBuilder(
+                    storage, position, GroupMembership.getDefaultInstance(), new RetentionPolicy(RETENTION, 0, 0));
+            try (OutputStream output = builder.createStateFile("state")) {
+                output.write(new byte[] {1, 2, 3});
+            }
+
+            Files.write(builder.getDirectory().resolve("state"), new byte[] {1, 0, 3});
+
+            assertThatThrownBy(builder::commitSnapshot).hasMessageContaining("was damaged");
+            assertThat(storage.snapshots().getLatest()).isNull();
         }
     }
 

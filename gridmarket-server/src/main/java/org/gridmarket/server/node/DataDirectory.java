@@ -138,10 +138,12 @@ public final class DataDirectory {
                 .setRole(TokenScope.Role.OPERATOR)
                 .build();
         getControlDirectory()
-                .forceRecovery(RecoveryStart.newBuilder()
-                        .setEpoch(epoch)
-                        .setOperatorToken(Tokens.createToken(scope, secret))
-                        .build());
+                .forceRecovery(
+                        bundle.initialState(),
+                        RecoveryStart.newBuilder()
+                                .setEpoch(epoch)
+                                .setOperatorToken(Tokens.createToken(scope, secret))
+                                .build());
         return secret;
     }
 

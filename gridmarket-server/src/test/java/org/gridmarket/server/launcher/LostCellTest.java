@@ -22,6 +22,7 @@ import org.gridmarket.protocol.control.ControlState;
 import org.gridmarket.protocol.control.RebalancingGrpc;
 import org.gridmarket.protocol.control.StartMoveRequest;
 import org.gridmarket.server.node.NodeBundle;
+import org.gridmarket.shard.ShardDirectory;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -142,6 +143,61 @@ class LostCellTest {
             assertThat(state.getMembersList()).isEqualTo(expected.getMembersList());
             assertThat(state.getRemovedMemberIdsList()).containsExactly("node-3");
             TestClusters.assertDecided(TestClusters.placeOrder(client, "ev-1", "north-1", "after"));
+        }
+    }
+
+    @Test
+    void recoveryThatMissedADrainInItsOwnCellRepeatsThatDrain(@TempDir Path directory) throws Exception {
+        try (LocalCluster cluster = InProcessCluster.start(directory, 4, TestClusters.SCENARIO, TestClusters.CLOCK);
+                GridClient client = GridClient.create(cluster.getClusterFile())) {
+            ClusterMaintenance maintenance = new ClusterMaintenance(client);
+            maintenance.setReplacementDelay(0);
+            Path survivorDisk = directory.resolve("nodes/node-1/data");
+            cluster.stopNode("node-1");
+            copyDirectory(survivorDisk, directory.resolve("old-disk"));
+            cluster.startNode("node-1");
+            maintenance.drainNode("node-3");
+            ControlState expected = maintenance.readState();
+            for (String nodeId : List.of("node-1", "node-2", "node-4")) {
+                cluster.stopNode(nodeId);
+                DurableFiles.deleteRecursively(directory.resolve("nodes/" + nodeId + "/data"));
+            }
+            Files.move(directory.resolve("old-disk"), survivorDisk);
+
+            TestClusters.forceRecovery(directory);
+            startNodes(cluster, List.of("node-1", "node-2", "node-4"));
+            TestClusters.confirmRecovery(cluster);
+
+            awaitCondition()
+                    .untilAsserted(() ->
+                            assertThat(maintenance.readState().getShardsList()).isEqualTo(expected.getShardsList()));
+            cluster.awaitHealthy();
+        }
+    }
+
+    @Test
+    void replacedPeerKeepsTheLogThatARecoveryAbandoned(@TempDir Path directory) throws Exception {
+        try (LocalCluster cluster = InProcessCluster.start(directory, 4, TestClusters.SCENARIO, TestClusters.CLOCK);
+                GridClient client = GridClient.create(cluster.getClusterFile())) {
+            ClusterMaintenance maintenance = new ClusterMaintenance(client);
+            maintenance.setReplacementDelay(0);
+            cluster.stopNode("node-1");
+            TestClusters.assertDecided(TestClusters.placeOrder(client, "ev-1", "north-1", "lost"));
+            cluster.stopNode("node-2");
+            cluster.stopNode("node-3");
+            DurableFiles.deleteRecursively(directory.resolve("nodes/node-2/data"));
+            TestClusters.forceRecovery(directory);
+            startNodes(cluster, List.of("node-1", "node-2"));
+            TestClusters.confirmRecovery(cluster);
+            maintenance.drainNode("node-3");
+
+            cluster.startNode("node-3");
+
+            Path disk = directory.resolve("nodes/node-3/data");
+            awaitCondition()
+                    .until(() ->
+                            ShardDirectory.listShardIds(disk.resolve("shards")).isEmpty());
+            assertThat(DurableFiles.listDirectory(disk.resolve("quarantine"))).hasSize(4);
         }
     }
 
