@@ -1,6 +1,7 @@
 package org.gridmarket.control;
 
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
@@ -125,7 +126,11 @@ final class ControlReplica {
         @Override
         public SnapshotTask captureSnapshot() {
             ControlState state = view.getState();
-            return sink -> ControlStateFile.writeState(sink.getDirectory().resolve(ControlStateFile.FILE_NAME), state);
+            return sink -> {
+                try (OutputStream output = sink.createFile(ControlStateFile.FILE_NAME)) {
+                    output.write(ControlStateFile.encodeState(state));
+                }
+            };
         }
 
         @Override

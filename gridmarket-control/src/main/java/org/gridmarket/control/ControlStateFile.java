@@ -15,10 +15,14 @@ public final class ControlStateFile {
     private ControlStateFile() {}
 
     public static void writeState(Path file, ControlState state) throws IOException {
+        DurableFiles.writePrivateFile(file, encodeState(state));
+    }
+
+    static byte[] encodeState(ControlState state) {
         byte[] message = state.toByteArray();
         ByteBuffer content = ByteBuffer.allocate(Integer.BYTES + message.length);
         content.putInt(computeChecksum(ByteBuffer.wrap(message))).put(message);
-        DurableFiles.writePrivateFile(file, content.array());
+        return content.array();
     }
 
     public static ControlState readState(Path file) throws IOException {

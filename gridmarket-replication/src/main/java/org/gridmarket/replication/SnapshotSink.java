@@ -1,6 +1,7 @@
 package org.gridmarket.replication;
 
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 
@@ -8,6 +9,9 @@ import org.jspecify.annotations.Nullable;
 public interface SnapshotSink {
     /** Returns an empty directory for the state files. Subdirectories are not allowed. */
     Path getDirectory();
+
+    /** Creates a state file in that directory. The snapshot fails if the disk returns other bytes than the stream received. */
+    OutputStream createFile(String name) throws IOException;
 
     /**
      * Includes the first {@code lengthBytes} of {@code file} by hard link, without copying. Those bytes must already be

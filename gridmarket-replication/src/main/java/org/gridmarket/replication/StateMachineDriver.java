@@ -6,6 +6,7 @@ import com.alipay.sofa.jraft.core.NodeImpl;
 import com.alipay.sofa.jraft.entity.RaftOutter.SnapshotMeta;
 import com.alipay.sofa.jraft.error.RaftError;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -323,6 +324,11 @@ final class StateMachineDriver<C> {
         @Override
         public Path getDirectory() {
             return builder.getDirectory();
+        }
+
+        @Override
+        public OutputStream createFile(String name) throws IOException {
+            return builder.createStateFile(name);
         }
 
         @Override

@@ -300,7 +300,7 @@ class RejoinTest extends ClusterFixture {
         cluster.stopNodes("a", "b");
         for (int startCount = 0; startCount < 2; startCount++) {
             cluster.stopNodes("c");
-            ReplicaDirectories.forceRecovery(cluster.getDirectory("c"), 2);
+            ReplicaDirectories.forceRecovery(cluster.getDirectory("c"), startCount + 1);
             cluster.startNodes("c");
             cluster.commitValues(1);
         }

@@ -76,6 +76,7 @@ public final class UnreplicatedShard implements AutoCloseable {
                 .writeTo(Reflection.newProxy(
                         SnapshotSink.class, (proxy, method, arguments) -> switch (method.getName()) {
                             case "getDirectory" -> directory;
+                            case "createFile" -> Files.newOutputStream(directory.resolve((String) arguments[0]));
                             case "addAppendOnlyFile" -> 0L;
                             case "addImmutableFile" -> true;
                             default -> null;

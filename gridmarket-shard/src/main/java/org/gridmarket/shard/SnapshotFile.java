@@ -12,8 +12,8 @@ import java.util.function.BiFunction;
 import java.util.stream.Stream;
 import org.gridmarket.protocol.v1.log.DecisionIndexState;
 import org.gridmarket.protocol.v1.log.SnapshotHeader;
+import org.gridmarket.replication.SnapshotSink;
 import org.gridmarket.replication.SnapshotSource;
-import org.gridmarket.replication.storage.DirectFiles;
 import org.gridmarket.shard.history.DecisionIndex;
 import org.jspecify.annotations.Nullable;
 
@@ -28,8 +28,8 @@ final class SnapshotFile {
     private SnapshotFile() {}
 
     /** Creates the file with its header. The caller adds the markets' chunks and the empty one. */
-    static DataOutputStream createFile(Path directory, SnapshotHeader header) throws IOException {
-        DataOutputStream output = new DataOutputStream(DirectFiles.createFile(directory.resolve(NAME)));
+    static DataOutputStream createFile(SnapshotSink sink, SnapshotHeader header) throws IOException {
+        DataOutputStream output = new DataOutputStream(sink.createFile(NAME));
         try {
             writeChunk(output, ByteBuffer.wrap(header.toByteArray()));
             return output;

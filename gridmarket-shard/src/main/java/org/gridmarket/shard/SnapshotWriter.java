@@ -59,7 +59,7 @@ final class SnapshotWriter implements SnapshotTask {
 
     @Override
     public void writeTo(SnapshotSink sink) throws IOException {
-        try (DataOutputStream output = SnapshotFile.createFile(sink.getDirectory(), header)) {
+        try (DataOutputStream output = SnapshotFile.createFile(sink, header)) {
             writeChunks(output);
         } finally {
             // After a write error the markets must still finish this snapshot, or they could not start the next.
