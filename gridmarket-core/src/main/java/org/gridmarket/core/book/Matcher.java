@@ -405,9 +405,30 @@ final class Matcher {
     private long fillStartOfSegment(int order, int segment, long energyWh, long maxWatts) {
         ShortFill fill = createShortFill(order, segment, energyWh, maxWatts);
         if (fill.seconds() > 0) {
-            trader.increase(order, segments.getSlot(), segments.getStart(segment), fill.seconds(), fill.watts(), false);
+            long startSecond = selectShortFillStart(order, segment, fill, List.of());
+            trader.increase(order, segments.getSlot(), startSecond, fill.seconds(), fill.watts(), false);
         }
         return fill.getEnergyWh();
+    }
+
+    /**
+     * Joins a short fill to a fill that follows its segment, so that the device starts once. In a running or nearly full
+     * slot it comes first, because its headroom then returns when it ends.
+     */
+    private long selectShortFillStart(int order, int segment, ShortFill fill, List<PlannedFill> plan) {
+        long start = segments.getStart(segment);
+        long end = start + segments.getSeconds(segment);
+        boolean joinsNext = segments.getSlot() > 0
+                && book.offers.getFreeWatts(getSegmentRow(order)) >= 2L * fill.watts()
+                && hasPower(end, plan)
+                && !hasPower(start - 1, plan);
+        return joinsNext ? end - fill.seconds() : start;
+    }
+
+    private boolean hasPower(long second, List<PlannedFill> plan) {
+        return schedule.getPeakWatts(second, second + 1) > 0
+                || plan.stream()
+                        .anyMatch(fill -> fill.startSecond() <= second && second < fill.startSecond() + fill.seconds());
     }
 
     /** A segment that already holds a fill has no room for a shorter one. */
@@ -471,7 +492,8 @@ final class Matcher {
         }
         ShortFill fill = createShortFill(order, 0, energyWh, maxWatts);
         if (fill.seconds() > 0) {
-            plannedFills.add(new PlannedFill(segments.getSlot(), segments.getStart(0), fill.seconds(), fill.watts()));
+            long startSecond = selectShortFillStart(order, 0, fill, plannedFills);
+            plannedFills.add(new PlannedFill(segments.getSlot(), startSecond, fill.seconds(), fill.watts()));
         }
         return fill.getEnergyWh();
     }

@@ -16,8 +16,11 @@ import org.gridmarket.core.order.OrderStatus;
 import org.gridmarket.core.order.OrderTerms;
 import org.gridmarket.core.order.ServiceLevel;
 import org.gridmarket.core.order.Side;
+import org.gridmarket.core.view.DeviceDetail;
 import org.gridmarket.core.view.Explanation;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class MinimumPowerTest {
 
@@ -33,6 +36,23 @@ class MinimumPowerTest {
 
         assertThat(decision.status()).isEqualTo(OrderStatus.FILLED);
         assertThat(describeSchedule()).containsExactly("7000 W for 1800 s", "1380 W for 602 s");
+    }
+
+    /** The feeder has 10 kW. With 8 kW of them taken, the remainder comes first, and returns its headroom early. */
+    @ParameterizedTest
+    @CsvSource({"1000, 0", "4000, 1198"})
+    void remainderJoinsTheNextFillUnlessItsSlotIsNearlyFull(int otherWh, int expectedGapSeconds) {
+        grid.setPrice("feeder", 1, 9000);
+        grid.setPrice("feeder", 2, 1000);
+        grid.runPriceRounds();
+        grid.place("a", buy(otherWh).withSlots(1, 1).withPower(8000));
+
+        grid.place("ev", buy(3730).withSlots(1, 2));
+
+        List<DeviceDetail.Fill> fills = grid.getDevice("ev").orders().get(0).schedule();
+        assertThat(describeSchedule()).containsExactly("1380 W for 602 s", "7000 W for 1800 s");
+        assertThat((fills.get(1).startMillis() - fills.get(0).endMillis()) / 1000)
+                .isEqualTo(expectedGapSeconds);
     }
 
     @Test
