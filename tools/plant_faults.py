@@ -108,8 +108,8 @@ BUGS = {
         ("DETERMINISM",),
     ),
     "late-change-executes": PlantedBug(
-        "protocol.change.ChangeLedger",
-        r"&& isLater\(write\.ticket\(\), ticket\)",
+        "core.change.ChangeLog",
+        r"&& unseen\.sharesSubjectWith\(change\)",
         "&& false",
         "--nodes 3 --kinds isolate_leader,pause_leader",
         ("CHANGE_ORDER",),

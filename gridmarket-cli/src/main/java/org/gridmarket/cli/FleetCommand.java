@@ -85,6 +85,18 @@ final class FleetCommand implements Callable<Integer> {
             description = "Runs part I of N, from 1. Combine the parts' results with merge.")
     private String partitionText = "1/1";
 
+    @Option(
+            names = "--run-id",
+            paramLabel = "ID",
+            description = "The run to continue. Under a new id, every row is sent as new (default: ${DEFAULT-VALUE}).")
+    private String runId = ReplayFleet.RunOptions.DEFAULTS.runId();
+
+    @Option(
+            names = "--adopt-history",
+            description =
+                    "Continues a run that the cluster has no record of, as after an upgrade. The files must be unchanged.")
+    private boolean adoptsHistory;
+
     @ArgGroup(exclusive = false)
     private LiveOptions live = new LiveOptions();
 
@@ -115,7 +127,8 @@ final class FleetCommand implements Callable<Integer> {
 
     private int runReplay(ClusterFile cluster, Scenario scenario, Partition partition) throws Exception {
         SkippedRows skippedRows = new SkippedRows(spec.commandLine().getErr()::println);
-        try (ReplayFleet fleet = new ReplayFleet(cluster, scenario, partition, skippedRows)) {
+        try (ReplayFleet fleet = new ReplayFleet(
+                cluster, scenario, partition, new ReplayFleet.RunOptions(runId, adoptsHistory), skippedRows)) {
             return TerminationSignal.runCommand(fleet::requestStop, () -> {
                 int exitCode = runFleet(fleet, scenario);
                 spec.commandLine()

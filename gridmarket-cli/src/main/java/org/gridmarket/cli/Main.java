@@ -7,11 +7,13 @@ import java.util.List;
 import java.util.Objects;
 import org.gridmarket.cli.cluster.ClusterCommand;
 import org.gridmarket.cli.cluster.NodeCommand;
+import org.gridmarket.cli.operator.ChangeQueryCommands;
 import org.gridmarket.cli.operator.DeviceCommand;
 import org.gridmarket.cli.operator.MarketCommands;
 import org.gridmarket.cli.operator.OrderCommand;
 import org.gridmarket.cli.operator.QueryCommands;
 import org.gridmarket.cli.operator.TokenCommand;
+import org.gridmarket.cli.operator.UploadCommands;
 import org.gridmarket.core.InvalidInputException;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -46,12 +48,14 @@ public final class Main {
             QueryCommands.ListMarkets.class,
             QueryCommands.ExportStatement.class,
             QueryCommands.ExportSettlement.class,
-            MarketCommands.SetLimit.class,
+            MarketCommands.ChangeLimits.class,
+            ChangeQueryCommands.ListLimits.class,
             MarketCommands.SetMargin.class,
-            MarketCommands.SetBaseLoad.class,
-            MarketCommands.PublishSupply.class,
+            UploadCommands.SetBaseLoad.class,
+            UploadCommands.PublishSupply.class,
             MarketCommands.AddFeeder.class,
             MarketCommands.SetParameters.class,
+            ChangeQueryCommands.ListChanges.class,
             DeviceCommand.class,
             TokenCommand.class,
             ReplayCommand.class,

@@ -43,8 +43,8 @@ class BenchViolationTest {
         try (LocalCluster cluster = LocalCluster.start(options, scenario);
                 GridClient operator = GridClient.create(cluster.getClusterFile())) {
             // The benchmark does not know this derating, so its curtailments are violations.
-            Operation derating = new Operation.SetLimit(
-                    scenario.getNetwork().getRoots().get(0).id(), 0, Limits.MAX_TIME_MILLIS, 0, 0);
+            Operation derating = new Operation.AddLimit(
+                    scenario.getNetwork().getRoots().get(0).id(), "outage", 0, Limits.MAX_TIME_MILLIS, 0, 0);
             Consumer<String> progressListener = message -> {
                 messages.add(message);
                 if (message.startsWith("Measuring")) {

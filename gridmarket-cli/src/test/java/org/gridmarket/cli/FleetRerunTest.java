@@ -2,6 +2,7 @@ package org.gridmarket.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.tuple;
 import static org.awaitility.Awaitility.await;
 import static org.gridmarket.cli.TestCommandLine.runCommand;
 
@@ -16,6 +17,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
+import java.util.stream.Stream;
 import org.gridmarket.client.GridClient;
 import org.gridmarket.client.RoutingTable;
 import org.gridmarket.control.rebalancing.MarketMover;
@@ -23,6 +25,8 @@ import org.gridmarket.core.fixture.ExpectedFailure;
 import org.gridmarket.core.network.Direction;
 import org.gridmarket.core.network.ScheduledLimit;
 import org.gridmarket.core.view.MarketDetail;
+import org.gridmarket.scenario.Cursor;
+import org.gridmarket.scenario.OrderRow;
 import org.gridmarket.scenario.Scenario;
 import org.gridmarket.server.launcher.ClusterMaintenance;
 import org.gridmarket.server.launcher.InProcessCluster;
@@ -33,8 +37,6 @@ import org.gridmarket.simulation.fleet.ReplayFleet;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 
 @Timeout(180)
 class FleetRerunTest {
@@ -42,6 +44,8 @@ class FleetRerunTest {
     private static final String END = "2030-01-15T19:00:00Z";
     private static final String ORDERS_HEADER =
             "time,action,device_id,order_id,side,energy_kwh,earliest_start,deadline,max_power_kw,service_level,limit_price_per_mwh\n";
+
+    private static final String PLACEMENT = "%1$s,place,ev,night,buy,2,%2$s,%3$s,7,gold,\n";
 
     @TempDir
     private Path directory;
@@ -62,7 +66,7 @@ class FleetRerunTest {
             assertThat(client.getQueries().getMarket("f").join().scheduledLimits())
                     .filteredOn(limit -> limit.direction() == Direction.IMPORT)
                     .extracting(ScheduledLimit::watts)
-                    .containsExactly(5000L);
+                    .containsExactlyInAnyOrder(5000L, 50_000L);
             await().untilAsserted(() -> assertThat(
                             listPrices(client.getQueries().getMarket("g").join()))
                     .containsExactly(5000, 50_000, 7000));
@@ -70,7 +74,7 @@ class FleetRerunTest {
     }
 
     @Test
-    void overdueLimitAppliesOutsideTheDirectionAndPeriodOfALaterChange() throws Exception {
+    void overdueLimitNeitherLiftsNorYieldsToAnOperatorsLimit() throws Exception {
         Scenario scenario = writeScenario();
         ClockDefinition clock = new ClockDefinition(true, scenario.getStartMillis() + 2000, 1);
         try (LocalCluster cluster =
@@ -78,7 +82,7 @@ class FleetRerunTest {
                 GridClient client = GridClient.create(cluster.getClusterFile())) {
             String clusterOption = "--cluster=" + cluster.getClusterFilePath();
             String middle = "2030-01-15T18:30:00Z";
-            runCommand(0, "limit", "f", "--export-kw=80", "--start", middle, "--end", END, clusterOption);
+            runCommand(0, "limit", "f", "--export-kw=8", "--start", middle, "--end", END, clusterOption);
 
             runFleet(clusterOption, "first", "2030-01-15T17:00:04Z");
 
@@ -86,10 +90,15 @@ class FleetRerunTest {
             long middleMillis = Instant.parse(middle).toEpochMilli();
             long endMillis = Instant.parse(END).toEpochMilli();
             assertThat(client.getQueries().getMarket("f").join().scheduledLimits())
+                    .extracting(
+                            ScheduledLimit::direction,
+                            ScheduledLimit::startMillis,
+                            ScheduledLimit::endMillis,
+                            ScheduledLimit::watts)
                     .containsExactlyInAnyOrder(
-                            new ScheduledLimit(Direction.IMPORT, startMillis, endMillis, 50_000),
-                            new ScheduledLimit(Direction.EXPORT, startMillis, middleMillis, 50_000),
-                            new ScheduledLimit(Direction.EXPORT, middleMillis, endMillis, 80_000));
+                            tuple(Direction.IMPORT, startMillis, endMillis, 50_000L),
+                            tuple(Direction.EXPORT, startMillis, endMillis, 50_000L),
+                            tuple(Direction.EXPORT, middleMillis, endMillis, 8000L));
         }
     }
 
@@ -145,8 +154,6 @@ class FleetRerunTest {
     }
 
     @Test
-    @ExpectedFailure(
-            "a rerun repeats the cancel after an edited placement, although the cluster refuses that placement")
     void rerunWithAnEditedPlacementKeepsALaterOrderWithTheSameId() throws Exception {
         assertRerunKeepsTheSecondOrder(2);
     }
@@ -167,9 +174,8 @@ class FleetRerunTest {
                         %1$s,cancel,ev,night,,,,,,,
                         %1$s,place,ev,night,buy,3,%2$s,%3$s,7,gold,1
                         """, time);
-                runFleet("--cluster=" + cluster.getClusterFilePath(), "output", time);
+                runFleet(energyKwh == 1 ? 0 : 2, "--cluster=" + cluster.getClusterFilePath(), "output", time);
             }
-
             assertThat(client.getQueries().getDevice("ev").join().orders()).hasSize(1);
         }
     }
@@ -194,8 +200,9 @@ class FleetRerunTest {
                         directory.resolve("scenario/orders.csv"),
                         ORDERS_HEADER + rowsFormat.formatted(time, energiesKwh.get(fileNumber - 1), START, END));
 
-                runFleet(clusterOption, "first-" + fileNumber, time);
-                runFleet(clusterOption, "second-" + fileNumber, time);
+                String runOption = "--run-id=" + (fileNumber < 3 ? "default" : "third");
+                runFleet(0, clusterOption, "first-" + fileNumber, time, runOption);
+                runFleet(0, clusterOption, "second-" + fileNumber, time, runOption);
 
                 assertThat(client.getQueries().getDevice("ev").join().nextSequence())
                         .isEqualTo(rowsFormat.lines().count() * fileNumber + 1);
@@ -235,26 +242,62 @@ class FleetRerunTest {
         }
     }
 
-    @ParameterizedTest
-    @CsvSource({"false, 5", "true, 4"})
-    void rowThatIsSentLateIsFollowedByTheLaterAmendmentsOfItsOrder(boolean endsWithCancel, long expectedSequence)
-            throws Exception {
+    @Test
+    void rerunWithAnEditedFileSendsNothing() throws Exception {
         Scenario scenario = writeScenario();
-        ClockDefinition clock = new ClockDefinition(true, scenario.getStartMillis(), 1);
         String time = Instant.ofEpochMilli(scenario.getStartMillis()).toString();
-        String placement = "%1$s,place,ev,night,buy,2,%2$s,%3$s,7,gold,\n";
-        String amendment = "%1$s,amend,ev,night,buy,1,%2$s,%3$s,7,gold,\n";
-        // A repeated cancel could remove a later order with the same id.
-        String lastRow = endsWithCancel ? "%1$s,cancel,ev,night,,,,,,,\n" : amendment;
-        try (LocalCluster cluster = InProcessCluster.start(directory.resolve("cluster"), 3, scenario, clock);
+        try (LocalCluster cluster = InProcessCluster.start(
+                        directory.resolve("cluster"),
+                        3,
+                        scenario,
+                        new ClockDefinition(true, scenario.getStartMillis(), 1));
                 GridClient client = GridClient.create(cluster.getClusterFile())) {
-            for (String insertedRow : List.of("", amendment.replace("buy,1", "buy,4"))) {
-                writeOrders(placement + insertedRow + lastRow, time);
-                runFleet("--cluster=" + cluster.getClusterFilePath(), "output", time);
-            }
+            String clusterOption = "--cluster=" + cluster.getClusterFilePath();
+            writeOrders(PLACEMENT, time);
+            runFleet(clusterOption, "output", time);
+
+            writeOrders(PLACEMENT + "%1$s,amend,ev,night,buy,1,%2$s,%3$s,7,gold,\n", time);
+            assertThat(runFleet(2, clusterOption, "output", time)).contains("differs from the files of run 'default'");
+            writeOrders(PLACEMENT, time);
+            Files.writeString(
+                    directory.resolve("scenario/events.csv"),
+                    "%s,set_limit,f,%s,%s,1,1\n".formatted(time, START, END),
+                    StandardOpenOption.APPEND);
+            runFleet(2, clusterOption, "output", time);
 
             assertThat(client.getQueries().getDevice("ev").join().nextSequence())
-                    .isEqualTo(expectedSequence);
+                    .isEqualTo(2);
+            assertThat(client.getQueries().getMarket("f").join().scheduledLimits())
+                    .isEmpty();
+        }
+    }
+
+    /** The decision precedes the row's time, as when a row fell due during the pause of an upgrade. */
+    @Test
+    void runWithoutARecordIsRefusedUntilItAdoptsTheHistory() throws Exception {
+        Scenario scenario = writeScenario();
+        try (LocalCluster cluster = InProcessCluster.start(
+                        directory.resolve("cluster"),
+                        3,
+                        scenario,
+                        new ClockDefinition(true, scenario.getStartMillis(), 1));
+                GridClient client = GridClient.create(cluster.getClusterFile())) {
+            String clusterOption = "--cluster=" + cluster.getClusterFilePath();
+            String time = Instant.ofEpochMilli(
+                            client.getQueries().getClock().join().readingMillis() + 4000)
+                    .toString();
+            writeOrders(PLACEMENT, time);
+            try (Cursor<OrderRow> rows =
+                    Scenario.open(directory.resolve("scenario")).openOrders(refusal -> {})) {
+                client.submit(rows.readNext().toCommand(1)).join();
+            }
+
+            assertThat(runFleet(2, clusterOption, "output", time)).contains("--adopt-history");
+            runFleet(0, clusterOption, "output", time, "--adopt-history");
+            runFleet(clusterOption, "output", time);
+
+            assertThat(client.getQueries().getDevice("ev").join().nextSequence())
+                    .isEqualTo(2);
         }
     }
 
@@ -440,8 +483,11 @@ class FleetRerunTest {
     }
 
     private void runFleet(String clusterOption, String outputName, String until) {
-        runCommand(
-                0,
+        runFleet(0, clusterOption, outputName, until);
+    }
+
+    private String runFleet(int exitCode, String clusterOption, String outputName, String until, String... options) {
+        Stream<Object> arguments = Stream.of(
                 "fleet",
                 directory.resolve("scenario"),
                 clusterOption,
@@ -449,6 +495,7 @@ class FleetRerunTest {
                 until,
                 "--output-directory",
                 directory.resolve(outputName));
+        return runCommand(exitCode, Stream.concat(arguments, Stream.of(options)).toArray());
     }
 
     private Scenario writeScenario() throws Exception {

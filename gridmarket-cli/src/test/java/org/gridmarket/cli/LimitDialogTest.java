@@ -4,11 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
 import java.util.List;
+import java.util.UUID;
 import org.gridmarket.client.GridClient;
 import org.gridmarket.core.Limits;
 import org.gridmarket.core.market.Operation;
 import org.gridmarket.core.network.ScheduledLimit;
 import org.gridmarket.gateway.dashboard.Dashboard;
+import org.gridmarket.protocol.v1.ChangeRecord;
+import org.gridmarket.protocol.v1.ListChangesRequest;
 import org.gridmarket.scenario.Scenario;
 import org.gridmarket.server.launcher.InProcessCluster;
 import org.gridmarket.server.launcher.LocalCluster;
@@ -49,7 +52,12 @@ class LimitDialogTest {
                     directory, 3, SCENARIO, new ClockDefinition(true, SCENARIO.getStartMillis(), 1));
             client = GridClient.create(cluster.getClusterFile());
         }
-        replaceImportLimit(0, Limits.MAX_TIME_MILLIS, ScheduledLimit.NORMAL);
+        client.getOperations()
+                .applyAll(client.getQueries().getMarket(MARKET_ID).join().scheduledLimits().stream()
+                        .map(limit -> new Operation.RemoveLimit(MARKET_ID, limit.limitId()))
+                        .distinct()
+                        .toList())
+                .join();
         browser.openUrl(Dashboard.formatSignInUrl(
                 cluster.getClusterFile().nodes().get(0).httpUrl(),
                 cluster.getClusterFile().operatorToken()));
@@ -60,8 +68,8 @@ class LimitDialogTest {
     @Test
     void secondClickAndFocusDoNotPassToTheNextRow() {
         long startMillis = SCENARIO.getStartMillis();
-        replaceImportLimit(0, startMillis + 2 * HOUR_MILLIS, 30_000);
-        replaceImportLimit(startMillis + 3 * HOUR_MILLIS, startMillis + 4 * HOUR_MILLIS, 0);
+        addImportLimit(0, startMillis + 2 * HOUR_MILLIS, 30_000);
+        addImportLimit(startMillis + 3 * HOUR_MILLIS, startMillis + 4 * HOUR_MILLIS, 0);
         browser.waitForText("#limit-schedule", "Import 30 kW", "Import 0 kW");
         browser.driver().executeScript("window.firstButton = document.querySelector('#limit-schedule button')");
 
@@ -81,17 +89,45 @@ class LimitDialogTest {
     }
 
     @Test
-    void higherLimitForTheSamePeriodNeedsConfirmation() {
+    void removalOfAnEmergencyLimitKeepsTheStandingOne() {
+        browser.enterText("#limit-import", "12", Keys.ENTER);
+        browser.waitForText("#limit-schedule", "Import 12 kW", "2030", "All changes are effective.");
+        browser.enterText("#limit-reason", "cable fault");
         browser.enterText("#limit-import", "0", Keys.ENTER);
-        browser.waitForText("#limit-schedule", "Import 0 kW");
+        browser.waitForText("#limit-schedule", "Import 12 kW", "Import 0 kW");
 
-        submitLimit("30").dismiss();
-        browser.waitForText("#limit-error", "The limit is not set: the import limit of 0 kW has the same period");
-        assertThat(listLimitWatts()).containsExactly(0L);
+        browser.clickElement("#limit-schedule tr:nth-child(2) button");
 
-        submitLimit("30").accept();
-        browser.waitForText("#limit-status", "The limit is set.");
-        assertThat(listLimitWatts()).containsExactly(30_000L);
+        browser.waitForText("#limit-status", "The limit is removed.");
+        assertThat(listLimitWatts()).containsExactly(12_000L);
+        ListChangesRequest request = ListChangesRequest.newBuilder()
+                .setMarketId(MARKET_ID)
+                .setMaxCount(2)
+                .build();
+        assertThat(client.getChangeQueries().listChanges(request).join())
+                .extracting(ChangeRecord::getReason)
+                .containsExactly("cable fault", "");
+    }
+
+    @Test
+    void higherLimitLiftsNoOther() {
+        addImportLimit(0, Limits.MAX_TIME_MILLIS, 0);
+
+        browser.enterText("#limit-import", "30", Keys.ENTER);
+
+        browser.waitForText("#limit-status", "A lower limit still applies");
+        assertThat(listLimitWatts()).containsExactlyInAnyOrder(0L, 30_000L);
+    }
+
+    @Test
+    void limitAboveTheRatingNeedsConfirmation() {
+        submitLimit("800").dismiss();
+        browser.waitForText("#limit-error", "The limit is not added: 800 kW is above the import rating");
+        assertThat(listLimitWatts()).isEmpty();
+
+        submitLimit("800").accept();
+        browser.waitForText("#limit-status", "The limit is added.");
+        assertThat(listLimitWatts()).containsExactly(800_000L);
 
         browser.enterText("#limit-import", "-5", Keys.ENTER);
         assertThat(String.join("", browser.listTexts("#limit-status"))).isEmpty();
@@ -103,10 +139,15 @@ class LimitDialogTest {
         return browser.driver().switchTo().alert();
     }
 
-    private static void replaceImportLimit(long startMillis, long endMillis, long watts) {
+    private static void addImportLimit(long startMillis, long endMillis, long watts) {
         client.getOperations()
-                .apply(new Operation.SetLimit(
-                        MARKET_ID, startMillis, endMillis, watts, ScheduledLimit.UNCHANGED, /* replace= */ true))
+                .apply(new Operation.AddLimit(
+                        MARKET_ID,
+                        UUID.randomUUID().toString(),
+                        startMillis,
+                        endMillis,
+                        watts,
+                        ScheduledLimit.UNCHANGED))
                 .join();
     }
 

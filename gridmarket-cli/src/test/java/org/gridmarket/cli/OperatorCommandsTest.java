@@ -149,9 +149,20 @@ class OperatorCommandsTest {
         runCommand(0, "margin south-2 2 --wait-seconds 60");
         runCommand(0, "base-load south-2 18:00=10 18:30=-4 --wait-seconds 60");
         assertThat(runCommand(0, "markets south-2")).containsPattern("south-2 +feeder .* 50.0 +effective");
-        assertThat(runCommand(0, "limit south-2 --import-kw 4 --wait-seconds 60"))
-                .containsPattern("excessKw +6");
-        runCommand(0, "limit south-2 --import-kw normal --wait-seconds 60");
+        String output = runCommand(0, "limit south-2 --import-kw 4 --wait-seconds 60 --reason=fault");
+        assertThat(output).containsPattern("excessKw +6");
+        String limitId = output.lines()
+                .filter(line -> line.startsWith("limitId"))
+                .findFirst()
+                .orElseThrow()
+                .replaceFirst("limitId +", "");
+        assertThat(runCommand(2, "limit south-2 --import-kw normal")).contains("--remove LIMIT_ID");
+        assertThat(runCommand(2, "limit south-2 --import-kw 30 --replace")).contains("--if-match");
+        assertThat(runCommand(2, "limit south-2 --import-kw 500")).contains("--above-rating");
+        assertThat(runCommand(0, "limits --source operator")).containsPattern("south-2 +" + limitId);
+        runCommand(0, "limit south-2 --wait-seconds 60 --remove " + limitId);
+        runCommand(2, "limit south-2 --remove " + limitId);
+        assertThat(runCommand(0, "changes south-2")).containsPattern("operator +fault +add_limit .*importLimitKw=4");
         assertThat(runCommand(0, "limit south-2"))
                 .containsPattern("excessKw +0")
                 .containsPattern("import +20.*T18:00");

@@ -72,7 +72,8 @@ class RestoredHeadroomTest {
                 GridClient client = GridClient.create(cluster.getClusterFile())) {
             assignRoles(client.getQueries().getRoutingTable().join());
             client.getOperations()
-                    .apply(new Operation.SetLimit("gsp", START_MILLIS, END_MILLIS, LIMIT_WATTS, LIMIT_WATTS))
+                    .apply(new Operation.AddLimit(
+                            "gsp", "derating", START_MILLIS, END_MILLIS, LIMIT_WATTS, LIMIT_WATTS))
                     .join();
             waitUntil(() -> assertThat(client.getQueries()
                             .getMarket("gsp")

@@ -1,10 +1,7 @@
 package org.gridmarket.client;
 
-import com.google.common.collect.ImmutableList;
 import io.grpc.Status;
-import java.util.List;
 import java.util.Objects;
-import org.gridmarket.protocol.v1.ChangeSubject;
 
 /** The failure of a call, after any retries. Bad input is reported as {@link org.gridmarket.core.InvalidInputException} instead. */
 public final class ClientException extends RuntimeException {
@@ -15,11 +12,11 @@ public final class ClientException extends RuntimeException {
     public enum Kind {
         UNAUTHENTICATED,
         PERMISSION_DENIED,
-        /** The market, device or order is unknown. */
+        /** The market, device, order or limit is unknown. */
         NOT_FOUND,
         /** The requested events, or the decision of a repeated command, are no longer retained, or were lost in a restore. */
         EXPIRED,
-        /** An operator's change did not execute, because a later change of the same subject already has. */
+        /** An operator's change did not execute, because what it overwrites has changed since the version of its call. */
         SUPERSEDED,
         /** The node or the client is at capacity. Retry after {@link ClientException#getRetryAfterMillis}. */
         OVERLOADED,
@@ -30,26 +27,16 @@ public final class ClientException extends RuntimeException {
 
     private final Kind kind;
     private final int retryAfterMillis;
-    private final ImmutableList<ChangeSubject> changedSubjects;
 
     ClientException(Kind kind, String message) {
         this(kind, message, DEFAULT_RETRY_AFTER_MILLIS);
     }
 
     ClientException(Kind kind, String message, int retryAfterMillis) {
-        this(kind, message, retryAfterMillis, List.of());
-    }
-
-    private ClientException(Kind kind, String message, int retryAfterMillis, List<ChangeSubject> changedSubjects) {
         // An overload creates one for each command, and the stack of a client thread tells the caller nothing.
         super(message, null, /* enableSuppression= */ true, /* writableStackTrace= */ kind != Kind.OVERLOADED);
         this.kind = kind;
         this.retryAfterMillis = retryAfterMillis;
-        this.changedSubjects = ImmutableList.copyOf(changedSubjects);
-    }
-
-    static ClientException createSuperseded(String message, List<ChangeSubject> changedSubjects) {
-        return new ClientException(Kind.SUPERSEDED, message, DEFAULT_RETRY_AFTER_MILLIS, changedSubjects);
     }
 
     static ClientException of(Status status) {
@@ -104,11 +91,6 @@ public final class ClientException extends RuntimeException {
 
     public Kind getKind() {
         return kind;
-    }
-
-    /** Returns, for a superseded row of a scenario file, the periods that have been changed since its time. */
-    List<ChangeSubject> getChangedSubjects() {
-        return changedSubjects;
     }
 
     public int getRetryAfterMillis() {

@@ -32,7 +32,7 @@ import java.util.function.Consumer;
 import org.gridmarket.core.InvalidInputException;
 import org.gridmarket.protocol.Trailers;
 import org.gridmarket.protocol.access.Tokens;
-import org.gridmarket.protocol.change.ChangeTickets;
+import org.gridmarket.protocol.change.ChangeHeaders;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -45,7 +45,6 @@ final class Connections implements AutoCloseable {
     /** A fixed window spares the node the pings with which gRPC otherwise tunes it. */
     private static final int FLOW_CONTROL_WINDOW_BYTES = 8 << 20;
 
-    private final long clientId = ChangeTickets.generateId();
     private final ClientOptions options;
     private final ChannelCredentials credentials;
     private final Map<String, ManagedChannel> channelsByAddress = new ConcurrentHashMap<>();
@@ -86,11 +85,6 @@ final class Connections implements AutoCloseable {
 
     void raiseMinRoutingVersion(long version) {
         minRoutingVersion.accumulateAndGet(version, Math::max);
-    }
-
-    /** Returns a random id that identifies this client in its change tickets. */
-    long getClientId() {
-        return clientId;
     }
 
     /** Starts a call whose listener runs on a callback thread. */
@@ -148,8 +142,8 @@ final class Connections implements AutoCloseable {
         };
         CallOptions callOptions = CallOptions.DEFAULT.withDeadlineAfter(timeoutNanos, TimeUnit.NANOSECONDS);
         Metadata headers = Tokens.createHeaders(request.token());
-        if (request.ticket() != null) {
-            headers.put(ChangeTickets.HEADER, request.ticket().toByteArray());
+        if (request.header() != null) {
+            headers.put(ChangeHeaders.METADATA_KEY, request.header().toByteArray());
         }
         ClientCall<Q, R> call = startCall(address, headers, request.method(), callOptions, listener);
         call.request(1);

@@ -4,13 +4,17 @@ import io.grpc.MethodDescriptor;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 import org.gridmarket.core.order.Command;
 import org.gridmarket.core.view.Quote;
 import org.gridmarket.protocol.access.DeviceScope;
+import org.gridmarket.protocol.control.ChangeResponse;
 import org.gridmarket.protocol.control.ControlGrpc;
+import org.gridmarket.protocol.control.GetVersionRequest;
+import org.gridmarket.protocol.control.MaintenanceGrpc;
+import org.gridmarket.protocol.v1.OperationProto;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,11 +26,19 @@ import org.jspecify.annotations.Nullable;
  * device execute in the order of submission if they all go through the same method.
  */
 public final class GridClient implements AutoCloseable {
+    /** The calls of the control shard that take a change header. */
+    private static final Set<MethodDescriptor<?, ?>> CONTROL_CHANGE_METHODS = Set.of(
+            ControlGrpc.getAddFeederMethod(),
+            ControlGrpc.getSetParametersMethod(),
+            ControlGrpc.getCreateTokenMethod(),
+            ControlGrpc.getRevokeTokenMethod(),
+            MaintenanceGrpc.getSetReplacementDelayMethod());
+
     private final Routing routing;
     private final DeviceLocator locator;
     private final Sessions sessions;
     private final String token;
-    private final Supplier<ChangeOrigin> origins;
+    private final ChangeOptions changeOptions;
     private final @Nullable DeviceScope feedScope;
     private final boolean ownsConnections;
 
@@ -35,7 +47,7 @@ public final class GridClient implements AutoCloseable {
             DeviceLocator locator,
             Sessions sessions,
             String token,
-            Supplier<ChangeOrigin> origins,
+            ChangeOptions changeOptions,
             @Nullable DeviceScope feedScope,
             boolean ownsConnections) {
         this.feedScope = feedScope;
@@ -43,7 +55,7 @@ public final class GridClient implements AutoCloseable {
         this.locator = locator;
         this.sessions = sessions;
         this.token = token;
-        this.origins = origins;
+        this.changeOptions = changeOptions;
         this.ownsConnections = ownsConnections;
     }
 
@@ -52,7 +64,7 @@ public final class GridClient implements AutoCloseable {
         Routing routing = new Routing(new Connections(options));
         DeviceLocator locator = new DeviceLocator(routing);
         return new GridClient(
-                routing, locator, new Sessions(routing, locator), options.token, ChangeOrigin::startNow, null, true);
+                routing, locator, new Sessions(routing, locator), options.token, ChangeOptions.DEFAULTS, null, true);
     }
 
     /** Creates a client with the operator's token and the default options. */
@@ -62,17 +74,21 @@ public final class GridClient implements AutoCloseable {
 
     /** Returns a view under another token. It shares this client's connections and caches, and needs no closing. */
     public GridClient withToken(String otherToken) {
-        return new GridClient(routing, locator, sessions, otherToken, origins, feedScope, false);
+        return new GridClient(routing, locator, sessions, otherToken, changeOptions, feedScope, false);
     }
 
     /** Returns a view for a gateway, whose {@link #subscribeEventBatches} cover only {@code scope} and share the command streams. */
     public GridClient withFeedScope(DeviceScope scope) {
-        return new GridClient(routing, locator, sessions, token, origins, scope, false);
+        return new GridClient(routing, locator, sessions, token, changeOptions, scope, false);
     }
 
-    /** Returns a view for a proxy, whose operator changes are ordered as of {@code origin}. */
-    public GridClient withOrigin(ChangeOrigin origin) {
-        return new GridClient(routing, locator, sessions, token, () -> origin, feedScope, false);
+    /** Returns a view whose operator changes have the reason and the conditions of {@code options}. */
+    public GridClient withChangeOptions(ChangeOptions options) {
+        return new GridClient(routing, locator, sessions, token, options, feedScope, false);
+    }
+
+    public ChangeOptions getChangeOptions() {
+        return changeOptions;
     }
 
     /** Submits {@code request} with the device's next sequence, which the client looks up for each command. */
@@ -156,8 +172,12 @@ public final class GridClient implements AutoCloseable {
         return new Queries(routing, locator, token);
     }
 
+    public ChangeQueries getChangeQueries() {
+        return new ChangeQueries(getQueries(), routing, token);
+    }
+
     public Operations getOperations() {
-        return new Operations(routing, token, origins);
+        return new Operations(routing, token, changeOptions);
     }
 
     /** Calls a unary method that any node serves, such as those of the control service, on a node that responds. */
@@ -166,16 +186,25 @@ public final class GridClient implements AutoCloseable {
             // A node that reaches no other still reports its status, but serves no routing table.
             return routing.callAnyNode(new UnaryRequest<>(token, method, request));
         }
-        OrderedCall change = new OrderedCall(
-                routing.getConnections().getClientId(),
-                origins.get(),
-                begin -> routing.callAnyNode(
-                        new UnaryRequest<>(token, ControlGrpc.getBeginChangeMethod(), begin.build())));
         return routing.refresh(token)
-                .thenCompose(table -> OrderedCall.CONTROL_METHODS.contains(method)
-                        ? change.start(
-                                ticket -> routing.callAnyNode(new UnaryRequest<>(token, method, request, ticket)))
+                .thenCompose(table -> CONTROL_CHANGE_METHODS.contains(method)
+                        ? createControlHeader()
+                                .thenCompose(header ->
+                                        routing.callAnyNode(new UnaryRequest<>(token, method, request, header)))
                         : routing.callAnyNode(new UnaryRequest<>(token, method, request)));
+    }
+
+    private CompletableFuture<OperationProto.ChangeHeader> createControlHeader() {
+        OperationProto.ChangeHeader header = changeOptions.createHeader();
+        CompletableFuture<Long> version = header.hasSeenVersion()
+                ? CompletableFuture.completedFuture(header.getSeenVersion())
+                : routing.callAnyNode(new UnaryRequest<>(
+                                token, ControlGrpc.getGetVersionMethod(), GetVersionRequest.getDefaultInstance()))
+                        .thenApply(ChangeResponse::getControlVersion);
+        return version.thenApply(seenVersion -> {
+            changeOptions.checkNotAbandoned();
+            return header.toBuilder().setSeenVersion(seenVersion).build();
+        });
     }
 
     /** Calls a unary method on the node {@code nodeId}, and on no other. */

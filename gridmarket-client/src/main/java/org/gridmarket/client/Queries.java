@@ -309,13 +309,13 @@ public final class Queries {
         return getFeederId(deviceId).thenCompose(feederId -> callMarketShard(feederId, method, requestFactory));
     }
 
-    private <Q, R> CompletableFuture<R> callMarketShard(
+    <Q, R> CompletableFuture<R> callMarketShard(
             String marketId, MethodDescriptor<Q, R> method, IntFunction<Q> requestFactory) {
         return routing.callMarketShard(token, marketId, shardId -> callShard(shardId, method, requestFactory));
     }
 
     /** Concatenates the shards' lists. A market that moves meanwhile is neither left out nor listed twice. */
-    private <T> CompletableFuture<List<T>> listFromAllShards(
+    <T> CompletableFuture<List<T>> listFromAllShards(
             Function<Integer, CompletableFuture<List<T>>> call, Function<T, String> idFunction) {
         Function<RoutingTable, CompletableFuture<List<T>>> attempt =
                 table -> Futures.gather(table.shards().keySet(), call).thenApply(lists -> {
@@ -331,8 +331,7 @@ public final class Queries {
         return getRoutingTable().thenCompose(table -> routing.callWithTable(token, attempt));
     }
 
-    private <Q, R> CompletableFuture<R> callShard(
-            int shardId, MethodDescriptor<Q, R> method, IntFunction<Q> requestFactory) {
+    <Q, R> CompletableFuture<R> callShard(int shardId, MethodDescriptor<Q, R> method, IntFunction<Q> requestFactory) {
         UnaryRequest<Q, R> request = new UnaryRequest<>(token, method, requestFactory.apply(shardId));
         return routing.resolve(token, List.of()).thenCompose(table -> routing.callLeader(shardId, request));
     }

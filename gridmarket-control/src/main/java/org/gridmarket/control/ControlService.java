@@ -1,26 +1,24 @@
 package org.gridmarket.control;
 
 import com.google.common.base.Suppliers;
-import com.google.protobuf.ByteString;
 import io.grpc.Context;
 import io.grpc.Status;
 import io.grpc.stub.StreamObserver;
 import java.time.Duration;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
-import java.util.concurrent.TimeUnit;
+import java.util.function.LongFunction;
 import java.util.function.Supplier;
-import org.gridmarket.client.ChangeOrigin;
+import org.gridmarket.client.ChangeOptions;
 import org.gridmarket.client.ClientException;
 import org.gridmarket.client.GridClient;
 import org.gridmarket.core.InvalidInputException;
 import org.gridmarket.protocol.access.Caller;
 import org.gridmarket.protocol.access.TokenInterceptor;
 import org.gridmarket.protocol.access.Tokens;
-import org.gridmarket.protocol.change.ChangeSubjects;
-import org.gridmarket.protocol.change.ChangeTickets;
+import org.gridmarket.protocol.change.ChangeHeaders;
+import org.gridmarket.protocol.change.ChangeRecords;
 import org.gridmarket.protocol.control.AddFeederRequest;
 import org.gridmarket.protocol.control.BaseLoadFile;
 import org.gridmarket.protocol.control.BeginLoadRequest;
@@ -30,19 +28,22 @@ import org.gridmarket.protocol.control.ControlChange;
 import org.gridmarket.protocol.control.ControlGrpc;
 import org.gridmarket.protocol.control.CreateTokenResponse;
 import org.gridmarket.protocol.control.FinishLoadRequest;
+import org.gridmarket.protocol.control.FleetRun;
 import org.gridmarket.protocol.control.GetClusterStatusRequest;
 import org.gridmarket.protocol.control.GetParametersRequest;
+import org.gridmarket.protocol.control.GetVersionRequest;
 import org.gridmarket.protocol.control.ListTokensRequest;
 import org.gridmarket.protocol.control.ListTokensResponse;
 import org.gridmarket.protocol.control.Load;
 import org.gridmarket.protocol.control.NodeStatus;
 import org.gridmarket.protocol.control.Parameters;
 import org.gridmarket.protocol.control.RevokeTokenRequest;
+import org.gridmarket.protocol.control.SupplyFile;
 import org.gridmarket.protocol.control.Token;
 import org.gridmarket.protocol.control.TokenScope;
 import org.gridmarket.protocol.v1.BeginChangeRequest;
-import org.gridmarket.protocol.v1.ChangeSubject;
-import org.gridmarket.protocol.v1.ChangeTicket;
+import org.gridmarket.protocol.v1.ListChangesRequest;
+import org.gridmarket.protocol.v1.ListChangesResponse;
 import org.gridmarket.shard.rpc.CallExecutors;
 import org.gridmarket.shard.rpc.Statuses;
 
@@ -56,7 +57,7 @@ public final class ControlService extends ControlGrpc.ControlImplBase implements
     private final ControlProposer proposer;
     private final OperatorChanges changes;
     private final GridClient client;
-    private final long startupVersion;
+
     private final Supplier<CompletableFuture<ClusterStatus>> status;
     private final ExecutorService executor = CallExecutors.createExecutor("control-call", 1);
 
@@ -69,7 +70,7 @@ public final class ControlService extends ControlGrpc.ControlImplBase implements
         this.client = client;
         proposer = control.createProposer();
         changes = control.createOperatorChanges();
-        startupVersion = control.getView().getVersion();
+
         long cacheMillis =
                 STATUS_CACHE_MILLIS_PER_NODE * control.getView().getNodeIds().size();
         status = Suppliers.memoizeWithExpiration(control::collectStatus, Duration.ofMillis(cacheMillis))::get;
@@ -84,27 +85,41 @@ public final class ControlService extends ControlGrpc.ControlImplBase implements
     }
 
     @Override
-    public void beginChange(BeginChangeRequest request, StreamObserver<ChangeTicket> observer) {
-        long startNanos = System.nanoTime() - TimeUnit.MILLISECONDS.toNanos(request.getAgeMillis());
-        runOperatorCall(observer, markets -> changes.issueTicket(startNanos, startupVersion));
+    public void beginChange(BeginChangeRequest request, StreamObserver<BeginChangeRequest> observer) {
+        observer.onError(Statuses.toStatusException(new InvalidInputException(ChangeHeaders.NO_TICKETS_MESSAGE)));
+    }
+
+    @Override
+    public void getVersion(GetVersionRequest request, StreamObserver<ChangeResponse> observer) {
+        runOperatorCall(observer, markets -> toResponse(proposer.readLatestView()));
+    }
+
+    @Override
+    public void listChanges(ListChangesRequest request, StreamObserver<ListChangesResponse> observer) {
+        Statuses.respond(observer, () -> {
+            Caller.getCurrent().requireAllDevices();
+            return CompletableFuture.completedFuture(ChangeRecords.selectRecords(
+                    control.getView().readChangeLog().listEntries(), request));
+        });
     }
 
     @Override
     public void getParameters(GetParametersRequest request, StreamObserver<Parameters> observer) {
         Statuses.respond(observer, () -> {
             Caller.getCurrent().requireAllDevices();
-            return CompletableFuture.completedFuture(
-                    control.getView().getState().getParameters());
+            return CompletableFuture.completedFuture(describeParameters(control.getView()));
         });
     }
 
     @Override
     public void setParameters(Parameters overrides, StreamObserver<Parameters> observer) {
-        runOperatorCall(
-                observer,
-                markets -> markets.setParameters(overrides.getValuesMap())
-                        .getState()
-                        .getParameters());
+        runOperatorCall(observer, markets -> describeParameters(markets.setParameters(overrides)));
+    }
+
+    private static Parameters describeParameters(ControlView view) {
+        return view.getState().getParameters().toBuilder()
+                .setControlVersion(view.getVersion())
+                .build();
     }
 
     @Override
@@ -138,6 +153,28 @@ public final class ControlService extends ControlGrpc.ControlImplBase implements
     }
 
     @Override
+    public void registerSupplyFile(SupplyFile file, StreamObserver<SupplyFile> observer) {
+        runOperatorCall(observer, markets -> {
+            Load load = proposer.updateStateWithoutPropagationWait(
+                            view -> ScenarioRecords.registerSupplyFile(view, file.getContentHash()))
+                    .getState()
+                    .getLoad();
+            return file.toBuilder()
+                    .setIsReplaced(
+                            load.getSupplyFileHashes(load.getSupplyFileHashesCount() - 1) != file.getContentHash())
+                    .build();
+        });
+    }
+
+    @Override
+    public void recordFleetRun(FleetRun run, StreamObserver<ChangeResponse> observer) {
+        runOperatorCall(
+                observer,
+                markets -> toResponse(
+                        proposer.updateStateWithoutPropagationWait(view -> ScenarioRecords.recordFleetRun(view, run))));
+    }
+
+    @Override
     public void addFeeder(AddFeederRequest request, StreamObserver<ChangeResponse> observer) {
         runOperatorCall(observer, markets -> toResponse(markets.addFeeder(request)));
     }
@@ -145,18 +182,19 @@ public final class ControlService extends ControlGrpc.ControlImplBase implements
     @Override
     public void createToken(TokenScope scope, StreamObserver<CreateTokenResponse> observer) {
         runOperatorCall(observer, markets -> {
-            ByteString seed = Objects.requireNonNullElse(ChangeTickets.findCurrent(), ChangeTicket.getDefaultInstance())
-                    .getSecretSeed();
-            boolean isRepeatable = !seed.isEmpty();
-            String secret = isRepeatable ? Tokens.deriveSecret(seed) : Tokens.generateSecret();
-            Token token = Tokens.createToken(scope, secret);
-            ControlView latest = changes.commitChange(
-                    listTokenSubjects(scope.getName()), view -> ControlChanges.createToken(view, token));
-            if (!isRepeatable && !Objects.equals(token, latest.findToken(scope.getName()))) {
-                throw new InvalidInputException("token '" + scope.getName()
-                        + "' was created by an attempt whose answer was lost; revoke it, and create it again");
-            }
-            return CreateTokenResponse.newBuilder().setSecret(secret).build();
+            String key = ChangeHeaders.getCurrent().getIdempotencyKey();
+            String context = scope.getName() + "\n" + (key.isEmpty() ? ChangeHeaders.generateKey() : key) + "\n";
+            // A repeat must return the same secret, and a later token with the same key must not.
+            LongFunction<String> secrets =
+                    version -> Tokens.deriveSecret(TokenInterceptor.SECRET_KEY.get(), context + version);
+            OperatorChanges.Execution execution = changes.commitWithoutAnnouncement(
+                    ControlWrite.of(scope),
+                    view -> ControlChanges.createToken(
+                            view, Tokens.createToken(scope, secrets.apply(view.getVersion() + 1))));
+            proposer.announceVersion(execution.view()).join();
+            return CreateTokenResponse.newBuilder()
+                    .setSecret(secrets.apply(execution.version()))
+                    .build();
         });
     }
 
@@ -164,25 +202,24 @@ public final class ControlService extends ControlGrpc.ControlImplBase implements
     public void revokeToken(RevokeTokenRequest request, StreamObserver<ChangeResponse> observer) {
         String name = request.getName();
         runOperatorCall(observer, markets -> {
-            ControlView revoked = changes.commitWithoutAnnouncement(listTokenSubjects(name), view -> {
-                Statuses.requireFound(view.findToken(name), "token '" + name + "'");
-                return ControlChanges.revokeToken(view, name);
-            });
+            ControlView revoked = changes.commitWithoutAnnouncement(ControlWrite.of(request), view -> {
+                        Statuses.requireFound(view.findToken(name), "token '" + name + "'");
+                        return ControlChanges.revokeToken(view, name);
+                    })
+                    .view();
             return toResponse(revoked).toBuilder()
                     .addAllUnconfirmedNodeIds(proposer.announceVersion(revoked).join())
                     .build();
         });
     }
 
-    private static List<ChangeSubject> listTokenSubjects(String name) {
-        return List.of(ChangeSubjects.createSubject(ChangeSubject.Kind.TOKEN, name));
-    }
-
     @Override
     public void listTokens(ListTokensRequest request, StreamObserver<ListTokensResponse> observer) {
         runOperatorCall(observer, markets -> {
-            List<Token> tokens = proposer.readLatestView().getState().getTokensList();
+            ControlView view = proposer.readLatestView();
+            List<Token> tokens = view.getState().getTokensList();
             return ListTokensResponse.newBuilder()
+                    .setControlVersion(view.getVersion())
                     .addAllTokens(tokens.stream().map(Token::getScope).toList())
                     .build();
         });
@@ -192,10 +229,9 @@ public final class ControlService extends ControlGrpc.ControlImplBase implements
         Statuses.respond(observer, () -> {
             Caller.getCurrent().requireOperator();
             Context context = Context.current();
-            long startNanos = System.nanoTime()
-                    - changes.computeCurrentAge(control.getView()).toNanos();
             GridClient callerClient = client.withToken(TokenInterceptor.SECRET_KEY.get())
-                    .withOrigin(new ChangeOrigin(startNanos, context::isCancelled));
+                    .withChangeOptions(ChangeOptions.forProxy(context::isCancelled)
+                            .withReason(ChangeHeaders.getCurrent().getReason()));
             MarketAdministration markets = new MarketAdministration(control, proposer, callerClient);
             return CompletableFuture.supplyAsync(
                     () -> runBlocking(call, markets), context.fixedContextExecutor(executor));

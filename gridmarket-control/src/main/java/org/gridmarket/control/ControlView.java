@@ -12,11 +12,12 @@ import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.gridmarket.control.placement.CellLayout;
+import org.gridmarket.core.change.ChangeLog;
 import org.gridmarket.core.config.MarketParameters;
 import org.gridmarket.core.market.MarketShard;
+import org.gridmarket.core.state.Codec;
 import org.gridmarket.protocol.access.Caller;
 import org.gridmarket.protocol.access.Tokens;
-import org.gridmarket.protocol.change.ChangeLedger;
 import org.gridmarket.protocol.control.Clock;
 import org.gridmarket.protocol.control.ControlChange;
 import org.gridmarket.protocol.control.ControlState;
@@ -33,7 +34,6 @@ public final class ControlView {
     public static final int FORMAT_VERSION = 3;
 
     private static final int DEFAULT_REPLACEMENT_DELAY_SECONDS = 30;
-    private static final int MAX_CHANGE_LEDGER_ENTRIES = 4096;
 
     private final ControlState state;
     private final Map<String, Member> membersById;
@@ -72,10 +72,13 @@ public final class ControlView {
         if (change.hasReplacementDelay()) {
             next.setReplacementDelay(change.getReplacementDelay());
         }
-        if (change.hasRecord()) {
-            ChangeLedger changes = createChangeLedger();
-            changes.addRecord(change.getRecord());
-            next.setChanges(changes.captureState());
+        if (!change.getChangeLogEntry().isEmpty()) {
+            ChangeLog log = readChangeLog();
+            log.addEntry(ChangeLog.Entry.read(
+                    Codec.createReader(change.getChangeLogEntry().asReadOnlyByteBuffer())));
+            Codec writer = Codec.createWriter();
+            log.transfer(writer);
+            next.setChangeLog(ByteString.copyFrom(writer.drain())).clearTicketLedger();
         }
         if (change.getRulesVersion() > 0) {
             next.setRulesVersion(change.getRulesVersion()).setFormatVersion(FORMAT_VERSION);
@@ -104,8 +107,13 @@ public final class ControlView {
     }
 
     /** Returns a copy of the recent operator changes. */
-    ChangeLedger createChangeLedger() {
-        return new ChangeLedger(state.getChanges(), MAX_CHANGE_LEDGER_ENTRIES);
+    ChangeLog readChangeLog() {
+        ChangeLog log = new ChangeLog();
+        if (!state.getChangeLog().isEmpty()) {
+            log.transfer(Codec.createReader(state.getChangeLog().asReadOnlyByteBuffer()));
+        }
+        log.outdateVersionsBefore(getRecoveryCount() << Integer.SIZE);
+        return log;
     }
 
     public ControlState getState() {

@@ -4,8 +4,8 @@ import io.grpc.Status;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Function;
 import org.gridmarket.client.ClientException;
 import org.gridmarket.client.Futures;
 import org.gridmarket.client.GridClient;
@@ -16,14 +16,11 @@ import org.gridmarket.core.network.BaseLoad;
 import org.gridmarket.core.network.Network;
 import org.gridmarket.core.network.NetworkNode;
 import org.gridmarket.core.network.NodeKind;
-import org.gridmarket.protocol.change.ChangeSubjects;
-import org.gridmarket.protocol.change.ChangeTickets;
 import org.gridmarket.protocol.control.AddFeederRequest;
 import org.gridmarket.protocol.control.ControlChange;
 import org.gridmarket.protocol.control.Load;
 import org.gridmarket.protocol.control.MarketAssignment;
-import org.gridmarket.protocol.v1.ChangeSubject;
-import org.gridmarket.protocol.v1.ChangeTicket;
+import org.gridmarket.protocol.control.Parameters;
 
 /**
  * Changes that span the control shard and market shards. Each is validated first, and then runs as idempotent steps, so
@@ -44,12 +41,11 @@ final class MarketAdministration {
     }
 
     /** Commits the change, which no failure can then interrupt, and waits briefly for the present leaders to apply it. */
-    ControlView setParameters(Map<String, Long> overrides) throws InterruptedException {
-        List<ChangeSubject> subjects = overrides.keySet().stream()
-                .map(key -> ChangeSubjects.createSubject(ChangeSubject.Kind.PARAMETER, key))
-                .toList();
+    ControlView setParameters(Parameters overrides) throws InterruptedException {
         ControlView latest = control.createOperatorChanges()
-                .commitChange(subjects, view -> ControlChanges.setParameters(view, overrides));
+                .commitChange(
+                        ControlWrite.of(overrides),
+                        view -> ControlChanges.setParameters(view, overrides.getValuesMap()));
         long deadlineNanos = System.nanoTime() + PARAMETER_WAIT.toNanos();
         while (hasOutdatedShard() && System.nanoTime() - deadlineNanos < 0) {
             Thread.sleep(POLL_INTERVAL_MILLIS);
@@ -77,16 +73,16 @@ final class MarketAdministration {
         long marketMillis = Futures.await(client.getQueries().getClock()).readingMillis();
         baseLoads.forEach(load -> load.checkLeadTime(marketMillis));
         Operation addition = new Operation.AddMarket(feeder, findPathFromRoot(request.getParentId()), List.of());
-        ChangeTicket ticket = ChangeTickets.findCurrent();
-        long startMillis = ticket == null ? marketMillis : ticket.getStartMillis();
-
-        ControlView placed = proposer.updateState(
-                view -> placeFeeder(view, feeder, MemoryModel.estimateForecastBytes(baseLoads, marketMillis)));
+        Function<ControlView, ControlChange> placement =
+                view -> placeFeeder(view, feeder, MemoryModel.estimateForecastBytes(baseLoads, marketMillis));
+        // A call that only completes an interrupted one is not a change of its own.
+        ControlView placed = proposer.getCachedView().findMarket(feeder.id()) == null
+                ? control.createOperatorChanges().commitChange(ControlWrite.of(request), placement)
+                : proposer.updateState(placement);
         try {
             Futures.await(client.getOperations().apply(addition));
-            // Neither an earlier attempt nor a later forecast may keep the feeder from being attached.
-            Futures.await(client.getOperations()
-                    .applyFromTimetable(new Operation.SetBaseLoad(feeder.id(), baseLoads), forecast -> startMillis));
+            // With the earliest issue time, a repeated call overwrites no later forecast.
+            Futures.await(client.getOperations().apply(new Operation.SetBaseLoad(feeder.id(), baseLoads, 0)));
             Futures.await(client.getOperations().apply(new Operation.OpenMarket(feeder.id())));
             Futures.await(client.getOperations().apply(new Operation.AddChild(request.getParentId(), feeder.id())));
         } catch (InvalidInputException | ClientException exception) {

@@ -1,112 +1,108 @@
 package org.gridmarket.control;
 
+import com.google.protobuf.ByteString;
+import com.google.protobuf.TextFormat;
 import io.grpc.Context;
 import io.grpc.Status;
-import io.grpc.StatusRuntimeException;
-import java.time.Duration;
-import java.util.List;
-import java.util.concurrent.TimeUnit;
+import java.util.Objects;
 import java.util.function.Function;
-import org.gridmarket.protocol.access.Tokens;
-import org.gridmarket.protocol.change.ChangeLedger;
-import org.gridmarket.protocol.change.ChangeTickets;
+import org.gridmarket.core.Hashing;
+import org.gridmarket.core.change.Change;
+import org.gridmarket.core.change.ChangeLog;
+import org.gridmarket.core.state.Codec;
+import org.gridmarket.protocol.change.ChangeHeaders;
 import org.gridmarket.protocol.control.ControlChange;
 import org.gridmarket.protocol.v1.ChangeRecord;
-import org.gridmarket.protocol.v1.ChangeSubject;
-import org.gridmarket.protocol.v1.ChangeTicket;
+import org.gridmarket.protocol.v1.OperationProto.ChangeHeader;
 import org.gridmarket.shard.ShardHost;
 
-/** Commits an operator's changes of the control state, each at most once and never after a later one. Its methods block. */
+/** Commits and records an operator's changes of the control state, under the header of the current gRPC call. Its methods block. */
 public final class OperatorChanges {
-
     private final ControlProposer proposer;
     private final ShardHost shards;
+
+    /** @param version the control version that the change created, which a repeat of the call also receives */
+    record Execution(ControlView view, long version) {}
 
     OperatorChanges(ControlProposer proposer, ShardHost shards) {
         this.proposer = proposer;
         this.shards = shards;
     }
 
-    /**
-     * Issues a ticket for a change that the operator made at {@code startNanos}.
-     *
-     * @param startupVersion the control version that this node had when it started
-     */
-    ChangeTicket issueTicket(long startNanos, long startupVersion) throws InterruptedException {
-        ControlView view = proposer.readLatestView();
-        ChangeTicket.Builder ticket = shards.startTicket(TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos));
-        if (view.getClock().simulated()) {
-            // The clock restarts at the last stamp, which may precede the last changes of its previous run.
-            ticket.setStartMillis(view.getState().getChanges().getRecordsList().stream()
-                    .map(ChangeRecord::getTicket)
-                    .filter(earlier -> earlier.getOrder() < startupVersion
-                            && earlier.getStartMillis() <= ticket.getMaxPlausibleMillis())
-                    .mapToLong(ChangeTicket::getStartMillis)
-                    .reduce(ticket.getStartMillis(), Math::max));
-        }
-        return ticket.setOrder(view.getVersion())
-                .setSecretSeed(Tokens.generateSeed())
-                .build();
-    }
-
-    /** Returns the real time since the operator made the change of the current gRPC call. */
-    Duration computeCurrentAge(ControlView view) {
-        ChangeTicket ticket = ChangeTickets.findCurrent();
-        if (ticket == null) {
-            return ChangeTickets.computeCallAge();
-        }
-        long ageMillis = Math.max(0, shards.computeChangeStartMillis(0) - ticket.getStartMillis());
-        return Duration.ofMillis((long) (ageMillis / view.getClock().speed()));
-    }
-
-    /** Commits the change of the current gRPC call, or throws {@code FAILED_PRECONDITION} if it is superseded. */
-    public ControlView commitChange(List<ChangeSubject> subjects, Function<ControlView, ControlChange> planner)
+    /** Commits {@code write} unless it is a repeat, or throws {@code FAILED_PRECONDITION} if its caller's version is outdated. */
+    public ControlView commitChange(ControlWrite write, Function<ControlView, ControlChange> planner)
             throws InterruptedException {
-        ControlView view = commitWithoutAnnouncement(subjects, planner);
+        ControlView view = commitWithoutAnnouncement(write, planner).view();
         proposer.announceVersion(view).join();
         return view;
     }
 
-    ControlView commitWithoutAnnouncement(List<ChangeSubject> subjects, Function<ControlView, ControlChange> planner)
+    Execution commitWithoutAnnouncement(ControlWrite write, Function<ControlView, ControlChange> planner)
             throws InterruptedException {
-        ChangeTicket ticket = ChangeTickets.findCurrent();
-        boolean isStartUnknown = ticket == null && ChangeTickets.isCallDelayed();
-        if (ticket == null) {
-            ticket = issueTicket(
-                    System.nanoTime() - ChangeTickets.computeCallAge().toNanos(), 0);
-            ChangeTickets.checkNotCancelled(Context.current());
-        }
-        ChangeRecord record = ChangeRecord.newBuilder()
-                .setTicket(ticket.toBuilder().clearSecretSeed())
-                .addAllSubjects(subjects)
-                .build();
-        try {
-            return proposer.commitChanges(view -> planChange(view, record, planner));
-        } catch (StatusRuntimeException exception) {
-            if (isStartUnknown && exception.getStatus().getCode() == Status.Code.FAILED_PRECONDITION) {
-                throw Status.ABORTED
-                        .withDescription(ChangeTickets.UNKNOWN_ORDER)
-                        .withCause(exception)
-                        .asRuntimeException();
-            }
-            throw exception;
-        }
+        ChangeHeader header = completeHeader(ChangeHeaders.getCurrent());
+        // The text form sorts the entries of a map.
+        long fingerprint =
+                Hashing.hashText(write.action() + TextFormat.printer().printToString(write.request()));
+        long callId = ChangeHeaders.computeCallId(header.getCaller(), header.getIdempotencyKey());
+        Change change = new Change(write.kind(), write.subjects(), callId, 0, fingerprint);
+        ControlView latest = proposer.commitChanges(view -> planChange(view, write, header, change, planner));
+        return new Execution(
+                latest,
+                Objects.requireNonNull(latest.readChangeLog().findExecution(change))
+                        .getVersion());
     }
 
-    /** A change that the state already satisfies is recorded too, because it supersedes earlier ones. */
-    static ControlChange planChange(
-            ControlView view, ChangeRecord record, Function<ControlView, ControlChange> planner) {
-        ChangeLedger changes = view.createChangeLedger();
-        if (changes.findRecord(record.getTicket()) != null) {
+    /** Adds what the call lacks, so that this node's own retries neither repeat the change nor reverse a later one. */
+    private ChangeHeader completeHeader(ChangeHeader header) throws InterruptedException {
+        ChangeHeader.Builder completed = header.toBuilder();
+        if (header.getIdempotencyKey().isEmpty()) {
+            completed.setIdempotencyKey(ChangeHeaders.generateKey());
+        }
+        if (!header.hasSeenVersion()) {
+            completed.setSeenVersion(proposer.readLatestView().getVersion()).setIsVersionImplicit(true);
+            if (Context.current().isCancelled()) {
+                throw Status.CANCELLED
+                        .withDescription("the caller cancelled the change")
+                        .asRuntimeException();
+            }
+        }
+        return completed.build();
+    }
+
+    /** A change that the state already satisfies is recorded too, because it outdates earlier versions. */
+    private ControlChange planChange(
+            ControlView view,
+            ControlWrite write,
+            ChangeHeader header,
+            Change change,
+            Function<ControlView, ControlChange> planner) {
+        ChangeLog log = view.readChangeLog();
+        if (log.findExecution(change) != null) {
             return ControlChanges.NONE;
         }
-        String conflict = changes.findConflict(record.getTicket(), record.getSubjectsList());
-        if (conflict != null) {
-            throw Status.FAILED_PRECONDITION.withDescription(conflict).asRuntimeException();
+        if (log.isOutdated(change, header.getSeenVersion(), view.getVersion())) {
+            throw Status.FAILED_PRECONDITION
+                    .withDescription(
+                            ChangeHeaders.describeConflict(header, write.describeSubjects(), view.getVersion()))
+                    .asRuntimeException();
         }
-        return planner.apply(view).toBuilder()
-                .setBaseVersion(view.getVersion())
-                .setRecord(record)
+        ControlChange.Builder planned = planner.apply(view).toBuilder().setBaseVersion(view.getVersion());
+        ChangeRecord record = write.startRecord()
+                .setCaller(header.getCaller())
+                .setReason(header.getReason())
+                .setOldValue(write.valueReader().apply(view))
+                .setNewValue(write.valueReader().apply(view.applyChange(planned.build())))
                 .build();
+        Codec writer = Codec.createWriter();
+        new ChangeLog.Entry(change, view.getVersion() + 1, getMarketMillis(), record.toByteArray()).transfer(writer);
+        return planned.setChangeLogEntry(ByteString.copyFrom(writer.drain())).build();
+    }
+
+    private long getMarketMillis() {
+        return shards.getClock()
+                .findMarketMillis()
+                .orElseThrow(() -> Status.UNAVAILABLE
+                        .withDescription("the node has not yet agreed market time with a peer")
+                        .asRuntimeException());
     }
 }

@@ -7,7 +7,7 @@ import org.gridmarket.core.view.ChangeStatus;
 import org.gridmarket.protocol.v1.ViewProto;
 
 /** Converts the views of a market's limits and their changes. */
-final class LimitViewCodec {
+public final class LimitViewCodec {
     private LimitViewCodec() {}
 
     static ViewProto.ChangeStatus encode(ChangeStatus status) {
@@ -25,12 +25,13 @@ final class LimitViewCodec {
         return message.build();
     }
 
-    static ViewProto.ScheduledLimit encode(ScheduledLimit limit) {
+    public static ViewProto.ScheduledLimit encode(ScheduledLimit limit) {
         return ViewProto.ScheduledLimit.newBuilder()
                 .setIsExport(limit.direction() == Direction.EXPORT)
                 .setStartMillis(limit.startMillis())
                 .setEndMillis(limit.endMillis())
                 .setWatts(limit.watts())
+                .setLimitId(limit.limitId())
                 .build();
     }
 
@@ -49,9 +50,13 @@ final class LimitViewCodec {
                         : null);
     }
 
-    static ScheduledLimit decode(ViewProto.ScheduledLimit limit) {
+    public static ScheduledLimit decode(ViewProto.ScheduledLimit limit) {
         return new ScheduledLimit(
-                toDirection(limit.getIsExport()), limit.getStartMillis(), limit.getEndMillis(), limit.getWatts());
+                limit.getLimitId(),
+                toDirection(limit.getIsExport()),
+                limit.getStartMillis(),
+                limit.getEndMillis(),
+                limit.getWatts());
     }
 
     private static Direction toDirection(boolean isExport) {

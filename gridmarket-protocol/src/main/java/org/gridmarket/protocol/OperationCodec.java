@@ -1,8 +1,12 @@
 package org.gridmarket.protocol;
 
+import java.util.function.LongConsumer;
 import org.gridmarket.core.InvalidInputException;
+import org.gridmarket.core.Limits;
 import org.gridmarket.core.market.Operation;
 import org.gridmarket.core.network.BaseLoad;
+import org.gridmarket.core.network.FileRow;
+import org.gridmarket.core.network.ScheduledLimit;
 import org.gridmarket.core.pricing.SlotSupply;
 import org.gridmarket.core.pricing.Tranche;
 import org.gridmarket.protocol.v1.OperationProto;
@@ -32,16 +36,25 @@ public final class OperationCodec {
         } else if (operation instanceof Operation.RemoveDevices remove) {
             message.getRemoveDevicesBuilder().addAllDeviceIds(remove.deviceIds());
         } else if (operation instanceof Operation.SetBaseLoad baseLoad) {
-            message.getSetBaseLoadBuilder().addAllLoads(Lists.map(baseLoad.loads(), OperationCodec::encodeBaseLoad));
+            OperationProto.SetBaseLoad.Builder forecast = message.getSetBaseLoadBuilder();
+            forecast.addAllLoads(Lists.map(baseLoad.loads(), OperationCodec::encodeBaseLoad));
+            setIfDifferent(baseLoad.issuedMillis(), Operation.Publication.UPLOAD_TIME, forecast::setIssuedMillis);
         } else if (operation instanceof Operation.PublishSupply supply) {
-            message.getPublishSupplyBuilder().addAllSlots(Lists.map(supply.slots(), OperationCodec::encodeSupply));
+            OperationProto.PublishSupply.Builder publication = message.getPublishSupplyBuilder();
+            publication.addAllSlots(Lists.map(supply.slots(), OperationCodec::encodeSupply));
+            setIfDifferent(supply.issuedMillis(), Operation.Publication.UPLOAD_TIME, publication::setIssuedMillis);
+        } else if (operation instanceof Operation.AddLimit limit) {
+            message.setAddLimit(encodeAddLimit(limit));
+        } else if (operation instanceof Operation.RemoveLimit removal) {
+            message.getRemoveLimitBuilder().setLimitId(removal.limitId());
         } else if (operation instanceof Operation.SetLimit limit) {
             message.getSetLimitBuilder()
                     .setStartMillis(limit.startMillis())
                     .setEndMillis(limit.endMillis())
                     .setImportLimitWatts(limit.importLimitWatts())
                     .setExportLimitWatts(limit.exportLimitWatts())
-                    .setReplace(limit.replace());
+                    .setFileHash(limit.row().fileHash())
+                    .setRowNumber(limit.row().number());
         } else if (operation instanceof Operation.SetMargin margin) {
             message.getSetMarginBuilder().setMarginWatts(margin.marginWatts());
         } else {
@@ -63,12 +76,11 @@ public final class OperationCodec {
                         marketId, Lists.map(message.getEnrolDevices().getDevicesList(), NetworkCodec::decode));
             case REMOVE_DEVICES ->
                 new Operation.RemoveDevices(marketId, message.getRemoveDevices().getDeviceIdsList());
-            case SET_BASE_LOAD ->
-                new Operation.SetBaseLoad(
-                        marketId, Lists.map(message.getSetBaseLoad().getLoadsList(), OperationCodec::decodeBaseLoad));
-            case PUBLISH_SUPPLY ->
-                new Operation.PublishSupply(
-                        marketId, Lists.map(message.getPublishSupply().getSlotsList(), OperationCodec::decodeSupply));
+            case SET_BASE_LOAD -> decodeSetBaseLoad(marketId, message.getSetBaseLoad());
+            case PUBLISH_SUPPLY -> decodePublishSupply(marketId, message.getPublishSupply());
+            case ADD_LIMIT -> decodeAddLimit(marketId, message.getAddLimit());
+            case REMOVE_LIMIT ->
+                new Operation.RemoveLimit(marketId, message.getRemoveLimit().getLimitId());
             case SET_LIMIT -> decodeSetLimit(marketId, message.getSetLimit());
             case SET_MARGIN ->
                 new Operation.SetMargin(marketId, message.getSetMargin().getMarginWatts());
@@ -88,7 +100,51 @@ public final class OperationCodec {
                 limit.getEndMillis(),
                 limit.getImportLimitWatts(),
                 limit.getExportLimitWatts(),
-                limit.getReplace() || !limit.hasReplace());
+                new FileRow(limit.getFileHash(), limit.getRowNumber()));
+    }
+
+    private static Operation decodeSetBaseLoad(String marketId, OperationProto.SetBaseLoad forecast) {
+        return new Operation.SetBaseLoad(
+                marketId,
+                Lists.map(forecast.getLoadsList(), OperationCodec::decodeBaseLoad),
+                forecast.hasIssuedMillis() ? forecast.getIssuedMillis() : Operation.Publication.UPLOAD_TIME);
+    }
+
+    private static Operation decodePublishSupply(String marketId, OperationProto.PublishSupply supply) {
+        return new Operation.PublishSupply(
+                marketId,
+                Lists.map(supply.getSlotsList(), OperationCodec::decodeSupply),
+                supply.hasIssuedMillis() ? supply.getIssuedMillis() : Operation.Publication.UPLOAD_TIME);
+    }
+
+    private static OperationProto.AddLimit encodeAddLimit(Operation.AddLimit limit) {
+        OperationProto.AddLimit.Builder message = OperationProto.AddLimit.newBuilder()
+                .setLimitId(limit.limitId())
+                .setStartMillis(limit.startMillis())
+                .setAboveRating(limit.aboveRating())
+                .setReplace(limit.replace());
+        setIfDifferent(limit.endMillis(), Limits.MAX_TIME_MILLIS, message::setEndMillis);
+        setIfDifferent(limit.importLimitWatts(), ScheduledLimit.UNCHANGED, message::setImportLimitWatts);
+        setIfDifferent(limit.exportLimitWatts(), ScheduledLimit.UNCHANGED, message::setExportLimitWatts);
+        return message.build();
+    }
+
+    private static Operation decodeAddLimit(String marketId, OperationProto.AddLimit limit) {
+        return new Operation.AddLimit(
+                marketId,
+                limit.getLimitId(),
+                limit.getStartMillis(),
+                limit.hasEndMillis() ? limit.getEndMillis() : Limits.MAX_TIME_MILLIS,
+                limit.hasImportLimitWatts() ? limit.getImportLimitWatts() : ScheduledLimit.UNCHANGED,
+                limit.hasExportLimitWatts() ? limit.getExportLimitWatts() : ScheduledLimit.UNCHANGED,
+                limit.getAboveRating(),
+                limit.getReplace());
+    }
+
+    private static void setIfDifferent(long value, long defaultValue, LongConsumer setter) {
+        if (value != defaultValue) {
+            setter.accept(value);
+        }
     }
 
     private static OperationProto.BaseLoad encodeBaseLoad(BaseLoad load) {
@@ -102,7 +158,7 @@ public final class OperationCodec {
         return new BaseLoad(load.getStartMillis(), load.getWatts());
     }
 
-    private static OperationProto.SlotSupply encodeSupply(SlotSupply slot) {
+    public static OperationProto.SlotSupply encodeSupply(SlotSupply slot) {
         OperationProto.SlotSupply.Builder message =
                 OperationProto.SlotSupply.newBuilder().setStartMillis(slot.startMillis());
         for (Tranche tranche : slot.tranches()) {

@@ -7,13 +7,16 @@ import com.google.protobuf.ProtocolMessageEnum;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.gridmarket.core.InvalidInputException;
+import org.gridmarket.core.Limits;
 import org.gridmarket.core.config.MarketParameters;
 import org.gridmarket.core.market.Operation;
 import org.gridmarket.core.network.BaseLoad;
 import org.gridmarket.core.network.Device;
 import org.gridmarket.core.network.DeviceKind;
 import org.gridmarket.core.network.Direction;
+import org.gridmarket.core.network.FileRow;
 import org.gridmarket.core.network.NetworkNode;
 import org.gridmarket.core.network.NodeKind;
 import org.gridmarket.core.network.ScheduledLimit;
@@ -72,7 +75,12 @@ class MessageCodecTest {
                 new Operation.SetBaseLoad("f", List.of(new BaseLoad(1_800_000, -5))),
                 new Operation.PublishSupply("g", List.of(new SlotSupply(1_800_000, List.of(new Tranche(-1, 2))))),
                 new Operation.SetLimit("f", 1, 2, 3, 4),
-                new Operation.SetLimit("f", 1, 2, ScheduledLimit.NORMAL, ScheduledLimit.UNCHANGED, true),
+                new Operation.SetLimit("f", 1, 2, ScheduledLimit.NORMAL, ScheduledLimit.UNCHANGED, new FileRow(-7, 3)),
+                new Operation.AddLimit("f", "id", 1, 2, 0, 4),
+                new Operation.AddLimit("f", "id", 0, Limits.MAX_TIME_MILLIS, ScheduledLimit.UNCHANGED, 0, true, true),
+                new Operation.RemoveLimit("f", "id"),
+                new Operation.SetBaseLoad("f", List.of(), 0),
+                new Operation.PublishSupply("f", List.of(), 5),
                 new Operation.SetMargin("f", 0),
                 new Operation.SetMargin("f", 5));
         Operation configure =
@@ -80,7 +88,7 @@ class MessageCodecTest {
 
         assertThat(onMarkets)
                 .<Class<?>>extracting(Object::getClass)
-                .contains(Operation.OnMarket.class.getPermittedSubclasses());
+                .containsAll(listImplementations(Operation.OnMarket.class));
         assertThat(onMarkets.stream().map(OperationCodec::encode).map(OperationCodec::decode))
                 .isEqualTo(onMarkets);
         assertThat(OperationCodec.decode(OperationCodec.encode(configure))).isEqualTo(configure);
@@ -120,7 +128,7 @@ class MessageCodecTest {
                 List.of(
                         new MarketDetail.Slot(6, PRICE, -7, importFlow, exportFlow),
                         new MarketDetail.Slot(8, null, 9, exportFlow, importFlow)),
-                List.of(new ScheduledLimit(Direction.EXPORT, 1, 2, 3)));
+                List.of(new ScheduledLimit("id", Direction.EXPORT, 1, 2, 3)));
         Quote quote = new Quote("f", 1, 2, 3, List.of(PRICE));
         SettlementRow row = new SettlementRow(1, "f", MONEY);
 
@@ -187,5 +195,13 @@ class MessageCodecTest {
             assertThat(schemaValue.name()).isEqualTo(prefix + value.name());
             assertThat(((ProtocolMessageEnum) schemaValue).getNumber()).isEqualTo(value.ordinal() + 1);
         }
+    }
+
+    private static List<Class<?>> listImplementations(Class<?> type) {
+        return type.isSealed()
+                ? Stream.of(type.getPermittedSubclasses())
+                        .flatMap(subtype -> listImplementations(subtype).stream())
+                        .toList()
+                : List.of(type);
     }
 }

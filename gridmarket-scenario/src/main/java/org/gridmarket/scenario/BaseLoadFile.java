@@ -4,9 +4,10 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.gridmarket.core.InvalidInputException;
 import org.gridmarket.core.Limits;
 import org.gridmarket.core.network.BaseLoad;
 import org.gridmarket.core.network.NetworkNode;
@@ -24,12 +25,23 @@ final class BaseLoadFile {
 
     /** Returns each node's loads in time order. */
     static Map<String, List<BaseLoad>> read(Path directory, NetworkFile network, ProblemHandler problems) {
-        Map<String, List<BaseLoad>> loadsByNode = new HashMap<>();
-        CsvTable.readOptional(ScenarioFiles.findFile(directory, NAME), COLUMNS, problems, row -> {
+        return readFile(ScenarioFiles.findFile(directory, NAME), network, Limits.MAX_TIME_MILLIS, problems);
+    }
+
+    /** @param marketMillis the time after which a load may start by at most {@link Limits#MAX_FORECAST_DAYS} */
+    static Map<String, List<BaseLoad>> readFile(
+            Path file, NetworkFile network, long marketMillis, ProblemHandler problems) {
+        Map<String, List<BaseLoad>> loadsByNode = new LinkedHashMap<>();
+        CsvTable.readOptional(file, COLUMNS, problems, row -> {
             String nodeId = network.readNodeId(row, "node_id");
             BaseLoad load = new BaseLoad(
                     row.getAlignedTime("start", BaseLoad.PERIOD_MILLIS),
                     row.getKilo("load_kw", -Limits.MAX_NODE_WATTS, Limits.MAX_NODE_WATTS));
+            try {
+                load.checkLeadTime(marketMillis);
+            } catch (InvalidInputException exception) {
+                throw row.createError("start", String.valueOf(exception.getMessage()));
+            }
             List<BaseLoad> loads = loadsByNode.computeIfAbsent(nodeId, id -> new ArrayList<>());
             int index = Collections.binarySearch(loads, load, BY_START);
             if (index >= 0) {

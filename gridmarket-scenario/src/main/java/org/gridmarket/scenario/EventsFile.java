@@ -62,7 +62,6 @@ final class EventsFile {
                 startMillis,
                 endMillis,
                 row.getKilo("import_limit_kw", 0, Limits.MAX_NODE_WATTS),
-                row.getKilo("export_limit_kw", 0, Limits.MAX_NODE_WATTS),
-                /* replace= */ true);
+                row.getKilo("export_limit_kw", 0, Limits.MAX_NODE_WATTS));
     }
 }

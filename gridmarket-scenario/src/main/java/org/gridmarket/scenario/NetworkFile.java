@@ -2,6 +2,7 @@ package org.gridmarket.scenario;
 
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -38,10 +39,22 @@ final class NetworkFile {
     private final Map<String, Long> marginsById = new HashMap<>();
     private @Nullable Network network;
 
-    private NetworkFile() {}
+    private final String description;
+
+    private NetworkFile(String description) {
+        this.description = description;
+    }
+
+    /** Returns a resolver of references to {@code nodes}, which errors call {@code description}. */
+    static NetworkFile ofNodes(Collection<NetworkNode> nodes, String description) {
+        NetworkFile file = new NetworkFile(description);
+        nodes.forEach(node -> file.nodesById.put(node.id(), node));
+        file.declaredIds.addAll(file.nodesById.keySet());
+        return file;
+    }
 
     static NetworkFile read(Path directory, ProblemHandler problems) {
-        NetworkFile file = new NetworkFile();
+        NetworkFile file = new NetworkFile(NAME);
         CsvTable.readNonEmpty(ScenarioFiles.findFile(directory, NAME), COLUMNS, problems, file::addRow);
         for (NetworkNode node : file.nodesById.values()) {
             String reason = file.findParentProblem(node);
@@ -97,7 +110,7 @@ final class NetworkFile {
             if (declaredIds.isEmpty() || declaredIds.contains(id)) {
                 return id;
             }
-            throw row.createError(column, "the node is not in " + NAME);
+            throw row.createError(column, "the node is not in " + description);
         }
         if (!condition.test(node)) {
             throw row.createError(column, reason);

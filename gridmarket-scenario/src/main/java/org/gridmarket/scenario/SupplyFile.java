@@ -25,8 +25,12 @@ final class SupplyFile {
     private SupplyFile() {}
 
     static List<TimedOperation> read(Path directory, NetworkFile network, long slotMillis, ProblemHandler problems) {
+        return readFile(ScenarioFiles.findFile(directory, NAME), network, slotMillis, problems);
+    }
+
+    static List<TimedOperation> readFile(Path file, NetworkFile network, long slotMillis, ProblemHandler problems) {
         Map<Publication, Map<Long, List<Tranche>>> publications = new LinkedHashMap<>();
-        CsvTable.read(ScenarioFiles.findFile(directory, NAME), COLUMNS, problems, row -> {
+        CsvTable.read(file, COLUMNS, problems, row -> {
             Publication publication = new Publication(
                     row.getTime("published_at"),
                     network.readNodeId(row, "gsp_id", node -> node.parentId() == null, "the node is not a root"));

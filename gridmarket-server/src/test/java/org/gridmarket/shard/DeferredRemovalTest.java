@@ -23,7 +23,7 @@ import org.gridmarket.core.pricing.Tranche;
 import org.gridmarket.protocol.CommandBatchWriter;
 import org.gridmarket.protocol.OperationCodec;
 import org.gridmarket.protocol.v1.ApplyOperationsResponse;
-import org.gridmarket.protocol.v1.ChangeTicket;
+import org.gridmarket.protocol.v1.OperationProto;
 import org.gridmarket.protocol.v1.log.LogEntry;
 import org.gridmarket.protocol.v1.log.OperationBatch;
 import org.gridmarket.protocol.v1.log.ScopedCommandBatch;
@@ -43,9 +43,9 @@ class DeferredRemovalTest {
     private long marketMillis;
 
     @Test
-    void retryWithTheSameTicketExecutesAfterTheLock(@TempDir Path directory) throws IOException {
+    void retryWithTheSameKeyExecutesAfterTheLock(@TempDir Path directory) throws IOException {
         OperationBatch.Builder removal = createBatch(new Operation.RemoveDevices("left", List.of("buyer")))
-                .setTicket(ChangeTicket.newBuilder().setId(1).setOrder(1));
+                .addHeaders(OperationProto.ChangeHeader.newBuilder().setIdempotencyKey("removal"));
         int deferredCount = 0;
         for (int tickCount = 1; tickCount < ROUND_TICK_COUNT; tickCount++) {
             try (UnreplicatedShard parent =

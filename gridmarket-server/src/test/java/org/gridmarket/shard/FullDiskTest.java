@@ -235,8 +235,13 @@ class FullDiskTest {
     private static List<Operation> createLimits(Duration leadTime, int count) {
         return IntStream.range(0, count)
                 .mapToLong(slot -> TestGrid.START_MILLIS + leadTime.toMillis() + slot * TestGrid.SLOT_MILLIS)
-                .<Operation>mapToObj(startMillis -> new Operation.SetLimit(
-                        "far", startMillis, startMillis + TestGrid.SLOT_MILLIS, 1000, ScheduledLimit.UNCHANGED))
+                .<Operation>mapToObj(startMillis -> new Operation.AddLimit(
+                        "far",
+                        "at-" + startMillis,
+                        startMillis,
+                        startMillis + TestGrid.SLOT_MILLIS,
+                        1000,
+                        ScheduledLimit.UNCHANGED))
                 .toList();
     }
 

@@ -8,12 +8,9 @@ import java.util.function.Consumer;
 import org.gridmarket.core.Hashing;
 import org.gridmarket.core.config.MemoryPressure;
 import org.gridmarket.core.market.MarketShard;
-import org.gridmarket.core.market.ShardQueries;
 import org.gridmarket.core.order.DeviceEvent;
 import org.gridmarket.protocol.HistoryEpochs;
-import org.gridmarket.protocol.change.ChangeLedger;
 import org.gridmarket.protocol.v1.ApplyOperationsResponse;
-import org.gridmarket.protocol.v1.ChangeLedgerState;
 import org.gridmarket.protocol.v1.log.LogEntry;
 import org.gridmarket.protocol.v1.log.MessageBatch;
 import org.gridmarket.protocol.v1.log.SnapshotHeader;
@@ -32,7 +29,7 @@ public final class EntryApplier {
             "start the release that wrote it, run 'gridmarket cluster pause', and then upgrade";
 
     private static final int TICKS_PER_CHECKPOINT = 4;
-    private static final int MAX_CHANGE_LEDGER_ENTRIES = 16_384;
+
     private static final SnapshotHeader INITIAL_HEADER = SnapshotHeader.newBuilder()
             .setLastSettlementPosition(DeviceEvent.NO_POSITION)
             .build();
@@ -42,7 +39,7 @@ public final class EntryApplier {
     private final ShardObserver observer;
     private final MarketShard markets;
     private final ShardHandoff handoff;
-    private final ChangeLedger changes;
+
     private final OperationExecutor operationExecutor;
     private final BatchExecutor batchExecutor;
     private long tickCount;
@@ -60,9 +57,9 @@ public final class EntryApplier {
         this.output = new OutputCollector(header, observer);
         this.guard = new InputGuard(skippedInputs, header.getQuarantinedFingerprintsList());
         this.markets = chunks == null ? new MarketShard(output) : MarketShard.restore(chunks, output);
-        this.changes = restoreLedger(header.getChanges(), markets.getQueries());
-        this.handoff = new ShardHandoff(header.getHandoff(), markets, changes, output);
-        this.operationExecutor = new OperationExecutor(markets, handoff, changes, guard, output);
+
+        this.handoff = new ShardHandoff(header.getHandoff(), markets, output);
+        this.operationExecutor = new OperationExecutor(markets, handoff, guard, output);
         this.batchExecutor = new BatchExecutor(markets, handoff, guard, output.getRecords(), observer);
         this.tickCount = header.getTickCount();
         this.recoveryCount = header.getRecoveryCount();
@@ -76,23 +73,6 @@ public final class EntryApplier {
         }
         return SnapshotFile.read(
                 snapshot.getDirectory(), (header, chunks) -> new EntryApplier(header, chunks, skippedInputs, observer));
-    }
-
-    /**
-     * An earlier release may have evicted the record of a stored value, or have kept none. Such a value takes the snapshot's
-     * market time, the latest at which an operator can have set it.
-     */
-    private static ChangeLedger restoreLedger(ChangeLedgerState state, ShardQueries queries) {
-        ChangeLedger ledger = new ChangeLedger(state, MAX_CHANGE_LEDGER_ENTRIES);
-        if (!state.getIncludesChangeTimes()) {
-            for (String marketId : queries.listMarketIds()) {
-                ledger.addMissingChangeTimes(
-                        queries.getStoredPeriods(marketId),
-                        queries.getParameters().getSlotMillis(),
-                        queries.getMarketMillis());
-            }
-        }
-        return ledger;
     }
 
     /** Refuses an entry of other rules, because executing it would give other fills than its clients received. */
@@ -163,7 +143,6 @@ public final class EntryApplier {
                 .setTickCount(tickCount)
                 .setHandoff(handoff.captureState())
                 .setRecoveryCount(recoveryCount)
-                .setChanges(changes.captureState())
                 .build();
     }
 
@@ -187,8 +166,7 @@ public final class EntryApplier {
         }
         long priceRoundNanos = System.nanoTime() - messageStartNanos;
         List<ApplyOperationsResponse> operationResults = new ArrayList<>();
-        entry.getOperationBatchesList()
-                .forEach(batch -> operationResults.add(operationExecutor.execute(batch, recoveryCount)));
+        entry.getOperationBatchesList().forEach(batch -> operationResults.add(operationExecutor.execute(batch)));
         long tickStartNanos = System.nanoTime();
         boolean isTick = entry.getTick() && guard.admitNext();
         if (isTick) {

@@ -18,8 +18,6 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.gridmarket.protocol.Rounds;
-import org.gridmarket.protocol.change.ChangeTickets;
-import org.gridmarket.protocol.v1.ChangeTicket;
 import org.gridmarket.protocol.v1.log.PeerMessage;
 import org.gridmarket.replication.ReplicationException;
 import org.gridmarket.replication.ReplicationHost;
@@ -42,11 +40,6 @@ public final class ShardHost implements AutoCloseable {
     private static final long CURVE_MEMORY_REPORT_MILLIS = 1000;
     private static final long DISK_POLL_MILLIS = 500;
     private static final long COMPRESSION_POLL_MILLIS = 1000;
-
-    /** Covers the difference between two leaders' clocks, so that a change never seems older than one that preceded it. */
-    private static final long CHANGE_AGE_TOLERANCE_MILLIS = 100;
-
-    private static final long MAX_CLOCK_SKEW_MILLIS = 1000;
 
     private final Path shardsDirectory;
     private final NodeTransport transport;
@@ -167,25 +160,6 @@ public final class ShardHost implements AutoCloseable {
     /** Returns the running replicas by ascending shard id. */
     public List<ShardReplica> listReplicas() {
         return List.copyOf(replicasByShardId.values());
-    }
-
-    /** Returns a ticket, without its order, for an operator's change that is {@code ageMillis} old in real time. */
-    public ChangeTicket.Builder startTicket(long ageMillis) {
-        long issueMillis = computeChangeStartMillis(0);
-        return ChangeTickets.createTicket(0, computeChangeStartMillis(ageMillis)).toBuilder()
-                .setIssueMillis(issueMillis)
-                .setMaxPlausibleMillis(issueMillis + (long) (clockSpeed * MAX_CLOCK_SKEW_MILLIS));
-    }
-
-    /** Returns the market time of an operator's change that is {@code ageMillis} old in real time. */
-    public long computeChangeStartMillis(long ageMillis) {
-        long nowMillis = node.clock()
-                .findUnclampedMillis()
-                .orElseThrow(() -> new ReplicationException(
-                        ReplicationException.Reason.UNAVAILABLE,
-                        "the node has not yet agreed market time with a peer"));
-        long runningMillis = Math.min(ageMillis, node.clock().getRunningMillis());
-        return nowMillis - (long) (clockSpeed * Math.max(0, runningMillis - CHANGE_AGE_TOLERANCE_MILLIS));
     }
 
     public Rounds getRounds() {

@@ -13,6 +13,7 @@ import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -68,8 +69,28 @@ final class ApiClient {
         return call("GET", target, null);
     }
 
+    /** Returns the ETag of the resource {@code target}. */
+    String readVersion(String target) {
+        try {
+            HttpResponse<InputStream> response = send("GET", target, null, Map.of("Accept", JSON));
+            response.body().close();
+            return response.headers()
+                    .firstValue("ETag")
+                    .orElseThrow(
+                            () -> new ApiException("GET " + target + " returned no ETag; upgrade the cluster first"));
+        } catch (IOException exception) {
+            throw new ApiException("GET " + target + " failed: " + exception);
+        }
+    }
+
     JsonNode call(String method, String target, @Nullable Object body) {
-        try (InputStream response = open(method, target, body, JSON)) {
+        return call(method, target, body, Map.of());
+    }
+
+    JsonNode call(String method, String target, @Nullable Object body, Map<String, String> headers) {
+        Map<String, String> allHeaders = new HashMap<>(headers);
+        allHeaders.put("Accept", JSON);
+        try (InputStream response = send(method, target, body, allHeaders).body()) {
             return Json.parse(response.readAllBytes());
         } catch (IOException exception) {
             throw new ApiException(method + " " + target + " failed, and may or may not have executed: " + exception);
@@ -78,18 +99,24 @@ final class ApiClient {
 
     /** Returns the body of a successful response. Bad input, denied access or an unknown id is an {@link InvalidInputException}. */
     InputStream open(String method, String target, @Nullable Object body, String mediaType) throws IOException {
+        return send(method, target, body, Map.of("Accept", mediaType)).body();
+    }
+
+    private HttpResponse<InputStream> send(
+            String method, String target, @Nullable Object body, Map<String, String> headers) throws IOException {
         HttpRequest.Builder request = HttpRequest.newBuilder()
                 .method(
                         method,
                         body == null
                                 ? HttpRequest.BodyPublishers.noBody()
                                 : HttpRequest.BodyPublishers.ofString(Json.encode(body)))
-                .headers("Authorization", "Bearer " + token, "Accept", mediaType, "Content-Type", JSON)
+                .headers("Authorization", "Bearer " + token, "Content-Type", JSON)
                 .timeout(RESPONSE_TIMEOUT);
+        headers.forEach(request::header);
         HttpResponse<InputStream> response = sendToAnyNode(request, target);
         int status = response.statusCode();
         if (status == 200) {
-            return response.body();
+            return response;
         }
         try (InputStream error = response.body()) {
             String message = Json.parse(error.readAllBytes()).path("message").asText();

@@ -9,7 +9,10 @@ import java.nio.charset.StandardCharsets;
 import java.util.Objects;
 import java.util.concurrent.Callable;
 import org.gridmarket.cli.cluster.ClusterOption;
+import org.gridmarket.client.ClientException;
 import org.gridmarket.client.ClusterFile;
+import org.gridmarket.client.GridClient;
+import org.gridmarket.core.InvalidInputException;
 import org.gridmarket.gateway.http.Json;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ExitCode;
@@ -43,17 +46,37 @@ abstract class ApiCommand implements Callable<Integer> {
     @Override
     public final Integer call() throws InterruptedException {
         ClusterFile cluster = clusterOption.readClusterFile();
-        ApiClient api = new ApiClient(
-                cluster,
-                Objects.requireNonNullElse(token, cluster.operatorToken()).strip());
+        ApiClient api = new ApiClient(cluster, selectToken(cluster));
         try {
             return execute(api) ? ExitCode.OK : ExitCode.SOFTWARE;
-        } catch (ApiException exception) {
+        } catch (ApiException | ClientException exception) {
             spec.commandLine().getErr().println("error: " + exception.getMessage());
             return ExitCode.SOFTWARE;
         } finally {
             spec.commandLine().getOut().flush();
         }
+    }
+
+    private String selectToken(ClusterFile cluster) {
+        return Objects.requireNonNullElse(token, cluster.operatorToken()).strip();
+    }
+
+    /** Passes a Java client with the caller's token to {@code action}, for a command that spans many markets. */
+    final boolean runWithGridClient(GridAction action) throws InterruptedException {
+        ClusterFile cluster = clusterOption.readClusterFile();
+        try (GridClient client = GridClient.create(cluster)) {
+            return action.run(client.withToken(selectToken(cluster)));
+        } catch (ClientException exception) {
+            throw switch (exception.getKind()) {
+                case UNAUTHENTICATED, PERMISSION_DENIED, NOT_FOUND ->
+                    new InvalidInputException(String.valueOf(exception.getMessage()), exception);
+                default -> exception;
+            };
+        }
+    }
+
+    interface GridAction {
+        boolean run(GridClient client) throws InterruptedException;
     }
 
     /** Prints {@code response}, and returns false if it is a refusal. */

@@ -17,13 +17,16 @@ import picocli.CommandLine.Parameters;
         subcommands = {DeviceCommand.Show.class, DeviceCommand.Enrol.class, DeviceCommand.Remove.class})
 @SuppressWarnings("NullAway.Init") // picocli sets the fields.
 public final class DeviceCommand {
-    private abstract static class DeviceCall extends ApiCommand {
+    private abstract static class DeviceChange extends ChangeCommand {
         @Parameters(paramLabel = "DEVICE", description = "The device id.")
         String deviceId;
     }
 
     @Command(name = "show", description = "Prints a device with its live orders and next sequence.")
-    static final class Show extends DeviceCall {
+    static final class Show extends ApiCommand {
+        @Parameters(paramLabel = "DEVICE", description = "The device id.")
+        private String deviceId;
+
         @Override
         boolean execute(ApiClient api) {
             JsonNode device = api.get(ApiClient.formatPath("devices", deviceId));
@@ -35,7 +38,7 @@ public final class DeviceCommand {
     }
 
     @Command(name = "enrol", description = "Enrols a device on a feeder.")
-    static final class Enrol extends DeviceCall {
+    static final class Enrol extends DeviceChange {
         @Option(names = "--feeder", required = true, paramLabel = "MARKET", description = "The feeder's id.")
         private String feederId;
 
@@ -70,16 +73,22 @@ public final class DeviceCommand {
             Map<String, Object> device = ApiClient.collectFields("deviceId", deviceId, "homeId", homeId, "kind", kind);
             device.putAll(ApiClient.collectFields(
                     "maxImportKw", importKw, "maxExportKw", exportKw, "minPowerKw", minPowerKw));
-            return printResponse(api.call(
-                    "POST", ApiClient.formatPath("markets", feederId, "devices"), Map.of("devices", List.of(device))));
+            return printResponse(sendChange(
+                    api,
+                    "POST",
+                    ApiClient.formatPath("markets", feederId, "devices"),
+                    Map.of("devices", List.of(device)),
+                    formatVersionPath(feederId)));
         }
     }
 
     @Command(name = "remove", description = "Stops further fills for a device. Its firm fills and events remain.")
-    static final class Remove extends DeviceCall {
+    static final class Remove extends DeviceChange {
         @Override
         boolean execute(ApiClient api) {
-            return printResponse(api.call("DELETE", ApiClient.formatPath("devices", deviceId), null));
+            String path = ApiClient.formatPath("devices", deviceId);
+            String feederId = api.get(path).path("feederId").asText();
+            return printResponse(sendChange(api, "DELETE", path, null, formatVersionPath(feederId)));
         }
     }
 }

@@ -52,7 +52,7 @@ final class TextRenderer {
         return members;
     }
 
-    private static String formatValue(@Nullable JsonNode value) {
+    static String formatValue(@Nullable JsonNode value) {
         if (value == null || (value.isArray() && value.isEmpty())) {
             return "-";
         }

@@ -16,7 +16,7 @@ import picocli.CommandLine.Parameters;
 @SuppressWarnings("NullAway.Init") // picocli sets the fields.
 public final class TokenCommand {
     @Command(name = "create", description = "Creates a token and prints it. It cannot be read again.")
-    static final class Create extends ApiCommand {
+    static final class Create extends ChangeCommand {
         @Parameters(paramLabel = "NAME", description = "A unique name.")
         private String name;
 
@@ -35,8 +35,12 @@ public final class TokenCommand {
 
         @Override
         boolean execute(ApiClient api) {
-            return printResponse(
-                    api.call("POST", "/v1/tokens", Map.of("name", name, "role", role, "deviceIdPrefixes", prefixes)));
+            return printResponse(sendChange(
+                    api,
+                    "POST",
+                    "/v1/tokens",
+                    Map.of("name", name, "role", role, "deviceIdPrefixes", prefixes),
+                    CONTROL_VERSION_PATH));
         }
     }
 
@@ -49,13 +53,14 @@ public final class TokenCommand {
     }
 
     @Command(name = "revoke", description = "Revokes a token. Exits with 1 if a node has not confirmed that.")
-    static final class Revoke extends ApiCommand {
+    static final class Revoke extends ChangeCommand {
         @Parameters(paramLabel = "NAME", description = "The token's name.")
         private String name;
 
         @Override
         boolean execute(ApiClient api) {
-            JsonNode response = api.call("DELETE", ApiClient.formatPath("tokens", name), null);
+            JsonNode response =
+                    sendChange(api, "DELETE", ApiClient.formatPath("tokens", name), null, CONTROL_VERSION_PATH);
             JsonNode unconfirmedIds = response.path("unconfirmedNodeIds");
             if (!unconfirmedIds.isEmpty()) {
                 printWarning("token '" + name + "' is revoked, but nodes " + unconfirmedIds

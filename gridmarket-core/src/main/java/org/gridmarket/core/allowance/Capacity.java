@@ -8,11 +8,13 @@ import org.gridmarket.core.Limits;
 import org.gridmarket.core.config.Parameter;
 import org.gridmarket.core.network.BaseLoad;
 import org.gridmarket.core.network.Direction;
+import org.gridmarket.core.network.LimitEdit;
 import org.gridmarket.core.network.NetworkNode;
 import org.gridmarket.core.network.ScheduledLimit;
 import org.gridmarket.core.state.Codec;
 import org.gridmarket.core.state.Table;
 import org.gridmarket.core.time.Horizon;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The flexible flow that a node can carry, {@code limit - base load - margin}, and the progress of changes to it.
@@ -184,12 +186,23 @@ public final class Capacity {
     }
 
     public List<ScheduledLimit> listScheduledLimits() {
-        return limits.listEntries(horizon.getClock().getMarketMillis());
+        return limits.listEntries(horizon.getClock().getMarketMillis(), limit -> true);
     }
 
-    public void setLimits(List<ScheduledLimit> newLimits, boolean replace) {
-        limits.addLimits(newLimits, replace, horizon.getClock().getMarketMillis());
+    public LimitSchedule getLimits() {
+        return limits;
+    }
+
+    public void editLimits(LimitEdit edit) {
+        limits.applyEdit(edit, horizon.getClock().getMarketMillis());
         requestedVersion++;
+    }
+
+    /** Raises the version to at least {@code version}, for a change that leaves the capacity as it is. */
+    public void raiseVersion(long version) {
+        boolean isEffective = effectiveVersion == requestedVersion;
+        requestedVersion = Math.max(requestedVersion, version);
+        effectiveVersion = isEffective ? requestedVersion : effectiveVersion;
     }
 
     public void setMargin(long newMarginWatts) {
@@ -207,8 +220,8 @@ public final class Capacity {
         requestedVersion++;
     }
 
-    public boolean isPublished(BaseLoad load) {
-        return publishedLoads.contains(load);
+    public @Nullable BaseLoad findPublishedLoad(long startMillis) {
+        return publishedLoads.findLoad(startMillis);
     }
 
     public List<Long> listBaseLoadStartsMillis() {
@@ -386,8 +399,8 @@ public final class Capacity {
     }
 
     public void transfer(Codec codec) {
-        limits.transfer(codec, horizon.getClock().getMarketMillis());
-        effectiveLimits.transfer(codec, horizon.getClock().getMarketMillis());
+        limits.transfer(codec);
+        effectiveLimits.transfer(codec);
 
         confirmedLimits.transfer(codec);
         confirmedRowCount = codec.transfer(confirmedRowCount);

@@ -1,6 +1,6 @@
 package org.gridmarket.core.allowance;
 
-import java.util.List;
+import org.gridmarket.core.network.LimitEdit;
 import org.gridmarket.core.network.ScheduledLimit;
 
 /** A node's scheduled limits as they would be after a request. It shares no mutable state with the market. */
@@ -20,12 +20,22 @@ public final class LimitProjection {
         return schedule.getEntryCount();
     }
 
-    /** Applies {@code limits}, and returns how many entries they add that need admission. */
-    public int addLimits(List<ScheduledLimit> limits, boolean replace) {
+    /** Applies {@code edit}, and returns how many entries it adds that need admission. */
+    public int applyEdit(LimitEdit edit) {
+        ScheduledLimit first = edit.limits().get(0);
+        if (first.watts() != ScheduledLimit.NORMAL
+                && !schedule.listEntries(nowMillis, entry -> entry.limitId().equals(first.limitId()))
+                        .isEmpty()) {
+            // The market ignores or refuses a second limit with one id.
+            return 0;
+        }
         int oldCount = schedule.getEntryCount();
-        schedule.addEntries(limits, replace, nowMillis);
-        boolean startsNow = limits.stream().allMatch(limit -> limit.startMillis() <= nowMillis);
-        long count = startsNow ? schedule.countStartedEntries(nowMillis) : schedule.getEntryCount();
+        long oldPlannedCount = oldCount - schedule.countStartedEntries(nowMillis);
+        schedule.editEntries(edit, nowMillis);
+        long startedCount = schedule.countStartedEntries(nowMillis);
+        // A replacement that starts now also leaves planned parts of the limits that outlast it.
+        boolean addsPlannedEntry = schedule.getEntryCount() - startedCount > oldPlannedCount;
+        long count = addsPlannedEntry ? schedule.getEntryCount() : startedCount;
         return count <= UNCONDITIONAL_LIMIT_COUNT ? 0 : Math.max(0, schedule.getEntryCount() - oldCount);
     }
 }

@@ -6,6 +6,7 @@ import java.util.LongSummaryStatistics;
 import java.util.stream.LongStream;
 import org.gridmarket.core.network.BaseLoad;
 import org.gridmarket.core.state.Codec;
+import org.jspecify.annotations.Nullable;
 
 /** The base load that an operator has published for one node, and the load to assume where it is missing. It is immutable. */
 final class PublishedLoads {
@@ -27,8 +28,10 @@ final class PublishedLoads {
         return watts.getFirstPeriod() >= watts.getEndPeriod();
     }
 
-    boolean contains(BaseLoad load) {
-        return watts.getValue(load.startMillis() / BaseLoad.PERIOD_MILLIS) == load.watts();
+    @Nullable
+    BaseLoad findLoad(long startMillis) {
+        long value = watts.getValue(startMillis / BaseLoad.PERIOD_MILLIS);
+        return value == MISSING ? null : new BaseLoad(startMillis, value);
     }
 
     List<Long> listStartsMillis() {

@@ -96,7 +96,7 @@ public final class FlowAudit {
             Node node = addNode(market.marketId(), parent);
             node.capacity.setRatings(market.node());
             node.initialChildIds = Set.copyOf(market.childIds());
-        } else if (operation instanceof Operation.SetLimit limit) {
+        } else if (operation instanceof Operation.LimitChange limit) {
             getNode(limit.marketId()).capacity.requestLimit(limit);
         } else if (operation instanceof Operation.SetMargin margin) {
             getNode(margin.marketId()).capacity.requestMargin(margin.marginWatts());

@@ -9,7 +9,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.LongConsumer;
-import org.gridmarket.core.market.Operation.SetLimit;
+import org.gridmarket.core.market.Operation;
 import org.gridmarket.core.network.BaseLoad;
 import org.gridmarket.core.network.Direction;
 import org.gridmarket.core.network.NetworkNode;
@@ -38,7 +38,7 @@ final class NodeCapacity {
     /** The permitted range of net flexible import. It excludes zero where base load alone exceeds a limit. */
     record Bounds(long minimumWatts, long maximumWatts) {}
 
-    private record LimitChange(SetLimit limit, long effectiveMillis) {}
+    private record LimitChange(Operation.LimitChange limit, long effectiveMillis) {}
 
     private record MarginChange(long watts, long effectiveMillis) {}
 
@@ -61,7 +61,7 @@ final class NodeCapacity {
         exportLimitWatts = node.exportLimitWatts();
     }
 
-    void requestLimit(SetLimit limit) {
+    void requestLimit(Operation.LimitChange limit) {
         limitChanges.add(new LimitChange(limit, PENDING));
     }
 
@@ -143,11 +143,11 @@ final class NodeCapacity {
     }
 
     private long computeLimitWatts(long instantMillis, Direction direction, long ratingWatts) {
-        InstantLimits limits = new InstantLimits(instantMillis, direction);
+        InstantLimits limits = new InstantLimits(instantMillis, direction, ratingWatts);
         long watts = ratingWatts;
         for (LimitChange change : limitChanges) {
-            limits.applyChange(change.limit(), change.effectiveMillis());
-            watts = Math.max(change.effectiveMillis() <= instantMillis ? 0 : watts, limits.computeWatts(ratingWatts));
+            limits.applyChange(change.limit());
+            watts = Math.max(change.effectiveMillis() <= instantMillis ? 0 : watts, limits.computeWatts());
         }
         return watts;
     }
@@ -156,8 +156,10 @@ final class NodeCapacity {
     void forEachLimitEdge(LongConsumer consumer) {
         marginChanges.forEach(change -> consumer.accept(change.effectiveMillis()));
         for (LimitChange change : limitChanges) {
-            consumer.accept(change.limit().startMillis());
-            consumer.accept(change.limit().endMillis());
+            if (change.limit() instanceof Operation.NewLimit limit) {
+                consumer.accept(limit.startMillis());
+                consumer.accept(limit.endMillis());
+            }
             consumer.accept(change.effectiveMillis());
         }
     }

@@ -65,7 +65,7 @@ public final class SupplyAudit {
     private static final class Tree {
         final Long2ObjectMap<Slot> slots = new Long2ObjectOpenHashMap<>();
         final Set<String> marketIds = new HashSet<>();
-        final List<Operation.SetLimit> limitChanges = new ArrayList<>();
+        final List<Operation.NewLimit> limitChanges = new ArrayList<>();
         boolean hasMarginChange;
 
         Slot getSlot(long startMillis) {
@@ -104,7 +104,7 @@ public final class SupplyAudit {
 
     /** Receives an operation that a shard accepted at {@code marketMillis}. */
     public void apply(Operation operation, long marketMillis) {
-        if (operation instanceof Operation.SetLimit
+        if (operation instanceof Operation.LimitChange
                 || operation instanceof Operation.SetMargin
                 || operation instanceof Operation.SetBaseLoad) {
             propagationLog.addCapacityChange();
@@ -124,7 +124,7 @@ public final class SupplyAudit {
             supply.slots()
                     .forEach(slot ->
                             tree.getSlot(slot.startMillis()).history.addPublication(marketMillis, slot.tranches()));
-        } else if (operation instanceof Operation.SetLimit limit) {
+        } else if (operation instanceof Operation.NewLimit limit) {
             getTree(limit.marketId()).limitChanges.add(limit);
         } else if (operation instanceof Operation.SetMargin margin) {
             getTree(margin.marketId()).hasMarginChange |= !unopenedMarketIds.contains(margin.marketId());

@@ -44,6 +44,7 @@ final class Market {
     private final Horizon horizon;
     private final Boundary boundary;
     private final Supply supply;
+    private final OperatorState operatorState;
     private final ClosingCorrections corrections;
     private final QuoteHistory quotes;
     private final Allocator allocator;
@@ -77,6 +78,7 @@ final class Market {
         nextReviewMillis = horizon.getNextReviewMillis();
         boundary = new Boundary(node, ancestorIds.size(), horizon);
         supply = new Supply(boundary);
+        operatorState = new OperatorState(horizon);
         corrections = new ClosingCorrections(node.id(), boundary, this::emitPosting, context.output::onSettled);
         quotes = new QuoteHistory(boundary);
         network = (recipientId, update) -> context.send(node.id(), recipientId, update);
@@ -103,6 +105,10 @@ final class Market {
 
     Boundary getBoundary() {
         return boundary;
+    }
+
+    OperatorState getOperatorState() {
+        return operatorState;
     }
 
     QuoteHistory getQuotes() {
@@ -460,6 +466,11 @@ final class Market {
         horizon.transfer(codec);
         boundary.transfer(codec);
         supply.transfer(codec);
+        if (codec.getVersion() > 3) {
+            operatorState.transfer(codec);
+        } else {
+            operatorState.completeUpgrade(boundary.getCapacity(), supply);
+        }
         corrections.transfer(codec);
         quotes.transfer(codec);
         allocator.transfer(codec);

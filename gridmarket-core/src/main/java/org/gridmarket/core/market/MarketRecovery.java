@@ -26,6 +26,7 @@ final class MarketRecovery {
         market.mayLackChildren = market.isOpen() && !market.isFeeder();
         listLinks(market).forEach(Link::beginRecovery);
         market.getBoundary().getCapacity().skipForecastVersions();
+        market.getOperatorState().skipVersions(market.getBoundary().getCapacity());
         market.getCorrections().skipPeriodIds();
         enterPhase(market, RecoveryPhase.SYNCHRONIZING);
     }

@@ -12,6 +12,8 @@ import org.gridmarket.core.allowance.Link;
 import org.gridmarket.core.allowance.Update;
 import org.gridmarket.core.book.CommandPrefetcher;
 import org.gridmarket.core.book.Feeder;
+import org.gridmarket.core.change.Change;
+import org.gridmarket.core.change.ChangeLog;
 import org.gridmarket.core.config.MemoryPressure;
 import org.gridmarket.core.order.Command;
 import org.gridmarket.core.state.Codec;
@@ -181,6 +183,16 @@ public final class MarketShard {
      */
     public boolean apply(Operation operation) {
         return operationHandler.apply(operation);
+    }
+
+    /**
+     * Adds an operation that was just applied to its market's log of changes.
+     *
+     * @param previousVersion the market's version before the operation
+     * @param description see {@link ChangeLog.Entry}
+     */
+    public void recordChange(String marketId, Change change, long previousVersion, byte[] description) {
+        operationHandler.recordChange(marketId, change, previousVersion, description);
     }
 
     /** Receives messages from other shards and passes signals down. A message for an absent market is dropped. */

@@ -116,7 +116,8 @@ public final class MemoryModel {
         long forecastBytes = market.getBoundary().getLink().estimateForecastBytes()
                 + CURVE_TRANCHE_BYTES
                         * market.getBoundary().getLink().getCurves().getTrancheCount()
-                + estimateScheduleBytes(market);
+                + estimateScheduleBytes(market)
+                + market.getOperatorState().getAllocatedBytes();
         if (!(market.getAllocator() instanceof Feeder feeder)) {
             List<String> childIds = market.listChildIds();
             return estimateMarketBytes(parameters, childIds.size())

@@ -1,8 +1,10 @@
 package org.gridmarket.core.market;
 
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.LongPredicate;
 import java.util.stream.Stream;
 import org.gridmarket.core.InvalidInputException;
 import org.gridmarket.core.Limits;
@@ -10,6 +12,9 @@ import org.gridmarket.core.config.MarketParameters;
 import org.gridmarket.core.network.BaseLoad;
 import org.gridmarket.core.network.Device;
 import org.gridmarket.core.network.Direction;
+import org.gridmarket.core.network.FileRow;
+import org.gridmarket.core.network.LimitEdit;
+import org.gridmarket.core.network.LimitSource;
 import org.gridmarket.core.network.Network;
 import org.gridmarket.core.network.NetworkNode;
 import org.gridmarket.core.network.ScheduledLimit;
@@ -94,54 +99,146 @@ public sealed interface Operation {
         }
     }
 
+    /** Values for periods. For each period, the market keeps those with the latest issue time, and of equal ones the last. */
+    sealed interface Publication extends OnMarket {
+        /** The issue time of a publication that takes the time of its upload. */
+        long UPLOAD_TIME = -1;
+
+        /** Returns the issue time of an upload at {@code marketMillis}. It follows every row that is due by then. */
+        static long toUploadMillis(long marketMillis) {
+            return marketMillis + 1;
+        }
+
+        /** Rejects an issue time that is further after {@code marketMillis} than a caller's clock may be ahead. */
+        static void checkNotFuture(String field, long issuedMillis, long marketMillis) {
+            if (issuedMillis > marketMillis + Duration.ofMinutes(1).toMillis()) {
+                throw new InvalidInputException(field + " " + Instant.ofEpochMilli(issuedMillis)
+                        + " is after the market time " + Instant.ofEpochMilli(marketMillis));
+            }
+        }
+
+        /** Returns a market time or {@link #UPLOAD_TIME}. A time in the future counts as the present. */
+        long issuedMillis();
+
+        Publication withIssueTime(long newIssuedMillis);
+
+        List<Long> listStartsMillis();
+
+        /** Returns the publication of the periods whose start matches {@code filter}. */
+        Publication selectPeriods(LongPredicate filter);
+
+        private static void checkIssueTime(long issuedMillis) {
+            if (issuedMillis != UPLOAD_TIME) {
+                Limits.checkTime("issue time", issuedMillis);
+            }
+        }
+    }
+
     /** Replaces the node's own base load in the listed half hours. A half hour that was never listed has none. */
-    record SetBaseLoad(String marketId, List<BaseLoad> loads) implements OnMarket {
+    record SetBaseLoad(String marketId, List<BaseLoad> loads, long issuedMillis) implements Publication {
         public SetBaseLoad {
             loads = List.copyOf(loads);
+            Publication.checkIssueTime(issuedMillis);
+        }
+
+        public SetBaseLoad(String marketId, List<BaseLoad> loads) {
+            this(marketId, loads, UPLOAD_TIME);
+        }
+
+        @Override
+        public SetBaseLoad withIssueTime(long newIssuedMillis) {
+            return new SetBaseLoad(marketId, loads, newIssuedMillis);
+        }
+
+        @Override
+        public List<Long> listStartsMillis() {
+            return loads.stream().map(BaseLoad::startMillis).toList();
+        }
+
+        @Override
+        public SetBaseLoad selectPeriods(LongPredicate filter) {
+            return new SetBaseLoad(
+                    marketId,
+                    loads.stream()
+                            .filter(load -> filter.test(load.startMillis()))
+                            .toList(),
+                    issuedMillis);
         }
     }
 
     /** Replaces the tranches of the listed slots at a root, and opens those slots. */
-    record PublishSupply(String marketId, List<SlotSupply> slots) implements OnMarket {
+    record PublishSupply(String marketId, List<SlotSupply> slots, long issuedMillis) implements Publication {
         public PublishSupply {
             slots = List.copyOf(slots);
+            Publication.checkIssueTime(issuedMillis);
+        }
+
+        public PublishSupply(String marketId, List<SlotSupply> slots) {
+            this(marketId, slots, UPLOAD_TIME);
+        }
+
+        @Override
+        public PublishSupply withIssueTime(long newIssuedMillis) {
+            return new PublishSupply(marketId, slots, newIssuedMillis);
+        }
+
+        @Override
+        public List<Long> listStartsMillis() {
+            return slots.stream().map(SlotSupply::startMillis).toList();
+        }
+
+        @Override
+        public PublishSupply selectPeriods(LongPredicate filter) {
+            return new PublishSupply(
+                    marketId,
+                    slots.stream()
+                            .filter(slot -> filter.test(slot.startMillis()))
+                            .toList(),
+                    issuedMillis);
         }
     }
 
-    /**
-     * Schedules limits for {@code [startMillis, endMillis)}. Where limits overlap, the lowest applies. A limit supersedes
-     * at most one with the same direction and remaining period: that with its start, or else one that was not planned
-     * ahead. Either power may be
-     * {@link ScheduledLimit#UNCHANGED} or {@link ScheduledLimit#NORMAL}.
-     *
-     * @param replace whether it supersedes every earlier limit inside its period. Such an operation may come from a timetable
-     *     that is sent late, so a period that has ended is ignored. Without {@code replace} that is invalid.
-     */
-    record SetLimit(
-            String marketId,
-            long startMillis,
-            long endMillis,
-            long importLimitWatts,
-            long exportLimitWatts,
-            boolean replace)
-            implements OnMarket {
-        public SetLimit {
+    /** A change of a node's scheduled limits. Where limits overlap, the lowest applies. */
+    sealed interface LimitChange extends OnMarket {
+        String limitId();
+
+        LimitEdit toEdit();
+    }
+
+    /** Schedules a limit for {@code [startMillis, endMillis)}. One of the powers may be {@link ScheduledLimit#UNCHANGED}. */
+    sealed interface NewLimit extends LimitChange {
+        long startMillis();
+
+        long endMillis();
+
+        long importLimitWatts();
+
+        long exportLimitWatts();
+
+        default long getWatts(Direction direction) {
+            return direction == Direction.IMPORT ? importLimitWatts() : exportLimitWatts();
+        }
+
+        default List<ScheduledLimit> listLimits() {
+            return Stream.of(Direction.values())
+                    .filter(direction -> getWatts(direction) != ScheduledLimit.UNCHANGED)
+                    .map(direction ->
+                            new ScheduledLimit(limitId(), direction, startMillis(), endMillis(), getWatts(direction)))
+                    .toList();
+        }
+
+        private static void checkForm(long startMillis, long endMillis, long importWatts, long exportWatts) {
             Limits.checkTime("start", startMillis);
             Limits.checkTime("end", endMillis);
             if (endMillis <= startMillis) {
                 throw new InvalidInputException("end " + Instant.ofEpochMilli(endMillis) + " is not after start "
                         + Instant.ofEpochMilli(startMillis));
             }
-            if (importLimitWatts == ScheduledLimit.UNCHANGED && exportLimitWatts == ScheduledLimit.UNCHANGED) {
+            if (importWatts == ScheduledLimit.UNCHANGED && exportWatts == ScheduledLimit.UNCHANGED) {
                 throw new InvalidInputException("an import limit or an export limit is required");
             }
-            checkLimit("import limit", importLimitWatts);
-            checkLimit("export limit", exportLimitWatts);
-        }
-
-        public SetLimit(
-                String marketId, long startMillis, long endMillis, long importLimitWatts, long exportLimitWatts) {
-            this(marketId, startMillis, endMillis, importLimitWatts, exportLimitWatts, false);
+            checkLimit("import limit", importWatts);
+            checkLimit("export limit", exportWatts);
         }
 
         private static void checkLimit(String field, long watts) {
@@ -149,28 +246,128 @@ public sealed interface Operation {
                 Limits.checkPower(field, watts, 0, Limits.MAX_NODE_WATTS);
             }
         }
+    }
 
-        public long getWatts(Direction direction) {
-            return direction == Direction.IMPORT ? importLimitWatts : exportLimitWatts;
-        }
-
-        /** Throws {@link InvalidInputException} if the period has ended at {@code marketMillis}. */
-        public void checkNotEnded(long marketMillis) {
-            if (endMillis <= marketMillis) {
-                throw new InvalidInputException("end " + Instant.ofEpochMilli(endMillis)
-                        + " is not after the market time " + Instant.ofEpochMilli(marketMillis));
+    /**
+     * Adds an operator's limit. Without {@code replace} it removes and raises no other.
+     *
+     * @param limitId chosen by the caller, and never used for another limit of the market
+     * @param aboveRating confirms a power above the node's rating
+     * @param replace whether it removes the parts of all other limits inside its directions and period. A cluster accepts that
+     *     only with the version that the caller has seen
+     */
+    record AddLimit(
+            String marketId,
+            String limitId,
+            long startMillis,
+            long endMillis,
+            long importLimitWatts,
+            long exportLimitWatts,
+            boolean aboveRating,
+            boolean replace)
+            implements NewLimit {
+        public AddLimit {
+            Limits.checkId("limit id", limitId);
+            LimitSource source = LimitSource.ofLimitId(limitId);
+            if (source != LimitSource.OPERATOR) {
+                throw new InvalidInputException(
+                        "limit id '" + limitId + "' has the reserved prefix '" + source.getIdPrefix() + "'");
+            }
+            NewLimit.checkForm(startMillis, endMillis, importLimitWatts, exportLimitWatts);
+            if (importLimitWatts == ScheduledLimit.NORMAL || exportLimitWatts == ScheduledLimit.NORMAL) {
+                throw new InvalidInputException("a limit needs a power; remove a limit by its id");
             }
         }
 
-        public List<ScheduledLimit> listLimits() {
-            return Stream.of(Direction.values())
-                    .filter(direction -> getWatts(direction) != ScheduledLimit.UNCHANGED)
-                    .map(direction -> new ScheduledLimit(direction, startMillis, endMillis, getWatts(direction)))
-                    .toList();
+        /** Creates a derating, which lifts no restriction. */
+        public AddLimit(
+                String marketId,
+                String limitId,
+                long startMillis,
+                long endMillis,
+                long importLimitWatts,
+                long exportLimitWatts) {
+            this(marketId, limitId, startMillis, endMillis, importLimitWatts, exportLimitWatts, false, false);
+        }
+
+        @Override
+        public LimitEdit toEdit() {
+            return new LimitEdit(listLimits(), storedId -> replace);
         }
     }
 
-    /** Sets the headroom that the market keeps unsold in each direction. */
+    /** Removes the limit with this id, in both directions, and no other. */
+    record RemoveLimit(String marketId, String limitId) implements LimitChange {
+        public RemoveLimit {
+            Limits.checkId("limit id", limitId);
+        }
+
+        public String describeUnknownId() {
+            return "market '" + marketId + "' has no limit '" + limitId + "'; it may have ended or been removed";
+        }
+
+        @Override
+        public LimitEdit toEdit() {
+            return new LimitEdit(
+                    Stream.of(Direction.values())
+                            .map(direction -> new ScheduledLimit(
+                                    limitId, direction, 0, Limits.MAX_TIME_MILLIS, ScheduledLimit.NORMAL))
+                            .toList(),
+                    limitId::equals);
+        }
+    }
+
+    /**
+     * Applies a row of a scenario's events.csv. It replaces the same file's earlier rows where they overlap, and no other limit.
+     * A market ignores it if it has applied this row or a later one, or if the period has ended. A power may be {@link
+     * ScheduledLimit#NORMAL}.
+     */
+    record SetLimit(
+            String marketId,
+            long startMillis,
+            long endMillis,
+            long importLimitWatts,
+            long exportLimitWatts,
+            FileRow row)
+            implements NewLimit {
+        public SetLimit {
+            NewLimit.checkForm(startMillis, endMillis, importLimitWatts, exportLimitWatts);
+        }
+
+        /** Creates a row without an identity, which a cluster refuses. An operator sends {@link AddLimit}. */
+        public SetLimit(
+                String marketId, long startMillis, long endMillis, long importLimitWatts, long exportLimitWatts) {
+            this(marketId, startMillis, endMillis, importLimitWatts, exportLimitWatts, FileRow.NONE);
+        }
+
+        /** The same row; {@code replace} is ignored. */
+        public SetLimit(
+                String marketId,
+                long startMillis,
+                long endMillis,
+                long importLimitWatts,
+                long exportLimitWatts,
+                boolean replace) {
+            this(marketId, startMillis, endMillis, importLimitWatts, exportLimitWatts);
+        }
+
+        public SetLimit withRow(FileRow newRow) {
+            return new SetLimit(marketId, startMillis, endMillis, importLimitWatts, exportLimitWatts, newRow);
+        }
+
+        @Override
+        public String limitId() {
+            return row.formatLimitId();
+        }
+
+        @Override
+        public LimitEdit toEdit() {
+            String filePrefix = row.formatFilePrefix();
+            return new LimitEdit(listLimits(), storedId -> storedId.startsWith(filePrefix));
+        }
+    }
+
+    /** Sets the headroom that the market keeps unsold in each direction. A cluster lowers it only for a call that has a version. */
     record SetMargin(String marketId, long marginWatts) implements OnMarket {
         public SetMargin {
             Limits.checkPower("margin", marginWatts, 0, Limits.MAX_NODE_WATTS);

@@ -1,17 +1,24 @@
 package org.gridmarket.core.market;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Set;
 import org.gridmarket.core.Hashing;
 import org.gridmarket.core.InvalidInputException;
+import org.gridmarket.core.Units;
+import org.gridmarket.core.allowance.Capacity;
 import org.gridmarket.core.book.Feeder;
+import org.gridmarket.core.change.Change;
+import org.gridmarket.core.change.ChangeLog;
 import org.gridmarket.core.clearing.Clearing;
 import org.gridmarket.core.config.MarketParameters;
 import org.gridmarket.core.config.Parameter;
 import org.gridmarket.core.network.Device;
+import org.gridmarket.core.network.Direction;
 import org.gridmarket.core.network.NetworkNode;
 
 /** Checks an operator's input against the shard's state, and applies it. */
@@ -56,21 +63,75 @@ final class OperationHandler {
             enrolDevices(market, enrol.devices());
         } else if (operation instanceof Operation.RemoveDevices remove) {
             return removeDevices(market, remove.deviceIds());
-        } else if (operation instanceof Operation.SetBaseLoad baseLoad) {
-            market.setBaseLoad(baseLoad.loads());
-        } else if (operation instanceof Operation.PublishSupply supply) {
-            market.publishSupply(supply.slots());
-        } else if (operation instanceof Operation.SetLimit limit) {
-            if (!limit.replace()) {
-                limit.checkNotEnded(context.clock.getMarketMillis());
+        } else if (operation instanceof Operation.Publication || operation instanceof Operation.LimitChange) {
+            SettingQueries settings = new SettingQueries(market, deviceIndex);
+            Operation current = settings.removeOutdatedValues((Operation.OnMarket) operation);
+            if (current instanceof Operation.Publication publication) {
+                publish(market, publication);
+            } else if (current instanceof Operation.LimitChange change) {
+                changeLimits(market, settings, change);
             }
-            market.getBoundary().getCapacity().setLimits(limit.listLimits(), limit.replace());
-            market.applyCapacityChange();
         } else {
             market.getBoundary().getCapacity().setMargin(((Operation.SetMargin) operation).marginWatts());
             market.applyCapacityChange();
         }
         return true;
+    }
+
+    private static void publish(Market market, Operation.Publication publication) {
+        if (publication instanceof Operation.SetBaseLoad baseLoad) {
+            market.setBaseLoad(baseLoad.loads());
+        } else {
+            market.publishSupply(((Operation.PublishSupply) publication).slots());
+        }
+        market.getOperatorState().recordIssueTimes(publication);
+    }
+
+    private void changeLimits(Market market, SettingQueries settings, Operation.LimitChange change) {
+        if (change instanceof Operation.AddLimit limit) {
+            checkNewLimit(market.getNode(), settings, limit);
+        } else if (change instanceof Operation.RemoveLimit removal && !settings.hasLimit(removal.limitId())) {
+            throw new InvalidInputException(removal.describeUnknownId());
+        }
+        market.getBoundary().getCapacity().editLimits(change.toEdit());
+        if (change instanceof Operation.SetLimit row) {
+            market.getOperatorState().recordRow(row.row());
+        }
+        market.applyCapacityChange();
+    }
+
+    private void checkNewLimit(NetworkNode node, SettingQueries settings, Operation.AddLimit limit) {
+        long marketMillis = context.clock.getMarketMillis();
+        if (limit.endMillis() <= marketMillis) {
+            throw new InvalidInputException("end " + Instant.ofEpochMilli(limit.endMillis())
+                    + " is not after the market time " + Instant.ofEpochMilli(marketMillis));
+        }
+        if (settings.hasLimit(limit.limitId())) {
+            throw new InvalidInputException("market '" + node.id() + "' already has a limit '" + limit.limitId() + "'");
+        }
+        for (Direction direction : Direction.values()) {
+            long ratingWatts = direction == Direction.IMPORT ? node.importLimitWatts() : node.exportLimitWatts();
+            if (limit.getWatts(direction) > ratingWatts && !limit.aboveRating()) {
+                throw new InvalidInputException(direction.name().toLowerCase(Locale.ROOT) + " limit "
+                        + Units.toKilo(limit.getWatts(direction)).toPlainString()
+                        + " kW is above the rating of market '"
+                        + node.id() + "', " + Units.toKilo(ratingWatts).toPlainString()
+                        + " kW; to confirm it, send aboveRating (--above-rating)");
+            }
+        }
+    }
+
+    /** See {@link MarketShard#recordChange}. */
+    void recordChange(String marketId, Change change, long previousVersion, byte[] description) {
+        Market market = markets.get(marketId);
+        market.saveForSnapshot();
+        Capacity capacity = market.getBoundary().getCapacity();
+        capacity.raiseVersion(previousVersion + 1);
+        ChangeLog log = market.getOperatorState().getChangeLog();
+        long oldBytes = log.getAllocatedBytes();
+        log.addEntry(new ChangeLog.Entry(
+                change, capacity.getRequestedVersion(), context.clock.getMarketMillis(), description));
+        context.admittedForecastBytes += Math.max(0, log.getAllocatedBytes() - oldBytes);
     }
 
     private void configure(MarketParameters parameters) {

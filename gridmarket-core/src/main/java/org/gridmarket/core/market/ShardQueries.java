@@ -11,14 +11,12 @@ import java.util.SortedSet;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.gridmarket.core.allowance.Capacity;
 import org.gridmarket.core.allowance.LimitProjection;
 import org.gridmarket.core.book.Feeder;
 import org.gridmarket.core.config.MarketParameters;
 import org.gridmarket.core.network.Device;
 import org.gridmarket.core.network.NetworkNode;
 import org.gridmarket.core.order.DeviceTable;
-import org.gridmarket.core.pricing.Supply;
 import org.gridmarket.core.settlement.SettlementCopy;
 import org.gridmarket.core.settlement.SettlementRow;
 import org.gridmarket.core.view.DeviceDetail;
@@ -27,7 +25,6 @@ import org.gridmarket.core.view.MarketDetail;
 import org.gridmarket.core.view.MarketOverview;
 import org.gridmarket.core.view.QueuedPower;
 import org.gridmarket.core.view.Quote;
-import org.gridmarket.core.view.StoredPeriods;
 import org.jspecify.annotations.Nullable;
 
 /** Read access to a shard, on the shard's thread. A {@code find} method returns null for an unknown id. */
@@ -139,41 +136,12 @@ public final class ShardQueries {
         return markets.get(marketId).getBoundary().getCapacity().createLimitProjection();
     }
 
-    /** Returns {@code operation} without the base load and the supply that equal the published values. */
-    public Operation removeUnchangedValues(Operation operation) {
-        if (operation instanceof Operation.SetBaseLoad forecast) {
-            Capacity capacity = markets.get(forecast.marketId()).getBoundary().getCapacity();
-            return new Operation.SetBaseLoad(
-                    forecast.marketId(),
-                    forecast.loads().stream()
-                            .filter(load -> !capacity.isPublished(load))
-                            .toList());
-        }
-        if (operation instanceof Operation.PublishSupply publication) {
-            Supply supply = markets.get(publication.marketId()).getSupply();
-            return new Operation.PublishSupply(
-                    publication.marketId(),
-                    publication.slots().stream()
-                            .filter(slot -> !supply.isPublished(slot))
-                            .toList());
-        }
-        return operation;
+    public boolean hasMarket(String marketId) {
+        return markets.find(marketId) != null;
     }
 
-    public StoredPeriods getStoredPeriods(String marketId) {
-        Market market = markets.get(marketId);
-        Capacity capacity = market.getBoundary().getCapacity();
-        return new StoredPeriods(
-                marketId,
-                capacity.listBaseLoadStartsMillis(),
-                market.getSupply().listStartsMillis(),
-                capacity.listScheduledLimits(),
-                capacity.getMarginWatts() != 0);
-    }
-
-    /** Returns the periods in which {@code operation} could lift a restriction. */
-    public StoredPeriods getRelaxedPeriods(Operation.OnMarket operation) {
-        return Relaxations.getRelaxedPeriods(markets.get(operation.marketId()), operation);
+    public SettingQueries getSettings(String marketId) {
+        return new SettingQueries(markets.get(marketId), deviceIndex);
     }
 
     public long getQuoteVersion() {

@@ -16,6 +16,7 @@ import org.gridmarket.core.allowance.SupplyCurves;
 import org.gridmarket.core.network.Direction;
 import org.gridmarket.core.state.Codec;
 import org.gridmarket.core.time.Horizon;
+import org.jspecify.annotations.Nullable;
 
 /** The published tranches of a root. They take the place of a parent's signal: they open, price and bound each slot. */
 public final class Supply {
@@ -47,23 +48,9 @@ public final class Supply {
         }
     }
 
-    public boolean isPublished(SlotSupply slot) {
-        return slot.tranches().equals(tranchesByStartMillis.get(slot.startMillis()));
-    }
-
-    /** Returns whether {@code slot} offers more than the published tranches at or below any price. */
-    public boolean isIncreasedBy(SlotSupply slot) {
-        List<Tranche> published = tranchesByStartMillis.getOrDefault(slot.startMillis(), List.of());
-        return slot.tranches().stream()
-                .anyMatch(tranche -> sumQuantityWatts(slot.tranches(), tranche.price())
-                        > sumQuantityWatts(published, tranche.price()));
-    }
-
-    private static long sumQuantityWatts(List<Tranche> tranches, int maxPrice) {
-        return tranches.stream()
-                .filter(tranche -> tranche.price() <= maxPrice)
-                .mapToLong(Tranche::quantityWatts)
-                .sum();
+    public @Nullable SlotSupply findSlot(long startMillis) {
+        List<Tranche> tranches = tranchesByStartMillis.get(startMillis);
+        return tranches == null ? null : new SlotSupply(startMillis, tranches);
     }
 
     public List<Long> listStartsMillis() {

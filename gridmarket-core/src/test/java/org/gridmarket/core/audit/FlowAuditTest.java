@@ -83,11 +83,11 @@ class FlowAuditTest {
     void appliesTheLowestLimitUntilItIsRemoved() {
         long unchanged = ScheduledLimit.UNCHANGED;
         for (String id : List.of("a", "b")) {
-            audit.apply(new Operation.SetLimit(id, MIDDLE_MILLIS, END_MILLIS, 10, unchanged));
-            audit.apply(new Operation.SetLimit(id, START_MILLIS, END_MILLIS, 70, unchanged));
+            audit.apply(new Operation.AddLimit(id, "low", MIDDLE_MILLIS, END_MILLIS, 10, unchanged));
+            audit.apply(new Operation.AddLimit(id, "high", START_MILLIS, END_MILLIS, 70, unchanged));
             audit.addChange(id, START_MILLIS, END_MILLIS, 11);
         }
-        audit.apply(new Operation.SetLimit("b", MIDDLE_MILLIS, END_MILLIS, ScheduledLimit.NORMAL, unchanged));
+        audit.apply(new Operation.RemoveLimit("b", "low"));
         audit.markEffective("a", START_MILLIS);
         audit.markEffective("b", START_MILLIS);
         audit.finish();

@@ -131,7 +131,9 @@ class BookMemoryTest {
 
         grid.apply(supply);
 
-        assertThat(grid.getQueries("feeder").estimateMemoryBytes()).isEqualTo(emptyBytes + admittedBytes);
+        assertThat(grid.getQueries("feeder").estimateMemoryBytes())
+                .as("the admitted bytes and the two steps of one issue time")
+                .isEqualTo(emptyBytes + admittedBytes + 2 * 88);
         assertThat(grid.getQueries("feeder").estimateAddedBytes(supply)).isZero();
         assertThat(admittedBytes).isGreaterThanOrEqualTo((long) (Integer.BYTES + Long.BYTES) * slots.size());
     }
@@ -190,7 +192,7 @@ class BookMemoryTest {
 
         if (isRemoved) {
             grid.apply(new Operation.SetLimit(
-                    "feeder", 0, TestGrid.toSlotMillis(2), ScheduledLimit.NORMAL, ScheduledLimit.NORMAL, true));
+                    "feeder", 0, TestGrid.toSlotMillis(2), ScheduledLimit.NORMAL, ScheduledLimit.NORMAL));
         } else {
             grid.advanceTo(TestGrid.toSlotMillis(3));
         }

@@ -6,16 +6,16 @@ import static org.gridmarket.core.fixture.TestGrid.toSlotMillis;
 import static org.gridmarket.core.fixture.TestOrder.buy;
 
 import java.util.List;
-import org.gridmarket.core.InvalidInputException;
 import org.gridmarket.core.fixture.GridBuilder;
 import org.gridmarket.core.fixture.TestGrid;
+import org.gridmarket.core.network.FileRow;
 import org.gridmarket.core.network.ScheduledLimit;
+import org.gridmarket.core.view.MarketDetail;
 import org.junit.jupiter.api.Test;
 
-/** Changes limits that end together, after a planned outage among them has begun. */
+/** Adds and removes limits that overlap an operator's planned outage, which has begun. */
 class OverlappingLimitsTest {
-    private static final long NO_START = 0;
-    private static final long OUTAGE_START_MILLIS = toSlotMillis(2);
+    private static final long END_MILLIS = toSlotMillis(6);
 
     private final TestGrid grid = new GridBuilder()
             .addNode("gsp", null, 1_000_000)
@@ -24,80 +24,98 @@ class OverlappingLimitsTest {
             .build();
 
     OverlappingLimitsTest() {
-        // The fixture's model of a node applies the latest limit, not the lowest.
+        // The fixture's model of a node knows only the rows of one file.
         grid.setChecksEnabled(false);
-        setImportLimit(OUTAGE_START_MILLIS, 0);
-        setImportLimit(NO_START, 15_000);
+        grid.apply(new Operation.AddLimit("feeder", "outage", toSlotMillis(2), END_MILLIS, 0, 0));
         grid.advanceTo(toSlotMillis(3));
     }
 
     @Test
-    void removalByListedStartKeepsTheOutageWhenRepeated() {
-        long listedStartMillis = listLimits().get(0).startMillis();
-
-        setImportLimit(listedStartMillis, ScheduledLimit.NORMAL);
-        assertThatThrownBy(() -> setImportLimit(listedStartMillis, ScheduledLimit.NORMAL))
-                .isInstanceOf(InvalidInputException.class);
-
+    void higherLimitWithTheSamePeriodLiftsNothing() {
+        grid.apply(new Operation.AddLimit("feeder", "higher", toSlotMillis(2), END_MILLIS, 15_000, 15_000));
         grid.place("a", buy(1000).withSlots(4, 4));
         grid.runTicks(20);
+
         assertThat(grid.sumEnergyWh("a")).isZero();
     }
 
     @Test
-    void removalWithoutStartKeepsTheOutageWhenRepeated() {
-        setImportLimit(NO_START, ScheduledLimit.NORMAL);
-        assertThatThrownBy(() -> setImportLimit(NO_START, ScheduledLimit.NORMAL))
-                .hasMessageContaining("replace");
+    void removalLeavesTheLimitBeneathAndIsRefusedWhenRepeated() {
+        grid.apply(new Operation.AddLimit("feeder", "standing", 0, END_MILLIS, 12_000, ScheduledLimit.UNCHANGED));
+        Operation removal = new Operation.RemoveLimit("feeder", "outage");
 
-        assertThat(listLimits()).extracting(ScheduledLimit::watts).containsExactly(0L);
+        grid.apply(removal);
+
+        assertThatThrownBy(() -> grid.apply(removal)).hasMessageContaining("has no limit 'outage'");
+        assertThat(listImportLimits()).containsExactly(12_000L, 12_000L, 12_000L, 20_000L);
     }
 
     @Test
-    void removalOfTheOutageKeepsTheOtherLimit() {
-        setImportLimit(OUTAGE_START_MILLIS, ScheduledLimit.NORMAL);
+    void rowReplacesOnlyEarlierRowsOfItsFile() {
+        applyRow(1, 1, 3, 7, 4000);
+        applyRow(2, 1, 5, 6, 6000);
+        applyRow(1, 2, 4, 6, 9000);
+        assertThat(listImportLimits()).containsExactly(0L, 0L, 0L, 4000L);
 
-        assertThat(listLimits()).extracting(ScheduledLimit::watts).containsExactly(15_000L);
+        grid.apply(new Operation.RemoveLimit("feeder", "outage"));
+
+        assertThat(listImportLimits()).containsExactly(4000L, 9000L, 6000L, 4000L);
     }
 
     @Test
-    void higherLimitSupersedesOnlyTheUnplannedLimit() {
-        setImportLimit(NO_START, 16_000);
-        setImportLimit(toSlotMillis(3) - 1, 17_000);
+    void repeatedRowRestoresNeitherAReplacedNorARemovedLimit() {
+        grid.apply(new Operation.RemoveLimit("feeder", "outage"));
+        applyRow(1, 1, 3, 5, 9000);
+        applyRow(1, 2, 3, 4, 4000);
+        applyRow(1, 3, 5, 6, 1000);
+        grid.apply(new Operation.RemoveLimit("feeder", new FileRow(1, 3).formatLimitId()));
 
-        assertThat(listLimits()).extracting(ScheduledLimit::watts).containsExactly(0L, 17_000L);
+        applyRow(1, 1, 3, 5, 9000);
+        applyRow(1, 3, 5, 6, 1000);
+
+        assertThat(listImportLimits()).containsExactly(4000L, 9000L, 20_000L, 20_000L);
     }
 
     @Test
-    void outageThatIsRaisedByItsStartStaysPlanned() {
-        setImportLimit(OUTAGE_START_MILLIS, 1000);
-        setImportLimit(NO_START, 16_000);
+    void replacementRemovesOnlyThePartsInItsDirectionAndPeriod() {
+        grid.apply(new Operation.AddLimit(
+                "feeder", "window", toSlotMillis(4), toSlotMillis(5), 7000, ScheduledLimit.UNCHANGED, false, true));
 
-        assertThat(listLimits()).extracting(ScheduledLimit::watts).containsExactly(1000L, 16_000L);
+        assertThat(listImportLimits()).containsExactly(0L, 7000L, 0L, 20_000L);
+        assertThat(listSlots().get(1).exportFlow().limitWatts()).isZero();
     }
 
     @Test
-    void removalIsRefusedIfAReplacementGaveTwoLimitsItsPeriod() {
+    void limitAboveTheRatingNeedsConfirmation() {
+        long endMillis = toSlotMillis(7);
+        assertThatThrownBy(() -> grid.apply(new Operation.AddLimit("feeder", "typo", 0, endMillis, 80_000, 1)))
+                .hasMessageContainingAll("80", "rating", "aboveRating");
+        assertThat(listImportLimits()).endsWith(20_000L);
+
+        grid.apply(new Operation.AddLimit("feeder", "winter", 0, endMillis, 80_000, 1, true, false));
+
+        assertThat(listImportLimits()).containsExactly(0L, 0L, 0L, 80_000L);
+    }
+
+    @Test
+    void idOfALiveLimitOrOfAnotherSourceIsRefused() {
+        assertThatThrownBy(() -> grid.apply(new Operation.AddLimit("feeder", "outage", 0, END_MILLIS, 1, 1)))
+                .hasMessageContaining("already has a limit");
+        assertThatThrownBy(() -> new Operation.AddLimit("feeder", new FileRow(1, 1).formatLimitId(), 0, 1, 1, 1))
+                .hasMessageContaining("reserved prefix");
+    }
+
+    private void applyRow(int fileHash, int number, int startSlot, int endSlot, long watts) {
         grid.apply(new Operation.SetLimit(
-                "feeder",
-                NO_START,
-                toSlotMillis(4),
-                ScheduledLimit.NORMAL,
-                ScheduledLimit.UNCHANGED,
-                /* replace= */ true));
-
-        assertThatThrownBy(() -> setImportLimit(toSlotMillis(4), ScheduledLimit.NORMAL))
-                .hasMessageContaining("2 limits");
-
-        assertThat(listLimits()).extracting(ScheduledLimit::watts).containsExactlyInAnyOrder(0L, 15_000L);
+                "feeder", toSlotMillis(startSlot), toSlotMillis(endSlot), watts, watts, new FileRow(fileHash, number)));
     }
 
-    private List<ScheduledLimit> listLimits() {
-        return grid.getQueries("feeder").findMarket("feeder").scheduledLimits();
+    /** Returns slots 3 to 6. */
+    private List<MarketDetail.Slot> listSlots() {
+        return grid.getQueries("feeder").findMarket("feeder").slots().subList(0, 4);
     }
 
-    private void setImportLimit(long startMillis, long watts) {
-        grid.apply(new Operation.SetLimit("feeder", startMillis, toSlotMillis(6), watts, ScheduledLimit.UNCHANGED));
-        grid.runTicks(20);
+    private List<Long> listImportLimits() {
+        return listSlots().stream().map(slot -> slot.importFlow().limitWatts()).toList();
     }
 }

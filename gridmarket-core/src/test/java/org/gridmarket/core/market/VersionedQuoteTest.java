@@ -103,12 +103,10 @@ class VersionedQuoteTest {
         scarceGrid.setLimits("feeder", 0, 0);
         scarceGrid.submit("tank", Action.PLACE, "unserved", buy(5000).withSlots(1, 4), Command.NO_QUOTE);
         scarceGrid.advanceThroughGates(10);
-        scarceGrid.apply(
-                new Operation.SetLimit("feeder", toSlotMillis(10), toSlotMillis(18), 3000, 0, /* replace= */ true));
+        scarceGrid.apply(new Operation.SetLimit("feeder", toSlotMillis(10), toSlotMillis(18), 3000, 0));
         scarceGrid.place("tank", buy(30_000).withSlots(10, 21));
         scarceGrid.advanceThroughGates(18);
-        scarceGrid.apply(
-                new Operation.SetLimit("feeder", toSlotMillis(22), toSlotMillis(60), 30_000, 0, /* replace= */ true));
+        scarceGrid.apply(new Operation.SetLimit("feeder", toSlotMillis(22), toSlotMillis(60), 30_000, 0));
         scarceGrid.runPriceRounds();
         int oldShortfallPpm = scarceGrid.explainOrder("tank").homeShortfallPpm();
 

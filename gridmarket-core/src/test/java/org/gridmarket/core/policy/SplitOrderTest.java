@@ -74,7 +74,7 @@ class SplitOrderTest {
         grid.submit(
                 "ev", Action.PLACE, "second", order.withLimitPrice(limitPrice).withPower(watts), Command.NO_QUOTE);
         grid.advanceThroughGates(2);
-        grid.apply(new Operation.SetLimit("feeder", toSlotMillis(2), toSlotMillis(3), 7000, 0, /* replace= */ true));
+        grid.apply(new Operation.SetLimit("feeder", toSlotMillis(2), toSlotMillis(3), 7000, 0));
         grid.runPriceRounds();
         grid.advanceThroughGates(4);
 

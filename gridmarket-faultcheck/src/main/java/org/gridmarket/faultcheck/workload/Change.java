@@ -13,9 +13,21 @@ import org.gridmarket.faultcheck.history.Setting;
 import org.gridmarket.faultcheck.history.Setting.Kind;
 import org.gridmarket.faultcheck.history.Slots;
 
-/** An operator's HTTP call, with the values that it gives to the settings. An empty {@code body} is not sent. */
-record Change(String method, String path, Map<String, ?> body, Map<Setting, Long> values) {
+/**
+ * An operator's HTTP call, with the values that it gives to the settings. An empty {@code body} is not sent.
+ *
+ * @param versionPath the resource whose ETag the call can send as If-Match
+ */
+record Change(String method, String path, String versionPath, Map<String, ?> body, Map<Setting, Long> values) {
     static final long ENROLLED = 1;
+
+    /** Unlike the parameters, the list of tokens is read from the leader of the control shard. */
+    private static final String CONTROL_VERSION_PATH = "/v1/tokens";
+
+    /** Returns whether the call can lift a restriction, and so is refused without If-Match. */
+    boolean needsVersion() {
+        return body.containsKey("replace") || body.containsKey("marginKw");
+    }
 
     static Change setLimits(String marketId, long startMillis, int slotCount, long importWatts, long exportWatts) {
         long endMillis = startMillis + slotCount * Slots.LENGTH_MILLIS;
@@ -33,17 +45,24 @@ record Change(String method, String path, Map<String, ?> body, Map<Setting, Long
                 toKilowatts(importWatts),
                 "exportLimitKw",
                 toKilowatts(exportWatts),
+                "aboveRating",
+                true,
                 "replace",
                 true);
         return postToMarket(marketId, "limits", body, values);
     }
 
-    /** It replaces only an export limit for the same slot. */
+    /** It replaces only the export limits of that slot. */
     static Change planExportLimit(String marketId, long slotMillis, long watts) {
         Map<String, ?> body = Map.of(
-                "start", formatTime(slotMillis),
-                "end", formatTime(slotMillis + Slots.LENGTH_MILLIS),
-                "exportLimitKw", toKilowatts(watts));
+                "start",
+                formatTime(slotMillis),
+                "end",
+                formatTime(slotMillis + Slots.LENGTH_MILLIS),
+                "exportLimitKw",
+                toKilowatts(watts),
+                "replace",
+                true);
         return postToMarket(
                 marketId, "limits", body, Map.of(new Setting(Kind.EXPORT_LIMIT, marketId, slotMillis), watts));
     }
@@ -93,8 +112,9 @@ record Change(String method, String path, Map<String, ?> body, Map<Setting, Long
         return postToMarket(devices.get(0).feederId(), "devices", Map.of("devices", descriptions), values);
     }
 
-    static Change removeDevice(String deviceId) {
-        return deleteResource("/v1/devices/", new Setting(Kind.ENROLMENT, deviceId));
+    static Change removeDevice(Device device) {
+        return deleteResource(
+                "/v1/devices/", formatVersionPath(device.feederId()), new Setting(Kind.ENROLMENT, device.id()));
     }
 
     static Change addFeeder(NetworkNode feeder) {
@@ -103,12 +123,16 @@ record Change(String method, String path, Map<String, ?> body, Map<Setting, Long
                 "parentId", Objects.requireNonNull(feeder.parentId()),
                 "importLimitKw", toKilowatts(feeder.importLimitWatts()),
                 "exportLimitKw", toKilowatts(feeder.exportLimitWatts()));
-        return new Change("POST", "/v1/markets", body, Map.of());
+        return new Change("POST", "/v1/markets", CONTROL_VERSION_PATH, body, Map.of());
     }
 
     static Change setParameter(String key, long value) {
         return new Change(
-                "PATCH", "/v1/parameters", Map.of(key, value), Map.of(new Setting(Kind.PARAMETER, key), value));
+                "PATCH",
+                "/v1/parameters",
+                CONTROL_VERSION_PATH,
+                Map.of(key, value),
+                Map.of(new Setting(Kind.PARAMETER, key), value));
     }
 
     /** The token's only device id prefix is {@code value}, which identifies the call that created it. */
@@ -116,21 +140,28 @@ record Change(String method, String path, Map<String, ?> body, Map<Setting, Long
         return new Change(
                 "POST",
                 "/v1/tokens",
+                CONTROL_VERSION_PATH,
                 Map.of("name", name, "role", "aggregator", "deviceIdPrefixes", List.of(Long.toString(value))),
                 Map.of(new Setting(Kind.TOKEN, name), value));
     }
 
     static Change revokeToken(String name) {
-        return deleteResource("/v1/tokens/", new Setting(Kind.TOKEN, name));
+        return deleteResource("/v1/tokens/", CONTROL_VERSION_PATH, new Setting(Kind.TOKEN, name));
     }
 
     private static Change postToMarket(
             String marketId, String resource, Map<String, ?> body, Map<Setting, Long> values) {
-        return new Change("POST", "/v1/markets/" + marketId + "/" + resource, body, values);
+        return new Change(
+                "POST", "/v1/markets/" + marketId + "/" + resource, formatVersionPath(marketId), body, values);
     }
 
-    private static Change deleteResource(String collectionPath, Setting setting) {
-        return new Change("DELETE", collectionPath + setting.name(), Map.of(), Map.of(setting, Setting.ABSENT));
+    private static String formatVersionPath(String marketId) {
+        return "/v1/markets/" + marketId + "/change";
+    }
+
+    private static Change deleteResource(String collectionPath, String versionPath, Setting setting) {
+        return new Change(
+                "DELETE", collectionPath + setting.name(), versionPath, Map.of(), Map.of(setting, Setting.ABSENT));
     }
 
     private static BigDecimal toKilowatts(long watts) {

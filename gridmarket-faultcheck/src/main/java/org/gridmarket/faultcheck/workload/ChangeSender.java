@@ -9,6 +9,7 @@ import java.net.http.HttpRequest.BodyPublisher;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -21,13 +22,18 @@ import org.gridmarket.client.ClusterFile;
 import org.gridmarket.faultcheck.history.Observation;
 import org.gridmarket.faultcheck.history.Observation.Outcome;
 import org.gridmarket.faultcheck.history.Recorder;
+import org.jspecify.annotations.Nullable;
 
-/** Sends an operator's changes over HTTP, with no id, each attempt through a random node. Thread-safe. */
+/** Sends an operator's changes over HTTP, with no idempotency key, each attempt through a random node. An attempt that needs a version, and half of the others, first read one for If-Match. Thread-safe. */
 final class ChangeSender {
     private static final ObjectMapper MAPPER = new ObjectMapper();
     private static final long RETRY_DELAY_MILLIS = 100;
     private static final Set<Integer> REFUSAL_STATUSES = Set.of(
-            HttpURLConnection.HTTP_BAD_REQUEST, HttpURLConnection.HTTP_NOT_FOUND, HttpURLConnection.HTTP_CONFLICT);
+            HttpURLConnection.HTTP_BAD_REQUEST,
+            HttpURLConnection.HTTP_NOT_FOUND,
+            HttpURLConnection.HTTP_CONFLICT,
+            HttpURLConnection.HTTP_PRECON_FAILED);
+    private static final Duration VERSION_TIMEOUT = Duration.ofSeconds(2);
 
     private final ClusterFile cluster;
     private final Recorder recorder;
@@ -67,18 +73,45 @@ final class ChangeSender {
     }
 
     private CompletableFuture<Outcome> startAttempt(Change change, Duration timeout, Random random) {
-        ClusterFile.Node node =
-                cluster.nodes().get(random.nextInt(cluster.nodes().size()));
+        ClusterFile.Node node = drawNode(random);
+        if (!change.needsVersion() && (change.values().isEmpty() || random.nextBoolean())) {
+            return sendAttempt(change, node, null, timeout);
+        }
+        // Another node serves the read, so that calls still reach a node that is stopped or cut off.
+        return httpClient
+                .sendAsync(
+                        createRequest(drawNode(random), change.versionPath(), VERSION_TIMEOUT)
+                                .build(),
+                        HttpResponse.BodyHandlers.discarding())
+                .handle((response, failure) ->
+                        failure == null ? response.headers().firstValue("ETag") : Optional.<String>empty())
+                .thenCompose(version -> version.isPresent()
+                        ? sendAttempt(change, node, version.get(), timeout)
+                        : CompletableFuture.completedFuture(Outcome.UNKNOWN));
+    }
+
+    private ClusterFile.Node drawNode(Random random) {
+        return cluster.nodes().get(random.nextInt(cluster.nodes().size()));
+    }
+
+    private HttpRequest.Builder createRequest(ClusterFile.Node node, String path, Duration timeout) {
+        return HttpRequest.newBuilder(URI.create(node.httpUrl() + path))
+                .headers("Authorization", "Bearer " + cluster.operatorToken(), "Content-Type", "application/json")
+                .timeout(timeout);
+    }
+
+    private CompletableFuture<Outcome> sendAttempt(
+            Change change, ClusterFile.Node node, @Nullable String version, Duration timeout) {
         Observation.ChangeSent call = new Observation.ChangeSent(
                 lastCallId.incrementAndGet(), node.id(), change.path(), change.values(), System.nanoTime());
         recorder.addObservation(call);
-        HttpRequest request = HttpRequest.newBuilder(URI.create(node.httpUrl() + change.path()))
-                .method(change.method(), createBody(change, call))
-                .headers("Authorization", "Bearer " + cluster.operatorToken(), "Content-Type", "application/json")
-                .timeout(timeout)
-                .build();
+        HttpRequest.Builder request = createRequest(node, change.path(), timeout)
+                .method(change.method(), createBody(change, call, version != null));
+        if (version != null) {
+            request.header("If-Match", version);
+        }
         return httpClient
-                .sendAsync(request, HttpResponse.BodyHandlers.ofString())
+                .sendAsync(request.build(), HttpResponse.BodyHandlers.ofString())
                 .handle((response, failure) -> {
                     Outcome outcome = failure == null ? getOutcome(response.statusCode()) : Outcome.UNKNOWN;
                     String detail = failure == null
@@ -92,12 +125,16 @@ final class ChangeSender {
     }
 
     /** A connection or its TLS handshake can take long, so the call starts only when the client reads its body. */
-    private BodyPublisher createBody(Change change, Observation.ChangeSent call) {
+    private BodyPublisher createBody(Change change, Observation.ChangeSent call, boolean hasVersion) {
         if (change.body().isEmpty()) {
             return BodyPublishers.noBody();
         }
         BodyPublisher json =
                 BodyPublishers.ofString(MAPPER.valueToTree(change.body()).toString());
+        if (!hasVersion) {
+            // Only its end orders a call without a version.
+            return json;
+        }
         return BodyPublishers.fromPublisher(
                 subscriber -> {
                     json.subscribe(subscriber);

@@ -78,8 +78,7 @@ record OperatorTraffic(
 
     void changeEnrolment() throws InterruptedException, ExecutionException, TimeoutException {
         Device device = drawElement(scenario.getIdleDevices());
-        applyChanges(
-                () -> random.nextBoolean() ? Change.enrolDevices(List.of(device)) : Change.removeDevice(device.id()));
+        applyChanges(() -> random.nextBoolean() ? Change.enrolDevices(List.of(device)) : Change.removeDevice(device));
     }
 
     void changeParameter() throws InterruptedException, ExecutionException, TimeoutException {

@@ -27,7 +27,10 @@ class ChangeSenderTest {
         HttpServer server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
         server.createContext("/", exchange -> {
             exchange.getRequestBody().readAllBytes();
-            arrivalNanos.complete(System.nanoTime());
+            if (exchange.getRequestMethod().equals("POST")) {
+                arrivalNanos.complete(System.nanoTime());
+            }
+            exchange.getResponseHeaders().add("ETag", "\"1\"");
             exchange.sendResponseHeaders(HttpURLConnection.HTTP_OK, -1);
         });
         server.start();

@@ -7,6 +7,7 @@ import java.util.concurrent.CompletableFuture;
 import org.eclipse.jetty.http.HttpMethod;
 import org.gridmarket.client.GridClient;
 import org.gridmarket.gateway.http.CachedQuery;
+import org.gridmarket.gateway.http.ChangeConditions;
 import org.gridmarket.gateway.http.Field;
 import org.gridmarket.gateway.http.Gateway;
 import org.gridmarket.gateway.http.Request;
@@ -41,12 +42,12 @@ final class ClusterRoutes {
                 "/v1/caller",
                 (request, client) ->
                         CompletableFuture.completedFuture(Response.json(TokenJson.of(request.requireCaller()))));
-        gateway.add(HttpMethod.POST, "/v1/markets", ClusterRoutes::addFeeder);
+        gateway.addChange(HttpMethod.POST, "/v1/markets", ClusterRoutes::addFeeder);
         gateway.add(HttpMethod.GET, "/v1/parameters", ClusterRoutes::getParameters);
-        gateway.add(HttpMethod.PATCH, "/v1/parameters", ClusterRoutes::setParameters);
+        gateway.addChange(HttpMethod.PATCH, "/v1/parameters", ClusterRoutes::setParameters);
         gateway.add(HttpMethod.GET, "/v1/tokens", ClusterRoutes::listTokens);
-        gateway.add(HttpMethod.POST, "/v1/tokens", ClusterRoutes::createToken);
-        gateway.add(HttpMethod.DELETE, "/v1/tokens/{name}", ClusterRoutes::revokeToken);
+        gateway.addChange(HttpMethod.POST, "/v1/tokens", ClusterRoutes::createToken);
+        gateway.addChange(HttpMethod.DELETE, "/v1/tokens/{name}", ClusterRoutes::revokeToken);
     }
 
     private static CompletableFuture<Response> getStatus(GridClient client) {
@@ -54,9 +55,8 @@ final class ClusterRoutes {
                 .thenApply(status -> Response.json(ClusterJson.of(status)));
     }
 
-    private static CompletableFuture<Response> addFeeder(Request request, GridClient client) {
-        Field body =
-                request.parseJsonBody().asObject("marketId", "parentId", "importLimitKw", "exportLimitKw", "baseLoad");
+    private static CompletableFuture<Response> addFeeder(Request request, Field body, GridClient client) {
+        body.asObject("marketId", "parentId", "importLimitKw", "exportLimitKw", "baseLoad");
         AddFeederRequest.Builder feeder = AddFeederRequest.newBuilder()
                 .setId(body.get("marketId").asId())
                 .setParentId(body.get("parentId").asId())
@@ -75,8 +75,8 @@ final class ClusterRoutes {
                 .thenApply(ClusterRoutes::respondWithParameters);
     }
 
-    private static CompletableFuture<Response> setParameters(Request request, GridClient client) {
-        Field body = request.parseJsonBody();
+    private static CompletableFuture<Response> setParameters(Request request, Field body, GridClient client) {
+
         Parameters.Builder overrides = Parameters.newBuilder();
         body.listMemberNames()
                 .forEach(key -> overrides.putValues(key, body.get(key).asLong(Integer.MIN_VALUE, Integer.MAX_VALUE)));
@@ -85,21 +85,24 @@ final class ClusterRoutes {
     }
 
     private static Response respondWithParameters(Parameters parameters) {
-        return Response.json(new TreeMap<>(parameters.getValuesMap()));
+        return ChangeConditions.addVersion(
+                Response.json(new TreeMap<>(parameters.getValuesMap())), parameters.getControlVersion());
     }
 
     private static CompletableFuture<Response> listTokens(Request request, GridClient client) {
         return client.callAnyNode(ControlGrpc.getListTokensMethod(), ListTokensRequest.getDefaultInstance())
-                .thenApply(list -> Response.json(Map.of(
-                        "tokens",
-                        list.getTokensList().stream()
-                                .map(Tokens::toCaller)
-                                .map(TokenJson::of)
-                                .toList())));
+                .thenApply(list -> ChangeConditions.addVersion(
+                        Response.json(Map.of(
+                                "tokens",
+                                list.getTokensList().stream()
+                                        .map(Tokens::toCaller)
+                                        .map(TokenJson::of)
+                                        .toList())),
+                        list.getControlVersion()));
     }
 
-    private static CompletableFuture<Response> createToken(Request request, GridClient client) {
-        Field body = request.parseJsonBody().asObject("name", "role", "deviceIdPrefixes");
+    private static CompletableFuture<Response> createToken(Request request, Field body, GridClient client) {
+        body.asObject("name", "role", "deviceIdPrefixes");
         Field prefixes = body.get("deviceIdPrefixes");
         TokenScope scope = TokenScope.newBuilder()
                 .setName(body.get("name").asId())
@@ -111,7 +114,8 @@ final class ClusterRoutes {
                 .thenApply(token -> Response.json(Map.of("token", token.getSecret())));
     }
 
-    private static CompletableFuture<Response> revokeToken(Request request, GridClient client) {
+    private static CompletableFuture<Response> revokeToken(Request request, Field body, GridClient client) {
+        body.asObject();
         RevokeTokenRequest revocation = RevokeTokenRequest.newBuilder()
                 .setName(request.getPathId("name"))
                 .build();

@@ -26,6 +26,7 @@ public final class HttpApi {
         MarketRoutes.addTo(gateway);
         SettlementRoutes.addTo(gateway);
         OperatorRoutes.addTo(gateway);
+        ChangeRoutes.addTo(gateway);
         ClusterRoutes.addTo(gateway);
     }
 }

@@ -10,6 +10,7 @@ import org.gridmarket.client.GridClient;
 import org.gridmarket.core.Limits;
 import org.gridmarket.core.network.Device;
 import org.gridmarket.core.view.QueuedPower;
+import org.gridmarket.gateway.http.ChangeConditions;
 import org.gridmarket.gateway.http.Field;
 import org.gridmarket.gateway.http.Gateway;
 import org.gridmarket.gateway.http.Request;
@@ -52,7 +53,11 @@ final class MarketRoutes {
                 .handle((power, failure) -> Optional.ofNullable(power));
         return client.getQueries()
                 .getMarket(marketId)
-                .thenCombine(queued, (market, power) -> Response.json(MarketDetailJson.of(market, power)));
+                .thenCombine(
+                        queued,
+                        (market, power) -> ChangeConditions.addVersion(
+                                Response.json(MarketDetailJson.of(market, power)),
+                                market.overview().changeStatus().requestedVersion()));
     }
 
     private static CompletableFuture<Response> getQuote(Request request, GridClient client) {

@@ -1,73 +1,121 @@
 package org.gridmarket.gateway.api;
 
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
+import com.google.common.hash.Hashing;
+import java.nio.charset.StandardCharsets;
+import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
+import java.util.function.Function;
 import org.eclipse.jetty.http.HttpMethod;
+import org.eclipse.jetty.http.HttpStatus;
 import org.gridmarket.client.GridClient;
-import org.gridmarket.core.Limits;
 import org.gridmarket.core.market.Operation;
+import org.gridmarket.core.view.MarketDetail;
+import org.gridmarket.gateway.http.ChangeConditions;
 import org.gridmarket.gateway.http.Field;
 import org.gridmarket.gateway.http.Gateway;
+import org.gridmarket.gateway.http.HttpException;
 import org.gridmarket.gateway.http.Request;
 import org.gridmarket.gateway.http.Response;
 
 /** Changes a market's limits, margin, base load, supply and devices. */
 final class OperatorRoutes {
+    private static final int LIMIT_ID_LENGTH = 12;
+
     private OperatorRoutes() {}
 
+    /** @param outdatedStarts the periods that keep the value of a later issue */
+    private record PublicationJson(@JsonUnwrapped ChangeStatusJson change, List<Instant> outdatedStarts) {}
+
     static void addTo(Gateway gateway) {
-        gateway.add(HttpMethod.POST, "/v1/markets/{marketId}/limits", OperatorRoutes::setLimits);
-        gateway.add(HttpMethod.GET, "/v1/markets/{marketId}/limits", OperatorRoutes::listLimits);
-        gateway.add(HttpMethod.POST, "/v1/markets/{marketId}/margin", createChangeHandler(RequestBodies::readMargin));
+        gateway.addChange(HttpMethod.POST, "/v1/markets/{marketId}/limits", OperatorRoutes::addLimit);
+        gateway.addChange(HttpMethod.DELETE, "/v1/markets/{marketId}/limits/{limitId}", OperatorRoutes::removeLimit);
         gateway.add(
-                HttpMethod.POST, "/v1/markets/{marketId}/base-load", createChangeHandler(RequestBodies::readBaseLoad));
-        gateway.add(HttpMethod.GET, "/v1/markets/{marketId}/change", OperatorRoutes::getChangeStatus);
-        gateway.add(HttpMethod.POST, "/v1/markets/{marketId}/supply", OperatorRoutes::publishSupply);
-        gateway.add(HttpMethod.POST, "/v1/markets/{marketId}/devices", OperatorRoutes::enrolDevices);
-        gateway.add(HttpMethod.DELETE, "/v1/devices/{deviceId}", OperatorRoutes::removeDevice);
+                HttpMethod.GET,
+                "/v1/markets/{marketId}/limits",
+                (request, client) -> describeMarket(request, client, market -> LimitsJson.of(null, market)));
+        gateway.addChange(HttpMethod.POST, "/v1/markets/{marketId}/margin", OperatorRoutes::setMargin);
+        gateway.addChange(
+                HttpMethod.POST, "/v1/markets/{marketId}/base-load", createPublisher(RequestBodies::readBaseLoad));
+        gateway.add(
+                HttpMethod.GET,
+                "/v1/markets/{marketId}/change",
+                (request, client) -> describeMarket(request, client, OperatorRoutes::describeChange));
+        gateway.addChange(HttpMethod.POST, "/v1/markets/{marketId}/supply", createPublisher(RequestBodies::readSupply));
+        gateway.addChange(HttpMethod.POST, "/v1/markets/{marketId}/devices", OperatorRoutes::enrolDevices);
+        gateway.addChange(HttpMethod.DELETE, "/v1/devices/{deviceId}", OperatorRoutes::removeDevice);
     }
 
-    private static Gateway.Handler createChangeHandler(BiFunction<String, Field, Operation> bodyReader) {
-        return (request, client) -> client.getOperations()
-                .apply(bodyReader.apply(request.getPathId("marketId"), request.parseJsonBody()))
-                .thenCompose(applied -> getChangeStatus(request, client));
+    private static CompletableFuture<Response> addLimit(Request request, Field body, GridClient client) {
+        // The id follows from the key, so that a repeat has the same request and the same response.
+        String call = request.requireCaller().name() + "\n"
+                + client.getChangeOptions().idempotencyKey();
+        String limitId = Hashing.sha256()
+                .hashString(call, StandardCharsets.UTF_8)
+                .toString()
+                .substring(0, LIMIT_ID_LENGTH);
+        return client.getOperations()
+                .apply(RequestBodies.readLimit(request.getPathId("marketId"), limitId, body))
+                .thenCompose(applied -> describeMarket(request, client, market -> LimitsJson.of(limitId, market)));
     }
 
-    private static CompletableFuture<Response> setLimits(Request request, GridClient client) {
-        Operation.SetLimit limit = RequestBodies.readLimit(request.getPathId("marketId"), request.parseJsonBody());
-        // The market itself ignores a replacement that has ended, because a scenario may send one late.
-        CompletableFuture<Void> validated = limit.replace() && limit.endMillis() < Limits.MAX_TIME_MILLIS
-                ? client.getQueries().getClock().thenAccept(clock -> limit.checkNotEnded(clock.readingMillis()))
-                : CompletableFuture.allOf();
-        return validated
-                .thenCompose(valid -> client.getOperations().apply(limit))
-                .thenCompose(applied -> listLimits(request, client));
+    private static CompletableFuture<Response> removeLimit(Request request, Field body, GridClient client) {
+        body.asObject();
+        return client.getOperations()
+                .apply(new Operation.RemoveLimit(request.getPathId("marketId"), request.getPathId("limitId")))
+                .thenCompose(applied -> describeMarket(request, client, market -> LimitsJson.of(null, market)));
     }
 
-    private static CompletableFuture<Response> listLimits(Request request, GridClient client) {
-        return client.getQueries()
-                .getMarket(request.getPathId("marketId"))
-                .thenApply(market -> Response.json(LimitsJson.of(market)));
+    private static CompletableFuture<Response> setMargin(Request request, Field body, GridClient client) {
+        return client.getOperations()
+                .apply(RequestBodies.readMargin(request.getPathId("marketId"), body))
+                .thenCompose(applied -> describeMarket(request, client, OperatorRoutes::describeChange));
     }
 
-    private static CompletableFuture<Response> getChangeStatus(Request request, GridClient client) {
-        return client.getQueries()
-                .getMarket(request.getPathId("marketId"))
-                .thenApply(market ->
-                        Response.json(ChangeStatusJson.of(market.overview().changeStatus())));
+    private static Gateway.ChangeHandler createPublisher(BiFunction<String, Field, Operation.Publication> bodyReader) {
+        return (request, body, client) -> {
+            Operation.Publication publication = bodyReader.apply(request.getPathId("marketId"), body);
+            return checkIssueTime(publication, client)
+                    .thenCompose(valid -> client.getOperations().publish(List.of(publication)))
+                    .thenApply(outdated -> listOutdatedStarts(publication, outdated))
+                    .thenCompose(starts -> describeMarket(
+                            request, client, market -> new PublicationJson(describeChange(market), starts)));
+        };
     }
 
-    private static CompletableFuture<Response> publishSupply(Request request, GridClient client) {
-        return applyOperation(client, RequestBodies.readSupply(request.getPathId("marketId"), request.parseJsonBody()));
+    private static CompletableFuture<Void> checkIssueTime(Operation.Publication publication, GridClient client) {
+        return publication.issuedMillis() == Operation.Publication.UPLOAD_TIME
+                ? CompletableFuture.allOf()
+                : client.getQueries()
+                        .getClock()
+                        .thenAccept(clock -> Operation.Publication.checkNotFuture(
+                                "issuedAt", publication.issuedMillis(), clock.readingMillis()));
     }
 
-    private static CompletableFuture<Response> enrolDevices(Request request, GridClient client) {
-        return applyOperation(
-                client, RequestBodies.readEnrolment(request.getPathId("marketId"), request.parseJsonBody()));
+    /** Throws an exception with status 409 if the whole publication is outdated. */
+    private static List<Instant> listOutdatedStarts(
+            Operation.Publication publication, List<Operation.Publication> outdated) {
+        if (outdated.contains(publication)) {
+            throw new HttpException(
+                    HttpStatus.CONFLICT_409,
+                    "superseded",
+                    "the change did not execute, because market '" + publication.marketId()
+                            + "' has values with a later issue time for all its periods");
+        }
+        return outdated.stream()
+                .flatMap(part -> part.listStartsMillis().stream())
+                .map(Instant::ofEpochMilli)
+                .toList();
     }
 
-    private static CompletableFuture<Response> removeDevice(Request request, GridClient client) {
+    private static CompletableFuture<Response> enrolDevices(Request request, Field body, GridClient client) {
+        return applyOperation(client, RequestBodies.readEnrolment(request.getPathId("marketId"), body));
+    }
+
+    private static CompletableFuture<Response> removeDevice(Request request, Field body, GridClient client) {
+        body.asObject();
         String deviceId = request.getPathId("deviceId");
         return client.getQueries()
                 .getFeederId(deviceId)
@@ -77,5 +125,18 @@ final class OperatorRoutes {
 
     private static CompletableFuture<Response> applyOperation(GridClient client, Operation operation) {
         return client.getOperations().apply(operation).thenApply(applied -> Response.EMPTY_OBJECT);
+    }
+
+    private static ChangeStatusJson describeChange(MarketDetail market) {
+        return ChangeStatusJson.of(market.overview().changeStatus());
+    }
+
+    private static CompletableFuture<Response> describeMarket(
+            Request request, GridClient client, Function<MarketDetail, Object> describer) {
+        return client.getQueries()
+                .getMarket(request.getPathId("marketId"))
+                .thenApply(market -> ChangeConditions.addVersion(
+                        Response.json(describer.apply(market)),
+                        market.overview().changeStatus().requestedVersion()));
     }
 }

@@ -55,9 +55,9 @@ final class RequestBodies {
         return new Command(deviceId, sequence, action, orderId, readTerms(body, side), quoteVersion);
     }
 
-    /** Reads a limit change. An absent start or end leaves that side of the interval open. */
-    static Operation.SetLimit readLimit(String marketId, Field body) {
-        body.asObject("start", "end", "importLimitKw", "exportLimitKw", "replace");
+    /** Reads a new limit. An absent start or end leaves that side of the interval open. */
+    static Operation.AddLimit readLimit(String marketId, String limitId, Field body) {
+        body.asObject("start", "end", "importLimitKw", "exportLimitKw", "aboveRating", "replace");
         long startMillis = body.get("start").asTimeMillisOrElse(0);
         long endMillis = body.get("end").asTimeMillisOrElse(Limits.MAX_TIME_MILLIS);
         long importWatts = readLimitWatts(body.get("importLimitKw"));
@@ -65,17 +65,27 @@ final class RequestBodies {
         if (importWatts == ScheduledLimit.UNCHANGED && exportWatts == ScheduledLimit.UNCHANGED) {
             throw body.get("importLimitKw").reject("expected it, exportLimitKw or both");
         }
-        boolean replace = body.get("replace").isPresent() && body.get("replace").asBoolean();
+        boolean aboveRating = readFlag(body.get("aboveRating"));
+        boolean replace = readFlag(body.get("replace"));
         return body.get("end")
-                .validate(() ->
-                        new Operation.SetLimit(marketId, startMillis, endMillis, importWatts, exportWatts, replace));
+                .validate(() -> new Operation.AddLimit(
+                        marketId, limitId, startMillis, endMillis, importWatts, exportWatts, aboveRating, replace));
+    }
+
+    private static boolean readFlag(Field flag) {
+        return flag.isPresent() && flag.asBoolean();
     }
 
     private static long readLimitWatts(Field kilowatts) {
-        if (!kilowatts.isPresent()) {
-            return ScheduledLimit.UNCHANGED;
+        if (kilowatts.hasText("normal")) {
+            throw kilowatts.reject("a limit is removed by its id; list the market's limits, and send"
+                    + " DELETE /v1/markets/{marketId}/limits/{limitId} (gridmarket limit MARKET --remove LIMIT_ID)");
         }
-        return kilowatts.hasText("normal") ? ScheduledLimit.NORMAL : readNodeWatts(kilowatts);
+        return kilowatts.isPresent() ? readNodeWatts(kilowatts) : ScheduledLimit.UNCHANGED;
+    }
+
+    private static long readIssueTime(Field body) {
+        return body.get("issuedAt").asTimeMillisOrElse(Operation.Publication.UPLOAD_TIME);
     }
 
     static Operation.SetMargin readMargin(String marketId, Field body) {
@@ -85,7 +95,7 @@ final class RequestBodies {
 
     static Operation.SetBaseLoad readBaseLoad(String marketId, Field body) {
         return new Operation.SetBaseLoad(
-                marketId, readLoads(body.asObject("baseLoad").get("baseLoad")));
+                marketId, readLoads(body.asObject("baseLoad", "issuedAt").get("baseLoad")), readIssueTime(body));
     }
 
     static List<BaseLoad> readLoads(Field list) {
@@ -108,7 +118,9 @@ final class RequestBodies {
     static Operation.PublishSupply readSupply(String marketId, Field body) {
         Set<Long> startsMillis = new HashSet<>();
         return new Operation.PublishSupply(
-                marketId, body.asObject("slots").get("slots").asList(slot -> readSlotSupply(slot, startsMillis)));
+                marketId,
+                body.asObject("slots", "issuedAt").get("slots").asList(slot -> readSlotSupply(slot, startsMillis)),
+                readIssueTime(body));
     }
 
     static Operation.EnrolDevices readEnrolment(String feederId, Field body) {

@@ -2,6 +2,7 @@ package org.gridmarket.gateway.http;
 
 import java.util.concurrent.CompletableFuture;
 import org.eclipse.jetty.http.HttpMethod;
+import org.gridmarket.client.ChangeOptions;
 import org.gridmarket.client.ClientException;
 import org.gridmarket.client.Futures;
 import org.gridmarket.client.GridClient;
@@ -18,6 +19,12 @@ public final class Gateway {
         CompletableFuture<Response> handle(Request request, GridClient client);
     }
 
+    /** Receives the body without its {@code reason}, and a client with the caller's token and conditions. */
+    @FunctionalInterface
+    public interface ChangeHandler {
+        CompletableFuture<Response> handle(Request request, Field body, GridClient client);
+    }
+
     /** No route uses the token with which {@code client} was created. */
     public Gateway(Router router, GridClient client) {
         this.router = router;
@@ -30,8 +37,21 @@ public final class Gateway {
                 method,
                 template,
                 /* requiresToken= */ true,
-                request -> handler.handle(
-                        request, client.withToken(request.getBearerToken()).withOrigin(request.getOrigin())));
+                request -> handler.handle(request, client.withToken(request.getBearerToken())));
+    }
+
+    /** Adds an operator's write, which takes a {@code reason} and the headers {@code Idempotency-Key} and {@code If-Match}. */
+    public void addChange(HttpMethod method, String template, ChangeHandler handler) {
+        add(method, template + "{?reason}", (request, callerClient) -> {
+            Field body = request.parseOptionalJsonBody();
+            ChangeOptions options = ChangeConditions.readOptions(request, body);
+            return handler.handle(request, body.omitMembers("reason"), callerClient.withChangeOptions(options))
+                    .exceptionallyCompose(failure -> CompletableFuture.failedFuture(
+                            options.seenVersion() != null && hasKind(failure, ClientException.Kind.SUPERSEDED)
+                                    ? ChangeConditions.createMismatch(String.valueOf(
+                                            Futures.unwrap(failure).getMessage()))
+                                    : failure));
+        });
     }
 
     /** Adds a GET route for operator and read-only tokens. It checks the role, so it may answer from a cache. */

@@ -1,5 +1,6 @@
 package org.gridmarket.gateway.http;
 
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import java.net.URLDecoder;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
@@ -7,6 +8,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.eclipse.jetty.http.HttpFields;
@@ -14,7 +16,6 @@ import org.eclipse.jetty.http.HttpHeader;
 import org.eclipse.jetty.http.HttpURI;
 import org.eclipse.jetty.util.Fields;
 import org.eclipse.jetty.util.UrlEncoded;
-import org.gridmarket.client.ChangeOrigin;
 import org.gridmarket.protocol.access.Caller;
 import org.jspecify.annotations.Nullable;
 
@@ -27,7 +28,7 @@ public final class Request {
     private final Fields queryParameters = new Fields(/* caseSensitive= */ true);
     private final byte[] body;
     private final @Nullable Caller caller;
-    private final ChangeOrigin origin;
+    private final BooleanSupplier isAbandoned;
 
     /** Throws an exception if {@code route} needs a token, or does not declare one of the query parameters. */
     Request(
@@ -36,12 +37,12 @@ public final class Request {
             HttpFields headers,
             byte[] body,
             @Nullable Caller caller,
-            ChangeOrigin origin) {
+            BooleanSupplier isAbandoned) {
         this.headers = headers;
         this.encodedPathParameters = route.path().getPathParams(uri.getPath());
         this.body = body;
         this.caller = caller;
-        this.origin = origin;
+        this.isAbandoned = isAbandoned;
         if (route.requiresToken()) {
             requireCaller();
         }
@@ -92,6 +93,11 @@ public final class Request {
         return Field.ofBody(Json.parse(body));
     }
 
+    /** As {@link #parseJsonBody}, but an absent body is an empty object. */
+    Field parseOptionalJsonBody() {
+        return body.length == 0 ? Field.ofBody(JsonNodeFactory.instance.objectNode()) : parseJsonBody();
+    }
+
     public String getBodyText() {
         return new String(body, StandardCharsets.UTF_8);
     }
@@ -110,8 +116,9 @@ public final class Request {
         return caller;
     }
 
-    ChangeOrigin getOrigin() {
-        return origin;
+    /** Returns whether the caller has disconnected, or already has a response such as a timeout. */
+    boolean isAbandoned() {
+        return isAbandoned.getAsBoolean();
     }
 
     String getBearerToken() {

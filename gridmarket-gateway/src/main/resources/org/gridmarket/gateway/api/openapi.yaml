@@ -97,6 +97,10 @@ paths:
     delete:
       operationId: removeDevice
       summary: Stops further fills for the device. Its firm fills and events remain.
+      parameters:
+        - {name: reason, in: query, schema: {type: string}, description: "As in the body."}
+        - {$ref: "#/components/parameters/IdempotencyKey"}
+        - {$ref: "#/components/parameters/IfMatch"}
       responses:
         "200":
           description: Success.
@@ -206,6 +210,10 @@ paths:
     post:
       operationId: addFeeder
       summary: Adds a feeder under a running market.
+      parameters:
+        - {name: reason, in: query, schema: {type: string}, description: "As in the body."}
+        - {$ref: "#/components/parameters/IdempotencyKey"}
+        - {$ref: "#/components/parameters/IfMatch"}
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/NewFeeder"}}}
@@ -267,6 +275,10 @@ paths:
     post:
       operationId: enrolDevices
       summary: Enrols devices on a feeder.
+      parameters:
+        - {name: reason, in: query, schema: {type: string}, description: "As in the body."}
+        - {$ref: "#/components/parameters/IdempotencyKey"}
+        - {$ref: "#/components/parameters/IfMatch"}
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/Enrolment"}}}
@@ -289,8 +301,12 @@ paths:
             application/json: {schema: {$ref: "#/components/schemas/Limits"}}
         default: {$ref: "#/components/responses/Error"}
     post:
-      operationId: setLimits
-      summary: Schedules a limit, which supersedes at most one with the same period. Where limits overlap, the lowest applies.
+      operationId: addLimit
+      summary: Adds a limit, and returns its id. Where limits overlap, the lowest applies.
+      parameters:
+        - {name: reason, in: query, schema: {type: string}, description: "As in the body."}
+        - {$ref: "#/components/parameters/IdempotencyKey"}
+        - {$ref: "#/components/parameters/IfMatch"}
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/LimitChange"}}}
@@ -300,12 +316,60 @@ paths:
           content:
             application/json: {schema: {$ref: "#/components/schemas/Limits"}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/markets/{marketId}/limits/{limitId}:
+    parameters:
+      - {name: marketId, in: path, required: true, schema: {type: string}}
+      - {name: limitId, in: path, required: true, schema: {type: string}}
+    delete:
+      operationId: removeLimit
+      summary: Removes this limit, in both directions, and no other.
+      parameters:
+        - {name: reason, in: query, schema: {type: string}, description: "As in the body."}
+        - {$ref: "#/components/parameters/IdempotencyKey"}
+        - {$ref: "#/components/parameters/IfMatch"}
+      responses:
+        "200":
+          description: Success.
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/Limits"}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/limits:
+    get:
+      operationId: listNetworkLimits
+      summary: Lists the limits of all markets.
+      parameters:
+        - {name: source, in: query, schema: {type: string, enum: [operator, scenario, upgrade]}}
+      responses:
+        "200":
+          description: Success.
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/NetworkLimits"}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/changes:
+    get:
+      operationId: listChanges
+      summary: Lists the latest operator changes, the oldest first.
+      parameters:
+        - {name: marketId, in: query, schema: {type: string}, description: "Default: the whole cluster."}
+        - {name: action, in: query, schema: {$ref: "#/components/schemas/ChangeAction"}}
+        - {name: before, in: query, schema: {type: string, format: date-time}}
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 100}}
+      responses:
+        "200":
+          description: Success.
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/Changes"}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/markets/{marketId}/margin:
     parameters:
       - {name: marketId, in: path, required: true, schema: {type: string}}
     post:
       operationId: setMargin
-      summary: Sets the headroom that stays unsold.
+      summary: Sets the headroom that stays unsold. A lower margin needs If-Match.
+      parameters:
+        - {name: reason, in: query, schema: {type: string}, description: "As in the body."}
+        - {$ref: "#/components/parameters/IdempotencyKey"}
+        - {$ref: "#/components/parameters/IfMatch"}
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/MarginChange"}}}
@@ -321,6 +385,10 @@ paths:
     post:
       operationId: setBaseLoad
       summary: Replaces the base load of the listed half hours.
+      parameters:
+        - {name: reason, in: query, schema: {type: string}, description: "As in the body."}
+        - {$ref: "#/components/parameters/IdempotencyKey"}
+        - {$ref: "#/components/parameters/IfMatch"}
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/BaseLoadChange"}}}
@@ -328,7 +396,7 @@ paths:
         "200":
           description: Success.
           content:
-            application/json: {schema: {$ref: "#/components/schemas/ChangeStatus"}}
+            application/json: {schema: {$ref: "#/components/schemas/PublicationStatus"}}
         default: {$ref: "#/components/responses/Error"}
   /v1/markets/{marketId}/change:
     parameters:
@@ -348,6 +416,10 @@ paths:
     post:
       operationId: publishSupply
       summary: Replaces the tranches of the listed slots at a root, and opens those slots.
+      parameters:
+        - {name: reason, in: query, schema: {type: string}, description: "As in the body."}
+        - {$ref: "#/components/parameters/IdempotencyKey"}
+        - {$ref: "#/components/parameters/IfMatch"}
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/Supply"}}}
@@ -355,7 +427,7 @@ paths:
         "200":
           description: Success.
           content:
-            application/json: {schema: {$ref: "#/components/schemas/Empty"}}
+            application/json: {schema: {$ref: "#/components/schemas/PublicationStatus"}}
         default: {$ref: "#/components/responses/Error"}
   /v1/settlement:
     get:
@@ -391,6 +463,10 @@ paths:
     patch:
       operationId: setParameters
       summary: Changes the listed parameters, and returns all.
+      parameters:
+        - {name: reason, in: query, schema: {type: string}, description: "As in the body."}
+        - {$ref: "#/components/parameters/IdempotencyKey"}
+        - {$ref: "#/components/parameters/IfMatch"}
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/Parameters"}}}
@@ -423,6 +499,10 @@ paths:
     post:
       operationId: createToken
       summary: Creates a token. Its secret is returned only here.
+      parameters:
+        - {name: reason, in: query, schema: {type: string}, description: "As in the body."}
+        - {$ref: "#/components/parameters/IdempotencyKey"}
+        - {$ref: "#/components/parameters/IfMatch"}
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/TokenScope"}}}
@@ -438,6 +518,10 @@ paths:
     delete:
       operationId: revokeToken
       summary: Revokes a token.
+      parameters:
+        - {name: reason, in: query, schema: {type: string}, description: "As in the body."}
+        - {$ref: "#/components/parameters/IdempotencyKey"}
+        - {$ref: "#/components/parameters/IfMatch"}
       responses:
         "200":
           description: The revocation is committed.
@@ -507,9 +591,21 @@ components:
   securitySchemes:
     bearerToken: {type: http, scheme: bearer}
 
+  parameters:
+    IdempotencyKey:
+      name: Idempotency-Key
+      in: header
+      description: A repeat of the same token's call with this key does not execute again.
+      schema: {type: string, maxLength: 128}
+    IfMatch:
+      name: If-Match
+      in: header
+      description: The ETag of the market, the parameters or the tokens. The call gets 412 if what it overwrites has changed since.
+      schema: {type: string}
+
   responses:
     Error:
-      description: 400 and 413 are bad input, 401 and 403 access, 404 unknown, 409 superseded by a later change, 410 expired or lost, and 429 and 503 retryable.
+      description: 400 and 413 are bad input, 401 and 403 access, 404 unknown, 409 and 412 superseded by another change, 410 expired or lost, and 429 and 503 retryable.
       content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}
 
   schemas:
@@ -669,6 +765,7 @@ components:
       required: [devices]
       properties:
         devices: {type: array, items: {$ref: "#/components/schemas/NewDevice"}}
+        reason: {type: string, maxLength: 512}
     FeederDevices:
       type: object
       required: [matchCount, devices]
@@ -892,10 +989,58 @@ components:
         normalImportLimitKw: {type: number}
         normalExportLimitKw: {type: number}
         limits: {type: array, items: {$ref: "#/components/schemas/ScheduledLimit"}}
+        limitId: {type: string, description: "The limit that the call has added."}
+        lowerLimitIds: {type: array, items: {type: string}, description: "The lower limits that overlap it."}
+    NetworkLimits:
+      type: object
+      required: [limits]
+      properties:
+        limits: {type: array, items: {$ref: "#/components/schemas/MarketLimit"}}
+    MarketLimit:
+      type: object
+      allOf: [{$ref: "#/components/schemas/ScheduledLimit"}]
+      required: [marketId]
+      properties:
+        marketId: {type: string}
+    PublicationStatus:
+      type: object
+      allOf: [{$ref: "#/components/schemas/ChangeStatus"}]
+      required: [outdatedStarts]
+      properties:
+        outdatedStarts:
+          type: array
+          description: The periods that keep the value of a later issue.
+          items: {type: string, format: date-time}
+    Changes:
+      type: object
+      required: [changes]
+      properties:
+        changes: {type: array, items: {$ref: "#/components/schemas/Change"}}
+    ChangeAction:
+      type: string
+      enum: [add_limit, remove_limit, set_margin, set_base_load, publish_supply, enrol_devices, remove_devices, add_market,
+             set_parameters, create_token, revoke_token, set_replacement_delay]
+    Change:
+      type: object
+      required: [time, caller, reason, action, version, oldValue, newValue]
+      properties:
+        time: {type: string, format: date-time}
+        caller: {type: string, description: "The name of the token."}
+        reason: {type: string}
+        action: {$ref: "#/components/schemas/ChangeAction"}
+        marketId: {type: string}
+        limitId: {type: string}
+        tokenName: {type: string}
+        version: {type: integer, format: int64}
+        issuedAt: {type: string, format: date-time}
+        oldValue: {type: object, description: "The values that the change has overwritten, named as in its request."}
+        newValue: {type: object}
     ScheduledLimit:
       type: object
-      required: [direction, limitKw, start]
+      required: [limitId, source, direction, limitKw, start]
       properties:
+        limitId: {type: string}
+        source: {type: string, enum: [operator, scenario, upgrade]}
         direction: {type: string, enum: [import, export]}
         limitKw: {type: number}
         start: {type: string, format: date-time}
@@ -905,19 +1050,24 @@ components:
       properties:
         start: {type: string, format: date-time, description: "Default: now."}
         end: {type: string, format: date-time, description: "Default: no end."}
-        importLimitKw: {type: [number, string], description: "normal removes the limit. Default: unchanged."}
-        exportLimitKw: {type: [number, string], description: "normal removes the limit. Default: unchanged."}
-        replace: {type: boolean, description: "Supersedes every earlier limit inside the period."}
+        importLimitKw: {type: number, description: "Default: no limit in this direction."}
+        exportLimitKw: {type: number, description: "Default: no limit in this direction."}
+        aboveRating: {type: boolean, description: "Confirms a limit above the rating."}
+        replace: {type: boolean, description: "Removes all other limits inside the period. It needs If-Match."}
+        reason: {type: string, maxLength: 512}
     MarginChange:
       type: object
       required: [marginKw]
       properties:
         marginKw: {type: number}
+        reason: {type: string, maxLength: 512}
     BaseLoadChange:
       type: object
       required: [baseLoad]
       properties:
         baseLoad: {type: array, items: {$ref: "#/components/schemas/BaseLoad"}}
+        issuedAt: {type: string, format: date-time, description: "Default: the time of the upload."}
+        reason: {type: string, maxLength: 512}
     BaseLoad:
       type: object
       required: [start, loadKw]
@@ -929,6 +1079,8 @@ components:
       required: [slots]
       properties:
         slots: {type: array, items: {$ref: "#/components/schemas/SlotSupply"}}
+        issuedAt: {type: string, format: date-time, description: "Default: the time of the upload."}
+        reason: {type: string, maxLength: 512}
     SlotSupply:
       type: object
       required: [start, tranches]
@@ -950,6 +1102,7 @@ components:
         importLimitKw: {type: number}
         exportLimitKw: {type: number}
         baseLoad: {type: array, items: {$ref: "#/components/schemas/BaseLoad"}}
+        reason: {type: string, maxLength: 512}
     TokenScope:
       type: object
       required: [name, role]
@@ -957,6 +1110,7 @@ components:
         name: {type: string}
         role: {type: string, enum: [operator, read_only, aggregator]}
         deviceIdPrefixes: {type: array, items: {type: string}, description: "An aggregator's devices."}
+        reason: {type: string, maxLength: 512}
     TokenList:
       type: object
       required: [tokens]

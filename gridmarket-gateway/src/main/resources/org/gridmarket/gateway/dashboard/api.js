@@ -59,6 +59,29 @@ export function postJson(path, body) {
 }
 
 /**
+ * Sends an operator's write, and repeats it once if its outcome is unknown. Both attempts share one idempotency key.
+ * @param {"POST" | "DELETE"} method
+ * @param {string} path
+ * @param {object} body
+ */
+export function sendChange(method, path, body) {
+  // Unlike randomUUID, this also exists in a page that a proxy serves over plain HTTP.
+  const key = crypto.getRandomValues(new Uint32Array(4)).join("-");
+  const send = () =>
+    sendRequest(
+      path,
+      { method, body: JSON.stringify(body), signal: AbortSignal.timeout(WRITE_TIMEOUT_MILLIS) },
+      { "Idempotency-Key": key },
+    );
+  return send().catch((error) => (isOutcomeUnknown(error) ? send() : Promise.reject(error)));
+}
+
+/** @param {unknown} error */
+export function isOutcomeUnknown(error) {
+  return hasStatus(error, 0) || hasStatus(error, 503);
+}
+
+/**
  * @param {Record<string, string | number>} query
  * @returns {Promise<MarketPage>}
  */
@@ -93,11 +116,12 @@ export function describeError(error) {
 /**
  * @param {string} target
  * @param {RequestInit} options
+ * @param {Record<string, string>} extraHeaders
  */
-async function sendRequest(target, options) {
+async function sendRequest(target, options, extraHeaders = {}) {
   // Encoding leaves a valid token unchanged, and keeps any other text from making the header invalid.
   const headers = { Authorization: `Bearer ${encodeURIComponent(sessionStorage.getItem(TOKEN_KEY) ?? "")}` };
-  const response = await fetch(target, { ...options, headers }).catch(() => {
+  const response = await fetch(target, { ...options, headers: { ...headers, ...extraHeaders } }).catch(() => {
     throw new ApiError(0, "the request got no response");
   });
   const body = await response.json();

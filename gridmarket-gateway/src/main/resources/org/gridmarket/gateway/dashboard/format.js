@@ -55,6 +55,11 @@ export function formatDateTime(instant) {
   return `${DATE_FORMAT.format(new Date(instant))} ${formatTime(instant)}`;
 }
 
+/** @param {string} instant */
+export function formatDateTimeWithYear(instant) {
+  return `${DATE_FORMAT.format(new Date(instant))} ${instant.slice(0, 4)} ${formatTime(instant)}`;
+}
+
 /** @param {string} constant an API constant, such as `heat_pump` */
 export function formatLabel(constant) {
   return LABELS[constant] ?? constant[0].toUpperCase() + constant.slice(1).replaceAll("_", " ");

@@ -1,10 +1,10 @@
-// The dialog in which an operator lists, sets and removes a market's limits.
+// The dialog in which an operator lists, adds and removes a market's limits.
 
 import { createChangeAlerts } from "./alerts.js";
-import { describeError, encodePath, getJson, hasStatus, postJson } from "./api.js";
+import { describeError, encodePath, getJson, isOutcomeUnknown, sendChange } from "./api.js";
 import { createNote, createTable } from "./components.js";
 import { createElement, getElement, getInput } from "./dom.js";
-import { formatDateTime, formatLabel, formatPower } from "./format.js";
+import { formatDateTimeWithYear, formatLabel, formatPower } from "./format.js";
 import { startPolling } from "./polling.js";
 
 const dialog = /** @type {HTMLDialogElement} */ (getElement("limit-dialog"));
@@ -24,8 +24,7 @@ export function initializeLimitDialog() {
   getElement("limit-schedule").addEventListener("click", ({ target, detail: clickCount }) => {
     // The second click of a double-click would hit the row that has moved up.
     if (target instanceof HTMLButtonElement && clickCount <= 1) {
-      const { direction, start, end } = target.dataset;
-      sendChanges(async () => [{ [`${direction}LimitKw`]: "normal", start, end }], "removed");
+      changeLimits(() => removeLimit(target.dataset.limitId ?? ""), "removed");
     }
   });
   getElement("limit-close").addEventListener("click", () => dialog.close());
@@ -62,65 +61,73 @@ function pollSchedule() {
 async function loadSchedule(marketId) {
   /** @type {Limits} */
   const schedule = await getJson(getLimitsPath());
-  const rows = schedule.limits.map(({ direction, limitKw, start, end }) => [
-    `${formatLabel(direction)} ${formatPower(limitKw)}`,
-    formatDateTime(start),
-    end ? formatDateTime(end) : "No end",
-    createElement(
-      "button",
-      {
-        type: "button",
-        "data-key": `${direction} ${limitKw} ${start} ${end}`,
-        "data-direction": direction,
-        "data-start": start,
-        "data-end": end,
-      },
-      "Remove",
-    ),
-  ]);
+  const rows = groupByLimit(schedule.limits).map((directions) => {
+    const { limitId, source, start, end } = directions[0];
+    const powers = directions.map(({ direction, limitKw }) => `${formatLabel(direction)} ${formatPower(limitKw)}`);
+    return [
+      powers.join(", ") + (source === "operator" ? "" : ` (${source})`),
+      formatDateTimeWithYear(start),
+      end ? formatDateTimeWithYear(end) : "No end",
+      createElement("button", { type: "button", "data-key": `${limitId} ${start}`, "data-limit-id": limitId }, "Remove"),
+    ];
+  });
   const ratings = `import ${formatPower(schedule.normalImportLimitKw)}, export ${formatPower(schedule.normalExportLimitKw)}`;
   return [
     rows.length > 0 && createTable(["Limit", "From", "Until", ""], rows),
     createNote(`Normal rating: ${ratings}.`),
+    schedule.status === "effective" && createNote("All changes are effective."),
     ...createChangeAlerts(marketId, schedule),
   ];
+}
+
+/**
+ * Joins the directions of each limit and period, because one removal lifts both.
+ * @param {Limit[]} limits
+ */
+function groupByLimit(limits) {
+  /** @type {Map<string, Limit[]>} */
+  const groups = new Map();
+  for (const limit of limits) {
+    const key = `${limit.limitId} ${limit.start} ${limit.end}`;
+    groups.set(key, [...(groups.get(key) ?? []), limit]);
+  }
+  return [...groups.values()];
 }
 
 /** @param {Event} event */
 function submitLimit(event) {
   event.preventDefault();
-  sendChanges(planChanges, "set");
+  changeLimits(addLimit, "added");
 }
 
-/** Returns the requests for the form's values, after the operator has confirmed each limit that they would raise. */
-async function planChanges() {
-  /** @type {[Limits, {time: string}]} */
-  const [schedule, clock] = await Promise.all([getJson(getLimitsPath()), getJson("/v1/clock")]);
-  const start = readInstant("limit-start");
-  const end = readInstant("limit-end");
-  /** @param {string | null | undefined} instant */
-  const toRemainingMillis = (instant) => Math.max(Date.parse(instant ?? clock.time), Date.parse(clock.time));
-  /** @type {Map<string | undefined, object>} */
-  const changesByStart = new Map();
-  for (const direction of ["import", "export"]) {
+/** Adds the form's limit, after the operator has confirmed each power above a rating. */
+async function addLimit() {
+  /** @type {Limits} */
+  const schedule = await getJson(getLimitsPath());
+  const ratingsKw = { import: schedule.normalImportLimitKw, export: schedule.normalExportLimitKw };
+  /** @type {Record<string, string | boolean | undefined>} */
+  const body = { start: readInstant("limit-start"), end: readInstant("limit-end"), reason: readReason() };
+  for (const [direction, ratingKw] of Object.entries(ratingsKw)) {
     const limitKw = getInput(`limit-${direction}`).value || undefined;
-    const lower = schedule.limits.find(
-      (limit) =>
-        limit.direction === direction &&
-        limit.limitKw < Number(limitKw) &&
-        toRemainingMillis(limit.start) === toRemainingMillis(start) &&
-        toRemainingMillis(limit.end) === toRemainingMillis(end),
-    );
-    if (lower && !confirm(`Raise the ${direction} limit of ${formatPower(lower.limitKw)} to ${limitKw} kW?`)) {
-      throw new Error(`the ${direction} limit of ${formatPower(lower.limitKw)} has the same period`);
-    }
-    if (limitKw) {
-      const changeStart = lower?.start ?? start;
-      const change = { ...changesByStart.get(changeStart), [`${direction}LimitKw`]: limitKw, start: changeStart, end };
-      changesByStart.set(changeStart, change);
+    body[`${direction}LimitKw`] = limitKw;
+    if (Number(limitKw) > ratingKw) {
+      const problem = `${limitKw} kW is above the ${direction} rating of ${formatPower(ratingKw)}`;
+      if (!confirm(`${problem}. Add this limit?`)) {
+        throw new Error(problem);
+      }
+      body.aboveRating = true;
     }
   }
-  return changesByStart.size > 0 ? [...changesByStart.values()] : [{ start, end }];
+  return sendChange("POST", getLimitsPath(), body);
+}
+
+/** @param {string} limitId */
+function removeLimit(limitId) {
+  return sendChange("DELETE", getLimitsPath() + encodePath`/${limitId}`, { reason: readReason() });
+}
+
+function readReason() {
+  return getInput("limit-reason").value;
 }
 
 function getLimitsPath() {
@@ -128,25 +135,22 @@ function getLimitsPath() {
 }
 
 /**
- * @param {() => Promise<object[]>} listChanges
- * @param {"set" | "removed"} result
+ * @param {() => Promise<Limits>} send
+ * @param {"added" | "removed"} result
  */
-async function sendChanges(listChanges, result) {
+async function changeLimits(send, result) {
   showOutcome("", "");
   form.inert = true;
-  let sentCount = 0;
   try {
-    for (const change of await listChanges()) {
-      await postJson(getLimitsPath(), change);
-      sentCount++;
+    const { lowerLimitIds } = await send();
+    for (const inputId of ["limit-import", "limit-export", "limit-reason"]) {
+      getInput(inputId).value = "";
     }
-    getInput("limit-import").value = "";
-    getInput("limit-export").value = "";
-    showOutcome(`The limit is ${result}.`, "");
+    showOutcome(`The limit is ${result}.${lowerLimitIds?.length ? " A lower limit still applies in its period." : ""}`, "");
     pollSchedule();
   } catch (error) {
-    const outcomeUnknown = sentCount > 0 || hasStatus(error, 0) || hasStatus(error, 503);
-    showOutcome("", `The limit ${outcomeUnknown ? "may or may not be" : "is not"} ${result}: ${describeError(error)}`);
+    const outcome = isOutcomeUnknown(error) ? "may or may not be" : "is not";
+    showOutcome("", `The limit ${outcome} ${result}: ${describeError(error)}`);
   } finally {
     form.inert = false;
   }

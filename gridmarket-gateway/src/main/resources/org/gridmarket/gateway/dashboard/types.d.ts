@@ -41,7 +41,17 @@ interface ChangeStatus {
 interface Limits extends ChangeStatus {
   normalImportLimitKw: number;
   normalExportLimitKw: number;
-  limits: { direction: Direction; limitKw: number; start: string; end?: string }[];
+  limits: Limit[];
+  lowerLimitIds?: string[];
+}
+
+interface Limit {
+  limitId: string;
+  source: "operator" | "scenario" | "upgrade";
+  direction: Direction;
+  limitKw: number;
+  start: string;
+  end?: string;
 }
 
 interface MarketPage {

@@ -174,7 +174,7 @@ class HttpServerTest {
         CompletableFuture<Request> received = addBlockedRoute(new CompletableFuture<>());
         startServer(HttpLimits.DEFAULTS);
         Socket socket = send("POST /blocked HTTP/1.1\r\n\r\n");
-        BooleanSupplier isAbandoned = received.join().getOrigin().isAbandoned();
+        BooleanSupplier isAbandoned = received.join()::isAbandoned;
         assertThat(isAbandoned.getAsBoolean()).isFalse();
         socket.close();
         await().until(isAbandoned::getAsBoolean);
@@ -186,7 +186,7 @@ class HttpServerTest {
         CompletableFuture<Request> received = addBlockedRoute(response);
         startServer(HttpLimits.DEFAULTS);
         try (Socket socket = send("POST /blocked HTTP/1.1\r\n\r\n" + formatPost("/length", 50_000))) {
-            assertThat(received.join().getOrigin().isAbandoned().getAsBoolean()).isFalse();
+            assertThat(received.join().isAbandoned()).isFalse();
             response.complete(Response.json("done"));
             assertThat(readToEnd(socket)).contains("Connection: close").endsWith("\"done\"");
         }

@@ -27,19 +27,20 @@ public final class Tokens {
     private Tokens() {}
 
     public static String generateSecret() {
-        return deriveSecret(generateSeed());
-    }
-
-    public static ByteString generateSeed() {
         byte[] bytes = new byte[SECRET_BYTES];
         RANDOM.nextBytes(bytes);
-        return ByteString.copyFrom(bytes);
+        return formatSecret(bytes);
     }
 
-    /** Returns the secret for a result of {@link #generateSeed}. */
-    public static String deriveSecret(ByteString seed) {
-        Limits.checkRange("secret_seed size in bytes", seed.size(), SECRET_BYTES, SECRET_BYTES);
-        return SECRET_PREFIX + Base64.getUrlEncoder().withoutPadding().encodeToString(seed.toByteArray());
+    /** Returns a secret that only a holder of {@code callerSecret} can compute again, and only from the same {@code context}. */
+    public static String deriveSecret(String callerSecret, String context) {
+        return formatSecret(Hashing.hmacSha256(callerSecret.getBytes(StandardCharsets.UTF_8))
+                .hashString(context, StandardCharsets.UTF_8)
+                .asBytes());
+    }
+
+    private static String formatSecret(byte[] bytes) {
+        return SECRET_PREFIX + Base64.getUrlEncoder().withoutPadding().encodeToString(bytes);
     }
 
     public static Metadata createHeaders(String secret) {

@@ -1,2 +1,2 @@
-/** Tickets and records that order an operator's changes, on market shards and on the control shard alike. */
+/** The headers and the records of operator changes. */
 package org.gridmarket.protocol.change;

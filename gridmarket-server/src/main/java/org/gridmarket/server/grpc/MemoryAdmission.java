@@ -64,8 +64,12 @@ final class MemoryAdmission {
                 .anyMatch(operation -> operation.hasAddMarket()
                         || operation.hasEnrolDevices()
                         || operation.hasSetBaseLoad()
-                        || operation.hasSetLimit()
+                        || changesLimits(operation)
                         || operation.hasPublishSupply());
+    }
+
+    static boolean changesLimits(OperationProto.Operation operation) {
+        return operation.hasAddLimit() || operation.hasRemoveLimit() || operation.hasSetLimit();
     }
 
     /** Returns the scheduled limits of a market after the operations so far, or 0 if the request sets none there. */
@@ -89,7 +93,7 @@ final class MemoryAdmission {
             return describeRefusal(true, "than " + maxTrancheCount + " tranches in a slot");
         }
         String subject =
-                operation.hasSetLimit() ? "scheduled limits" : operation.hasPublishSupply() ? "supply" : "base load";
+                changesLimits(operation) ? "scheduled limits" : operation.hasPublishSupply() ? "supply" : "base load";
         if (growth.bytes == 0) {
             return describeRefusal(exceedsLimit(memory.getOperatorLimitBytes(), MemoryState.MEMORY_EXHAUSTED), subject);
         }
@@ -108,7 +112,7 @@ final class MemoryAdmission {
     private Supplier<Growth> prepareEstimate(ShardQueries queries, OperationProto.Operation message) {
         try {
             Operation operation = OperationCodec.decode(message);
-            if (operation instanceof Operation.SetLimit limit) {
+            if (operation instanceof Operation.LimitChange limit) {
                 LimitProjection limits =
                         limitsByMarketId.computeIfAbsent(limit.marketId(), queries::createLimitProjection);
                 long nowMillis = queries.getMarketMillis();
@@ -123,10 +127,11 @@ final class MemoryAdmission {
         }
     }
 
-    private static Growth projectLimit(LimitProjection limits, Operation.SetLimit limit, long nowMillis) {
+    private static Growth projectLimit(LimitProjection limits, Operation.LimitChange limit, long nowMillis) {
         try {
-            long bytes = MemoryModel.SCHEDULED_LIMIT_BYTES * limits.addLimits(limit.listLimits(), limit.replace());
-            return MemoryModel.isBeyondNextWeek(limit.startMillis(), nowMillis)
+            long bytes = MemoryModel.SCHEDULED_LIMIT_BYTES * limits.applyEdit(limit.toEdit());
+            return limit instanceof Operation.NewLimit added
+                            && MemoryModel.isBeyondNextWeek(added.startMillis(), nowMillis)
                     ? new Growth(bytes, 0)
                     : new Growth(0, bytes);
         } catch (InvalidInputException exception) {

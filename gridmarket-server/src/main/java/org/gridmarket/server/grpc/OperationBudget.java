@@ -27,7 +27,7 @@ final class OperationBudget {
      * @param limitCount the scheduled limits of its market
      */
     boolean tryAdd(OperationProto.Operation operation, int limitCount) {
-        if (operation.hasSetLimit()) {
+        if (MemoryAdmission.changesLimits(operation)) {
             totalCost += reviewCost + limitCount;
         } else if (operation.hasSetMargin() || operation.hasSetBaseLoad() || operation.hasPublishSupply()) {
             totalCost += reviewCost;

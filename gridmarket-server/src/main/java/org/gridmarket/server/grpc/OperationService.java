@@ -1,6 +1,5 @@
 package org.gridmarket.server.grpc;
 
-import io.grpc.Context;
 import io.grpc.stub.StreamObserver;
 import java.time.Instant;
 import java.util.HashSet;
@@ -13,11 +12,10 @@ import java.util.stream.Stream;
 import org.gridmarket.core.InvalidInputException;
 import org.gridmarket.core.market.Operation;
 import org.gridmarket.protocol.access.Caller;
-import org.gridmarket.protocol.change.ChangeTickets;
+import org.gridmarket.protocol.change.ChangeHeaders;
 import org.gridmarket.protocol.v1.ApplyOperationsRequest;
 import org.gridmarket.protocol.v1.ApplyOperationsResponse;
 import org.gridmarket.protocol.v1.BeginChangeRequest;
-import org.gridmarket.protocol.v1.ChangeTicket;
 import org.gridmarket.protocol.v1.OperationProto;
 import org.gridmarket.protocol.v1.OperationServiceGrpc;
 import org.gridmarket.protocol.v1.log.OperationBatch;
@@ -38,20 +36,24 @@ final class OperationService extends OperationServiceGrpc.OperationServiceImplBa
     }
 
     @Override
-    public void beginChange(BeginChangeRequest request, StreamObserver<ChangeTicket> observer) {
-        Statuses.respond(observer, () -> {
-            Caller.getCurrent().requireOperator();
-            return issueTicket(host.requireLeader(request.getShardId()), request.getAgeMillis());
-        });
+    public void beginChange(BeginChangeRequest request, StreamObserver<BeginChangeRequest> observer) {
+        observer.onError(Statuses.toStatusException(new InvalidInputException(ChangeHeaders.NO_TICKETS_MESSAGE)));
     }
 
     @Override
     public void applyOperations(ApplyOperationsRequest request, StreamObserver<ApplyOperationsResponse> observer) {
         Statuses.respond(observer, () -> {
-            Caller.getCurrent().requireOperator();
+            Caller caller = Caller.getCurrent();
+            caller.requireOperator();
             if (request.getOperationsList().stream().anyMatch(OperationProto.Operation::hasConfigure)) {
                 throw new InvalidInputException(
                         "a shard takes its parameters from the control state; call SetParameters");
+            }
+            if (request.getOperationsList().stream()
+                    .anyMatch(operation ->
+                            operation.hasSetLimit() && operation.getSetLimit().getRowNumber() < 1)) {
+                throw new InvalidInputException("SetLimit is for the numbered rows of a scenario; send AddLimit, which"
+                        + " supersedes no other limit, and RemoveLimit with the id of a limit to lift it");
             }
             ShardLeader leader = host.requireLeader(request.getShardId());
             List<String> deviceIds = request.getOperationsList().stream()
@@ -63,40 +65,22 @@ final class OperationService extends OperationServiceGrpc.OperationServiceImplBa
                     .toList();
             Executor executor =
                     MemoryAdmission.needsState(request.getOperationsList()) ? admissionExecutor : Runnable::run;
-            return obtainTicket(leader)
-                    .thenCompose(ticket -> guard.runExclusively(
-                            request.getShardId(),
-                            deviceIds,
-                            homeIds,
-                            locations -> CompletableFuture.completedFuture(request.getOperationsList())
-                                    .thenComposeAsync(
-                                            operations -> applyUpToDuplicate(leader, ticket, operations, locations),
-                                            executor)));
+            return guard.runExclusively(
+                    request.getShardId(),
+                    deviceIds,
+                    homeIds,
+                    locations -> CompletableFuture.completedFuture(request.getOperationsList())
+                            .thenComposeAsync(
+                                    operations -> applyUpToDuplicate(leader, caller, operations, locations), executor));
         });
-    }
-
-    private CompletableFuture<ChangeTicket> obtainTicket(ShardLeader leader) {
-        ChangeTicket ticket = ChangeTickets.findCurrent();
-        Context call = Context.current();
-        return ticket != null
-                ? CompletableFuture.completedFuture(ticket)
-                : issueTicket(leader, 0).whenComplete((issued, failure) -> ChangeTickets.checkNotCancelled(call));
-    }
-
-    private CompletableFuture<ChangeTicket> issueTicket(ShardLeader leader, long ageMillis) {
-        ChangeTicket.Builder ticket = host.startTicket(ageMillis);
-        return offerBatch(
-                        leader, OperationBatch.newBuilder().setIssuesOrder(true).build())
-                .thenApply(
-                        response -> ticket.setOrder(response.getIssuedOrder()).build());
     }
 
     private CompletableFuture<ApplyOperationsResponse> applyUpToDuplicate(
             ShardLeader leader,
-            ChangeTicket ticket,
+            Caller caller,
             List<OperationProto.Operation> operations,
             EnrolmentGuard.Locations locations) {
-        OperationBatch.Builder batch = OperationBatch.newBuilder().setTicket(ticket);
+        OperationBatch.Builder batch = OperationBatch.newBuilder();
         MemoryAdmission admission = new MemoryAdmission(leader, host, operations);
         OperationBudget budget = new OperationBudget(leader.getState().getParameters());
         for (OperationProto.Operation operation : operations) {
@@ -112,12 +96,12 @@ final class OperationService extends OperationServiceGrpc.OperationServiceImplBa
                                 ? response.toBuilder().setError(error.get()).build()
                                 : response);
             }
-            batch.addOperations(addDefaults(operation).toByteString());
+            batch.addOperations(operation.toBuilder().clearHeader().build().toByteString())
+                    .addHeaders(ChangeHeaders.addCaller(operation.getHeader(), caller));
         }
         return offerBatch(leader, batch.build()).thenApply(response -> markIfTruncated(response, operations.size()));
     }
 
-    /** A repeat gets the stored count of the first attempt, whose batch may have been shorter than its own. */
     private static ApplyOperationsResponse markIfTruncated(ApplyOperationsResponse response, int operationCount) {
         return response.getAppliedCount() < operationCount
                         && response.getError().isEmpty()
@@ -178,17 +162,6 @@ final class OperationService extends OperationServiceGrpc.OperationServiceImplBa
                     "the operation queue of shard " + leader.getReplica().getShardId() + " is full");
         }
         return result;
-    }
-
-    /** In the log, a limit without {@code replace} is one of 0.1.0, which replaces. */
-    private static OperationProto.Operation addDefaults(OperationProto.Operation operation) {
-        if (!operation.hasSetLimit()) {
-            return operation;
-        }
-        OperationProto.SetLimit limit = operation.getSetLimit();
-        return operation.toBuilder()
-                .setSetLimit(limit.toBuilder().setReplace(limit.getReplace()))
-                .build();
     }
 
     private static Stream<String> streamEnrolledIds(OperationProto.Operation operation) {

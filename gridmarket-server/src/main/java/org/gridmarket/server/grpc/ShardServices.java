@@ -40,6 +40,7 @@ public final class ShardServices {
                                         rates)
                                 .bindService(),
                         new QueryService(queries).bindService(),
+                        new ChangeService(queries).bindService(),
                         new OperationService(
                                         host, enrolmentGuard, createExecutor("memory-admission", 1, archiveTimeout))
                                 .bindService())

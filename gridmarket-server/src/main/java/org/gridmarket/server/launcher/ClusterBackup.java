@@ -210,7 +210,6 @@ public record ClusterBackup(Path directory) {
         return TokenRecovery.beginRecovery(stored, recovery).toBuilder()
                 .setClusterId(newCluster.getClusterId())
                 .setVersion(stored.getVersion() + 1)
-                .clearChanges()
                 .clearRemovedMemberIds()
                 .clearMembers()
                 .addAllMembers(newCluster.getMembersList())

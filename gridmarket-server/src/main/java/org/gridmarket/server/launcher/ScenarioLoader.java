@@ -1,27 +1,26 @@
 package org.gridmarket.server.launcher;
 
-import com.google.common.collect.FluentIterable;
 import com.google.common.collect.Iterables;
-import com.google.common.collect.Streams;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
+import org.gridmarket.client.ChangeOptions;
 import org.gridmarket.client.Futures;
 import org.gridmarket.client.GridClient;
 import org.gridmarket.client.Operations;
 import org.gridmarket.control.MarketDefinitions;
 import org.gridmarket.core.Hashing;
-import org.gridmarket.core.InvalidInputException;
 import org.gridmarket.core.config.MarketParameters;
 import org.gridmarket.core.config.Parameter;
 import org.gridmarket.core.market.Operation;
 import org.gridmarket.core.network.Device;
 import org.gridmarket.core.network.NetworkNode;
+import org.gridmarket.core.view.MarketDetail;
 import org.gridmarket.protocol.control.BaseLoadFile;
 import org.gridmarket.protocol.control.BeginLoadRequest;
 import org.gridmarket.protocol.control.ControlGrpc;
@@ -29,7 +28,6 @@ import org.gridmarket.protocol.control.FinishLoadRequest;
 import org.gridmarket.protocol.control.Load;
 import org.gridmarket.protocol.control.Parameters;
 import org.gridmarket.scenario.Scenario;
-import org.gridmarket.scenario.TimedOperation;
 import org.gridmarket.scenario.Timetable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -40,7 +38,12 @@ public final class ScenarioLoader {
     private static final int BATCH_ROW_COUNT = 250_000;
 
     private static final Logger LOGGER = LoggerFactory.getLogger(ScenarioLoader.class);
+
     private static final int MAX_CONCURRENT_CALLS = 32;
+
+    /** Bounds the memory of the encoded requests. */
+    private static final int FORECAST_BATCH_SIZE = 1000;
+
     private static final long HOUR_MILLIS = 3_600_000;
 
     private final Scenario scenario;
@@ -67,19 +70,24 @@ public final class ScenarioLoader {
      * @return false if the cluster already held the scenario's network and devices
      */
     public boolean loadInto(GridClient client, ClusterMonitor monitor) throws InterruptedException {
-        if (monitor.awaitHealthy().getLoad().getPhase() == Load.Phase.EMPTY) {
+        Load load = monitor.awaitHealthy().getLoad();
+        if (load.getPhase() == Load.Phase.EMPTY) {
             Parameters parameters = Parameters.newBuilder()
                     .putAllValues(scenario.getParameters().toMap())
                     .build();
             Futures.await(client.callAnyNode(ControlGrpc.getSetParametersMethod(), parameters));
         }
-        Load load = Futures.await(client.callAnyNode(ControlGrpc.getBeginLoadMethod(), createBeginRequest()));
+        if (load.getPhase() != Load.Phase.LOADED) {
+            load = Futures.await(client.callAnyNode(ControlGrpc.getBeginLoadMethod(), createBeginRequest()));
+        }
         if (load.getPhase() == Load.Phase.LOADED) {
             monitor.awaitQuotes(Set.of());
-            if (!load.hasMinPowerHash()) {
-                checkMinPowers(client);
+            if (load.getScenarioHash() != scenarioHash
+                    || !load.hasMinPowerHash()
+                    || load.getMinPowerHash() != minPowerHash) {
+                LiveNetworkCheck.checkNodesAndDevices(scenario, client.getQueries());
             }
-            scenario.getNetwork().getNodes().forEach(node -> checkMargin(client, node.id()));
+            LiveNetworkCheck.checkMargins(scenario, client.getQueries());
             return false;
         }
         // A status that shows the load also lists each shard that lacks the parameters.
@@ -87,13 +95,13 @@ public final class ScenarioLoader {
                 ? List.of("the load has not begun")
                 : ClusterMonitor.listProblems(status));
         long nowMillis = Futures.await(client.getQueries().getClock()).readingMillis();
-        List<Operation.OnMarket> knownOperations = listKnownOperations(nowMillis);
+        List<Operation.OnMarket> knownOperations = listKnownOperations(nowMillis, /* isSupplyReplaced= */ false);
         BatchSender sender = new BatchSender(client.getOperations());
-        List<Operation.OnMarket> changes = new ArrayList<>();
+        List<Operation.SetMargin> margins = new ArrayList<>();
         List<Operation> openings = new ArrayList<>();
         scenario.forEachSetupOperation(operation -> {
             if (operation instanceof Operation.SetMargin margin) {
-                changes.add(margin);
+                margins.add(margin);
             } else if (operation instanceof Operation.OpenMarket) {
                 openings.add(operation);
             } else if (!(operation instanceof Operation.SetBaseLoad)) {
@@ -104,8 +112,12 @@ public final class ScenarioLoader {
         publishBaseLoad(client, nowMillis);
         Futures.await(client.getOperations().applyAll(openings));
         // Supply opens slots, so their margins and limits must be in place first.
-        knownOperations.stream().filter(Operation.SetLimit.class::isInstance).forEach(changes::add);
-        applyRows(client, changes, createTimetable(nowMillis)::findTimeMillis);
+        raiseMargins(client, margins);
+        publish(
+                client,
+                knownOperations.stream()
+                        .filter(Operation.SetLimit.class::isInstance)
+                        .toList());
         publishSupply(client, nowMillis);
         monitor.awaitQuotes(knownOperations.stream()
                 .filter(operation -> opensSlot(operation, scenario.getParameters(), nowMillis))
@@ -117,7 +129,7 @@ public final class ScenarioLoader {
         return true;
     }
 
-    /** Publishes the base load, and then the supply known at the cluster's present time, except values that have been changed since. Returns whether there was no such value. */
+    /** Publishes the base load, and then the supply known at the cluster's present time, except values with a later issue. Returns whether there was no such value. */
     public boolean publishForecasts(GridClient client) {
         long nowMillis = Futures.await(client.getQueries().getClock()).readingMillis();
         // Supply opens slots, so their base load must be in place first.
@@ -134,32 +146,49 @@ public final class ScenarioLoader {
         return futurePublicationCount;
     }
 
-    /** Returns whether this loader has skipped a row, with a warning, because its value has been changed since. */
+    /** Returns whether this loader has skipped a row, with a warning, because its value has a later issue. */
     public boolean hasOmissions() {
         return omissionCount > 0;
     }
 
-    /** The rows have no time of their own. They take that of the first supply publication when their content is first loaded. */
+    /** An operator may have raised a margin while an earlier load was interrupted. */
+    private static void raiseMargins(GridClient client, List<Operation.SetMargin> margins) {
+        Operations operations =
+                client.withChangeOptions(ChangeOptions.forProxy(() -> false)).getOperations();
+        for (List<Operation.SetMargin> batch : Iterables.partition(margins, MAX_CONCURRENT_CALLS)) {
+            Map<Operation.SetMargin, MarketDetail> markets = Futures.await(
+                    Futures.gather(batch, margin -> client.getQueries().getMarket(margin.marketId())));
+            Futures.await(operations.applyAll(batch.stream()
+                    .filter(margin -> margin.marginWatts()
+                            > Objects.requireNonNull(markets.get(margin)).marginWatts())
+                    .toList()));
+        }
+    }
+
+    /** The rows have no time of their own. Their issue time is that of the first upload of their content. */
     private void publishBaseLoad(GridClient client, long nowMillis) {
-        Iterable<Operation.SetBaseLoad> forecasts = FluentIterable.from(
-                        scenario.getNetwork().getNodes())
-                .transform(node -> new Operation.SetBaseLoad(node.id(), scenario.getBaseLoad(node.id())))
-                .filter(forecast -> !forecast.loads().isEmpty());
-        if (Iterables.isEmpty(forecasts)) {
+        List<Operation.SetBaseLoad> forecasts = scenario.getNetwork().getNodes().stream()
+                .map(node -> new Operation.SetBaseLoad(node.id(), scenario.getBaseLoad(node.id())))
+                .filter(forecast -> !forecast.loads().isEmpty())
+                .toList();
+        if (forecasts.isEmpty()) {
             return;
         }
         BaseLoadFile file = BaseLoadFile.newBuilder()
-                .setContentHash(Streams.stream(forecasts)
+                .setContentHash(forecasts.stream()
                         .mapToLong(ScenarioLoader::hashForecast)
                         .sum())
-                .setTimeMillis(scenario.getTimedOperations().stream()
-                        .filter(entry -> entry.operation() instanceof Operation.PublishSupply)
-                        .mapToLong(TimedOperation::timeMillis)
-                        .reduce(nowMillis, Math::min))
+                .setTimeMillis(nowMillis)
                 .build();
-        long timeMillis = Futures.await(client.callAnyNode(ControlGrpc.getRegisterBaseLoadFileMethod(), file))
+        long issuedMillis = Futures.await(client.callAnyNode(ControlGrpc.getRegisterBaseLoadFileMethod(), file))
                 .getTimeMillis();
-        applyRows(client, forecasts, forecast -> timeMillis);
+        for (List<Operation.SetBaseLoad> batch : Iterables.partition(forecasts, FORECAST_BATCH_SIZE)) {
+            publish(
+                    client,
+                    batch.stream()
+                            .map(forecast -> forecast.withIssueTime(issuedMillis))
+                            .toList());
+        }
     }
 
     private static long hashForecast(Operation.SetBaseLoad forecast) {
@@ -170,70 +199,29 @@ public final class ScenarioLoader {
     }
 
     private void publishSupply(GridClient client, long nowMillis) {
-        List<Operation.OnMarket> publications = listKnownOperations(nowMillis).stream()
+        boolean isReplaced =
+                Futures.await(client.getOperations().registerSupplyFile(Timetable.hashSupplyRows(scenario)));
+        List<Operation.OnMarket> publications = listKnownOperations(nowMillis, isReplaced).stream()
                 .filter(Operation.PublishSupply.class::isInstance)
                 .toList();
-        applyRows(client, publications, createTimetable(nowMillis)::findTimeMillis);
+        publish(client, publications);
     }
 
-    /** Applies {@code operations}, which must not overlap, and warns of each value that a later change keeps. */
-    private void applyRows(
-            GridClient client,
-            Iterable<? extends Operation.OnMarket> operations,
-            ToLongFunction<Operation.OnMarket> timeFunction) {
-        for (List<? extends Operation.OnMarket> batch : Iterables.partition(operations, MAX_CONCURRENT_CALLS)) {
-            List<CompletableFuture<List<Operation.OnMarket>>> calls = batch.stream()
-                    .map(operation -> client.getOperations().applyFromTimetable(operation, timeFunction))
-                    .toList();
-            for (CompletableFuture<List<Operation.OnMarket>> call : calls) {
-                List<Operation.OnMarket> omitted = Futures.await(call);
-                omitted.stream().map(Timetable::describeOmission).forEach(LOGGER::warn);
-                omissionCount += omitted.size();
-            }
-        }
-    }
-
-    /** Rejects a minimum power that differs from the enrolled device's. A load by an earlier release recorded no hash of them. */
-    private void checkMinPowers(GridClient client) {
-        Map<String, Long> minWattsByDeviceId = new HashMap<>();
-        for (String feederId : deviceCountsByFeederId.keySet()) {
-            Futures.await(client.getQueries().listDevices(feederId)).stream()
-                    .filter(device -> device.minPowerWatts() > 0)
-                    .forEach(device -> minWattsByDeviceId.put(device.id(), device.minPowerWatts()));
-        }
-        scenario.forEachDevice(device -> {
-            long clusterWatts = minWattsByDeviceId.getOrDefault(device.id(), 0L);
-            if (device.minPowerWatts() != clusterWatts) {
-                throw new InvalidInputException("devices.csv: min_power_kw of device '" + device.id() + "' is "
-                        + device.minPowerWatts() + " W, but the cluster has enrolled it with " + clusterWatts + " W");
-            }
-        });
-    }
-
-    /** Rejects a margin above the cluster's. Applying it could undo a later change, and ignoring it would sell that headroom. */
-    private void checkMargin(GridClient client, String nodeId) {
-        long fileWatts = scenario.getMarginWatts(nodeId);
-        if (fileWatts == 0) {
-            return;
-        }
-        long clusterWatts = Futures.await(client.getQueries().getMarket(nodeId)).marginWatts();
-        if (fileWatts > clusterWatts) {
-            throw new InvalidInputException("network.csv: margin_kw of node '" + nodeId + "' is " + fileWatts
-                    + " W, but the cluster has " + clusterWatts
-                    + " W; set it with 'gridmarket margin' or correct the file, then repeat the command");
-        }
+    /** Applies {@code operations}, and warns of each value that a later issue keeps. */
+    private void publish(GridClient client, List<? extends Operation> operations) {
+        List<Operation.Publication> outdated =
+                Futures.await(client.getOperations().publish(operations));
+        outdated.stream().map(Timetable::describeOutdated).forEach(LOGGER::warn);
+        omissionCount += outdated.size();
     }
 
     /** Returns the supply and limits in force at {@code nowMillis}, without the values that they superseded. */
-    List<Operation.OnMarket> listKnownOperations(long nowMillis) {
-        return createTimetable(nowMillis)
-                .listOperations(nowMillis - nowMillis % scenario.getParameters().getSlotMillis());
-    }
-
-    private Timetable createTimetable(long nowMillis) {
-        return new Timetable(scenario.getTimedOperations().stream()
-                .filter(entry -> entry.timeMillis() <= nowMillis)
-                .toList());
+    List<Operation.OnMarket> listKnownOperations(long nowMillis, boolean isSupplyReplaced) {
+        return Timetable.coalesceRows(
+                Timetable.listRows(scenario, isSupplyReplaced).stream()
+                        .filter(row -> row.timeMillis() <= nowMillis)
+                        .toList(),
+                nowMillis - nowMillis % scenario.getParameters().getSlotMillis());
     }
 
     /** Returns whether any market of {@code scenario} has an open slot at {@code nowMillis}. */

@@ -3,16 +3,15 @@ package org.gridmarket.server.maintenance;
 import io.grpc.Context;
 import io.grpc.Status;
 import io.grpc.stub.StreamObserver;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import org.gridmarket.control.ControlPlane;
 import org.gridmarket.control.ControlProposer;
 import org.gridmarket.control.ControlView;
+import org.gridmarket.control.ControlWrite;
 import org.gridmarket.control.MembershipChanges;
 import org.gridmarket.core.InvalidInputException;
 import org.gridmarket.protocol.access.Caller;
-import org.gridmarket.protocol.change.ChangeSubjects;
 import org.gridmarket.protocol.control.AddNodesRequest;
 import org.gridmarket.protocol.control.ChangeResponse;
 import org.gridmarket.protocol.control.ControlState;
@@ -26,7 +25,6 @@ import org.gridmarket.protocol.control.PauseReference;
 import org.gridmarket.protocol.control.RecoveryReport;
 import org.gridmarket.protocol.control.ReplacementDelay;
 import org.gridmarket.protocol.control.UnconfirmedItems;
-import org.gridmarket.protocol.v1.ChangeSubject;
 import org.gridmarket.shard.rpc.CallExecutors;
 import org.gridmarket.shard.rpc.Statuses;
 
@@ -75,8 +73,7 @@ public final class MaintenanceService extends MaintenanceGrpc.MaintenanceImplBas
                 observer,
                 () -> control.createOperatorChanges()
                         .commitChange(
-                                List.of(ChangeSubjects.createSubject(ChangeSubject.Kind.REPLACEMENT_DELAY, "")),
-                                view -> MembershipChanges.setReplacementDelay(view, delay)));
+                                ControlWrite.of(delay), view -> MembershipChanges.setReplacementDelay(view, delay)));
     }
 
     @Override

@@ -6,6 +6,7 @@ import static org.awaitility.Awaitility.await;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.Callable;
 import org.gridmarket.client.CommandRequest;
 import org.gridmarket.client.GridClient;
@@ -113,7 +114,8 @@ class DeadlockMoverTest {
     /** Returns once the limits are in effect. */
     private static void derateMarket(GridClient client, String marketId, long importWatts, long exportWatts) {
         client.getOperations()
-                .apply(new Operation.SetLimit(marketId, 0, Limits.MAX_TIME_MILLIS, importWatts, exportWatts))
+                .apply(new Operation.AddLimit(
+                        marketId, UUID.randomUUID().toString(), 0, Limits.MAX_TIME_MILLIS, importWatts, exportWatts))
                 .join();
         waitUntil(() -> !client.getQueries()
                 .getMarket(marketId)

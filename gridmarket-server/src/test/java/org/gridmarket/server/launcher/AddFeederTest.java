@@ -21,10 +21,8 @@ import org.gridmarket.core.network.NetworkNode;
 import org.gridmarket.core.network.NodeKind;
 import org.gridmarket.core.view.MarketDetail;
 import org.gridmarket.protocol.access.Tokens;
-import org.gridmarket.protocol.change.ChangeTickets;
 import org.gridmarket.protocol.control.AddFeederRequest;
 import org.gridmarket.protocol.control.ControlGrpc;
-import org.gridmarket.protocol.v1.BeginChangeRequest;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -67,7 +65,7 @@ class AddFeederTest {
     }
 
     @Test
-    void retryWithItsTicketSucceedsAndKeepsALaterForecast() {
+    void retrySucceedsAndKeepsALaterForecast() {
         long startMillis = TestClusters.CLOCK.startMillis();
         AddFeederRequest request = AddFeederRequest.newBuilder()
                 .setId("retried")
@@ -82,9 +80,6 @@ class AddFeederTest {
                 .build();
         try {
             ControlGrpc.ControlBlockingStub control = ControlGrpc.newBlockingStub(channel);
-            headers.put(
-                    ChangeTickets.HEADER,
-                    control.beginChange(BeginChangeRequest.getDefaultInstance()).toByteArray());
             control.addFeeder(request);
             operator.getOperations()
                     .apply(new Operation.SetBaseLoad("retried", List.of(new BaseLoad(startMillis, 2000))))

@@ -3,37 +3,33 @@ package org.gridmarket.server.launcher;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.google.common.primitives.Bytes;
 import io.grpc.CallOptions;
 import io.grpc.Channel;
 import io.grpc.ClientCall;
 import io.grpc.ClientInterceptor;
 import io.grpc.ForwardingClientCall;
-import io.grpc.Grpc;
-import io.grpc.InsecureChannelCredentials;
-import io.grpc.ManagedChannel;
 import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
 import io.grpc.Status;
-import io.grpc.stub.MetadataUtils;
 import java.nio.file.Path;
-import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.function.BiPredicate;
 import java.util.stream.IntStream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
-import org.gridmarket.client.ChangeOrigin;
+import org.gridmarket.client.ChangeOptions;
 import org.gridmarket.client.ClientException;
 import org.gridmarket.client.ClientOptions;
 import org.gridmarket.client.Futures;
 import org.gridmarket.client.GridClient;
 import org.gridmarket.control.StatusReports;
+import org.gridmarket.control.rebalancing.MarketMover;
+import org.gridmarket.core.Limits;
 import org.gridmarket.core.config.Parameter;
-import org.gridmarket.core.fixture.ExpectedFailure;
 import org.gridmarket.core.market.Operation;
-import org.gridmarket.protocol.access.Tokens;
-import org.gridmarket.protocol.change.ChangeTickets;
+import org.gridmarket.core.network.Device;
+import org.gridmarket.core.network.DeviceKind;
 import org.gridmarket.protocol.control.ControlGrpc;
 import org.gridmarket.protocol.control.CreateTokenResponse;
 import org.gridmarket.protocol.control.MaintenanceGrpc;
@@ -42,7 +38,10 @@ import org.gridmarket.protocol.control.NodeStatus;
 import org.gridmarket.protocol.control.Parameters;
 import org.gridmarket.protocol.control.PauseReference;
 import org.gridmarket.protocol.control.TokenScope;
-import org.gridmarket.protocol.v1.ChangeTicket;
+import org.gridmarket.protocol.v1.BeginChangeRequest;
+import org.gridmarket.protocol.v1.ChangeRecord;
+import org.gridmarket.protocol.v1.ListChangesRequest;
+import org.gridmarket.protocol.v1.OperationServiceGrpc;
 import org.gridmarket.shard.clock.ClockDefinition;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -57,9 +56,6 @@ import org.junit.jupiter.params.provider.EnumSource;
 class ChangeOrderTest {
 
     private static final String FEEDER_ID = "north-1";
-
-    /** Longer than a restart, so that the restarted clock is still behind the time of the pause's end. */
-    private static final Duration PAUSE_DURATION = Duration.ofSeconds(15);
 
     @TempDir
     static Path directory;
@@ -77,6 +73,16 @@ class ChangeOrderTest {
             @Override
             long readValue() {
                 return operator.getQueries().getMarket(FEEDER_ID).join().marginWatts();
+            }
+
+            @Override
+            long readVersion() {
+                return operator.getQueries()
+                        .getMarket(FEEDER_ID)
+                        .join()
+                        .overview()
+                        .changeStatus()
+                        .requestedVersion();
             }
         },
         PARAMETER {
@@ -96,11 +102,18 @@ class ChangeOrderTest {
                         .getParameters()
                         .getValuesOrThrow(Parameter.GATE_SECONDS.getKey());
             }
+
+            @Override
+            long readVersion() {
+                return new ClusterMaintenance(operator).readState().getVersion();
+            }
         };
 
         abstract CompletableFuture<?> writeValue(GridClient client, int value);
 
         abstract long readValue();
+
+        abstract long readVersion();
     }
 
     @BeforeAll
@@ -130,31 +143,42 @@ class ChangeOrderTest {
     @ParameterizedTest
     @EnumSource
     void delayedChangeDoesNotReverseALaterOne(Setting setting) {
-        Obstruction obstruction =
-                new Obstruction((method, headers) -> headers.containsKey(ChangeTickets.HEADER), false);
+        Obstruction obstruction = new Obstruction((method, headers) -> isWrite(method), false);
 
-        assertSuperseded(() -> runAroundLaterChange(setting, obstruction, Duration.ZERO));
+        assertSuperseded(() -> runAroundLaterChange(setting, obstruction));
         assertThat(setting.readValue()).isEqualTo(30);
     }
 
     @ParameterizedTest
     @EnumSource
     void retryAfterALostAnswerDoesNotExecuteAgain(Setting setting) throws Exception {
-        runAroundLaterChange(
-                setting,
-                new Obstruction((method, headers) -> headers.containsKey(ChangeTickets.HEADER), true),
-                Duration.ZERO);
+        runAroundLaterChange(setting, new Obstruction((method, headers) -> isWrite(method), true));
 
         assertThat(setting.readValue()).isEqualTo(30);
     }
 
     @ParameterizedTest
     @EnumSource
-    void changeThatWaitedForItsTicketDoesNotReverseALaterOne(Setting setting) {
-        Obstruction obstruction = new Obstruction((method, headers) -> method.equals("BeginChange"), false);
+    void changeWithAnOutdatedVersionIsRefused(Setting setting) {
+        GridClient reader = operator.withChangeOptions(ChangeOptions.DEFAULTS.withSeenVersion(setting.readVersion()));
+        setting.writeValue(operator, 31).join();
 
-        assertSuperseded(() -> runAroundLaterChange(setting, obstruction, Duration.ofSeconds(2)));
-        assertThat(setting.readValue()).isEqualTo(30);
+        assertSuperseded(() -> Futures.await(setting.writeValue(reader, 101)));
+
+        assertThat(setting.readValue()).isEqualTo(31);
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void repeatWithTheSameKeyDoesNotReverseALaterChange(Setting setting) {
+        GridClient keyed = operator.withChangeOptions(ChangeOptions.DEFAULTS.withIdempotencyKey("repeated-" + setting));
+        setting.writeValue(keyed, 102).join();
+        setting.writeValue(operator, 32).join();
+
+        setting.writeValue(keyed, 102).join();
+
+        assertThatThrownBy(() -> setting.writeValue(keyed, 103).join()).hasMessageContaining("a different request");
+        assertThat(setting.readValue()).isEqualTo(32);
     }
 
     @ParameterizedTest
@@ -162,24 +186,10 @@ class ChangeOrderTest {
     void abandonedChangeIsNotSent(Setting setting) {
         setting.writeValue(operator, 30).join();
 
-        GridClient proxy = operator.withOrigin(new ChangeOrigin(System.nanoTime(), () -> true));
+        GridClient proxy = operator.withChangeOptions(ChangeOptions.forProxy(() -> true));
 
         assertThatThrownBy(() -> setting.writeValue(proxy, 100).join()).hasMessageContaining("abandoned");
         assertThat(setting.readValue()).isEqualTo(30);
-    }
-
-    @Test
-    void changeIsNotSupersededByAnEarlierOneFromAFastClock(@TempDir Path otherDirectory) throws Exception {
-        try (LocalCluster other = InProcessCluster.start(otherDirectory, 3, TestClusters.SCENARIO, TestClusters.CLOCK);
-                GridClient client = GridClient.create(other.getClusterFile());
-                GridClient fastClient = GridClient.create(ClientOptions.of(other.getClusterFile())
-                        .withChannelCustomizer(channel -> channel.intercept(new TicketPostdater())))) {
-            for (Setting setting : Setting.values()) {
-                setting.writeValue(fastClient, 100).join();
-
-                assertThat(setting.writeValue(client, 30)).succeedsWithin(Duration.ofSeconds(60));
-            }
-        }
     }
 
     @Test
@@ -188,19 +198,16 @@ class ChangeOrderTest {
         try (LocalCluster paused = InProcessCluster.start(pausedDirectory, 3, TestClusters.SCENARIO, clock);
                 GridClient client = GridClient.create(paused.getClusterFile())) {
             new ClusterMaintenance(client).pauseCluster();
-            Thread.sleep(PAUSE_DURATION.toMillis());
+
             TestClusters.createToken(
                     client, TokenScope.newBuilder().setName("early").setRole(TokenScope.Role.READ_ONLY));
             Setting.PARAMETER.writeValue(client, 100).join();
         }
         try (LocalCluster restarted = InProcessCluster.start(pausedDirectory, 3, TestClusters.SCENARIO, clock);
                 GridClient client = GridClient.create(restarted.getClusterFile())) {
-            long beforeRestartNanos = System.nanoTime() - PAUSE_DURATION.toNanos();
 
             TestClusters.revokeToken(client, "early");
-            Setting.PARAMETER
-                    .writeValue(client.withOrigin(new ChangeOrigin(beforeRestartNanos, () -> false)), 30)
-                    .join();
+            Setting.PARAMETER.writeValue(client, 30).join();
 
             assertThat(new ClusterMaintenance(client).readState().getTokensList())
                     .hasSize(1);
@@ -208,25 +215,66 @@ class ChangeOrderTest {
     }
 
     @Test
-    @ExpectedFailure("a node cannot tell a retry without a ticket from a new call")
-    void retryWithoutATicketDoesNotReverseALaterChange() {
-        ManagedChannel channel = Grpc.newChannelBuilder(
-                        cluster.getClusterFile().nodes().get(0).grpcAddress(), InsecureChannelCredentials.create())
-                .intercept(MetadataUtils.newAttachHeadersInterceptor(
-                        Tokens.createHeaders(cluster.getClusterFile().operatorToken())))
-                .build();
-        try {
-            Parameters earlier = Parameters.newBuilder()
-                    .putValues(Parameter.GATE_SECONDS.getKey(), 100)
-                    .build();
-            ControlGrpc.newBlockingStub(channel).setParameters(earlier);
-            Setting.PARAMETER.writeValue(operator, 30).join();
-            ControlGrpc.newBlockingStub(channel).setParameters(earlier);
-        } finally {
-            channel.shutdownNow();
-        }
+    void callsOfEarlierReleasesAreToldWhatToSend() {
+        assertThatThrownBy(operator.getOperations()
+                        .apply(new Operation.SetLimit(FEEDER_ID, 0, Limits.MAX_TIME_MILLIS, 1, 1))::join)
+                .hasMessageContaining("send AddLimit");
+        BeginChangeRequest request = BeginChangeRequest.getDefaultInstance();
+        assertThatThrownBy(operator.callAnyNode(ControlGrpc.getBeginChangeMethod(), request)::join)
+                .hasMessageContaining("send a ChangeHeader");
+        assertThatThrownBy(operator.callLeader(1, OperationServiceGrpc.getBeginChangeMethod(), request)::join)
+                .hasMessageContaining("send a ChangeHeader");
+    }
 
-        assertThat(Setting.PARAMETER.readValue()).isEqualTo(30);
+    @Test
+    void keyAndRecordsMoveWithTheirMarket() throws InterruptedException {
+        String feederId = "south-1";
+        GridClient keyed = operator.withChangeOptions(
+                ChangeOptions.DEFAULTS.withIdempotencyKey("moved").withReason("storm"));
+        Operation derating = new Operation.AddLimit(feederId, "storm", 0, Limits.MAX_TIME_MILLIS, 1000, 1000);
+        keyed.getOperations().apply(derating).join();
+        operator.getOperations()
+                .apply(new Operation.RemoveLimit(feederId, "storm"))
+                .join();
+        MarketMover mover = new MarketMover(operator);
+        int destinationId = operator.getQueries().getRoutingTable().join().getShardId(feederId) % 3 + 1;
+        assertThat(mover.runMoves(mover.planMoves(List.of(feederId), false, destinationId), result -> {}))
+                .isTrue();
+
+        keyed.getOperations().apply(derating).join();
+
+        assertThat(operator.getQueries().getMarket(feederId).join().scheduledLimits())
+                .isEmpty();
+        ListChangesRequest request = ListChangesRequest.newBuilder()
+                .setMarketId(feederId)
+                .setMaxCount(2)
+                .build();
+        assertThat(operator.getChangeQueries().listChanges(request).join())
+                .extracting(ChangeRecord::getReason)
+                .containsExactly("storm", "");
+    }
+
+    @Test
+    void versionCoversOnlyTheDevicesOfACall() {
+        GridClient reader =
+                operator.withChangeOptions(ChangeOptions.DEFAULTS.withSeenVersion(Setting.MARGIN.readVersion()));
+        operator.getOperations()
+                .applyAll(List.of(createEnrolment(0, 20), new Operation.RemoveDevices(FEEDER_ID, List.of("new-0"))))
+                .join();
+
+        reader.getOperations().apply(createEnrolment(20, 40)).join();
+
+        assertSuperseded(() -> Futures.await(reader.getOperations().apply(createEnrolment(0, 20))));
+        assertThat(operator.getQueries().getDevice("new-0").join().removed()).isTrue();
+    }
+
+    private static Operation createEnrolment(int firstIndex, int endIndex) {
+        return new Operation.EnrolDevices(
+                FEEDER_ID,
+                IntStream.range(firstIndex, endIndex)
+                        .mapToObj(
+                                index -> new Device("new-" + index, "new-" + index, FEEDER_ID, DeviceKind.EV, 7000, 0))
+                        .toList());
     }
 
     @Test
@@ -245,9 +293,9 @@ class ChangeOrderTest {
 
             ClusterMaintenance holder =
                     new ClusterMaintenance(operator.withToken(creation.join().getSecret()));
-            assertThat(holder.readState().getChanges().getRecordsList())
-                    .isNotEmpty()
-                    .allMatch(record -> record.getTicket().getSecretSeed().isEmpty());
+            assertThat(holder.readState().getTokensList())
+                    .filteredOn(token -> token.getScope().equals(scope))
+                    .hasSize(1);
         }
     }
 
@@ -271,13 +319,12 @@ class ChangeOrderTest {
     }
 
     /** Starts a change to 100, completes a change to 30 while the first is obstructed, and then lets the first continue. */
-    private static void runAroundLaterChange(Setting setting, Obstruction obstruction, Duration interval)
-            throws InterruptedException {
+    private static void runAroundLaterChange(Setting setting, Obstruction obstruction) throws InterruptedException {
         try (GridClient client = GridClient.create(ClientOptions.of(cluster.getClusterFile())
                 .withChannelCustomizer(channel -> channel.intercept(obstruction)))) {
             CompletableFuture<?> earlier = setting.writeValue(client, 100);
             obstruction.firstFailure.await();
-            Thread.sleep(interval.toMillis());
+
             setting.writeValue(operator, 30).join();
             obstruction.active = false;
             Futures.await(earlier);
@@ -291,25 +338,8 @@ class ChangeOrderTest {
                         exception -> assertThat(exception.getKind()).isEqualTo(ClientException.Kind.SUPERSEDED));
     }
 
-    /** Gives each ticket the start that a clock ten minutes ahead would have given it. */
-    private static final class TicketPostdater implements ClientInterceptor {
-        @Override
-        public <Q, R> ClientCall<Q, R> interceptCall(MethodDescriptor<Q, R> method, CallOptions options, Channel next) {
-            return new ForwardingClientCall.SimpleForwardingClientCall<>(next.newCall(method, options)) {
-                @Override
-                public void start(Listener<R> listener, Metadata headers) {
-                    byte[] ticket = headers.get(ChangeTickets.HEADER);
-                    if (ticket != null) {
-                        // In a concatenation of messages, the last value of a field applies.
-                        ChangeTicket start = ChangeTicket.newBuilder()
-                                .setStartMillis(TestClusters.CLOCK.startMillis() + 600_000)
-                                .build();
-                        headers.put(ChangeTickets.HEADER, Bytes.concat(ticket, start.toByteArray()));
-                    }
-                    super.start(listener, headers);
-                }
-            };
-        }
+    private static boolean isWrite(String method) {
+        return method.equals("ApplyOperations") || method.equals("SetParameters");
     }
 
     /** Fails the selected attempts as unavailable, before or after the node has executed them. */

@@ -7,6 +7,7 @@ import static org.awaitility.Awaitility.await;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
@@ -17,6 +18,8 @@ import org.gridmarket.core.network.BaseLoad;
 import org.gridmarket.core.pricing.SlotSupply;
 import org.gridmarket.core.pricing.Tranche;
 import org.gridmarket.core.view.MarketDetail;
+import org.gridmarket.protocol.control.AddFeederRequest;
+import org.gridmarket.protocol.control.ControlGrpc;
 import org.gridmarket.scenario.Scenario;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -57,7 +60,7 @@ class OlderScenarioTest {
     }
 
     @Test
-    void baseLoadFileSkipsOnlyTheHalfHourThatAnOperatorChanged() throws IOException {
+    void repeatedBaseLoadFileKeepsALaterCorrectionAndANewFileReplacesIt() throws IOException {
         BaseLoad load = new BaseLoad(TestClusters.CLOCK.startMillis() + BaseLoad.PERIOD_MILLIS, 80_000);
         client.getOperations()
                 .apply(new Operation.SetBaseLoad("f", List.of(load)))
@@ -66,8 +69,8 @@ class OlderScenarioTest {
         reloadScenario(1, FIRST_SUPPLY.formatted(50));
         assertThat(listSlots("f")).map(MarketDetail.Slot::baseLoadWatts).containsExactly(1000L, 80_000L, 1000L);
 
-        assertThat(reloadScenario(2, FIRST_SUPPLY.formatted(50))).isFalse();
-        assertThat(listSlots("f")).map(MarketDetail.Slot::baseLoadWatts).containsExactly(2000L, 80_000L, 2000L);
+        assertThat(reloadScenario(2, FIRST_SUPPLY.formatted(50))).isTrue();
+        assertThat(listSlots("f")).map(MarketDetail.Slot::baseLoadWatts).containsOnly(2000L);
     }
 
     @Test
@@ -113,6 +116,39 @@ class OlderScenarioTest {
                 .untilAsserted(() -> assertThat(listSlots("g"))
                         .map(slot -> Objects.requireNonNull(slot.price()).energyPrice())
                         .containsExactly(9000, 6000, 9000));
+    }
+
+    @Test
+    void replacedSupplyFileLosesAtEqualTimes() throws IOException {
+        assertThat(reloadScenario(1, FIRST_SUPPLY.formatted(60))).isTrue();
+
+        assertThat(reloadScenario(1, FIRST_SUPPLY.formatted(50))).isFalse();
+
+        await().atMost(Duration.ofSeconds(30))
+                .untilAsserted(() -> assertThat(listSlots("g"))
+                        .map(slot -> Objects.requireNonNull(slot.price()).energyPrice())
+                        .containsExactly(5000, 6000, 5000));
+    }
+
+    @Test
+    void loadIsCheckedAgainstTheLiveNetwork() throws Exception {
+        Path files = directory.resolve("scenario");
+        Files.writeString(files.resolve("network.csv"), "added,g,feeder,50,0\n", StandardOpenOption.APPEND);
+        Files.writeString(files.resolve("base_load.csv"), "added,2030-01-15T17:00:00Z,4\n", StandardOpenOption.APPEND);
+        ScenarioLoader loader = new ScenarioLoader(Scenario.open(files));
+        ClusterMonitor monitor = new ClusterMonitor(client, () -> {});
+        assertThatThrownBy(() -> loader.loadInto(client, monitor)).hasMessageContaining("node 'added'");
+        AddFeederRequest request = AddFeederRequest.newBuilder()
+                .setId("added")
+                .setParentId("g")
+                .setImportLimitWatts(50_000)
+                .build();
+        client.callAnyNode(ControlGrpc.getAddFeederMethod(), request).join();
+
+        assertThat(loader.loadInto(client, monitor)).isFalse();
+        assertThat(loader.publishForecasts(client)).isTrue();
+
+        assertThat(listSlots("added").get(0).baseLoadWatts()).isEqualTo(4000);
     }
 
     @Test

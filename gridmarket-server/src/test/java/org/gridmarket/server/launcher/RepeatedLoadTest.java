@@ -54,8 +54,13 @@ class RepeatedLoadTest {
             client.getOperations()
                     .applyAll(List.of(
                             new Operation.SetMargin("f", 9000),
-                            new Operation.SetLimit(
-                                    "f", SECOND_SLOT_MILLIS, SECOND_SLOT_MILLIS + BaseLoad.PERIOD_MILLIS, 5000, 5000),
+                            new Operation.AddLimit(
+                                    "f",
+                                    "derating",
+                                    SECOND_SLOT_MILLIS,
+                                    SECOND_SLOT_MILLIS + BaseLoad.PERIOD_MILLIS,
+                                    5000,
+                                    5000),
                             new Operation.PublishSupply(
                                     "g",
                                     List.of(new SlotSupply(
@@ -70,7 +75,7 @@ class RepeatedLoadTest {
             assertThat(feeder.marginWatts()).isEqualTo(9000);
             assertThat(feeder.scheduledLimits())
                     .extracting(ScheduledLimit::watts)
-                    .containsExactly(5000L, 5000L);
+                    .containsExactlyInAnyOrder(5000L, 5000L, 50_000L, 50_000L);
             await().untilAsserted(() -> assertThat(
                             client.getQueries().getMarket("g").join().slots().subList(0, 2))
                     .map(slot -> Objects.requireNonNull(slot.price()).energyPrice())

@@ -25,7 +25,7 @@ import org.gridmarket.client.ClientOptions;
 import org.gridmarket.client.GridClient;
 import org.gridmarket.core.market.Operation;
 import org.gridmarket.core.network.BaseLoad;
-import org.gridmarket.core.network.ScheduledLimit;
+import org.gridmarket.core.network.FileRow;
 import org.gridmarket.core.pricing.SlotSupply;
 import org.gridmarket.core.pricing.Tranche;
 import org.gridmarket.files.DurableFiles;
@@ -163,105 +163,86 @@ class UpgradeTest {
         }
     }
 
-    /** The fixture's load published the slots before 04:00 on 17 January, and an operator those from then on. */
-    @Test
-    void loadedSupplyCanBeEditedAfterAnUpgradeAndAnOperatorsCannot() throws Exception {
-        extractFixture(ARCHIVE_NAMES.get(1));
-        List<Tranche> tranches = List.of(new Tranche(50_000, 10_000));
-        SlotSupply loadedSlot =
-                new SlotSupply(Instant.parse("2030-01-17T03:30:00Z").toEpochMilli(), tranches);
-        SlotSupply operatorSlot =
-                new SlotSupply(Instant.parse("2030-01-18T04:00:00Z").toEpochMilli(), tranches);
-        try (LocalCluster cluster = LocalCluster.start(TestClusters.createOptions(directory.resolve("paused")), null);
-                GridClient client = GridClient.create(cluster.getClusterFile())) {
-            List<Operation.OnMarket> omitted = client.getOperations()
-                    .applyFromTimetable(
-                            new Operation.PublishSupply("gsp", List.of(loadedSlot, operatorSlot)),
-                            rows -> Instant.parse("2030-01-15T17:00:00Z").toEpochMilli())
-                    .join();
-
-            assertThat(omitted).containsExactly(new Operation.PublishSupply("gsp", List.of(operatorSlot)));
-        }
-    }
-
-    /** This fixture has no change records. Its operator set values up to hour 60, and paused the cluster at hour 26. */
-    @Test
-    void valueWithoutAChangeRecordSupersedesARowFromBeforeTheUpgrade() throws Exception {
-        extractFixture(ARCHIVE_NAMES.get(0));
+    /** The operator of each fixture set values up to hour 60, and paused the cluster at hour 26. */
+    @ParameterizedTest
+    @FieldSource("ARCHIVE_NAMES")
+    void storedValuesOutliveRowsFromBeforeTheUpgrade(String archiveName) throws Exception {
+        extractFixture(archiveName);
         List<Tranche> tranches = List.of(new Tranche(1000, 10_000));
         SlotSupply storedSlot = new SlotSupply(toFixtureMillis(59), tranches);
         SlotSupply newSlot = new SlotSupply(toFixtureMillis(60), tranches);
         BaseLoad equalLoad = new BaseLoad(toFixtureMillis(58), 2000);
         BaseLoad storedLoad = new BaseLoad(toFixtureMillis(59), 1000);
         BaseLoad newLoad = new BaseLoad(toFixtureMillis(60), 1000);
-        List<Operation.OnMarket> rows = List.of(
-                new Operation.PublishSupply("gsp", List.of(storedSlot, newSlot)),
-                new Operation.SetBaseLoad("south-1", List.of(equalLoad, storedLoad, newLoad)),
-                new Operation.SetLimit("north-1", toFixtureMillis(50), toFixtureMillis(54), 9000, 9000, true),
-                new Operation.SetMargin("south", 500),
-                new Operation.SetMargin("north", 500));
+        long rowMillis = toFixtureMillis(24);
+        List<Operation.Publication> rows = List.of(
+                new Operation.PublishSupply("gsp", List.of(storedSlot, newSlot), rowMillis),
+                new Operation.SetBaseLoad("south-1", List.of(equalLoad, storedLoad, newLoad), rowMillis));
         LocalClusterOptions options = TestClusters.createOptions(directory.resolve("paused"));
         try (LocalCluster cluster = LocalCluster.start(options, null)) {
             cluster.takeFinalSnapshots();
         }
-
         try (LocalCluster cluster = LocalCluster.start(options, null);
                 GridClient client = GridClient.create(cluster.getClusterFile())) {
-            assertThat(applyRows(client, rows, toFixtureMillis(24)))
+            assertThat(client.getOperations().publish(rows).join())
                     .containsExactly(
-                            new Operation.PublishSupply("gsp", List.of(storedSlot)),
-                            new Operation.SetBaseLoad("south-1", List.of(storedLoad)),
-                            new Operation.SetLimit(
-                                    "north-1",
-                                    toFixtureMillis(51),
-                                    toFixtureMillis(53),
-                                    9000,
-                                    ScheduledLimit.UNCHANGED,
-                                    true),
-                            new Operation.SetMargin("south", 500));
-            assertOnlyRestrictionsApply(client);
-            assertThat(applyRows(
-                            client, rows, client.getQueries().getClock().join().readingMillis()))
+                            new Operation.PublishSupply("gsp", List.of(storedSlot), rowMillis),
+                            new Operation.SetBaseLoad("south-1", List.of(storedLoad), rowMillis));
+            assertThat(client.getOperations()
+                            .publish(rows.stream()
+                                    .map(row -> row.withIssueTime(Operation.Publication.UPLOAD_TIME))
+                                    .toList())
+                            .join())
                     .isEmpty();
+            assertStoredLimitStaysUntilItIsRemoved(cluster, client);
+            cluster.takeFinalSnapshots();
         }
+        assertThat(Audit.checkCluster(directory.resolve("paused")).violations().listExamples())
+                .isEmpty();
     }
 
-    /** The fixture has 60 kW of supply, a limit of 1 kW on north-1 from hour 51 to 53, and a margin of 1 kW on south. */
-    private static void assertOnlyRestrictionsApply(GridClient client) {
-        List<Operation.OnMarket> restrictions = createRows(6000, 500, 2000);
-        List<Operation.OnMarket> relaxations = createRows(7000, 600, 1500);
+    /** The fixture has an import limit of 1 kW on north-1 from hour 51 to 53. */
+    private static void assertStoredLimitStaysUntilItIsRemoved(LocalCluster cluster, GridClient client)
+            throws Exception {
+        long startMillis = toFixtureMillis(51);
+        long endMillis = toFixtureMillis(53);
+        client.getOperations()
+                .applyAll(List.of(
+                        new Operation.SetLimit("north-1", startMillis, endMillis, 9000, 9000, new FileRow(1, 1)),
+                        new Operation.AddLimit("north-1", "higher", startMillis, endMillis, 8000, 8000)))
+                .join();
+        JsonNode stored = MAPPER.readTree(getText(cluster, "/v1/limits?source=upgrade"))
+                .get("limits")
+                .valueStream()
+                .filter(limit -> limit.get("marketId").asText().equals("north-1")
+                        && limit.get("limitKw").asDouble() == 1
+                        && limit.get("direction").asText().equals("import"))
+                .findFirst()
+                .orElseThrow();
+        assertThat(Instant.parse(stored.get("start").asText())).isEqualTo(Instant.ofEpochMilli(startMillis));
+        assertThat(getImportLimitWatts(client, startMillis)).isEqualTo(1000);
 
-        assertThat(applyRows(client, restrictions, toFixtureMillis(24))).isEmpty();
-        assertThat(applyRows(client, restrictions, toFixtureMillis(24))).isEmpty();
-        assertThat(applyRows(client, relaxations, toFixtureMillis(25))).isEqualTo(relaxations);
+        client.getOperations()
+                .apply(new Operation.RemoveLimit(
+                        "north-1", stored.get("limitId").asText()))
+                .join();
+
+        assertThat(getImportLimitWatts(client, startMillis)).isEqualTo(8000);
     }
 
-    private static List<Operation.OnMarket> createRows(long supplyWatts, long limitWatts, long marginWatts) {
-        SlotSupply slot = new SlotSupply(toFixtureMillis(58), List.of(new Tranche(50_000, supplyWatts)));
-        return List.of(
-                new Operation.PublishSupply("gsp", List.of(slot)),
-                new Operation.SetLimit(
-                        "north-1",
-                        toFixtureMillis(51),
-                        toFixtureMillis(52),
-                        limitWatts,
-                        ScheduledLimit.UNCHANGED,
-                        true),
-                new Operation.SetMargin("south", marginWatts));
+    private static long getImportLimitWatts(GridClient client, long slotMillis) {
+        return client.getQueries().getMarket("north-1").join().slots().stream()
+                .filter(slot -> slot.startMillis() == slotMillis)
+                .findAny()
+                .orElseThrow()
+                .importFlow()
+                .limitWatts();
     }
 
     private static long toFixtureMillis(int hours) {
         return Instant.parse("2030-01-15T17:00:00Z")
                 .plus(Duration.ofHours(hours))
                 .toEpochMilli();
-    }
-
-    /** Returns the omitted parts of {@code rows}. */
-    private static List<Operation.OnMarket> applyRows(
-            GridClient client, List<Operation.OnMarket> rows, long rowMillis) {
-        return rows.stream()
-                .flatMap(row -> client.getOperations().applyFromTimetable(row, part -> rowMillis).join().stream())
-                .toList();
     }
 
     /** Writes the network and the devices that the fixtures were loaded with. An empty {@code minPowerKw} changes nothing. */

@@ -262,7 +262,8 @@ class AuditTest {
             cluster.takeSnapshots();
             long endMillis = TestGrid.START_MILLIS + TestGrid.SLOT_COUNT * TestGrid.SLOT_MILLIS;
             client.applyOperations(
-                    ROOT_SHARD, List.of(new Operation.SetLimit("root", TestGrid.START_MILLIS, endMillis, 100_000, 0)));
+                    ROOT_SHARD,
+                    List.of(new Operation.AddLimit("root", "derating", TestGrid.START_MILLIS, endMillis, 100_000, 0)));
             awaitCondition()
                     .until(() ->
                             !client.getMarket("root").overview().changeStatus().isPending());

@@ -14,7 +14,6 @@ import org.gridmarket.core.market.MarketShard;
 import org.gridmarket.core.market.ShardQueries;
 import org.gridmarket.core.settlement.SettlementRow;
 import org.gridmarket.protocol.MarketViewCodec;
-import org.gridmarket.protocol.change.ChangeLedger;
 import org.gridmarket.protocol.control.ImportReceipt;
 import org.gridmarket.protocol.control.MarketAssignment;
 import org.gridmarket.protocol.control.MarketCopy;
@@ -48,7 +47,7 @@ public final class ShardHandoff {
     private static final String LOST_MOVE_ERROR = "a forced recovery of the source interrupted the move";
 
     private final MarketShard markets;
-    private final ChangeLedger changes;
+
     private final HandoffOutput output;
     private final Set<String> departedMarketIds;
     private final Set<String> incompleteMarketIds;
@@ -69,8 +68,8 @@ public final class ShardHandoff {
     private volatile long minRoutingVersion;
     private volatile long expiredBeforeMillis;
 
-    public ShardHandoff(HandoffState state, MarketShard markets, ChangeLedger changes, HandoffOutput output) {
-        this.changes = changes;
+    public ShardHandoff(HandoffState state, MarketShard markets, HandoffOutput output) {
+
         this.markets = markets;
         this.output = output;
         departedMarketIds = new TreeSet<>(state.getDepartedMarketIdsList());
@@ -374,15 +373,12 @@ public final class ShardHandoff {
     }
 
     private HandoffPackage createPackage(MarketMove move, List<HandoffPackage> marketPackages) {
-        HandoffPackage.Builder contents = HandoffPackage.newBuilder()
-                .addAllChanges(changes.exportRecords(Set.copyOf(move.getMarketIdsList())))
-                .addAllChangeTimes(changes.exportChangeTimes(Set.copyOf(move.getMarketIdsList())));
+        HandoffPackage.Builder contents = HandoffPackage.newBuilder();
         // A merge concatenates the repeated fields, and the packages agree in all others.
         marketPackages.forEach(contents::mergeFrom);
         return contents.build();
     }
 
-    /** Omits the operator changes, which the source's own ledger keeps. */
     private HandoffPackage createMarketPackage(MarketMove move, String marketId) {
         ShardQueries queries = markets.getQueries();
         long settledBeforeMillis = output.flushSettlement();
@@ -524,8 +520,7 @@ public final class ShardHandoff {
                         .setMarketId(marketId)
                         .setMoveId(move.getId())
                         .setSourceShardId(move.getSourceShardId()))));
-        changes.importRecords(contents.getChangesList());
-        changes.importChangeTimes(contents.getChangeTimesList());
+
         contents.getRecord().getMove().getMarketIdsList().forEach(departedMarketIds::remove);
         adjustments.subtractRows(contents.getOpenRowsList());
         output.raiseSettledBeforeMillis(contents.getSettledBeforeMillis());

@@ -223,7 +223,7 @@ public final class Benchmark implements AutoCloseable {
     /** The markets keep serving their queues, so all load machines cut the flows at one time and the charges at one settlement. */
     private FinalState finishChecks(RunChecker checker, CheckerThread thread, PartitionChannel channel)
             throws InterruptedException {
-        List<Operation.SetLimit> effectiveDeratings = operatorDriver.finish(totals);
+        List<Operation.NewLimit> effectiveDeratings = operatorDriver.finish(totals);
         checker.holdEvents();
         long cutMillis = channel.awaitBarrier() + CUT_DELAY_MILLIS;
         Settlement own = partition.number() == 1

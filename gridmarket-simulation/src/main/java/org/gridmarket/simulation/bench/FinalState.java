@@ -20,7 +20,7 @@ record FinalState(
         long cutMillis,
         NodeSeries flowSteps,
         NodeSeries unsettledCharges,
-        List<Operation.SetLimit> effectiveDeratings) {
+        List<Operation.NewLimit> effectiveDeratings) {
     static FinalState merge(List<FinalState> parts) {
         FinalState sum = new FinalState(
                 parts.get(0).cutMillis,

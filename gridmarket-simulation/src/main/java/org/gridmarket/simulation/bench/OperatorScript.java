@@ -46,7 +46,7 @@ final class OperatorScript {
     static Set<String> findCurtailableFeederIds(BenchScenario scenario, List<Step> steps) {
         Set<String> deratedIds = steps.stream()
                 .map(Step::operation)
-                .filter(Operation.SetLimit.class::isInstance)
+                .filter(Operation.AddLimit.class::isInstance)
                 .map(Operation.OnMarket::marketId)
                 .collect(Collectors.toSet());
         return scenario.listFeederIds().stream()
@@ -111,8 +111,9 @@ final class OperatorScript {
             long delayMillis = TimeUnit.SECONDS.toMillis(Disturbances.STORM_SECONDS) * steps.size() / count;
             steps.add(new Step(
                     TimeUnit.SECONDS.toMillis(startSeconds) + delayMillis,
-                    new Operation.SetLimit(
+                    new Operation.AddLimit(
                             node.id(),
+                            "storm",
                             BenchScenario.START_MILLIS,
                             DERATING_END_MILLIS,
                             node.importLimitWatts() * DERATED_LIMIT_PERCENT / 100,

@@ -60,7 +60,7 @@ final class RunChecker {
     synchronized FinalState finish(
             long cutMillis,
             Settlement settlement,
-            List<Operation.SetLimit> effectiveDeratings,
+            List<Operation.NewLimit> effectiveDeratings,
             Map<Total, Long> totals) {
         checkArrivals();
         recorder = null;

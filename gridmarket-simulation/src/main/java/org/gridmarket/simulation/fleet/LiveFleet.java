@@ -49,6 +49,7 @@ public final class LiveFleet extends Fleet {
 
     @Override
     void tradeUntilEnd(EventListener listener) throws InterruptedException {
+        operations.registerFiles();
         connection.watchForFailure(connection
                 .getClient()
                 .subscribeQuotes(connection.getFeederIds(), population::applyQuote)

@@ -4,8 +4,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.gridmarket.client.Futures;
 import org.gridmarket.core.InvalidInputException;
 import org.gridmarket.core.market.Operation;
@@ -18,8 +18,9 @@ final class OperationSender {
     private final FleetConnection connection;
     private final Consumer<String> skippedRows;
     private final long slotMillis;
-    private final List<TimedOperation> operations;
+    private final Scenario scenario;
     private final Map<String, CompletableFuture<Void>> lastCallsByMarketId = new HashMap<>();
+    private List<TimedOperation> operations = List.of();
     private int sentCount;
     private WindDrop windDrop = WindDrop.NONE;
 
@@ -27,7 +28,14 @@ final class OperationSender {
         this.connection = connection;
         this.skippedRows = skippedRows;
         slotMillis = scenario.getParameters().getSlotMillis();
-        operations = scenario.getTimedOperations().stream()
+        this.scenario = scenario;
+    }
+
+    /** Must precede the other methods. */
+    void registerFiles() {
+        boolean isSupplyReplaced = Futures.await(
+                connection.getClient().getOperations().registerSupplyFile(Timetable.hashSupplyRows(scenario)));
+        operations = Timetable.listRows(scenario, isSupplyReplaced).stream()
                 .filter(entry -> connection.ownsMarket(entry.operation().marketId()))
                 .toList();
     }
@@ -42,7 +50,7 @@ final class OperationSender {
         List<TimedOperation> publications = operations.subList(0, sentCount).stream()
                 .filter(entry -> entry.operation() instanceof Operation.PublishSupply)
                 .toList();
-        sendOperations(new Timetable(publications), nowMillis);
+        sendRows(publications, nowMillis);
     }
 
     void sendDueOperations(long nowMillis) {
@@ -50,35 +58,42 @@ final class OperationSender {
         while (sentCount < operations.size() && operations.get(sentCount).timeMillis() <= nowMillis) {
             sentCount++;
         }
-        sendOperations(new Timetable(operations.subList(firstIndex, sentCount)), nowMillis);
+        sendRows(operations.subList(firstIndex, sentCount), nowMillis);
     }
 
-    private void sendOperations(Timetable timetable, long nowMillis) {
-        for (Operation.OnMarket operation : timetable.listOperations(nowMillis - nowMillis % slotMillis)) {
-            sendOperation(windDrop.applyTo(operation), timetable);
-        }
-    }
-
-    private void sendOperation(Operation.OnMarket operation, Timetable timetable) {
-        WindDrop drop = windDrop;
-        CompletableFuture<Void> call = lastCallsByMarketId
-                .getOrDefault(operation.marketId(), CompletableFuture.completedFuture(null))
-                .thenCompose(previous -> connection
-                        .getClient()
-                        .getOperations()
-                        .applyFromTimetable(
-                                operation, part -> drop.computeTimeMillis(part, timetable.findTimeMillis(part))))
-                .thenAccept(omitted ->
-                        omitted.stream().map(Timetable::describeOmission).forEach(skippedRows))
-                .exceptionally(failure -> {
-                    if (!(Futures.unwrap(failure) instanceof InvalidInputException refusal)) {
-                        throw new CompletionException(Futures.unwrap(failure));
-                    }
-                    skippedRows.accept("market '" + operation.marketId() + "': " + refusal.getMessage());
-                    return null;
+    /** Each market receives its rows in one call, so that no tick sees a row without the one that shortens it. */
+    private void sendRows(List<TimedOperation> rows, long nowMillis) {
+        Timetable.coalesceRows(rows, nowMillis - nowMillis % slotMillis).stream()
+                .map(windDrop::applyTo)
+                .collect(Collectors.groupingBy(Operation.OnMarket::marketId))
+                .forEach((marketId, marketRows) -> {
+                    CompletableFuture<Void> call = lastCallsByMarketId
+                            .getOrDefault(marketId, CompletableFuture.completedFuture(null))
+                            .thenCompose(previous -> sendOperations(marketRows));
+                    connection.watchForFailure(call);
+                    lastCallsByMarketId.put(marketId, call);
                 });
-        connection.watchForFailure(call);
-        lastCallsByMarketId.put(operation.marketId(), call);
+    }
+
+    /** A refusal ends a call, so after one it sends the halves of {@code rows} in turn. The market ignores a row that it has. */
+    private CompletableFuture<Void> sendOperations(List<Operation.OnMarket> rows) {
+        return connection
+                .getClient()
+                .getOperations()
+                .publish(rows)
+                .thenAccept(outdated ->
+                        outdated.stream().map(Timetable::describeOutdated).forEach(skippedRows))
+                .exceptionallyCompose(failure -> {
+                    if (!(Futures.unwrap(failure) instanceof InvalidInputException refusal)) {
+                        return CompletableFuture.failedFuture(Futures.unwrap(failure));
+                    }
+                    if (rows.size() > 1) {
+                        return sendOperations(rows.subList(0, rows.size() / 2))
+                                .thenCompose(sent -> sendOperations(rows.subList(rows.size() / 2, rows.size())));
+                    }
+                    skippedRows.accept("market '" + rows.get(0).marketId() + "': " + refusal.getMessage());
+                    return CompletableFuture.allOf();
+                });
     }
 
     void awaitCommits() {

@@ -1,8 +1,5 @@
 package org.gridmarket.simulation.fleet;
 
-import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
-import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
-import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.objects.Object2ObjectOpenHashMap;
 import java.time.Instant;
 import java.util.Map;
@@ -11,10 +8,6 @@ import java.util.function.Consumer;
 import org.gridmarket.client.ClusterFile;
 import org.gridmarket.client.CommandResult;
 import org.gridmarket.client.EventListener;
-import org.gridmarket.core.Hashing;
-import org.gridmarket.core.order.Action;
-import org.gridmarket.core.order.Command;
-import org.gridmarket.core.order.DeviceEvent;
 import org.gridmarket.scenario.Cursor;
 import org.gridmarket.scenario.OrderRow;
 import org.gridmarket.scenario.Scenario;
@@ -23,8 +16,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Sends a scenario's rows when the cluster's clock reaches them, and records the results. It keeps no state between
- * runs: it first reads the cluster's history, and omits the rows whose decisions are already there.
+ * Sends a scenario's rows when the cluster's clock reaches them, and records the results. It keeps no state of its own
+ * between attempts: {@link RunProgress} tells which rows the cluster has.
  */
 public final class ReplayFleet extends Fleet {
     private static final Logger LOGGER = LoggerFactory.getLogger(ReplayFleet.class);
@@ -32,29 +25,36 @@ public final class ReplayFleet extends Fleet {
     /** With no end time, the longest real time that a fleet waits after its last row for the last deadline. */
     private static final long MAX_FINAL_WAIT_MILLIS = 300_000;
 
-    /** The real time by which a decision can precede its row: the fleet's extrapolation plus the nodes' clock skew. */
-    private static final long MAX_CLOCK_ERROR_MILLIS = 1000;
+    /** The identity of a run. With {@code adoptsHistory}, a run that the cluster has no record of counts equal commands as its own. */
+    public record RunOptions(String runId, boolean adoptsHistory) {
+        public static final RunOptions DEFAULTS = new RunOptions("default", false);
 
+        boolean hasDefaultId() {
+            return runId.equals(DEFAULTS.runId);
+        }
+    }
+
+    private final RunOptions runOptions;
     private final Scenario scenario;
     private final Consumer<String> skippedRows;
     private final Map<String, String> feederIdsByDeviceId = new Object2ObjectOpenHashMap<>();
     private final LongAccumulator maxLagMillis = new LongAccumulator(Math::max, 0);
 
-    /** Counts the commands decided before this run, by {@link #computeKey}. */
-    private final Long2IntOpenHashMap earlierCommandCounts = new Long2IntOpenHashMap();
-
-    /** The market time of the last such decision. */
-    private final Long2LongOpenHashMap lastDecisionMillisByKey = new Long2LongOpenHashMap();
-
-    /** The action of the first row that this run has sent since each order's latest placement, by {@link #computeOrderKey}. */
-    private final Long2ObjectOpenHashMap<Action> sentActionsByOrderKey = new Long2ObjectOpenHashMap<>();
-
-    private boolean hasReadHistory;
     private volatile long startMillis;
 
     /** Connects. {@code skippedRows} receives, on any thread, the reason for each row that no market decides. */
     public ReplayFleet(ClusterFile cluster, Scenario scenario, Partition partition, Consumer<String> skippedRows) {
+        this(cluster, scenario, partition, RunOptions.DEFAULTS, skippedRows);
+    }
+
+    public ReplayFleet(
+            ClusterFile cluster,
+            Scenario scenario,
+            Partition partition,
+            RunOptions runOptions,
+            Consumer<String> skippedRows) {
         super(cluster, scenario, partition, skippedRows);
+        this.runOptions = runOptions;
         this.scenario = scenario;
         this.skippedRows = skippedRows;
         // The network's instance of each id is stored, not one copy per device.
@@ -65,14 +65,14 @@ public final class ReplayFleet extends Fleet {
     @Override
     void tradeUntilEnd(EventListener listener) throws InterruptedException {
         try (Cursor<OrderRow> orders = scenario.openOrders(skippedRows)) {
+            RunProgress progress = new RunProgress(connection, runOptions);
+            connection.subscribeEvents(progress::addPastEvent, listener);
+            progress.recordRun(scenario, endMillis.get());
+            operations.registerFiles();
             operations.sendDueOperations(Math.min(endMillis.get(), connection.pollClock()));
-            connection.subscribeEvents(this::countEarlierCommand, listener);
-            synchronized (this) {
-                hasReadHistory = true;
-            }
             operations.awaitCommits();
             startMillis = connection.pollClock();
-            long lastOrderMillis = sendOrders(orders);
+            long lastOrderMillis = sendOrders(orders, progress);
             waitUntil(operations.getLastOperationMillis());
             if (endMillis.get() != NO_END
                     || connection.computeRealMillisUntil(lastOrderMillis) <= MAX_FINAL_WAIT_MILLIS) {
@@ -93,7 +93,7 @@ public final class ReplayFleet extends Fleet {
     }
 
     /** Sends the rows up to {@link #endMillis}, and returns the last time at which a row that it read matters. */
-    private long sendOrders(Cursor<OrderRow> orders) throws InterruptedException {
+    private long sendOrders(Cursor<OrderRow> orders, RunProgress progress) throws InterruptedException {
         long supplyEndMillis = scenario.getEndMillis();
         long lastMillis = 0;
         for (OrderRow row = orders.readNext(); row != null; row = orders.readNext()) {
@@ -103,7 +103,7 @@ public final class ReplayFleet extends Fleet {
             if (row.timeMillis() > endMillis.get()) {
                 break;
             }
-            sendOrder(row);
+            sendOrder(row, progress);
         }
         return lastMillis;
     }
@@ -120,14 +120,11 @@ public final class ReplayFleet extends Fleet {
         }
     }
 
-    private void sendOrder(OrderRow row) throws InterruptedException {
+    private void sendOrder(OrderRow row, RunProgress progress) throws InterruptedException {
         String feederId = feederIdsByDeviceId.get(row.deviceId());
         if (feederId == null) {
             skippedRows.accept(SkippedRows.describeUnknownDevice(row));
-        } else if (connection.ownsMarket(feederId) && !matchEarlierCommand(row)) {
-            if (!earlierCommandCounts.isEmpty()) {
-                sentActionsByOrderKey.putIfAbsent(computeOrderKey(row), row.action());
-            }
+        } else if (connection.ownsMarket(feederId) && !progress.consumeDecision(row)) {
             connection.sendCommand(row, feederId, result -> handleResult(row, result));
         }
     }
@@ -141,44 +138,6 @@ public final class ReplayFleet extends Fleet {
             skippedRows.accept(
                     "order '" + row.orderId() + "' of device '" + row.deviceId() + "': the cluster answered " + result);
         }
-    }
-
-    private synchronized void countEarlierCommand(DeviceEvent event) {
-        Command command = event.getCommand();
-        if (!hasReadHistory && command != null) {
-            earlierCommandCounts.addTo(computeKey(command), 1);
-            lastDecisionMillisByKey.put(computeKey(command), event.getTimeMillis());
-        }
-    }
-
-    /**
-     * Matches by content, not by sequence, because another client may have used the device's sequences too. An equal command
-     * belongs to an earlier order with the same id if it precedes the row's time, or a row of the order that this run has sent.
-     */
-    private boolean matchEarlierCommand(OrderRow row) {
-        if (row.action() == Action.PLACE) {
-            sentActionsByOrderKey.remove(computeOrderKey(row));
-        }
-        long key = computeKey(row.toCommand(1));
-        return earlierCommandCounts.containsKey(key)
-                && !isInvalidatedBySentRow(row)
-                && connection.toRealMillis(row.timeMillis() - lastDecisionMillisByKey.get(key))
-                        <= MAX_CLOCK_ERROR_MILLIS
-                && earlierCommandCounts.addTo(key, -1) > 0;
-    }
-
-    /** An amendment revives no order, and a cancel that followed it again could remove a later order with the same id. */
-    private boolean isInvalidatedBySentRow(OrderRow row) {
-        Action sentAction = sentActionsByOrderKey.get(computeOrderKey(row));
-        return sentAction == Action.PLACE || (sentAction != null && row.action() == Action.AMEND);
-    }
-
-    private static long computeOrderKey(OrderRow row) {
-        return Hashing.combine(Hashing.hashText(row.deviceId()), Hashing.hashText(row.orderId()));
-    }
-
-    private static long computeKey(Command command) {
-        return Hashing.combine(Hashing.hashText(command.deviceId()), command.computeFingerprint());
     }
 
     /** Returns the longest market time to a row's decision in this run, from its time or the run's start. */

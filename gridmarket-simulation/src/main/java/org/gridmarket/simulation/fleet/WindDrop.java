@@ -12,19 +12,15 @@ record WindDrop(long endMillis) {
     static final WindDrop NONE = new WindDrop(0);
 
     Operation.OnMarket applyTo(Operation.OnMarket operation) {
-        return operation instanceof PublishSupply publication
-                ? new PublishSupply(
-                        publication.marketId(),
-                        publication.slots().stream().map(this::reduceSupply).toList())
-                : operation;
-    }
-
-    /** Dates reduced supply 1 ms after its row, because a rerun of the row would overwrite a value of the same time. */
-    long computeTimeMillis(Operation.OnMarket operation, long rowMillis) {
-        return operation instanceof PublishSupply publication
-                        && publication.slots().stream().allMatch(slot -> slot.startMillis() < endMillis)
-                ? rowMillis + 1
-                : rowMillis;
+        if (!(operation instanceof PublishSupply publication)) {
+            return operation;
+        }
+        List<SlotSupply> slots =
+                publication.slots().stream().map(this::reduceSupply).toList();
+        // It is issued 1 ms after its row, because a rerun of the row would overwrite a value of the same time.
+        return slots.equals(publication.slots())
+                ? publication
+                : new PublishSupply(publication.marketId(), slots, publication.issuedMillis() + 1);
     }
 
     private SlotSupply reduceSupply(SlotSupply slot) {

@@ -469,26 +469,30 @@ class HttpApiTest {
     @Test
     void limitWithoutPeriodKeepsPlannedOutage() {
         String limits = "/v1/markets/south/limits";
-        api.post(limits, "{'exportLimitKw': 3, 'start': '2030-01-16T09:00:00Z', 'end': '2030-01-16T10:00:00Z'}");
-        api.post(limits, "{'exportLimitKw': 150}");
+        JsonNode outage = api.post(
+                limits, "{'exportLimitKw': 3, 'start': '2030-01-16T09:00:00Z', 'end': '2030-01-16T10:00:00Z'}");
+        JsonNode standing = api.post(limits, "{'exportLimitKw': 150}");
+        assertThat(standing.get("lowerLimitIds")).containsExactly(outage.get("limitId"));
         assertThat(api.get(limits).findValuesAsText("limitKw")).containsExactly("150.000", "3.000");
         assertThat(api.get("/v1/markets/south")
                         .at("/slots/32/exportFlow/limitKw")
                         .asInt())
                 .isEqualTo(3);
-        assertThat(api.post(limits, "{'exportLimitKw': 'normal'}").findValuesAsText("limitKw"))
+        assertThat(api.call(
+                                200,
+                                "DELETE",
+                                limits + "/" + standing.get("limitId").asText(),
+                                "")
+                        .findValuesAsText("limitKw"))
                 .containsExactly("3.000");
-        assertThat(api.post(limits, "{'exportLimitKw': 'normal', 'replace': true}")
+        assertThat(api.get("/v1/limits?source=operator").findValues("limitId")).contains(outage.get("limitId"));
+        assertThat(api.call(200, "DELETE", limits + "/" + outage.get("limitId").asText(), "")
                         .get("limits"))
                 .isEmpty();
+        assertThat(api.get("/v1/changes?marketId=south&limit=1").findValuesAsText("action"))
+                .containsExactly("remove_limit");
         api.call(400, "POST", limits, "{}");
-        for (boolean replace : List.of(false, true)) {
-            api.call(
-                    400,
-                    "POST",
-                    limits,
-                    "{'exportLimitKw': 3, 'end': '2030-01-15T16:00:00Z', 'replace': " + replace + "}");
-        }
+        api.call(400, "POST", limits, "{'exportLimitKw': 3, 'end': '2030-01-15T16:00:00Z'}");
     }
 
     @Test

@@ -1,0 +1,47 @@
+package org.gridmarket.cli.operator;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.util.concurrent.TimeUnit;
+import picocli.CommandLine.Option;
+
+/** A command whose change is pending until the flow fits and every ancestor has reserved it. */
+abstract class CapacityCommand extends ChangeCommand {
+    static final long POLL_INTERVAL_MILLIS = 200;
+
+    @Option(
+            names = "--wait-seconds",
+            defaultValue = "10",
+            paramLabel = "N",
+            description = "Exits with 1 if the change is still pending after this time (default: 10).")
+    private int waitSeconds;
+
+    final long computeDeadlineNanos() {
+        return System.nanoTime() + TimeUnit.SECONDS.toNanos(waitSeconds);
+    }
+
+    /** Waits for the change that {@code response} answers, prints it with its latest status, and returns whether it is effective. */
+    final boolean awaitEffective(ApiClient api, String marketId, JsonNode response) throws InterruptedException {
+        ObjectNode change = (ObjectNode) response;
+        long version = change.path("requestedVersion").asLong();
+        long deadlineNanos = computeDeadlineNanos();
+        while (!isEffective(change, version) && System.nanoTime() - deadlineNanos < 0) {
+            Thread.sleep(POLL_INTERVAL_MILLIS);
+            change.remove("overload");
+            change.setAll((ObjectNode) api.get(formatVersionPath(marketId)));
+        }
+        // The printed version must be that of the printed limits, since the operator may send it as --if-match.
+        change.put("requestedVersion", version);
+        JsonNode overload = change.path("overload");
+        if (overload.isObject()) {
+            printWarning("the " + overload.path("direction").asText() + " of '" + marketId + "' exceeds its limit by "
+                    + overload.path("excessKw").asText() + " kW at "
+                    + overload.path("slotStart").asText());
+        }
+        return printResponse(change) && isEffective(change, version);
+    }
+
+    private static boolean isEffective(JsonNode change, long version) {
+        return change.path("effectiveVersion").asLong() >= version;
+    }
+}

@@ -1,0 +1,80 @@
+package org.gridmarket.cli.operator;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.util.List;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** The commands that list what operators have set. */
+public final class ChangeQueryCommands {
+    private ChangeQueryCommands() {}
+
+    @Command(name = "limits", description = "Lists the limits of all markets.")
+    public static final class ListLimits extends ApiCommand {
+        @Option(
+                names = "--source",
+                paramLabel = "SOURCE",
+                description = "Only those from operator, scenario or upgrade.")
+        private @Nullable String source;
+
+        @Override
+        boolean execute(ApiClient api) {
+            return printResponse(
+                    api.get("/v1/limits" + ApiClient.formatQuery(ApiClient.collectFields("source", source))));
+        }
+    }
+
+    @Command(name = "changes", description = "Lists the latest operator changes, with caller, reason and values.")
+    public static final class ListChanges extends ApiCommand {
+        @Parameters(arity = "0..1", paramLabel = "MARKET", description = "The market id (default: the whole cluster).")
+        private @Nullable String marketId;
+
+        @Option(names = "--action", paramLabel = "ACTION", description = "Only this action, such as remove_limit.")
+        private @Nullable String action;
+
+        @Option(
+                names = "--before",
+                paramLabel = "TIME",
+                description = "Only changes before this ISO 8601 time or date.")
+        private @Nullable String before;
+
+        @Option(names = "--limit", defaultValue = "20", paramLabel = "N", description = "The most rows (default: 20).")
+        private int limit;
+
+        @Override
+        boolean execute(ApiClient api) {
+            JsonNode page = api.get("/v1/changes"
+                    + ApiClient.formatQuery(ApiClient.collectFields(
+                            "marketId",
+                            marketId,
+                            "action",
+                            action,
+                            "before",
+                            Times.expand(before, api),
+                            "limit",
+                            limit)));
+            if (!printsJson) {
+                page.path("changes").forEach(change -> summarizeValues((ObjectNode) change));
+            }
+            return printResponse(page);
+        }
+
+        /** Gives each value one cell, which holds the length of a list in place of its elements. */
+        private static void summarizeValues(ObjectNode change) {
+            for (String name : List.of("oldValue", "newValue")) {
+                String text = change.remove(name)
+                        .propertyStream()
+                        .map(member -> member.getKey() + "="
+                                + (member.getValue().isArray()
+                                        ? "[" + member.getValue().size() + "]"
+                                        : TextRenderer.formatValue(member.getValue())))
+                        .collect(Collectors.joining(" "));
+                change.put(name, text.isEmpty() ? "-" : text);
+            }
+        }
+    }
+}

@@ -1,0 +1,28 @@
+package org.gridmarket.core.market;
+
+import java.util.List;
+import java.util.Map;
+import org.gridmarket.core.network.BaseLoad;
+import org.gridmarket.core.network.Direction;
+import org.gridmarket.core.network.ScheduledLimit;
+import org.gridmarket.core.pricing.SlotSupply;
+
+/** A market's present values of what one operation writes. */
+public sealed interface SettingValues {
+    /**
+     * @param limits the limits that the operation adds, shortens or removes
+     * @param lowestWatts for each direction of the operation, the lowest limit or rating in its period
+     */
+    record LimitValues(List<ScheduledLimit> limits, Map<Direction, Long> lowestWatts) implements SettingValues {}
+
+    record MarginValue(long watts) implements SettingValues {}
+
+    /** Omits the half hours that have no forecast. */
+    record BaseLoadValues(List<BaseLoad> loads) implements SettingValues {}
+
+    /** Omits the slots that have no supply. */
+    record SupplyValues(List<SlotSupply> slots) implements SettingValues {}
+
+    /** The operation's devices that are enrolled and not removed. */
+    record DeviceValues(List<String> enrolledIds) implements SettingValues {}
+}

@@ -1,0 +1,82 @@
+package org.gridmarket.protocol.change;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.grpc.Context;
+import io.grpc.Contexts;
+import io.grpc.Metadata;
+import io.grpc.ServerCall;
+import io.grpc.ServerCallHandler;
+import io.grpc.ServerInterceptor;
+import java.util.UUID;
+import org.gridmarket.core.Hashing;
+import org.gridmarket.core.InvalidInputException;
+import org.gridmarket.core.Limits;
+import org.gridmarket.core.change.Change;
+import org.gridmarket.protocol.access.Caller;
+import org.gridmarket.protocol.v1.OperationProto.ChangeHeader;
+
+/** Validates the {@link ChangeHeader} of a call, and passes one in the metadata to its service. */
+public final class ChangeHeaders implements ServerInterceptor {
+    public static final Metadata.Key<byte[]> METADATA_KEY =
+            Metadata.Key.of("change-header-bin", Metadata.BINARY_BYTE_MARSHALLER);
+    public static final String NO_TICKETS_MESSAGE = "change tickets no longer exist; send a ChangeHeader with an"
+            + " idempotency_key and a seen_version instead, or use the Java client of release 0.3.0";
+
+    private static final int MAX_REASON_BYTES = 512;
+    private static final Context.Key<byte[]> CONTEXT_KEY = Context.key("gridmarket-change-header");
+
+    /** Returns the header in the metadata of the current gRPC call, with the caller's name. */
+    public static ChangeHeader getCurrent() {
+        byte[] bytes = CONTEXT_KEY.get();
+        try {
+            return addCaller(
+                    bytes == null ? ChangeHeader.getDefaultInstance() : ChangeHeader.parseFrom(bytes),
+                    Caller.getCurrent());
+        } catch (InvalidProtocolBufferException exception) {
+            throw new InvalidInputException(
+                    METADATA_KEY.name() + " is not a ChangeHeader: " + exception.getMessage(), exception);
+        }
+    }
+
+    /** Validates {@code header}, and returns it with the name of {@code caller}. */
+    public static ChangeHeader addCaller(ChangeHeader header, Caller caller) {
+        if (!header.getIdempotencyKey().isEmpty()) {
+            Limits.checkId("idempotency key", header.getIdempotencyKey());
+        }
+        Limits.checkRange("size of the reason in bytes", header.getReasonBytes().size(), 0, MAX_REASON_BYTES);
+        if (header.getReason().chars().anyMatch(Character::isISOControl)) {
+            throw new InvalidInputException("reason contains a line break or another control character");
+        }
+        return header.toBuilder().setCaller(caller.name()).build();
+    }
+
+    public static String generateKey() {
+        return UUID.randomUUID().toString();
+    }
+
+    /** Returns the hash by which a {@link Change} knows its call. The keys of different tokens are independent. */
+    public static long computeCallId(String caller, String idempotencyKey) {
+        return idempotencyKey.isEmpty()
+                ? Change.NO_CALL_ID
+                : Hashing.combine(Hashing.hashText(caller), Hashing.hashText(idempotencyKey)) | 1;
+    }
+
+    /** Returns the error for a change whose {@code subject} has changed since the version in {@code header}. */
+    public static String describeConflict(ChangeHeader header, String subject, long currentVersion) {
+        return header.getIsVersionImplicit()
+                ? "the change did not execute, because another change of " + subject
+                        + " executed during the call; read the present value, and repeat the call if it is still needed"
+                : "the change did not execute, because version " + header.getSeenVersion() + " is not current for "
+                        + subject + "; read the present value at version " + currentVersion
+                        + ", and repeat the call if it is still needed";
+    }
+
+    @Override
+    public <I, O> ServerCall.Listener<I> interceptCall(
+            ServerCall<I, O> call, Metadata headers, ServerCallHandler<I, O> next) {
+        byte[] bytes = headers.get(METADATA_KEY);
+        return bytes == null
+                ? next.startCall(call, headers)
+                : Contexts.interceptCall(Context.current().withValue(CONTEXT_KEY, bytes), call, headers, next);
+    }
+}

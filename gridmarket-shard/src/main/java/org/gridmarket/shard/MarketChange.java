@@ -1,0 +1,167 @@
+package org.gridmarket.shard;
+
+import com.google.protobuf.ByteString;
+import java.util.List;
+import java.util.Locale;
+import java.util.function.Supplier;
+import org.gridmarket.core.Units;
+import org.gridmarket.core.change.Change;
+import org.gridmarket.core.change.ChangeKind;
+import org.gridmarket.core.market.MarketShard;
+import org.gridmarket.core.market.Operation;
+import org.gridmarket.core.market.SettingQueries;
+import org.gridmarket.core.market.SettingValues;
+import org.gridmarket.core.market.ShardQueries;
+import org.gridmarket.protocol.OperationCodec;
+import org.gridmarket.protocol.change.ChangeHeaders;
+import org.gridmarket.protocol.change.ChangeRecords;
+import org.gridmarket.protocol.v1.ApplyOperationsResponse;
+import org.gridmarket.protocol.v1.ChangeRecord;
+import org.gridmarket.protocol.v1.OperationProto.ChangeHeader;
+import org.jspecify.annotations.Nullable;
+
+/** An operation that overwrites a setting of a market, with the header of its call. */
+final class MarketChange {
+    private static final int MAX_PERIOD_SUBJECT_COUNT = 16;
+
+    private final Operation.OnMarket operation;
+    private final ChangeHeader header;
+    private final SettingQueries settings;
+    private final ChangeRecord.Action action;
+    private final ChangeKind kind;
+    private final Change change;
+
+    private MarketChange(
+            Operation.OnMarket operation,
+            ChangeRecord.Action action,
+            long fingerprint,
+            ChangeHeader header,
+            SettingQueries settings) {
+        this.operation = operation instanceof Operation.Publication publication
+                        && publication.issuedMillis() == Operation.Publication.UPLOAD_TIME
+                ? publication.withIssueTime(
+                        header.hasUploadMillis() ? header.getUploadMillis() : settings.getUploadMillis())
+                : operation;
+        this.header = header;
+        this.settings = settings;
+        this.action = action;
+        kind = switch (action) {
+            case ADD_LIMIT, REMOVE_LIMIT -> ChangeKind.LIMIT;
+            case SET_MARGIN -> ChangeKind.MARGIN;
+            case SET_BASE_LOAD -> ChangeKind.BASE_LOAD;
+            case PUBLISH_SUPPLY -> ChangeKind.SUPPLY;
+            default -> ChangeKind.DEVICE;
+        };
+        long callId = ChangeHeaders.computeCallId(header.getCaller(), header.getIdempotencyKey());
+        change = new Change(kind, listSubjects(operation, settings), callId, header.getIndex(), fingerprint);
+    }
+
+    /** A long publication, and an enrolment of the first load, count as changes of their whole kind, which saves memory. */
+    private static List<String> listSubjects(Operation.OnMarket operation, SettingQueries settings) {
+        if (operation instanceof Operation.Publication publication) {
+            List<Long> startsMillis = publication.listStartsMillis();
+            return startsMillis.size() > MAX_PERIOD_SUBJECT_COUNT
+                    ? List.of()
+                    : startsMillis.stream().map(String::valueOf).toList();
+        }
+        return settings.isOpen() ? SettingQueries.listDeviceIds(operation) : List.of();
+    }
+
+    /** Returns null for an operation that only adds to the network or sets the parameters. */
+    static @Nullable MarketChange find(
+            Operation operation, long fingerprint, ChangeHeader header, ShardQueries queries) {
+        ChangeRecord.Action action = findAction(operation);
+        return action != null && operation instanceof Operation.OnMarket onMarket
+                ? new MarketChange(onMarket, action, fingerprint, header, queries.getSettings(onMarket.marketId()))
+                : null;
+    }
+
+    private static ChangeRecord.@Nullable Action findAction(Operation operation) {
+        if (operation instanceof Operation.NewLimit) {
+            return ChangeRecord.Action.ADD_LIMIT;
+        } else if (operation instanceof Operation.RemoveLimit) {
+            return ChangeRecord.Action.REMOVE_LIMIT;
+        } else if (operation instanceof Operation.SetMargin) {
+            return ChangeRecord.Action.SET_MARGIN;
+        } else if (operation instanceof Operation.SetBaseLoad) {
+            return ChangeRecord.Action.SET_BASE_LOAD;
+        } else if (operation instanceof Operation.PublishSupply) {
+            return ChangeRecord.Action.PUBLISH_SUPPLY;
+        } else if (operation instanceof Operation.EnrolDevices) {
+            return ChangeRecord.Action.ENROL_DEVICES;
+        }
+        return operation instanceof Operation.RemoveDevices ? ChangeRecord.Action.REMOVE_DEVICES : null;
+    }
+
+    boolean isRepeat() {
+        return settings.getChangeLog().findExecution(change) != null;
+    }
+
+    /** Returns whether the change must not execute, and then sets the reason in {@code result}. */
+    boolean reportRefusal(ApplyOperationsResponse.Builder result) {
+        boolean hasSeenVersion = header.hasSeenVersion() && !header.getIsVersionImplicit();
+        String versionAdvice = " needs the version that the caller has seen: read the market, and send its"
+                + " requestedVersion as If-Match (--if-match, seen_version)";
+        if (header.hasSeenVersion()
+                && settings.getChangeLog().isOutdated(change, header.getSeenVersion(), settings.getVersion())) {
+            String subject = "the " + kind.name().toLowerCase(Locale.ROOT).replace('_', ' ') + " settings of market '"
+                    + operation.marketId() + "'";
+            result.setSuperseded(true).setError(ChangeHeaders.describeConflict(header, subject, settings.getVersion()));
+        } else if (operation instanceof Operation.RemoveLimit removal && !settings.hasLimit(removal.limitId())) {
+            result.setNotFound(true).setError(removal.describeUnknownId());
+        } else if (operation instanceof Operation.AddLimit limit && limit.replace() && !hasSeenVersion) {
+            result.setError("replace can lift limits, so it" + versionAdvice + ", or remove limits by their ids");
+        } else if (operation instanceof Operation.SetMargin margin
+                && margin.marginWatts() < settings.getMarginWatts()
+                && !hasSeenVersion) {
+            result.setError("a margin below the present "
+                    + Units.toKilo(settings.getMarginWatts()).toPlainString() + " kW of market '"
+                    + margin.marketId() + "'" + versionAdvice);
+        }
+        return !result.getError().isEmpty();
+    }
+
+    List<Long> listOutdatedStarts() {
+        return operation instanceof Operation.Publication publication
+                ? settings.listOutdatedStarts(publication)
+                : List.of();
+    }
+
+    Operation.@Nullable OnMarket removeOutdatedValues() {
+        return settings.removeOutdatedValues(operation);
+    }
+
+    /** Applies {@code current}, a result of {@link #removeOutdatedValues}, and returns the result of {@link MarketShard#apply}. */
+    boolean applyAndRecord(Operation.OnMarket current, MarketShard markets) {
+        Supplier<SettingValues> reader = settings.createValueReader(current);
+        SettingValues oldValues = reader.get();
+        long previousVersion = settings.getVersion();
+        if (!markets.apply(current)) {
+            return false;
+        }
+        SettingValues newValues = reader.get();
+        ChangeRecord.Builder record = ChangeRecord.newBuilder()
+                .setMarketId(current.marketId())
+                .setCaller(header.getCaller())
+                .setReason(header.getReason())
+                .setAction(action)
+                .setOldValue(ChangeRecords.encodeValues(oldValues, newValues))
+                .setNewValue(ChangeRecords.encodeValues(newValues, oldValues));
+        if (current instanceof Operation.LimitChange limit) {
+            record.setSubject(limit.limitId());
+        } else if (current instanceof Operation.Publication publication) {
+            record.setIssuedMillis(Math.min(publication.issuedMillis(), settings.getUploadMillis()));
+        }
+        markets.recordChange(
+                current.marketId(), change, previousVersion, record.build().toByteArray());
+        return true;
+    }
+
+    ByteString encodeForHistory(Operation.OnMarket current) {
+        return OperationCodec.encode(current).toBuilder()
+                .setHeader(
+                        ChangeHeader.newBuilder().setCaller(header.getCaller()).setReason(header.getReason()))
+                .build()
+                .toByteString();
+    }
+}
