@@ -87,3 +87,9 @@ These come from reading the 1.4.1 source, except the last.
 - It reads a whole entry to learn its term, so the log caches its last four records.
 - It installs a SIGUSR2 handler. A 110 s Flight Recorder session on three nodes left over 100 diagnostic files;
   with `_JAVA_SR_SIGNUM=40` it left none. `SignalGuard` now restores the JVM's handler.
+
+## The step-down at a vote timeout
+
+SOFAJRaft 1.4.1 keeps its write lock if a candidate's step-down at a vote timeout throws. `stepDownWhenVoteTimedout` stays on. By the source,
+that step-down keeps the term, so it writes nothing, and it only stops and restarts timers and replicators. Without it, a cut-off
+candidate raises its term at each timeout with no pre-vote, and deposes a healthy leader when it returns.

@@ -128,8 +128,9 @@ public final class CsvTable implements AutoCloseable {
         return rowNumber;
     }
 
+    /** Returns all fields without surrounding whitespace. */
     public List<String> getFields() {
-        return fields;
+        return fields.stream().map(String::trim).toList();
     }
 
     public boolean isEmpty(String column) {

@@ -17,6 +17,9 @@ record ColumnLabel(String text) {
     private static final Pattern WORD = Pattern.compile(
             "(?i:[kmg]wh)|[\\p{Sc}]|\\p{Lu}+?(?=[KMG]Wh|\\p{Lu}\\p{Ll}|\\P{L}|$)|\\p{L}\\p{Ll}*?(?=(?i:[kmg]wh)|\\P{Ll}|$)");
 
+    /** What a conversion from camel case makes of kWh. */
+    private static final Pattern SPLIT_UNIT = Pattern.compile("(?i)(?<!\\p{L})([kmg])[ _]wh");
+
     private static final Pattern OFFSET =
             Pattern.compile("(?:UTC|GMT) ?([-+]\\d{1,2}(?::?\\d\\d)?)", Pattern.CASE_INSENSITIVE);
     private static final Pattern REGION = Pattern.compile("[A-Z][a-z]+(?:/[A-Z][A-Za-z_-]+)+");
@@ -56,7 +59,7 @@ record ColumnLabel(String text) {
 
     /** Returns the label's first word that is one of the lower-case {@code candidates}. */
     Optional<String> findWord(Set<String> candidates) {
-        return WORD.matcher(text)
+        return WORD.matcher(SPLIT_UNIT.matcher(text).replaceAll("$1Wh"))
                 .results()
                 .map(word -> word.group().toLowerCase(Locale.ROOT))
                 .filter(candidates::contains)

@@ -148,6 +148,9 @@ final class PriceFile {
             // With stated ends, an omitted row cannot lengthen another one. It is an error only if a slot needs it.
             if (end == null || !columns.isMissing(row, PriceColumn.PRICE)) {
                 rows.add(new TimedRow(times.get(0), end, readPrice(row), row.describeField(column)));
+            } else {
+                notes.accept(row.describeField(columns.getColumn(PriceColumn.PRICE))
+                        + ": the row has no price, and is left out");
             }
         });
         if (rows.stream().anyMatch(row -> !row.start().hasOffset())) {

@@ -165,6 +165,7 @@ class PriceImportTest {
     @CsvSource({
         "Unit rate (p/kWh), 24500,",
         "pence_per_kwh, 24500,",
+        "Unit Rate (P/K Wh), 24500,",
         "Price (£/kWh), 2450000,",
         "PriceGBPPerKWh, 2450000,",
         "price_per_mwh, 2450,",
@@ -235,6 +236,7 @@ class PriceImportTest {
 
         assertThat(sortPrices(autumn, "2024-10-26T23:00:00Z")).containsExactly(100, 100, 200, 200, 300, 300, 400, 400);
         assertThat(sortPrices(spring, "2025-03-30T00:00:00Z")).containsExactly(100, 100, 200, 200);
+        assertThat(notes).anyMatch(note -> note.contains("row 3") && note.contains("has no price"));
     }
 
     @Test
