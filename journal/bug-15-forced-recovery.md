@@ -45,4 +45,4 @@ replica of the destination is replaced.
   Skipping sequences would separate them, but clients rely on gapless ones. The cursor `N@TIME` is exact.
   `RestoredCursorTest.plainSequenceDoesNotSkipAReissuedEvent` is an expected failure.
 - **A survivor that runs from an old copy of its disk** can lack a cell or a market that it had once stored. A missing market is then reported, and needs a restore.
-- **The events that were lost together with a departure** are absent from subscriptions and `fills.csv`, which both say so. [Their settlement](bug-lost-departure-settlement.md) is repaired.
+- **The events that were lost together with a departure** are absent from subscriptions and `fills.csv`, which both say so. [Their settlement](recovery-epoch.md) is repaired.

@@ -6,7 +6,7 @@ Independent tests of the clients and the operator's tools tried these on develop
 |---|---|
 | A bug, now fixed | [An archive that times out](bug-archive-timeout.md), [a missing history file](bug-missing-history-file.md), [a large settlement](bug-fleet-settlement-limit.md), [streams at a failover](bug-streams-close-at-failover.md), [a cursor past the end](bug-cursor-past-end.md), [change records in moves](bug-08-rerun-overrides-change.md), [the scenario's hash](bug-ignored-minimum-power.md), [a removed node's readiness](bug-removed-node-ready.md), [a stalled backup](bug-external-archive-stalls-backup.md), [headroom unsold until the gate](bug-minimum-power-in-unranked-slots.md) |
 | Held | A really full disk; faults during backups, moves, `rebalance` and replacement; two-cell upgrades from both releases, also during a move; certificate renewal; statements over 85 days; settlement beyond 35 days; a damaged archive file; changes after a forced recovery; `resume` with a frozen node; clients over TLS through partitions; quote streams; rounding; the demo's buttons; a node that fails during `override-gate`; settlement on a node that lacks a new cell |
-| Confirmed, and now fixed | [The reads of two roles](bug-role-reads.md), [a half hour that is listed twice](bug-start-listed-twice.md), [a denied command that ended a subscription](bug-refused-cursor-fails-commands.md), [a removal that a recovery lost in its own cell](bug-lost-drain.md), [OpenADR limits after a trade](bug-openadr-gap-in-running-fill.md), [energy beyond a new limit price](bug-32-amended-limit-price.md), [a named quote's dear tranche](bug-named-quote-dear-tranche.md) |
+| Confirmed, and now fixed | [The reads of two roles](bug-role-reads.md), [a half hour that is listed twice](bug-start-listed-twice.md), [a denied command that ended a subscription](bug-refused-cursor-fails-commands.md), [a removal that a recovery lost in its own cell](recovery-epoch.md), [OpenADR limits after a trade](bug-openadr-gap-in-running-fill.md), [energy beyond a new limit price](bug-32-amended-limit-price.md), [a named quote's dear tranche](bug-named-quote-dear-tranche.md) |
 | Confirmed, and unchanged | `submitNext` and quote subscriptions wait out a client's partition from a leader: like queries, they are direct calls, and no promise routes those through other nodes |
 | Seen, and not traced | A cluster was unhealthy 60 s after a full restart, with 13 nodes on four cores and with nine on three. Headroom stayed idle beside a queue in 10 random states, most with a part-slot order |
 | Read first, then reproduced and fixed | [A subscription's wait at a move between two forced recoveries, and its expiry at an unrelated move](bug-now-cursor-across-move.md) |

@@ -24,7 +24,7 @@ rolls one shard back under a 10 kW limit, with and without the rule below:
 The trigger is not an operation, which a command could overtake. The upper half of the Raft term already counts recoveries,
 so the first entry of such a term starts the recovery on every replica and in replay.
 
-Quote versions jump by the market time in milliseconds, and the others [to a multiple of it](bug-second-survivor-never-trades.md). A constant jump would repeat quote versions when one backup is restored twice.
+Quote versions jump by the market time in milliseconds, and the others [to a value of the epoch](recovery-epoch.md). A constant jump would repeat quote versions when one backup is restored twice.
 
 ## What failed
 

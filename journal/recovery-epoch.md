@@ -1,0 +1,86 @@
+# One epoch for a recovery, and an operator who confirms it
+
+## Problem
+
+A restore or a forced recovery loses committed entries, and nothing in the system had the authority to say which history counts.
+Each part inferred it, and independent tests broke each inference:
+
+| Inference | Failure |
+|---|---|
+| The epoch follows the survivor's own | Two survivors got the same terms, and both led |
+| The epoch is the number of 10 s intervals since 2025 | Two commands in one interval shared it, and a slow clock let the earlier recovery win |
+| Link versions skip by market time | A second survivor with a simulated clock resumed below its peers, and still reconciled after 160 s |
+| A later epoch restarts a replica, which then probes its members | A cell that had replaced the survivor never probed it. Both sides acknowledged orders |
+| An event's time identifies it | A plain `after=N` skipped reissued events |
+| The recovered state is right | A 0 kW limit became 90 kW, a revoked token bought 10 kWh, and status and `audit` passed |
+
+No rule on the replicas can order two recoveries. Let A trade and die before B is recovered, or B before A, with the same clock readings: all
+disks are equal in both histories, and the right winner differs.
+
+## Who issues the epoch
+
+| Option | Verdict |
+|---|---|
+| The control shard | It is often the shard that is lost |
+| A number that the operator invents | Nothing stops a repeat |
+| **A counter in the cluster's directory** | Kept. That directory already holds the certificate authority. A survivor's host may lack it, hence `issue-epoch` |
+
+A replica stores a later epoch in its vote file, with the node that revealed it, before it stops. Without the stored epoch a restart
+resumes the old log. Without the node, a replica that is no member of the recovered group has nobody to ask. A complete group that
+hears nothing keeps committing, which no protocol can prevent.
+
+I expected the counter to replace the random epoch numbers and shifts of history positions too. It cannot: two restores of one backup create two
+directories, and both issue the same epoch. Cursors therefore carry a hash of the epoch and the new cluster's id, which also seeds those numbers.
+
+## The hold
+
+Keeping a market in its reconciling phase would have needed no new state. But that phase also reports an excess to the ancestors and blocks
+releases, so deratings and cancels would have waited for the operator who is sending them. The hold is a flag of its own, which moves with the market.
+
+A confirmation names each market and token with its epoch, as the operator saw them. A "confirmed epoch" in the control state was simpler, but would
+also release a cell that starts later, and a market that its source takes back later, without anybody having seen their limits.
+
+The first end-to-end test failed with 401 for the new token: two returning peers confirmed each other's old tokens before the survivor was up.
+The secret now ends in its epoch, so such a node answers 503. The command also rewrites the survivor's cached state. Otherwise the survivor
+adopted a peer's later state of the old epoch, learned of its own removal, and deleted the log that had just been recovered.
+
+An unconfirmed token gets `UNAVAILABLE` over gRPC, because the Java client ends its streams on `UNAUTHENTICATED`, also for cells that lost nothing.
+
+## Device cursors
+
+After a recovery, `after=7` from before it and `after=7` from after it are the same request.
+
+| Option | Verdict |
+|---|---|
+| Compare the event's time | It was exact only if the client sent the time, and cost a disk read for each poll |
+| Skip event sequences by the epoch | Plain sequences would stay usable. But paging, moves, statements, the audit and every client rely on sequences without gaps |
+| **Refuse a sequence without the market's epoch id** | Kept. A client that sends plain sequences must switch to cursors after its first recovery |
+
+A position in the stream of all events is refused only if it lies after the loss, since an earlier one provably skips nothing.
+
+## Logs that may be the only copy
+
+A damaged log that was at most 32 entries ahead of two current-looking peers was discarded, because that is how a stop of all nodes with
+entries in flight looks. It is also how a lagging peer and a rolled-back peer look. The group now waits for an override. The cost is an
+operator's action after two faults at once: a restart of the whole cell and a damaged file on its most advanced replica.
+
+A second quarantine deleted the first, and a retired replica was deleted although a recovery had abandoned its log. Both are now kept.
+
+## Drains
+
+Each node keeps the control state that a recovery replaces, and commits its membership again if it is later than the survivor's. The first version kept it in
+memory, and left the recovered cell alone unless a node had been removed. It is now a file, and the recovered cell follows it too. If every node that saw the
+drain has lost its disk, nothing records it.
+
+## Settlement of lost moves
+
+Each shard settles the postings that it made, so that a sum over shards is exact whenever each is read. A recovery that loses a market's stay loses those postings.
+
+| Option | Verdict |
+|---|---|
+| The destination keeps a receipt with the arriving ledger until the source's replicas have the departure | Built first. It lacked the ledger at the start of a stay that was lost whole, and a move inside the lost cell left no receipt. It needed a hash of ledger totals and its own discard protocol |
+| The shard that closes a slot settles all of it | Open slots would need a consistent read across shards, and `fleet --partition` and the audit rely on each shard's postings |
+| **The market carries its open ledger rows at each departure** | Kept. A stay's postings are the difference between two departures, on whichever shard the market now is |
+
+The rows of 16 departures are kept, for the ledger's retention. The events of a lost stay remain in the devices' histories on the destination, but
+not in the stream of all events or in `replay`.
