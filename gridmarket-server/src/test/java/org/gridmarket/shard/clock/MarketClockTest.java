@@ -41,19 +41,6 @@ class MarketClockTest {
     }
 
     @Test
-    void simulatedClockDoesNotCountTheTimeBeforeARestartAsRunning() {
-        ManualTime machineTime = new ManualTime();
-        MarketClock restarted = MarketClock.create(new ClockDefinition(true, 0, 60), machineTime);
-        machineTime.advance(5000);
-        restarted.resume();
-        machineTime.advance(1000);
-        restarted.observeStamp(3_600_000);
-        machineTime.advance(200);
-
-        assertThat(restarted.getRunningMillis()).isEqualTo(200);
-    }
-
-    @Test
     void ignoresOneSkewedPeer() {
         time.setWallMillis(NOW_MILLIS);
         receiveWallTime("b", NOW_MILLIS + HOUR_MILLIS);

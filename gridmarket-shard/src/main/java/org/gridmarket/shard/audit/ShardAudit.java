@@ -146,7 +146,7 @@ final class ShardAudit implements StoredShard.Visitor {
         if (!(operation instanceof Operation.EnrolDevices)) {
             step.operations.add(operation);
         }
-        if (operation instanceof Operation.SetLimit
+        if (operation instanceof Operation.LimitChange
                 || operation instanceof Operation.SetMargin
                 || operation instanceof Operation.SetBaseLoad
                 || operation instanceof Operation.OpenMarket) {

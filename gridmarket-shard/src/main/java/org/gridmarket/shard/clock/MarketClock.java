@@ -12,19 +12,9 @@ public sealed interface MarketClock permits UtcClock, SimulatedClock {
     /** Returns market time, or nothing until a peer has confirmed this node's clock. */
     OptionalLong findMarketMillis();
 
-    /** Like {@link #findMarketMillis}, but it follows wall clocks that are set back, so that it measures intervals meanwhile. */
-    default OptionalLong findUnclampedMillis() {
-        return findMarketMillis();
-    }
-
     /** Lets a halted clock run, and returns whether it was halted. */
     default boolean resume() {
         return false;
-    }
-
-    /** Returns the real time for which this clock is known to have run without a halt. */
-    default long getRunningMillis() {
-        return Long.MAX_VALUE;
     }
 
     /** Receives the stamp of a committed log entry. */

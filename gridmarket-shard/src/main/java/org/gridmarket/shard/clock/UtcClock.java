@@ -37,8 +37,7 @@ final class UtcClock implements MarketClock {
         return OptionalLong.of(latestMillis);
     }
 
-    @Override
-    public synchronized OptionalLong findUnclampedMillis() {
+    private OptionalLong findUnclampedMillis() {
         return offsetMillis.isEmpty()
                 ? offsetMillis
                 : OptionalLong.of(time.getMonotonicMillis() + offsetMillis.getAsLong());

@@ -9,15 +9,33 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.gridmarket.gateway.http.Json;
 
 /** Calls one node with one token, and checks each exchange against the description. Bodies use ' for ". */
-record ApiCaller(String nodeUrl, String token, ApiDescription description) {
+record ApiCaller(String nodeUrl, String token, ApiDescription description, Map<String, String> headers) {
     static final HttpClient HTTP_CLIENT = HttpClient.newHttpClient();
 
+    ApiCaller(String nodeUrl, String token, ApiDescription description) {
+        this(nodeUrl, token, description, Map.of());
+    }
+
     ApiCaller withToken(String otherToken) {
-        return new ApiCaller(nodeUrl, otherToken, description);
+        return new ApiCaller(nodeUrl, otherToken, description, headers);
+    }
+
+    ApiCaller withHeader(String name, String value) {
+        return new ApiCaller(nodeUrl, token, description, Map.of(name, value));
+    }
+
+    String getEntityTag(String target) {
+        return HTTP_CLIENT
+                .sendAsync(createRequest(target, "*/*").build(), HttpResponse.BodyHandlers.discarding())
+                .join()
+                .headers()
+                .firstValue("ETag")
+                .orElseThrow();
     }
 
     JsonNode get(String target) {
@@ -81,8 +99,9 @@ record ApiCaller(String nodeUrl, String token, ApiDescription description) {
     }
 
     private HttpRequest.Builder createRequest(String target, String mediaType) {
-        return HttpRequest.newBuilder(URI.create(nodeUrl + target))
-                .headers("Authorization", "Bearer " + token, "Accept", mediaType)
+        HttpRequest.Builder request = HttpRequest.newBuilder(URI.create(nodeUrl + target));
+        headers.forEach(request::header);
+        return request.headers("Authorization", "Bearer " + token, "Accept", mediaType)
                 .timeout(Duration.ofSeconds(60));
     }
 }

@@ -1,0 +1,240 @@
+package org.gridmarket.server.http.api;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.InputStream;
+import java.net.URI;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.gridmarket.client.ClusterFile;
+import org.gridmarket.scenario.Scenario;
+import org.gridmarket.server.launcher.InProcessCluster;
+import org.gridmarket.server.launcher.LocalCluster;
+import org.gridmarket.shard.clock.ClockDefinition;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInfo;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Repeats, overlaps and lists an operator's HTTP calls. Each test has a feeder of its own. */
+@Timeout(120)
+class OperatorApiTest {
+    private static final String SLOT = "2030-01-15T18:00:00Z";
+    private static final String NEXT_SLOT = "2030-01-15T18:30:00Z";
+
+    @AutoClose
+    private static LocalCluster cluster;
+
+    private static ApiCaller api;
+    private static ApiCaller otherNode;
+
+    private String feederId;
+    private String market;
+
+    @BeforeAll
+    static void startCluster(@TempDir Path directory) throws Exception {
+        Scenario scenario =
+                Scenario.open(Path.of(System.getProperty("gridmarket.projectDirectory"), "examples/small-network"));
+        cluster =
+                InProcessCluster.start(directory, 3, scenario, new ClockDefinition(true, scenario.getStartMillis(), 1));
+        ClusterFile file = cluster.getClusterFile();
+        try (InputStream yaml = URI.create(file.nodes().get(0).httpUrl() + "/openapi.yaml")
+                .toURL()
+                .openStream()) {
+            ApiDescription description = new ApiDescription(new String(yaml.readAllBytes(), StandardCharsets.UTF_8));
+            api = new ApiCaller(file.nodes().get(0).httpUrl(), file.operatorToken(), description);
+            otherNode = new ApiCaller(file.nodes().get(1).httpUrl(), file.operatorToken(), description);
+        }
+    }
+
+    @BeforeEach
+    void addFeeder(TestInfo test) {
+        feederId = test.getTestMethod().orElseThrow().getName();
+        market = "/v1/markets/" + feederId;
+        api.post(
+                "/v1/markets",
+                "{'marketId': '%s', 'parentId': 'north', 'importLimitKw': 100, 'exportLimitKw': 100, 'reason': 'new estate'}"
+                        .formatted(feederId));
+    }
+
+    @Test
+    void repeatWithoutAKeyDoesNotLiftALaterDerating() {
+        for (int limitKw : new int[] {90, 5, 90}) {
+            api.post(market + "/limits", "{'importLimitKw': " + limitKw + "}");
+        }
+
+        assertThat(getImportLimitKw()).isEqualTo(5);
+    }
+
+    @Test
+    void removalNamesOneLimit() {
+        api.post(market + "/limits", "{'importLimitKw': 12}");
+        String emergency = market + "/limits/"
+                + api.post(market + "/limits", "{'importLimitKw': 0}")
+                        .get("limitId")
+                        .asText();
+        assertThat(api.call(400, "POST", market + "/limits", "{'importLimitKw': 'normal'}")
+                        .toString())
+                .contains("DELETE");
+
+        api.withHeader("Idempotency-Key", "removal").call(200, "DELETE", emergency, "");
+
+        otherNode.withHeader("Idempotency-Key", "removal").call(200, "DELETE", emergency, "");
+        api.call(404, "DELETE", emergency, "");
+        assertThat(getImportLimitKw()).isEqualTo(12);
+    }
+
+    @Test
+    void repeatWithAKeyGetsTheSameIdAndRestoresNoRemovedLimit() {
+        String body = "{'importLimitKw': 150, 'aboveRating': true}";
+        api.call(400, "POST", market + "/limits", "{'importLimitKw': 150}");
+        JsonNode limitId = api.withHeader("Idempotency-Key", "winter")
+                .post(market + "/limits", body)
+                .get("limitId");
+        assertThat(getImportLimitKw()).isEqualTo(150);
+        api.call(200, "DELETE", market + "/limits/" + limitId.asText(), "");
+
+        ApiCaller repeating = otherNode.withHeader("Idempotency-Key", "winter");
+
+        assertThat(repeating.post(market + "/limits", body).get("limitId")).isEqualTo(limitId);
+        repeating.call(400, "POST", market + "/limits", body.replace("150", "160"));
+        assertThat(getImportLimitKw()).isEqualTo(100);
+    }
+
+    @Test
+    void lowerMarginNeedsTheCurrentVersion() {
+        String outdatedTag = api.getEntityTag(market);
+        api.post(market + "/margin", "{'marginKw': 10}");
+        String currentTag = api.getEntityTag(market + "/change");
+        api.post(market + "/limits", "{'importLimitKw': 50}");
+        String body = "{'marginKw': 1}";
+
+        assertThat(api.call(400, "POST", market + "/margin", body).toString()).contains("If-Match");
+        api.withHeader("If-Match", "*").call(400, "POST", market + "/margin", body);
+        for (String tag : List.of(outdatedTag, "\"999999\"", "\"other\"")) {
+            api.withHeader("If-Match", tag).call(412, "POST", market + "/margin", body);
+        }
+        assertThat(api.get(market).get("marginKw").asInt()).isEqualTo(10);
+
+        otherNode.withHeader("If-Match", currentTag).post(market + "/margin", body);
+        assertThat(api.get(market).get("marginKw").asInt()).isEqualTo(1);
+    }
+
+    @Test
+    void replacementNeedsAVersionThatCoversEveryLimit() {
+        String replacement = "{'importLimitKw': 80, 'replace': true}";
+        String outdatedTag = api.getEntityTag(market + "/limits");
+        String version = api.post(market + "/limits", "{'importLimitKw': 3}")
+                .get("requestedVersion")
+                .asText();
+
+        api.call(400, "POST", market + "/limits", replacement);
+        api.withHeader("If-Match", outdatedTag).call(412, "POST", market + "/limits", replacement);
+        assertThat(getImportLimitKw()).isEqualTo(3);
+
+        api.withHeader("If-Match", version).post(market + "/limits", replacement);
+        assertThat(getImportLimitKw()).isEqualTo(80);
+    }
+
+    @Test
+    void laterIssueWinsInEachHalfHour() {
+        String forecast = "{'issuedAt': '2030-01-15T%s:00:00Z', 'baseLoad': [%s]}";
+        api.post(market + "/base-load", forecast.formatted("12", formatLoad(SLOT, 40)));
+
+        api.call(409, "POST", market + "/base-load", forecast.formatted("11", formatLoad(SLOT, 1)));
+        JsonNode partial = api.post(
+                market + "/base-load", forecast.formatted("11", formatLoad(SLOT, 2) + ", " + formatLoad(NEXT_SLOT, 3)));
+        api.call(400, "POST", market + "/base-load", forecast.formatted("23", formatLoad(SLOT, 4)));
+        api.post(market + "/base-load", "{'baseLoad': [%s]}".formatted(formatLoad(SLOT, 5)));
+
+        assertThat(partial.get("outdatedStarts")).map(JsonNode::asText).containsExactly(SLOT);
+        JsonNode changes = api.get("/v1/changes?action=set_base_load&limit=3&marketId=" + feederId);
+        assertThat(changes.findValues("oldValue"))
+                .map(value -> value.findValuesAsText("loadKw"))
+                .containsExactly(List.of(), List.of(), List.of("40.000"));
+        assertThat(changes.findValues("newValue"))
+                .flatMap(value -> value.findValuesAsText("loadKw"))
+                .containsExactly("40.000", "3.000", "5.000");
+    }
+
+    @Test
+    void recordsCallerReasonAndValues() {
+        ApiCaller alice = api.withToken(api.post("/v1/tokens", "{'name': 'alice', 'role': 'operator'}")
+                .get("token")
+                .asText());
+        String limitId = alice.post(market + "/limits", "{'importLimitKw': 7, 'reason': 'hot joint'}")
+                .get("limitId")
+                .asText();
+        alice.post(market + "/margin", "{'marginKw': 2, 'reason': 'losses'}");
+        api.call(200, "DELETE", market + "/limits/" + limitId + "?reason=repaired", "");
+        alice.call(400, "POST", market + "/margin", "{'marginKw': 3, 'reason': '" + "x".repeat(513) + "'}");
+
+        List<JsonNode> changes = otherNode
+                .get("/v1/changes?marketId=" + feederId)
+                .get("changes")
+                .valueStream()
+                .filter(change -> !change.get("action").asText().equals("set_base_load"))
+                .toList();
+
+        assertThat(changes)
+                .map(change -> Stream.of("/action", "/caller", "/reason")
+                        .map(name -> change.at(name).asText())
+                        .collect(Collectors.joining(" ")))
+                .containsExactly(
+                        "add_market operator new estate",
+                        "add_limit alice hot joint",
+                        "set_margin alice losses",
+                        "remove_limit operator repaired");
+        assertThat(changes.get(1).findValuesAsText("importLimitKw")).containsExactly("100.000", "7.000");
+        assertThat(changes.get(2).findValuesAsText("marginKw")).containsExactly("0.000", "2.000");
+        assertThat(changes.get(3).findValuesAsText("importLimitKw")).containsExactly("7.000", "100.000");
+        assertThat(api.get("/v1/changes?action=create_token").findValuesAsText("tokenName"))
+                .contains("alice");
+    }
+
+    @Test
+    void repeatedTokenCreationReturnsItsSecretAndRevivesNothing() {
+        String body = "{'name': 'repeated', 'role': 'read_only'}";
+        String outdatedTag = api.getEntityTag("/v1/tokens");
+        JsonNode secret = api.withHeader("Idempotency-Key", "creation")
+                .post("/v1/tokens", body)
+                .get("token");
+        assertThat(otherNode
+                        .withHeader("Idempotency-Key", "creation")
+                        .post("/v1/tokens", body)
+                        .get("token"))
+                .isEqualTo(secret);
+        api.call(200, "DELETE", "/v1/tokens/repeated", "");
+
+        api.withHeader("Idempotency-Key", "creation").post("/v1/tokens", body);
+        api.withHeader("If-Match", outdatedTag).call(412, "POST", "/v1/tokens", body);
+
+        assertThat(api.get("/v1/tokens").findValuesAsText("name")).doesNotContain("repeated");
+    }
+
+    @Test
+    void aggregatorReadsNoChanges() {
+        String body = "{'name': 'trader', 'role': 'aggregator', 'deviceIdPrefixes': ['ev']}";
+        ApiCaller aggregator =
+                api.withToken(api.post("/v1/tokens", body).get("token").asText());
+
+        assertThat(List.of("/v1/changes", "/v1/limits"))
+                .map(aggregator::getStatus)
+                .containsOnly(403);
+    }
+
+    private static String formatLoad(String start, int loadKw) {
+        return "{'start': '%s', 'loadKw': %d}".formatted(start, loadKw);
+    }
+
+    private int getImportLimitKw() {
+        return api.get(market).at("/slots/1/importFlow/limitKw").asInt();
+    }
+}
