@@ -43,8 +43,9 @@ def open_request(cluster: Json, path: str, body: Json | None = None, accept: str
 
 def follow_events(cluster: Json, device_path: str, after_sequence: int) -> Iterator[Json]:
     """Yields each event once. If the stream ends, as when its node dies, it resumes after the last complete event."""
+    epoch_id = json.load(open_request(cluster, f"{device_path}/events?limit=1"))["epochId"]
     while True:
-        events_path = f"{device_path}/events?after={after_sequence}"
+        events_path = f"{device_path}/events?after={after_sequence}@{epoch_id}"
         try:
             for line in open_request(cluster, events_path, accept="text/event-stream"):
                 if line.startswith(b"data:") and line.endswith(b"\n"):

@@ -227,13 +227,15 @@ public final class Queries {
         return listDeviceEvents(deviceId, afterSequence, 0, limit);
     }
 
-    /** Also fails as {@code EXPIRED} if event {@code afterSequence} does not have the time {@code afterTimeMillis}, as after a restore. */
-    public CompletableFuture<EventPage> listDeviceEvents(
-            String deviceId, long afterSequence, long afterTimeMillis, int limit) {
+    /**
+     * Continues from a page with {@code epochId}. Once a restore or a forced recovery has affected the device, a positive {@code afterSequence}
+     * without that recovery's id fails as {@code EXPIRED}.
+     */
+    public CompletableFuture<EventPage> listDeviceEvents(String deviceId, long afterSequence, long epochId, int limit) {
         ListDeviceEventsRequest.Builder request = ListDeviceEventsRequest.newBuilder()
                 .setDeviceId(deviceId)
                 .setAfterSequence(afterSequence)
-                .setAfterTimeMillis(afterTimeMillis)
+                .setEpochId(epochId)
                 .setLimit(limit);
         return callDevice(
                         deviceId,
@@ -242,7 +244,8 @@ public final class Queries {
                 .thenApply(page -> new EventPage(
                         DecodedEvent.decodeBatch(page.getEvents()),
                         page.getLastSequence(),
-                        page.getExpiredBeforeMillis()));
+                        page.getExpiredBeforeMillis(),
+                        page.getEpochId()));
     }
 
     /** Lists the devices of a home, or none if the home is unknown. It asks every shard. */

@@ -5,7 +5,6 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
-import org.gridmarket.core.Hashing;
 import org.gridmarket.core.config.MemoryPressure;
 import org.gridmarket.core.market.MarketShard;
 import org.gridmarket.core.order.DeviceEvent;
@@ -100,7 +99,7 @@ public final class EntryApplier {
             if (startsRecovery) {
                 recoveryCount = ReplicaDirectories.countRecoveries(term);
                 // The epoch must also cover the events of the slots that advanceClock closes.
-                output.startEpoch(Hashing.combine(entry.getMarketMillis(), entry.getMonotonicMillis()));
+                output.startEpoch(entry.getRecoveryPlan().getEpochId());
                 handoff.applyRecoveryPlan(entry.getRecoveryPlan(), recoveryCount);
             }
 

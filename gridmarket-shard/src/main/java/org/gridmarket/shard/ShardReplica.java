@@ -133,7 +133,6 @@ public final class ShardReplica {
                 ? NodeResponse.getDefaultInstance()
                 : currentState.query(view -> NodeResponse.newBuilder()
                         .addAllMarketCopies(view.handoff().listCopies())
-                        .setLastKnownMoveId(view.handoff().getLastKnownMoveId())
                         .build());
     }
 

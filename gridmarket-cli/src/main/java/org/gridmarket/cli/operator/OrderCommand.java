@@ -153,8 +153,9 @@ public final class OrderCommand {
             // Each later command has an event of its own, so the backward search can skip as many events.
             long laterCommandCount = device.path("nextSequence").asLong() - 1 - commandSequence;
             long eventSequence = device.path("lastEventSequence").asLong() - laterCommandCount;
+            long epochId = api.get(path + "?limit=1").path("epochId").asLong();
             while (laterCommandCount >= 0 && eventSequence > 0) {
-                String query = ApiClient.formatQuery(Map.of("after", eventSequence - 1, "limit", 1));
+                String query = ApiClient.formatQuery(Map.of("after", (eventSequence - 1) + "@" + epochId, "limit", 1));
                 JsonNode event = api.get(path + query).path("events").path(0);
                 laterCommandCount = event.path("commandSequence").asLong(commandSequence + 1) - commandSequence;
                 if (laterCommandCount == 0) {

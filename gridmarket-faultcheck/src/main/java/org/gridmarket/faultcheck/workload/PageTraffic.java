@@ -1,5 +1,7 @@
 package org.gridmarket.faultcheck.workload;
 
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import org.gridmarket.client.ClientException;
 import org.gridmarket.client.EventPage;
@@ -10,8 +12,12 @@ import org.gridmarket.protocol.WireLimits;
 import org.jspecify.annotations.Nullable;
 
 /** Reads pages of devices' events, and records each claim that events have expired. */
-record PageTraffic(GridClient client, Recorder recorder) {
+record PageTraffic(GridClient client, Recorder recorder, Map<String, Long> epochIdsByDeviceId) {
     private static final int PAGE_LENGTH = 20;
+
+    PageTraffic(GridClient client, Recorder recorder) {
+        this(client, recorder, new ConcurrentHashMap<>());
+    }
 
     void readPage(String deviceId, long afterSequence) throws InterruptedException, ExecutionException {
         Observation.PageRequested request = new Observation.PageRequested(deviceId, afterSequence);
@@ -47,12 +53,22 @@ record PageTraffic(GridClient client, Recorder recorder) {
     /** Returns null if the page's first event has expired. */
     private @Nullable EventPage findPage(String deviceId, long afterSequence, int limit)
             throws InterruptedException, ExecutionException {
+        long epochId = epochIdsByDeviceId.getOrDefault(deviceId, 0L);
         try {
             return client.getQueries()
-                    .listDeviceEvents(deviceId, afterSequence, limit)
+                    .listDeviceEvents(deviceId, afterSequence, epochId, limit)
                     .get();
         } catch (ExecutionException e) {
             if (e.getCause() instanceof ClientException cause && cause.getKind() == ClientException.Kind.EXPIRED) {
+                long newEpochId = client.getQueries()
+                        .listDeviceEvents(deviceId, EventPage.OLDEST_RETAINED, 1)
+                        .get()
+                        .epochId();
+                if (newEpochId != epochId) {
+                    // The recoveries during the workload lose no event, so the sequence is still valid.
+                    epochIdsByDeviceId.put(deviceId, newEpochId);
+                    return findPage(deviceId, afterSequence, limit);
+                }
                 recordExpiry(deviceId, afterSequence + 1);
                 return null;
             }

@@ -190,7 +190,7 @@ class HistoryCheckerTest {
     @Test
     void acceptsConcurrentReadAndFindsStaleOne() {
         Observation.PageRequested request = new Observation.PageRequested("a-device", 0);
-        Observation emptyPage = new Observation.PageReceived(request, new EventPage(List.of(), 0, 0));
+        Observation emptyPage = new Observation.PageReceived(request, new EventPage(List.of(), 0, 0, 0));
 
         assertThat(checkHistory(request, createDelivery("a", 1, 10), emptyPage)).isEmpty();
         assertThat(checkHistory(request, emptyPage)).containsExactly(Promise.LINEARIZABLE_READS);

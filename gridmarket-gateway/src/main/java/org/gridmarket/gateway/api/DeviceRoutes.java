@@ -22,10 +22,13 @@ final class DeviceRoutes {
 
     private DeviceRoutes() {}
 
-    private record EventPageJson(List<EventJson> events, long lastSequence, String cursor) {
+    private record EventPageJson(List<EventJson> events, long lastSequence, long epochId, String cursor) {
         static EventPageJson of(EventPage page, EventCursor cursor) {
             return new EventPageJson(
-                    page.events().stream().map(EventJson::of).toList(), page.lastSequence(), cursor.toString());
+                    page.events().stream().map(EventJson::of).toList(),
+                    page.lastSequence(),
+                    page.epochId(),
+                    cursor.toString());
         }
     }
 

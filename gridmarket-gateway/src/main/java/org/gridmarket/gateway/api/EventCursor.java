@@ -1,5 +1,6 @@
 package org.gridmarket.gateway.api;
 
+import com.google.common.collect.Iterables;
 import java.util.concurrent.CompletableFuture;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -10,19 +11,15 @@ import org.gridmarket.gateway.http.Field;
 import org.gridmarket.gateway.http.HttpException;
 
 /**
- * The last event that a client has of a device. A restore issues sequences again, and {@code timeMillis} distinguishes the
+ * The last event that a client has of a device. A recovery issues sequences again, and {@code epochId} distinguishes the
  * new event from the lost one. It is 0 if the client gave a sequence alone.
  */
-record EventCursor(long sequence, long timeMillis) {
+record EventCursor(long sequence, long epochId) {
     private static final Pattern FORMAT = Pattern.compile("([0-9]{1,18})@([0-9]{1,18})");
 
-    static EventCursor of(DeviceEvent event) {
-        return new EventCursor(event.getSequence(), event.getTimeMillis());
-    }
-
-    /** Reads {@code SEQUENCE} or {@code SEQUENCE@MILLIS}. An absent field selects the oldest retained event. */
+    /** Reads {@code SEQUENCE} or {@code SEQUENCE@EPOCH_ID}. An absent field selects the oldest retained event. */
     static EventCursor read(Field field) {
-        if (!hasTime(field)) {
+        if (!hasEpochId(field)) {
             return new EventCursor(field.asLongOrElse(0, Long.MAX_VALUE, EventPage.OLDEST_RETAINED), 0);
         }
         Matcher matcher = FORMAT.matcher(field.asText());
@@ -32,12 +29,12 @@ record EventCursor(long sequence, long timeMillis) {
         return new EventCursor(Long.parseLong(matcher.group(1)), Long.parseLong(matcher.group(2)));
     }
 
-    static boolean hasTime(Field field) {
+    static boolean hasEpochId(Field field) {
         return field.isPresent() && field.asText().contains("@");
     }
 
     CompletableFuture<EventPage> readPage(Queries queries, String deviceId, int limit) {
-        return queries.listDeviceEvents(deviceId, sequence, timeMillis, limit).thenApply(page -> {
+        return queries.listDeviceEvents(deviceId, sequence, epochId, limit).thenApply(page -> {
             if (sequence > page.lastSequence()) {
                 throw HttpException.expired("device '" + deviceId + "' has no event " + sequence
                         + "; a restore or a forced recovery may have lost it");
@@ -45,19 +42,22 @@ record EventCursor(long sequence, long timeMillis) {
             return new EventPage(
                     new ChangeBudget().takeEvents(page.events(), DeviceEvent::getChangeCount),
                     page.lastSequence(),
-                    page.expiredBeforeMillis());
+                    page.expiredBeforeMillis(),
+                    page.epochId());
         });
     }
 
     /** Returns the cursor after {@code page}, which was read from this one. */
     EventCursor advancePast(EventPage page) {
-        return page.events().isEmpty()
-                ? new EventCursor(page.lastSequence(), timeMillis)
-                : of(page.events().get(page.events().size() - 1));
+        return new EventCursor(
+                page.events().isEmpty()
+                        ? page.lastSequence()
+                        : Iterables.getLast(page.events()).getSequence(),
+                page.epochId());
     }
 
     @Override
     public String toString() {
-        return sequence + "@" + timeMillis;
+        return sequence + "@" + epochId;
     }
 }

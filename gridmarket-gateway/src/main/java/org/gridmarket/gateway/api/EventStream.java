@@ -34,7 +34,7 @@ final class EventStream implements Response.StreamedBody {
     private EventStream(Queries queries, String deviceId, Field after) {
         this.queries = queries;
         this.deviceId = deviceId;
-        this.hasCursorIds = EventCursor.hasTime(after);
+        this.hasCursorIds = EventCursor.hasEpochId(after);
         this.cursor = EventCursor.read(after);
     }
 
@@ -67,15 +67,12 @@ final class EventStream implements Response.StreamedBody {
                 : CompletableFuture.failedFuture(failure));
     }
 
-    /** An idle poll omits the time of the cursor, because checking it reads the disk. */
     private CompletableFuture<String> pollEvents(Executor worker, long idleMillis) {
-        return new EventCursor(cursor.sequence(), 0)
-                .readPage(queries, deviceId, 1)
+        return cursor.readPage(queries, deviceId, PAGE_SIZE)
                 .thenComposeAsync(
                         page -> {
                             if (!page.events().isEmpty()) {
-                                return cursor.readPage(queries, deviceId, PAGE_SIZE)
-                                        .thenApplyAsync(this::consumePage, worker);
+                                return CompletableFuture.completedFuture(consumePage(page));
                             }
                             return idleMillis < HEARTBEAT_INTERVAL_MILLIS
                                     ? schedulePoll(worker, idleMillis)
@@ -94,8 +91,8 @@ final class EventStream implements Response.StreamedBody {
     private String consumePage(EventPage page) {
         StringBuilder text = new StringBuilder();
         for (DeviceEvent event : page.events()) {
-            cursor = EventCursor.of(event);
-            String id = hasCursorIds ? cursor.toString() : Long.toString(cursor.sequence());
+            cursor = new EventCursor(event.getSequence(), page.epochId());
+            String id = hasCursorIds || page.epochId() != 0 ? cursor.toString() : Long.toString(cursor.sequence());
             text.append("id: " + id + "\ndata: " + Json.encode(EventJson.of(event)) + "\n\n");
         }
         return text.toString();

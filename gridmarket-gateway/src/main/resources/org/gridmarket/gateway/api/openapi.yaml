@@ -65,7 +65,7 @@ paths:
       parameters:
         - name: after
           in: query
-          description: An event sequence, or the cursor of a page. Default 0.
+          description: The cursor of a page, or an event sequence if no recovery has affected the device. Default 0.
           schema: {type: string}
         - name: limit
           in: query
@@ -707,11 +707,12 @@ components:
         amountGbp: {type: number}
     EventPage:
       type: object
-      required: [events, lastSequence, cursor]
+      required: [events, lastSequence, epochId, cursor]
       properties:
         events: {type: array, items: {$ref: "#/components/schemas/Event"}}
         lastSequence: {type: integer, format: int64, description: "The device's newest event."}
-        cursor: {type: string, description: "The value of after for the next page. It gets 410 if a restore lost its event."}
+        epochId: {type: integer, format: int64, description: "Identifies the last recovery that affected the device, or is 0."}
+        cursor: {type: string, description: "SEQUENCE@EPOCH_ID, the value of after for the next page. It gets 410 after a later recovery."}
     BatchCommand:
       required: [deviceId, sequence, action, orderId]
       properties:

@@ -11,7 +11,6 @@ import org.gridmarket.client.EventPage;
 import org.gridmarket.core.Limits;
 import org.gridmarket.core.market.ShardQueries;
 import org.gridmarket.core.view.DeviceDetail;
-import org.gridmarket.protocol.DecodedEvent;
 import org.gridmarket.protocol.WireLimits;
 import org.gridmarket.protocol.access.Caller;
 import org.gridmarket.protocol.access.CallerCounter;
@@ -30,7 +29,6 @@ import org.gridmarket.shard.ShardReplica;
 import org.gridmarket.shard.ShardState;
 import org.gridmarket.shard.ShardView;
 import org.gridmarket.shard.history.DeviceHistory;
-import org.gridmarket.shard.history.ExpiredEventsException;
 import org.gridmarket.shard.rpc.Statuses;
 
 /** The calls of the order path. */
@@ -101,17 +99,17 @@ final class TradingService extends TradingServiceGrpc.TradingServiceImplBase {
         long afterSequence = Limits.checkRange(
                 "after sequence", request.getAfterSequence(), EventPage.OLDEST_RETAINED, Long.MAX_VALUE);
         long limit = Limits.checkRange("limit", request.getLimit(), 0, Integer.MAX_VALUE);
-        DeviceDetail device = Statuses.requireFound(
-                state.query(view -> view.queries().findDevice(deviceId)), "device '" + deviceId + "'");
-        ListDeviceEventsResponse.Builder response =
-                ListDeviceEventsResponse.newBuilder().setLastSequence(device.lastEventSequence());
+        ListDeviceEventsResponse.Builder response = ListDeviceEventsResponse.newBuilder();
+        DeviceDetail device = state.query(view -> {
+            DeviceDetail found = Statuses.requireFound(
+                    view.queries().findDeviceWithoutOrders(deviceId), "device '" + deviceId + "'");
+            response.setEpochId(
+                    view.handoff().getHistories().getEpochId(found.device().feederId()));
+            return found;
+        });
+        response.setLastSequence(device.lastEventSequence());
+        checkCursor(request, response);
         DeviceHistory history = state.getDeviceHistory();
-        if (isCursorLost(request, device, history)) {
-            throw Status.OUT_OF_RANGE
-                    .withDescription("device '" + deviceId + "' does not have event " + afterSequence
-                            + " of the cursor; a restore or a forced recovery may have lost it")
-                    .asRuntimeException();
-        }
         if (afterSequence == EventPage.OLDEST_RETAINED) {
             long expiredBeforeMillis = state.readExpiredBeforeMillis();
             afterSequence = expiredBeforeMillis == 0
@@ -129,21 +127,19 @@ final class TradingService extends TradingServiceGrpc.TradingServiceImplBase {
         return response.build();
     }
 
-    private static boolean isCursorLost(ListDeviceEventsRequest request, DeviceDetail device, DeviceHistory history)
-            throws IOException {
+    private static void checkCursor(ListDeviceEventsRequest request, ListDeviceEventsResponse.Builder page) {
         long sequence = request.getAfterSequence();
-        if (sequence <= 0 || request.getAfterTimeMillis() == 0) {
-            return false;
+        String problem = null;
+        if (sequence > 0 && page.getEpochId() != 0 && page.getEpochId() != request.getEpochId()) {
+            problem = "a restore or a forced recovery may have issued event " + sequence + " of device '"
+                    + request.getDeviceId()
+                    + "' again; read its events from the start, and continue from each page's cursor, which has epoch id "
+                    + page.getEpochId();
+        } else if (sequence > page.getLastSequence() && request.getEpochId() != 0) {
+            problem = "device '" + request.getDeviceId() + "' does not have event " + sequence + " of the cursor";
         }
-        if (sequence > device.lastEventSequence()) {
-            return true;
-        }
-        try {
-            var batch = history.listEvents(request.getDeviceId(), device.lastPosition(), sequence, sequence);
-            return DecodedEvent.decodeBatch(batch).get(0).getTimeMillis() != request.getAfterTimeMillis();
-        } catch (ExpiredEventsException expired) {
-            // The cursor of a device that was idle for the whole retention is valid, but cannot be checked.
-            return false;
+        if (problem != null) {
+            throw Status.OUT_OF_RANGE.withDescription(problem).asRuntimeException();
         }
     }
 

@@ -10,12 +10,12 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.gridmarket.control.ControlView;
-import org.gridmarket.protocol.control.ImportReceipt;
+import org.gridmarket.protocol.control.LostStay;
 import org.gridmarket.protocol.control.MarketAssignment;
 import org.gridmarket.protocol.control.MarketCopy;
 import org.gridmarket.protocol.control.NodeResponse;
 import org.gridmarket.protocol.v1.log.RecoveryPlan;
-import org.gridmarket.shard.handoff.ImportReceipts;
+import org.gridmarket.shard.handoff.MarketHistories;
 
 /** The markets of all shards, as their leaders listed them while the placement was that of {@code view}. */
 final class MarketCensus {
@@ -77,10 +77,9 @@ final class MarketCensus {
     }
 
     RecoveryPlan planRecovery(int shardId) {
-        RecoveryPlan.Builder plan = RecoveryPlan.newBuilder().addAllImportReceipts(listReceipts());
-        Set<String> departedIds = plan.getImportReceiptsList().stream()
-                .map(receipt -> receipt.getArrival().getMarketId())
-                .collect(Collectors.toSet());
+        RecoveryPlan.Builder plan = RecoveryPlan.newBuilder().addAllLostStays(listLostStays());
+        Set<String> departedIds =
+                plan.getLostStaysList().stream().map(LostStay::getMarketId).collect(Collectors.toSet());
         copiesByMarketId.asMap().forEach((marketId, copies) -> {
             ShardCopy newest = findNewest(marketId);
             long moveId = newest.copy().getMoveId();
@@ -93,8 +92,7 @@ final class MarketCensus {
                     && !newest.copy().getRetained()
                     && newest.copy().getSourceShardId() == shardId;
             if (isOutdated || hasLeft || departedIds.contains(marketId)) {
-                plan.putNewestCopies(marketId, newest.copy())
-                        .addLostDeparturesBuilder()
+                plan.addLostDeparturesBuilder()
                         .setId(moveId)
                         .addMarketIds(marketId)
                         .setSourceShardId(shardId)
@@ -110,23 +108,12 @@ final class MarketCensus {
         return plan.build();
     }
 
-    private List<ImportReceipt> listReceipts() {
-        return ImportReceipts.limitSize(responsesByShardId.values().stream()
-                .flatMap(response -> response.getImportReceiptsList().stream())
-                .sorted(Comparator.comparingLong(receipt -> receipt.getArrival().getMoveId()))
-                .map(this::includeEventsOfCell)
+    /** Only a market's newest copy has its whole history. */
+    private List<LostStay> listLostStays() {
+        return MarketHistories.limitSize(responsesByShardId.entrySet().stream()
+                .flatMap(entry -> entry.getValue().getLostStaysList().stream()
+                        .filter(stay -> findNewest(stay.getMarketId()).shardId() == entry.getKey()))
                 .toList());
-    }
-
-    /** A move within the recovered cell leaves no receipt, so the market's events and postings before that move may be lost as well. */
-    private ImportReceipt includeEventsOfCell(ImportReceipt receipt) {
-        ImportReceipt.Builder result = receipt.toBuilder();
-        if (!Collections.disjoint(
-                view.getReplicaNodeIds(receipt.getArrival().getSourceShardId()),
-                view.getReplicaNodeIds(receipt.getPreviousArrival().getSourceShardId()))) {
-            result.getPreviousArrivalBuilder().clearArrivalEventCount().clearArrivalLedgerHash();
-        }
-        return result.build();
     }
 
     private boolean isLost(String marketId) {

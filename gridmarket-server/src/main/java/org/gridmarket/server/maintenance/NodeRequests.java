@@ -114,8 +114,7 @@ public final class NodeRequests implements AutoCloseable {
                         .getLog()
                         .requestReadBarrier()
                         .thenApplyAsync(
-                                index -> RecoveryCensus.describeMarkets(leader, request.getReceiptSelection()),
-                                executor);
+                                index -> RecoveryCensus.describeMarkets(leader, request.getStaySelection()), executor);
             }
             case CONFIRM_RECOVERY_SHARD_ID -> {
                 return RecoveryConfirmer.confirmMarkets(

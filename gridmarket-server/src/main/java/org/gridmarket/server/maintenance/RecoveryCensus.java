@@ -21,16 +21,16 @@ import org.gridmarket.control.ControlProposer;
 import org.gridmarket.control.ControlView;
 import org.gridmarket.control.MarketDefinitions;
 import org.gridmarket.control.MembershipChanges;
+import org.gridmarket.core.Hashing;
 import org.gridmarket.core.market.Operation;
 import org.gridmarket.core.network.NetworkNode;
 import org.gridmarket.protocol.OperationCodec;
-import org.gridmarket.protocol.control.ImportReceipt;
 import org.gridmarket.protocol.control.MarketAssignment;
 import org.gridmarket.protocol.control.MarketCopy;
 import org.gridmarket.protocol.control.MarketDefinition;
 import org.gridmarket.protocol.control.NodeRequest;
 import org.gridmarket.protocol.control.NodeResponse;
-import org.gridmarket.protocol.control.ReceiptSelection;
+import org.gridmarket.protocol.control.StaySelection;
 import org.gridmarket.protocol.v1.ApplyOperationsResponse;
 import org.gridmarket.protocol.v1.log.HandoffProgress;
 import org.gridmarket.protocol.v1.log.HandoffStep;
@@ -52,6 +52,7 @@ import org.slf4j.LoggerFactory;
 public final class RecoveryCensus implements AutoCloseable {
 
     private static final Logger LOGGER = LoggerFactory.getLogger(RecoveryCensus.class);
+    private static final int EPOCH_ID_BITS = 52;
     private static final long INTERVAL_MILLIS = 1000;
     private static final long REQUEST_TIMEOUT_SECONDS = 3;
 
@@ -71,22 +72,21 @@ public final class RecoveryCensus implements AutoCloseable {
                 TimeUnit.MILLISECONDS);
     }
 
-    static NodeResponse describeMarkets(ShardLeader leader, ReceiptSelection selection) {
+    static NodeResponse describeMarkets(ShardLeader leader, StaySelection selection) {
         NodeResponse.Builder response = NodeResponse.newBuilder()
                 .setRecoveryPending(leader.isRecoveryPending())
-                .setEpoch(RecoveryEpochs.getEpoch(leader.getTerm()))
-                .putAllUnconfirmedEpochs(
-                        leader.getState().query(view -> view.queries().getUnconfirmedEpochs()))
-                .addAllImportReceipts(leader.getState()
-                        .query(view -> view.handoff().getReceipts().selectReceipts(selection, view.queries())))
-                .addAllMarketCopies(
-                        leader.getState().query(view -> view.handoff().listCopies()));
-        for (NetworkNode node : leader.getState().query(view -> view.queries().listOpenNodes())) {
-            response.addMarketsBuilder()
-                    .setMarket(MarketDefinitions.fromNode(node, 0))
-                    .setShardId(leader.getReplica().getShardId());
-        }
-        return response.build();
+                .setEpoch(RecoveryEpochs.getEpoch(leader.getTerm()));
+        return leader.getState().query(view -> {
+            for (NetworkNode node : view.queries().listOpenNodes()) {
+                response.addMarketsBuilder()
+                        .setMarket(MarketDefinitions.fromNode(node, 0))
+                        .setShardId(leader.getReplica().getShardId());
+            }
+            return response.putAllUnconfirmedEpochs(view.queries().getUnconfirmedEpochs())
+                    .addAllLostStays(view.handoff().selectStays(selection))
+                    .addAllMarketCopies(view.handoff().listCopies())
+                    .build();
+        });
     }
 
     @Override
@@ -134,15 +134,25 @@ public final class RecoveryCensus implements AutoCloseable {
                             && moveId <= lastKnownMoveId
                             && moveIdsByMarketId.getOrDefault(market.getMarket().getId(), moveId) == moveId;
                 });
-        ReceiptSelection selection =
+        StaySelection selection =
                 leader.getState().query(shard -> shard.handoff().selectLostDepartures(shardId));
-        return isCurrent
+        RecoveryPlan plan = isCurrent
                 ? RecoveryPlan.getDefaultInstance()
                 : takeCensus(selection).planRecovery(shardId);
+        return plan.toBuilder()
+                .setEpochId(computeEpochId(view, RecoveryEpochs.getEpoch(leader.getTerm())))
+                .build();
+    }
+
+    /** Returns a positive number that a JSON client reads exactly. */
+    private static long computeEpochId(ControlView view, int epoch) {
+        return (Hashing.combine(Hashing.hashText(view.getState().getClusterId()), epoch)
+                        >>> (Long.SIZE - EPOCH_ID_BITS))
+                + 1;
     }
 
     /**
-     * Returns the packages and receipts that no replica of the other shard can need again. As reinstated, it lists the packages of
+     * Returns the packages that no replica of the other shard can need again. As reinstated, it lists the packages of
      * the markets that none of those replicas reports.
      */
     private RetainedCopyChange compareWithReplicas(ShardLeader leader) {
@@ -173,17 +183,6 @@ public final class RecoveryCensus implements AutoCloseable {
             }
         }
 
-        for (ImportReceipt receipt :
-                leader.getState().query(shard -> shard.handoff().getReceipts().listReceipts())) {
-            MarketCopy arrival = receipt.getArrival();
-            long knownMoveId = reports.apply(arrival.getSourceShardId()).stream()
-                    .mapToLong(NodeResponse::getLastKnownMoveId)
-                    .min()
-                    .orElse(0);
-            if (knownMoveId >= arrival.getMoveId()) {
-                change.addDiscardedReceipts(arrival);
-            }
-        }
         return change.build();
     }
 
@@ -209,6 +208,7 @@ public final class RecoveryCensus implements AutoCloseable {
                         RetainedCopyChange.newBuilder()
                                 .addAllReinstated(lost)
                                 .setEpoch(census.getLatestEpoch())
+                                .setEpochId(computeEpochId(census.getView(), census.getLatestEpoch()))
                                 .build());
             }
         }
@@ -250,7 +250,7 @@ public final class RecoveryCensus implements AutoCloseable {
 
     /** Returns the markets of all shards, after correcting any that the control state lacks or misplaces. */
     private MarketCensus collectMarkets() throws InterruptedException, ExecutionException {
-        MarketCensus census = takeCensus(ReceiptSelection.getDefaultInstance());
+        MarketCensus census = takeCensus(StaySelection.getDefaultInstance());
         if (census.hasPendingRecovery()) {
             throw new IllegalStateException("another shard has not begun its recovery");
         }
@@ -261,7 +261,7 @@ public final class RecoveryCensus implements AutoCloseable {
         return census;
     }
 
-    private MarketCensus takeCensus(ReceiptSelection selection) throws InterruptedException, ExecutionException {
+    private MarketCensus takeCensus(StaySelection selection) throws InterruptedException, ExecutionException {
         ControlView view = proposer.readLatestView();
         Map<Integer, NodeResponse> responses = Futures.gather(
                         view.listStartedShardIds(),
@@ -269,7 +269,7 @@ public final class RecoveryCensus implements AutoCloseable {
                                 view.getReplicaNodeIds(shardId),
                                 NodeRequest.newBuilder()
                                         .setListMarketsShardId(shardId)
-                                        .setReceiptSelection(selection)
+                                        .setStaySelection(selection)
                                         .build()))
                 .get();
         if (!proposer.readLatestView()

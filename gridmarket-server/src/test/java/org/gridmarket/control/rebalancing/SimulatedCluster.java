@@ -28,8 +28,8 @@ import org.gridmarket.protocol.control.ControlState;
 import org.gridmarket.protocol.control.Load;
 import org.gridmarket.protocol.control.MarketAssignment;
 import org.gridmarket.protocol.control.MarketCopy;
-import org.gridmarket.protocol.control.ReceiptSelection;
 import org.gridmarket.protocol.control.StartMoveRequest;
+import org.gridmarket.protocol.control.StaySelection;
 import org.gridmarket.protocol.v1.ApplyOperationsResponse;
 import org.gridmarket.protocol.v1.DeviceStatement;
 import org.gridmarket.protocol.v1.MarketMove;
@@ -159,13 +159,11 @@ final class SimulatedCluster implements MoveDriver.Cluster, AutoCloseable {
         shards.set(0, survivor).close();
         entries.forEach(entry -> survivor.applyEntry(entry.toBuilder()));
 
-        ReceiptSelection selection = getState(1).query(view -> view.handoff().selectLostDepartures(1));
+        StaySelection selection = getState(1).query(view -> view.handoff().selectLostDepartures(1));
         RecoveryPlan.Builder plan = RecoveryPlan.newBuilder()
-                .addAllImportReceipts(getState(2)
-                        .query(view -> view.handoff().getReceipts().selectReceipts(selection, view.queries())));
+                .addAllLostStays(getState(2).query(view -> view.handoff().selectStays(selection)));
         for (MarketCopy copy : getState(2).query(view -> view.handoff().listCopies())) {
-            plan.putNewestCopies(copy.getMarketId(), copy)
-                    .addLostDeparturesBuilder()
+            plan.addLostDeparturesBuilder()
                     .setId(copy.getMoveId())
                     .addMarketIds(copy.getMarketId())
                     .setSourceShardId(1)

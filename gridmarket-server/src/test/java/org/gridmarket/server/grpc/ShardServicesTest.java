@@ -136,7 +136,7 @@ class ShardServicesTest {
                                 .setShardId(FAR_SHARD)
                                 .setDeviceId("far-1")
                                 .setAfterSequence(1501)
-                                .setAfterTimeMillis(1)
+                                .setEpochId(1)
                                 .build()));
         assertThat(client.submit(commands).getUndecidedList())
                 .extracting(repeat ->

@@ -1,7 +1,6 @@
 package org.gridmarket.server.launcher;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.gridmarket.shard.ShardCluster.awaitCondition;
 
@@ -24,14 +23,12 @@ import org.gridmarket.client.GridClient;
 import org.gridmarket.client.RoutingTable;
 import org.gridmarket.control.ControlView;
 import org.gridmarket.control.rebalancing.MarketMover;
-import org.gridmarket.core.fixture.ExpectedFailure;
 import org.gridmarket.core.settlement.Money;
 import org.gridmarket.core.settlement.SettlementRow;
 import org.gridmarket.protocol.control.DeviceSearch;
 import org.gridmarket.protocol.control.MarketCopy;
 import org.gridmarket.protocol.control.NodeRequest;
 import org.gridmarket.protocol.control.NodeResponse;
-import org.gridmarket.protocol.control.ReceiptSelection;
 import org.gridmarket.protocol.control.ReplicaReport;
 import org.gridmarket.shard.audit.Audit;
 import org.gridmarket.shard.audit.Replay;
@@ -130,7 +127,7 @@ class LostMoveTest {
 
     @ParameterizedTest
     @CsvSource({"4", "4 2", "3 4"})
-    void settlementThatLacksATradeIsRefused(String laterShardIds) throws Exception {
+    void tradeThatWasLostWithAnArrivalAndADepartureIsSettled(String laterShardIds) throws Exception {
         moveMarkets(List.of(FEEDER_ID), 6);
         stopSurvivor();
         moveMarkets(List.of(FEEDER_ID), 1);
@@ -138,10 +135,33 @@ class LostMoveTest {
         for (String shardId : Splitter.on(' ').split(laterShardIds)) {
             moveMarkets(List.of(FEEDER_ID), Integer.parseInt(shardId));
         }
+        List<SettlementRow> expectedRows = listSettlement();
 
         recoverCell();
 
         awaitRepair();
+        assertThat(listSettlement()).isNotEmpty().isEqualTo(expectedRows);
+        cluster.awaitHealthy();
+        cluster.close();
+        assertThat(Replay.writeResults(directory, directory.resolve("replayed")).settlementGaps())
+                .isEmpty();
+    }
+
+    @Test
+    void settlementThatLacksATradeIsRefused() throws Exception {
+        moveMarkets(List.of(FEEDER_ID), 1);
+        stopSurvivor();
+        placeOrder("missed");
+        // Only the last 16 departures keep their rows.
+        for (int count = 0; count <= 16; count++) {
+            moveMarkets(List.of(FEEDER_ID), 4 + count % 2);
+        }
+
+        recoverCell();
+
+        awaitCondition()
+                .ignoreExceptions()
+                .until(() -> client.getQueries().getShard(1).join().marketIds(), ids -> !ids.contains(FEEDER_ID));
         long startMillis = TestClusters.CLOCK.startMillis();
         assertThatThrownBy(this::listSettlement).hasMessageContaining("is incomplete");
         assertThatThrownBy(() ->
@@ -155,14 +175,6 @@ class LostMoveTest {
         cluster.close();
         assertThat(Replay.writeResults(directory, directory.resolve("replayed")).settlementGaps())
                 .isNotEmpty();
-    }
-
-    @Test
-    @ExpectedFailure("no shard still has the ledger with which the market entered the recovered shard")
-    void tradeThatWasLostWithAnArrivalAndADepartureIsSettled() throws Exception {
-        loseTradeAndDeparture(6);
-
-        assertThatCode(this::listSettlement).doesNotThrowAnyException();
     }
 
     @Test
@@ -188,18 +200,6 @@ class LostMoveTest {
         cluster.awaitHealthy();
         cluster.close();
         assertThat(Audit.checkCluster(directory).violations().listExamples()).isEmpty();
-    }
-
-    @Test
-    void destinationDiscardsTheReceiptOnceEveryReplicaOfTheSourceHasTheDeparture() throws Exception {
-        moveMarkets(List.of(FEEDER_ID), 1);
-        stopSurvivor();
-        moveMarkets(List.of(FEEDER_ID), 4);
-        assertThat(countReceipts()).isOne();
-
-        cluster.startNode("node-1");
-
-        awaitCondition().until(() -> countReceipts() == 0);
     }
 
     @Test
@@ -238,13 +238,6 @@ class LostMoveTest {
         return callFourthLeader(NodeRequest.newBuilder()
                         .setFindDevices(DeviceSearch.newBuilder().setShardId(4).addDeviceIds("ev-1")))
                 .getUnsettled();
-    }
-
-    private int countReceipts() {
-        return callFourthLeader(NodeRequest.newBuilder()
-                        .setListMarketsShardId(4)
-                        .setReceiptSelection(ReceiptSelection.newBuilder().setSourceShardId(1)))
-                .getImportReceiptsCount();
     }
 
     /** Tries the replicas of shard 4 in turn, since only its leader answers. */

@@ -6,7 +6,6 @@ import static org.gridmarket.shard.ShardCluster.awaitCondition;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.math.BigDecimal;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -35,6 +34,13 @@ record ReleasedResponses(JsonNode responsesByTarget, Api api) {
         if (target.endsWith("/statement")) {
             updateStatement((ObjectNode) expected, actual);
         } else if (target.endsWith("/events")) {
+            if (expected.has("cursor") && actual.get("epochId").asLong() == 0) {
+                assertThat(api.getJson(target + "?after="
+                                        + expected.get("cursor").asText())
+                                .has("events"))
+                        .as("whether the earlier release's cursor is accepted")
+                        .isTrue();
+            }
             updateEventPage(
                     (ObjectNode) expected,
                     actual,
@@ -47,7 +53,8 @@ record ReleasedResponses(JsonNode responsesByTarget, Api api) {
 
     private List<JsonNode> listNewEvents(String deviceTarget) throws Exception {
         JsonNode sequence = responsesByTarget.get(deviceTarget).get("lastEventSequence");
-        return api.getJson(deviceTarget + "/events?after=" + sequence)
+        JsonNode epochId = api.getJson(deviceTarget + "/events?limit=1").get("epochId");
+        return api.getJson(deviceTarget + "/events?after=" + sequence + "@" + epochId)
                 .get("events")
                 .valueStream()
                 .toList();
@@ -82,13 +89,10 @@ record ReleasedResponses(JsonNode responsesByTarget, Api api) {
     private static void updateEventPage(ObjectNode expected, JsonNode actual, int newEventCount) {
         expected.put("lastSequence", expected.get("lastSequence").asLong() + newEventCount);
         JsonNode events = actual.get("events");
-        if (events.size() > expected.get("events").size()) {
-            JsonNode last = events.get(events.size() - 1);
-            expected.put(
-                    "cursor",
-                    last.get("sequence") + "@"
-                            + Instant.parse(last.get("time").asText()).toEpochMilli());
-        }
+        JsonNode sequence = events.isEmpty()
+                ? actual.get("lastSequence")
+                : events.get(events.size() - 1).get("sequence");
+        expected.put("cursor", sequence + "@" + actual.get("epochId"));
     }
 
     private static void updateDevice(ObjectNode expected, JsonNode actual, List<JsonNode> events) {

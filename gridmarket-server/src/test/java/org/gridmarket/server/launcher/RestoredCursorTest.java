@@ -3,15 +3,17 @@ package org.gridmarket.server.launcher;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.gridmarket.shard.ShardCluster.awaitCondition;
 
+import com.fasterxml.jackson.databind.ObjectMapper;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.util.Collections;
+import java.util.List;
 import org.gridmarket.client.ClusterFile;
 import org.gridmarket.client.GridClient;
-import org.gridmarket.core.fixture.ExpectedFailure;
+import org.gridmarket.control.rebalancing.MarketMover;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -22,16 +24,23 @@ class RestoredCursorTest {
     private final HttpClient http = HttpClient.newHttpClient();
 
     @Test
-    @ExpectedFailure("a sequence without a time does not distinguish a lost event from the reissued one")
-    void plainSequenceDoesNotSkipAReissuedEvent(@TempDir Path directory) throws Exception {
+    void noCursorFromBeforeTheRestoreSkipsAReissuedEvent(@TempDir Path directory) throws Exception {
         ClusterBackup backup = new ClusterBackup(directory.resolve("backup"));
+        String lostCursor;
         try (LocalCluster cluster =
                         InProcessCluster.start(directory.resolve("old"), 3, TestClusters.SCENARIO, TestClusters.CLOCK);
                 GridClient client = GridClient.create(cluster.getClusterFile())) {
             backup.writeBackup(new ClusterMaintenance(client));
             placeFirstOrder(cluster.getClusterFile(), "lost");
+            lostCursor = readCursor(cluster.getClusterFile());
         }
-        Path restored = directory.resolve("restored");
+        String firstCursor = restoreAndAssertRefusal(backup, directory.resolve("first"), List.of("1", lostCursor));
+        restoreAndAssertRefusal(backup, directory.resolve("second"), List.of(firstCursor));
+    }
+
+    /** Returns a cursor of the restored cluster. */
+    private String restoreAndAssertRefusal(ClusterBackup backup, Path restored, List<String> oldCursors)
+            throws Exception {
         ClusterSpecification specification = new ClusterSpecification(
                 Collections.nCopies(3, LoopbackPorts.HOST),
                 LoopbackPorts.findFreeRange(9),
@@ -43,14 +52,34 @@ class RestoredCursorTest {
         try (LocalCluster cluster = LocalCluster.start(TestClusters.createOptions(restored), null)) {
             placeFirstOrder(cluster.getClusterFile(), "reissued");
 
-            HttpResponse<String> response = fetchEvents(cluster.getClusterFile(), 1);
-
-            assertThat(response.statusCode() == 410 || hasAcceptance(response))
-                    .as(
-                            "after=1 is refused or returns the new acceptance: %d %s",
-                            response.statusCode(), response.body())
-                    .isTrue();
+            ClusterFile file = cluster.getClusterFile();
+            for (String cursor : oldCursors) {
+                assertThat(fetchEvents(file, cursor).statusCode()).as(cursor).isEqualTo(410);
+                assertThat(fetchEvents(file, "0", "Accept", "text/event-stream", "Last-Event-ID", cursor)
+                                .statusCode())
+                        .as(cursor)
+                        .isEqualTo(410);
+            }
+            String newCursor = readCursor(file);
+            assertThat(fetchEvents(file, newCursor).statusCode()).isEqualTo(200);
+            try (GridClient client = GridClient.create(file)) {
+                MarketMover mover = new MarketMover(client);
+                int shardId = client.getQueries().getRoutingTable().join().getShardId("north-1") % 3 + 1;
+                assertThat(mover.runMoves(mover.planMoves(List.of("north-1"), false, shardId), result -> {}))
+                        .isTrue();
+            }
+            assertThat(fetchEvents(file, newCursor).statusCode())
+                    .as("after a move")
+                    .isEqualTo(200);
+            return newCursor;
         }
+    }
+
+    private String readCursor(ClusterFile cluster) throws Exception {
+        return new ObjectMapper()
+                .readTree(fetchEvents(cluster, "0").body())
+                .get("cursor")
+                .asText();
     }
 
     /** Returns once the order's acceptance, which is the device's first event, has been read. */
@@ -58,19 +87,19 @@ class RestoredCursorTest {
         try (GridClient client = GridClient.create(cluster)) {
             TestClusters.placeOrder(client, "ev-1", "north-1", orderId);
         }
-        awaitCondition().until(() -> hasAcceptance(fetchEvents(cluster, 0)));
+        awaitCondition().until(() -> hasAcceptance(fetchEvents(cluster, "0")));
     }
 
     private static boolean hasAcceptance(HttpResponse<String> response) {
         return response.body().contains("\"type\":\"accepted\"");
     }
 
-    private HttpResponse<String> fetchEvents(ClusterFile cluster, long afterSequence) throws Exception {
-        URI uri = URI.create(cluster.nodes().get(0).httpUrl() + "/v1/devices/ev-1/events?after=" + afterSequence);
+    private HttpResponse<String> fetchEvents(ClusterFile cluster, String after, String... headers) throws Exception {
+        URI uri = URI.create(cluster.nodes().get(0).httpUrl() + "/v1/devices/ev-1/events?after=" + after);
+        HttpRequest.Builder request =
+                HttpRequest.newBuilder(uri).header("Authorization", "Bearer " + cluster.operatorToken());
         return http.send(
-                HttpRequest.newBuilder(uri)
-                        .header("Authorization", "Bearer " + cluster.operatorToken())
-                        .build(),
+                (headers.length == 0 ? request : request.headers(headers)).build(),
                 HttpResponse.BodyHandlers.ofString());
     }
 }

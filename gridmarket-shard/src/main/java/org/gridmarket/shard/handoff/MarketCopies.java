@@ -7,6 +7,7 @@ import java.util.TreeMap;
 import org.gridmarket.protocol.control.MarketCopy;
 import org.gridmarket.protocol.v1.log.HandoffPackage;
 import org.gridmarket.protocol.v1.log.HandoffState;
+import org.gridmarket.protocol.v1.log.MarketHistory;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,6 +51,12 @@ final class MarketCopies {
             packagesByMarketId.remove(copy.getMarketId());
             arrivalsByMarketId.remove(copy.getMarketId());
         }
+    }
+
+    List<MarketHistory> listRetainedHistories() {
+        return packagesByMarketId.values().stream()
+                .flatMap(contents -> contents.getHistoriesList().stream())
+                .toList();
     }
 
     long countRetainedBytes() {

@@ -18,6 +18,17 @@ import org.gridmarket.protocol.v1.ViewProto;
 final class SettlementAdjustments {
     private final NavigableMap<Long, Map<String, Money>> moneyBySlotAndNodeId = new TreeMap<>();
 
+    /** Returns the sums of {@code rows} minus those of {@code subtractedRows}, without the zeros. */
+    static List<ViewProto.SettlementRow> computeDifference(
+            List<ViewProto.SettlementRow> rows, List<ViewProto.SettlementRow> subtractedRows) {
+        SettlementAdjustments difference = new SettlementAdjustments();
+        difference.addRows(rows);
+        difference.subtractRows(subtractedRows);
+        return difference.listRows(0, Long.MAX_VALUE).stream()
+                .map(MarketViewCodec::encode)
+                .toList();
+    }
+
     void addRows(List<ViewProto.SettlementRow> rows) {
         rows.stream().map(MarketViewCodec::decode).forEach(row -> addMoney(row, row.money()));
     }

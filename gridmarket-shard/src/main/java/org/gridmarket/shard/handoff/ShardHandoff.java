@@ -14,21 +14,22 @@ import org.gridmarket.core.market.MarketShard;
 import org.gridmarket.core.market.ShardQueries;
 import org.gridmarket.core.settlement.SettlementRow;
 import org.gridmarket.protocol.MarketViewCodec;
-import org.gridmarket.protocol.control.ImportReceipt;
+import org.gridmarket.protocol.control.LostStay;
 import org.gridmarket.protocol.control.MarketAssignment;
 import org.gridmarket.protocol.control.MarketCopy;
-import org.gridmarket.protocol.control.ReceiptSelection;
+import org.gridmarket.protocol.control.StaySelection;
 import org.gridmarket.protocol.v1.MarketMove;
 import org.gridmarket.protocol.v1.ViewProto;
+import org.gridmarket.protocol.v1.log.Departure;
 import org.gridmarket.protocol.v1.log.HandoffDelivery;
 import org.gridmarket.protocol.v1.log.HandoffPackage;
 import org.gridmarket.protocol.v1.log.HandoffProgress;
 import org.gridmarket.protocol.v1.log.HandoffProgress.Phase;
 import org.gridmarket.protocol.v1.log.HandoffState;
 import org.gridmarket.protocol.v1.log.HandoffStep;
-import org.gridmarket.protocol.v1.log.LedgerRows;
 import org.gridmarket.protocol.v1.log.MoveRecord;
 import org.gridmarket.protocol.v1.log.RecoveryPlan;
+import org.gridmarket.protocol.v1.log.RetainedCopyChange;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -54,12 +55,15 @@ public final class ShardHandoff {
     private final SettlementAdjustments adjustments = new SettlementAdjustments();
     private final Arrivals arrivals;
     private final MarketCopies copies;
-    private final ImportReceipts receipts;
+    private final MarketHistories histories;
     private final SettlementGaps settlementGaps;
     private CopiedChains chains;
     private ByteString packageBytes;
     private long maxLostMoveId;
     private int recoveryEpoch;
+
+    /** The market day of the last entry. */
+    private long expiryDay;
 
     /** Only selects between two kinds of rejection, so it is no part of the replicated state. */
     private volatile boolean lacksRoutedMarket;
@@ -78,7 +82,8 @@ public final class ShardHandoff {
         chains = new CopiedChains(state.getCopiedChainsList());
         arrivals = new Arrivals(state);
         copies = new MarketCopies(state);
-        receipts = new ImportReceipts(state);
+        histories = new MarketHistories(state, markets.getQueries());
+        expiryDay = TimeUnit.MILLISECONDS.toDays(markets.getQueries().getMarketMillis());
         settlementGaps = new SettlementGaps(state);
         packageBytes = state.getPackageBytes();
         progress = state.getProgress();
@@ -96,7 +101,8 @@ public final class ShardHandoff {
     }
 
     public HandoffState captureState() {
-        return copies.createState()
+        return histories
+                .addToState(copies.createState())
                 .setProgress(progress)
                 .setMaxLostMoveId(maxLostMoveId)
                 .setRecoveryEpoch(recoveryEpoch)
@@ -105,7 +111,6 @@ public final class ShardHandoff {
                 .addAllCopiedChains(chains.listChains())
                 .addAllDepartedMarketIds(departedMarketIds)
                 .addAllIncompleteMarketIds(incompleteMarketIds)
-                .addAllImportReceipts(receipts.listReceipts())
                 .addAllSettlementGaps(settlementGaps.listGaps())
                 .setMinRoutingVersion(minRoutingVersion)
                 .setExpiredBeforeMillis(expiredBeforeMillis)
@@ -117,8 +122,12 @@ public final class ShardHandoff {
         return arrivals;
     }
 
-    public ImportReceipts getReceipts() {
-        return receipts;
+    public MarketHistories getHistories() {
+        return histories;
+    }
+
+    public List<LostStay> selectStays(StaySelection selection) {
+        return histories.selectStays(selection, copies.listRetainedHistories());
     }
 
     public SettlementGaps getSettlementGaps() {
@@ -177,16 +186,21 @@ public final class ShardHandoff {
 
     /** Settles the adjustments of the slots that have ended. Call it at the end of each entry. */
     public void settleEndedSlots() {
-        adjustments.settleBefore(computeSlotStart(markets.getQueries().getMarketMillis()), output);
+        long nowMillis = markets.getQueries().getMarketMillis();
+        adjustments.settleBefore(computeSlotStart(nowMillis), output);
+        if (TimeUnit.MILLISECONDS.toDays(nowMillis) > expiryDay) {
+            expiryDay = TimeUnit.MILLISECONDS.toDays(nowMillis);
+            histories.expireRows();
+        }
     }
 
     private long computeSlotStart(long millis) {
         return millis - millis % markets.getQueries().getParameters().getSlotMillis();
     }
 
-    /** Selects the receipts of the departures that this shard, whose id is {@code shardId}, has not stored. */
-    public ReceiptSelection selectLostDepartures(int shardId) {
-        return ReceiptSelection.newBuilder()
+    /** Selects the stays whose departures this shard, whose id is {@code shardId}, has not stored. */
+    public StaySelection selectLostDepartures(int shardId) {
+        return StaySelection.newBuilder()
                 .setSourceShardId(shardId)
                 .setAfterMoveId(getLastKnownMoveId())
                 .setFromMillis(computeSlotStart(markets.getQueries().getMarketMillis()))
@@ -208,7 +222,7 @@ public final class ShardHandoff {
     }
 
     public long countRetainedBytes() {
-        return copies.countRetainedBytes() + receipts.countBytes();
+        return copies.countRetainedBytes() + histories.countBytes();
     }
 
     /** Returns the move for which the shard is frozen, or null. */
@@ -219,6 +233,7 @@ public final class ShardHandoff {
     /** Must precede every other input after a loss of entries, so that an outdated copy of a market emits nothing. */
     public void applyRecoveryPlan(RecoveryPlan plan, int epoch) {
         recoveryEpoch = epoch;
+        histories.beginEpoch(plan.getEpochId());
         plan.getLostDeparturesList().forEach(move -> repairDeparture(move, plan));
         // Whether frozen markets arrived is unknown. If no shard has them, their retained packages are reinstated.
         if (isFrozen()) {
@@ -242,62 +257,72 @@ public final class ShardHandoff {
             return;
         }
 
-        DepartureLoss loss = isHeld
-                ? DepartureLoss.ofHeldMarket(plan, addPresentState(copies.describeArrival(marketId)))
-                : DepartureLoss.ofAbsentMarket(plan, marketId);
-        if (loss.hasLostEvents()) {
+        List<LostStay> stays = plan.getLostStaysList().stream()
+                .filter(stay -> stay.getMarketId().equals(marketId))
+                .toList();
+        boolean hasLostEvents = false;
+        for (LostStay stay : stays) {
+            boolean isPresentStay = isHeld
+                    && stay.getArrivalMoveId()
+                            == copies.describeArrival(marketId).getMoveId();
+            long knownEventCount = isPresentStay ? countEvents(marketId) : stay.getArrivalEventCount();
+            hasLostEvents |= knownEventCount != stay.getDepartureEventCount();
+            settleLostStay(stay, isPresentStay);
+        }
+        if (hasLostEvents) {
             incompleteMarketIds.add(marketId);
         }
-        if (loss.hasLostPostings()) {
-            // The second slot covers a destination whose clock was behind.
-            long toMillis = plan.getNewestCopiesOrThrow(marketId).getArrivalMillis()
-                    + TimeUnit.HOURS.toMillis(queries.getParameters().get(Parameter.HORIZON_HOURS))
-                    + 2 * queries.getParameters().getSlotMillis();
-            settlementGaps.addGap(marketId, computeSlotStart(queries.getMarketMillis()), computeSlotStart(toMillis));
-        }
-
         MarketMove repair = move.toBuilder()
                 .setIsRepair(true)
-                .setHasLostEvents(loss.hasLostEvents())
+                .setHasLostEvents(hasLostEvents)
                 .build();
         if (isHeld) {
-            removeOutdatedCopy(createMarketPackage(repair, marketId), loss.finalRows());
+            removeMarkets(createMarketPackage(repair, marketId));
         } else {
             // The market both arrived and left in the lost entries.
             output.onMove(MoveRecord.newBuilder().setMove(repair).build());
         }
     }
 
-    /** Settles {@code finalRows}, if they are known, instead of the copy's own rows. */
-    private void removeOutdatedCopy(HandoffPackage outdated, @Nullable List<ViewProto.SettlementRow> finalRows) {
-        removeMarkets(outdated);
-        if (finalRows != null) {
-            SettlementAdjustments difference = new SettlementAdjustments();
-            difference.addRows(finalRows);
-            difference.subtractRows(outdated.getOpenRowsList());
-            List<SettlementRow> recoveredRows = difference.listRows(0, Long.MAX_VALUE);
-            recoveredRows.forEach(output::onRecoveredPostings);
-            adjustments.addRows(encodeRows(recoveredRows));
+    /**
+     * Settles the postings of {@code stay} that this shard lacks, or records a gap.
+     *
+     * @param isPresentStay whether the shard's copy of the market has the first of those postings
+     */
+    private void settleLostStay(LostStay stay, boolean isPresentStay) {
+        ShardQueries queries = markets.getQueries();
+        boolean usesLedger = isPresentStay || stay.getArrivalMoveId() == 0;
+        if (usesLedger ? !stay.hasDepartureRows() : !stay.hasPostingRows()) {
+            // The second slot covers a destination whose clock was behind.
+            long toMillis = stay.getDepartureMillis()
+                    + TimeUnit.HOURS.toMillis(queries.getParameters().get(Parameter.HORIZON_HOURS))
+                    + 2 * queries.getParameters().getSlotMillis();
+            settlementGaps.addGap(
+                    stay.getMarketId(), computeSlotStart(queries.getMarketMillis()), computeSlotStart(toMillis));
+            return;
         }
+        List<ViewProto.SettlementRow> rows = SettlementAdjustments.computeDifference(
+                MarketHistories.parseRows(usesLedger ? stay.getDepartureRows() : stay.getPostingRows()),
+                isPresentStay ? listOpenRows(stay.getMarketId()) : List.of());
+        rows.stream().map(MarketViewCodec::decode).forEach(output::onRecoveredPostings);
+        adjustments.addRows(rows);
     }
 
-    private MarketCopy addPresentState(MarketCopy.Builder copy) {
-        ShardQueries queries = markets.getQueries();
-        return copy.setArrivalEventCount(
-                        queries.summarizeEventCounts(copy.getMarketId()).getSum())
-                .setArrivalLedgerHash(queries.hashLedgerTotals(copy.getMarketId()))
-                .setArrivalMillis(queries.getMarketMillis())
-                .build();
+    private List<ViewProto.SettlementRow> listOpenRows(String marketId) {
+        return encodeRows(markets.getQueries().listLedgerRows(marketId, output.flushSettlement(), Long.MAX_VALUE));
+    }
+
+    private long countEvents(String marketId) {
+        return markets.getQueries().summarizeEventCounts(marketId).getSum();
     }
 
     public void applyStep(HandoffStep step) {
         if (step.hasRetainedCopies()) {
             step.getRetainedCopies().getDiscardedList().forEach(copies::discardPackage);
-            receipts.discardReceipts(step.getRetainedCopies().getDiscardedReceiptsList());
+
             step.getRetainedCopies()
                     .getReinstatedList()
-                    .forEach(copy ->
-                            reinstateMarket(copy, step.getRetainedCopies().getEpoch()));
+                    .forEach(copy -> reinstateMarket(copy, step.getRetainedCopies()));
             return;
         }
         if (step.hasConfirmation()) {
@@ -367,6 +392,7 @@ public final class ShardHandoff {
     private void removeMarkets(HandoffPackage contents) {
         MarketMove move = contents.getRecord().getMove();
         move.getMarketIdsList().forEach(markets::removeMarket);
+        move.getMarketIdsList().forEach(histories::removeMarket);
         departedMarketIds.addAll(move.getMarketIdsList());
         adjustments.addRows(contents.getOpenRowsList());
         output.onMove(contents.getRecord());
@@ -385,8 +411,18 @@ public final class ShardHandoff {
         HandoffPackage.Builder contents = HandoffPackage.newBuilder()
                 .setSettledBeforeMillis(settledBeforeMillis)
                 .addMarkets(UnsafeByteOperations.unsafeWrap(markets.encodeMarket(marketId)))
-                .addAllOpenRows(encodeRows(queries.listLedgerRows(marketId, settledBeforeMillis, Long.MAX_VALUE)));
-        contents.addSourceArrivals(copies.describeArrival(marketId)).addOpenRowCounts(contents.getOpenRowsCount());
+                .addAllOpenRows(listOpenRows(marketId));
+        contents.addHistories(histories.appendDeparture(
+                marketId,
+                Departure.newBuilder()
+                        .setMoveId(move.getId())
+                        .setSourceShardId(move.getSourceShardId())
+                        .setArrivalMoveId(copies.describeArrival(marketId).getMoveId())
+                        .setTimeMillis(queries.getMarketMillis())
+                        .setEventCount(countEvents(marketId))
+                        .setOpenRows(MarketHistories.encodeRows(contents.getOpenRowsList()))
+                        .setSettledBeforeMillis(settledBeforeMillis)
+                        .build()));
         contents.getRecordBuilder()
                 .setMove(move.toBuilder()
                         .clearMarketIds()
@@ -436,29 +472,12 @@ public final class ShardHandoff {
             return;
         }
         commitImport(marketImport, contents);
-        addReceipts(contents);
+
         if (progress.getMoveId() <= maxLostMoveId) {
-            beginImportRecovery(contents, recoveryEpoch);
+            beginImportRecovery(contents, recoveryEpoch, histories.getShardEpochId());
         }
         arrivals.completeTransfer(contents.getRecord().getMove());
         endMove(Phase.IMPORTED, "");
-    }
-
-    private void addReceipts(HandoffPackage contents) {
-        int rowIndex = 0;
-        for (int index = 0; index < contents.getSourceArrivalsCount(); index++) {
-            MarketCopy previous = contents.getSourceArrivals(index);
-            List<ViewProto.SettlementRow> rows =
-                    contents.getOpenRowsList().subList(rowIndex, rowIndex + contents.getOpenRowCounts(index));
-            rowIndex += rows.size();
-            receipts.addReceipt(ImportReceipt.newBuilder()
-                    .setArrival(copies.describeArrival(previous.getMarketId()))
-                    .setPreviousArrival(previous)
-                    .setFromMillis(contents.getSettledBeforeMillis())
-                    .setLedgerRows(
-                            LedgerRows.newBuilder().addAllRows(rows).build().toByteString())
-                    .build());
-        }
     }
 
     /** Takes the frozen markets back, which the history records as a move from this shard to itself. */
@@ -467,7 +486,7 @@ public final class ShardHandoff {
         commitImport(prepareImport(contents), contents);
     }
 
-    private void reinstateMarket(MarketCopy copy, int epoch) {
+    private void reinstateMarket(MarketCopy copy, RetainedCopyChange change) {
         HandoffPackage retained = copies.findPackage(copy);
         if (retained == null || findPackage(copy.getMoveId()) != null) {
             return;
@@ -481,11 +500,12 @@ public final class ShardHandoff {
             return;
         }
         commitImport(marketImport, markAsRepair(addressToSource(retained)));
-        beginImportRecovery(retained, epoch);
+        beginImportRecovery(retained, change.getEpoch(), change.getEpochId());
     }
 
     /** @param epoch is 0 if an earlier release ran the recovery, or if a peer's disk was rolled back under an override of its gate */
-    private void beginImportRecovery(HandoffPackage contents, int epoch) {
+    private void beginImportRecovery(HandoffPackage contents, int epoch, long epochId) {
+        histories.beginEpoch(contents.getRecord().getMove().getMarketIdsList(), epochId);
         markets.beginImportRecovery(contents.getRecord().getMove().getMarketIdsList(), Math.max(1, epoch));
         output.onRecovery(markets.getQueries().getMarketMillis());
     }
@@ -516,10 +536,12 @@ public final class ShardHandoff {
         marketImport.commit();
         MarketMove move = contents.getRecord().getMove();
         move.getMarketIdsList()
-                .forEach(marketId -> copies.recordArrival(addPresentState(MarketCopy.newBuilder()
+                .forEach(marketId -> copies.recordArrival(MarketCopy.newBuilder()
                         .setMarketId(marketId)
                         .setMoveId(move.getId())
-                        .setSourceShardId(move.getSourceShardId()))));
+                        .setSourceShardId(move.getSourceShardId())
+                        .build()));
+        histories.addMarkets(contents.getHistoriesList());
 
         contents.getRecord().getMove().getMarketIdsList().forEach(departedMarketIds::remove);
         adjustments.subtractRows(contents.getOpenRowsList());

@@ -120,18 +120,15 @@ class HttpApiTest {
     }
 
     @Test
-    void refusesCursorOfReissuedEvent() {
+    void continuesFromThePagesCursor() {
         String device = enrolDevice("cursor", "north-1");
         assertThat(api.get(device + "/events").get("cursor").asText()).isEqualTo("0@0");
-        long firstMillis = Instant.parse(api.post(device + "/commands", formatCancel(1))
-                        .get("time")
-                        .asText())
-                .toEpochMilli();
+        api.post(device + "/commands", formatCancel(1));
         String cursor = api.get(device + "/events?after=0@0").get("cursor").asText();
-        assertThat(cursor).isEqualTo("1@" + firstMillis);
+        assertThat(cursor).isEqualTo("1@0");
         assertThat(api.get(device + "/events?after=" + cursor).get("cursor").asText())
                 .isEqualTo(cursor);
-        api.call(410, "GET", device + "/events?after=1@" + (firstMillis - 1), "");
+        api.call(410, "GET", device + "/events?after=2@0", "");
         api.call(400, "GET", device + "/events?after=1@", "");
 
         JsonNode second = api.post(device + "/commands", formatCancel(2));

@@ -1,0 +1,229 @@
+package org.gridmarket.shard.handoff;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import org.gridmarket.core.config.Parameter;
+import org.gridmarket.core.market.ShardQueries;
+import org.gridmarket.protocol.MarketViewCodec;
+import org.gridmarket.protocol.control.LostStay;
+import org.gridmarket.protocol.control.StaySelection;
+import org.gridmarket.protocol.v1.ViewProto;
+import org.gridmarket.protocol.v1.log.Departure;
+import org.gridmarket.protocol.v1.log.HandoffState;
+import org.gridmarket.protocol.v1.log.LedgerRows;
+import org.gridmarket.protocol.v1.log.MarketHistory;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Each running market's departures, with the open ledger rows at each. They move with the market, so whichever shard has it can tell a
+ * recovered shard what the market posted there: the difference between the ledgers at two consecutive departures.
+ */
+public final class MarketHistories {
+    /** Half the size limit of a log entry. */
+    private static final int MAX_ROW_BYTES = 8 << 20;
+
+    /** Older departures keep no rows, which bounds a market's history to about the size of its ledger. */
+    private static final int MAX_DEPARTURES_WITH_ROWS = 16;
+
+    private final ShardQueries queries;
+    private final Map<String, MarketHistory> historiesByMarketId = new TreeMap<>();
+
+    /** Applies to the markets that have never moved. */
+    private long epochId;
+
+    MarketHistories(HandoffState state, ShardQueries queries) {
+        this.queries = queries;
+        epochId = state.getEpochId();
+        state.getHistoriesList().forEach(history -> historiesByMarketId.put(history.getMarketId(), history));
+    }
+
+    HandoffState.Builder addToState(HandoffState.Builder state) {
+        return state.setEpochId(epochId).addAllHistories(historiesByMarketId.values());
+    }
+
+    /** Returns the id of the last recovery that may have lost events of the market, or 0. */
+    public long getEpochId(String marketId) {
+        return getHistory(marketId).getEpochId();
+    }
+
+    /** Begins an epoch for every present and future market of the shard, except those that arrive later. */
+    void beginEpoch(long newEpochId) {
+        epochId = newEpochId;
+        beginEpoch(List.copyOf(historiesByMarketId.keySet()), newEpochId);
+    }
+
+    void beginEpoch(List<String> marketIds, long newEpochId) {
+        for (String marketId : marketIds) {
+            historiesByMarketId.put(
+                    marketId,
+                    getHistory(marketId).toBuilder().setEpochId(newEpochId).build());
+        }
+    }
+
+    long getShardEpochId() {
+        return epochId;
+    }
+
+    /** Returns the market's history with {@code departure}, for its package. */
+    MarketHistory appendDeparture(String marketId, Departure departure) {
+        return expireRows(
+                getHistory(marketId).toBuilder().addDepartures(departure).build());
+    }
+
+    void addMarkets(List<MarketHistory> histories) {
+        histories.forEach(history -> historiesByMarketId.put(history.getMarketId(), expireRows(history)));
+    }
+
+    void removeMarket(String marketId) {
+        historiesByMarketId.remove(marketId);
+    }
+
+    /** Drops the rows that have passed the ledgers' retention. The result depends only on the day. */
+    void expireRows() {
+        historiesByMarketId.replaceAll((marketId, history) -> expireRows(history));
+    }
+
+    long countBytes() {
+        return historiesByMarketId.values().stream()
+                .mapToLong(MarketHistory::getSerializedSize)
+                .sum();
+    }
+
+    /** Returns the selected stays of the running markets, and of those in {@code retainedHistories}, whose ledgers cannot be read. */
+    List<LostStay> selectStays(StaySelection selection, Collection<MarketHistory> retainedHistories) {
+        List<LostStay> stays = new ArrayList<>();
+        historiesByMarketId.values().forEach(history -> addStays(history, selection, true, stays));
+        retainedHistories.forEach(history -> addStays(history, selection, false, stays));
+        return limitSize(stays);
+    }
+
+    /** Returns {@code stays} without the rows that exceed the size of one message. */
+    public static List<LostStay> limitSize(List<LostStay> stays) {
+        List<LostStay> limited = new ArrayList<>();
+        long byteCount = 0;
+        for (LostStay stay : stays) {
+            byteCount += stay.getSerializedSize();
+            limited.add(
+                    byteCount <= MAX_ROW_BYTES
+                            ? stay
+                            : stay.toBuilder()
+                                    .clearDepartureRows()
+                                    .clearPostingRows()
+                                    .build());
+        }
+        return limited;
+    }
+
+    private void addStays(MarketHistory history, StaySelection selection, boolean isRunning, List<LostStay> stays) {
+        String marketId = history.getMarketId();
+        Departure arrival = null;
+        for (Departure departure : history.getDeparturesList()) {
+            if (departure.getSourceShardId() == selection.getSourceShardId()
+                    && departure.getMoveId() > selection.getAfterMoveId()) {
+                LostStay.Builder stay = LostStay.newBuilder()
+                        .setMarketId(marketId)
+                        .setArrivalMoveId(departure.getArrivalMoveId())
+                        .setArrivalEventCount(arrival == null ? 0 : arrival.getEventCount())
+                        .setDepartureMoveId(departure.getMoveId())
+                        .setDepartureMillis(departure.getTimeMillis())
+                        .setDepartureEventCount(departure.getEventCount());
+                LedgerReader ledger = new LedgerReader(isRunning ? marketId : null, departure);
+                if (departure.getArrivalMoveId() <= selection.getAfterMoveId()) {
+                    ledger.readRows(selection.getFromMillis(), selection.getFromMillis())
+                            .ifPresent(stay::setDepartureRows);
+                }
+                if (arrival != null && departure.getArrivalMoveId() >= selection.getAfterMoveId()) {
+                    ledger.readPostingsSince(arrival).ifPresent(stay::setPostingRows);
+                }
+                stays.add(stay.build());
+            }
+            arrival = departure;
+        }
+    }
+
+    /** Reads a market's ledger as it was at a departure. The slots that had closed by then are final, so the running market has their rows. */
+    private final class LedgerReader {
+        private final @Nullable String runningMarketId;
+        private final Departure departure;
+
+        LedgerReader(@Nullable String runningMarketId, Departure departure) {
+            this.runningMarketId = runningMarketId;
+            this.departure = departure;
+        }
+
+        /** @param firstRowMillis no slot from {@code fromMillis} until this time has a row */
+        Optional<ByteString> readRows(long fromMillis, long firstRowMillis) {
+            long toMillis = departure.getSettledBeforeMillis();
+            if (!departure.hasOpenRows()) {
+                return Optional.empty();
+            }
+            if (fromMillis >= toMillis) {
+                return Optional.of(departure.getOpenRows());
+            }
+            if (runningMarketId == null || firstRowMillis < computeRetentionStart()) {
+                return Optional.empty();
+            }
+            List<ViewProto.SettlementRow> closedRows =
+                    queries.listLedgerRows(runningMarketId, fromMillis, toMillis).stream()
+                            .map(MarketViewCodec::encode)
+                            .toList();
+            return Optional.of(encodeRows(closedRows).concat(departure.getOpenRows()));
+        }
+
+        Optional<ByteString> readPostingsSince(Departure arrival) {
+            long slotMillis = queries.getParameters().getSlotMillis();
+            return readRows(arrival.getSettledBeforeMillis(), arrival.getTimeMillis() - slotMillis)
+                    .filter(rows -> arrival.hasOpenRows())
+                    .map(rows -> encodeRows(SettlementAdjustments.computeDifference(
+                            parseRows(rows), parseRows(arrival.getOpenRows()))));
+        }
+    }
+
+    private MarketHistory expireRows(MarketHistory history) {
+        MarketHistory.Builder expired = history.toBuilder();
+        for (int index = 0; index < history.getDeparturesCount(); index++) {
+            Departure departure = history.getDepartures(index);
+            if (departure.hasOpenRows()
+                    && (index < history.getDeparturesCount() - MAX_DEPARTURES_WITH_ROWS
+                            || departure.getTimeMillis() < computeRetentionStart())) {
+                expired.setDepartures(index, departure.toBuilder().clearOpenRows());
+            }
+        }
+        return expired.build();
+    }
+
+    /** A ledger keeps whole days. */
+    private long computeRetentionStart() {
+        long today = TimeUnit.MILLISECONDS.toDays(queries.getMarketMillis());
+        return TimeUnit.DAYS.toMillis(today - queries.getParameters().get(Parameter.SETTLEMENT_RETENTION_DAYS));
+    }
+
+    private MarketHistory getHistory(String marketId) {
+        MarketHistory history = historiesByMarketId.get(marketId);
+        return history != null
+                ? history
+                : MarketHistory.newBuilder()
+                        .setMarketId(marketId)
+                        .setEpochId(epochId)
+                        .build();
+    }
+
+    static ByteString encodeRows(List<ViewProto.SettlementRow> rows) {
+        return LedgerRows.newBuilder().addAllRows(rows).build().toByteString();
+    }
+
+    static List<ViewProto.SettlementRow> parseRows(ByteString rows) {
+        try {
+            return LedgerRows.parseFrom(rows).getRowsList();
+        } catch (InvalidProtocolBufferException exception) {
+            throw new IllegalStateException("the ledger rows of a departure are malformed", exception);
+        }
+    }
+}
