@@ -121,7 +121,7 @@ final class DemoCommand extends ClusterAction {
                     table.printRow(
                             fleet.getFigures(),
                             Futures.await(client.getQueries().listMarkets()),
-                            Futures.await(client.getQueries().getQuote(scenario.getIdleDeviceFeederId())));
+                            Futures.await(client.getQueries().getQuote(scenario.getLargestFeederId())));
                 } catch (ClientException exception) {
                     output.println("No figures: " + exception.getMessage());
                 }

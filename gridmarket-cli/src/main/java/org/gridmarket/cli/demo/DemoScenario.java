@@ -24,7 +24,7 @@ import org.gridmarket.scenario.generator.GeneratedScenario;
 import org.gridmarket.scenario.generator.GeneratorOptions;
 import org.gridmarket.scenario.generator.ScenarioKind;
 
-/** Winter evenings with 2,000 devices, and one more vehicle that the fleet leaves to the user. */
+/** Winter evenings with 2,000 devices, and one more vehicle, on a feeder of its own, that the fleet leaves to the user. */
 public final class DemoScenario implements Scenario {
     public static final String IDLE_DEVICE_ID = "demo-ev";
     public static final Instant CLOCK_START = Instant.parse("2027-01-12T18:00:00Z");
@@ -33,11 +33,15 @@ public final class DemoScenario implements Scenario {
     private static final double SCALE = 0.0005;
     private static final long SEED = 1;
     private static final int EVENING_PARENT_LIMIT_PERCENT = 80;
-    private static final int NIGHT_LIMIT_PERCENT = 160;
+    private static final int NIGHT_LIMIT_PERCENT = 300;
     private static final Duration EVENING_LENGTH = Duration.ofHours(6);
     private static final int IDLE_DEVICE_WATTS = 7_000;
 
+    private static final String IDLE_FEEDER_ID = "demo-feeder";
+
     private final Scenario generated;
+    private final NetworkNode largestFeeder;
+    private final Network network;
 
     /** Creates a scenario with supply for at least {@code marketDuration} from {@link #CLOCK_START}. */
     public DemoScenario(Duration marketDuration) {
@@ -45,27 +49,35 @@ public final class DemoScenario implements Scenario {
         generated = new GeneratedScenario(GeneratorOptions.of(ScenarioKind.EVENING_PEAK, SCALE, SEED)
                 .withStartDate(LocalDate.ofInstant(CLOCK_START, ZoneOffset.UTC))
                 .withDayCount(dayCount));
+        List<NetworkNode> nodes = new ArrayList<>(generated.getNetwork().getNodes());
+        largestFeeder = nodes.stream()
+                .filter(node -> node.kind() == NodeKind.FEEDER)
+                .max(Comparator.comparingLong(NetworkNode::importLimitWatts))
+                .orElseThrow();
+        // Beside homes that the evening's limits have left short, a new home could book nothing ahead.
+        nodes.add(new NetworkNode(
+                IDLE_FEEDER_ID,
+                largestFeeder.parentId(),
+                NodeKind.FEEDER,
+                largestFeeder.importLimitWatts(),
+                largestFeeder.exportLimitWatts()));
+        network = new Network(nodes);
     }
 
     @Override
     public void forEachDevice(Consumer<Device> action) {
         generated.forEachDevice(action);
         action.accept(
-                new Device(IDLE_DEVICE_ID, "demo-home", getIdleDeviceFeederId(), DeviceKind.EV, IDLE_DEVICE_WATTS, 0));
+                new Device(IDLE_DEVICE_ID, "demo-home", IDLE_FEEDER_ID, DeviceKind.EV, IDLE_DEVICE_WATTS, 0));
     }
 
-    /** Returns the feeder with the highest limit. */
-    public String getIdleDeviceFeederId() {
-        return getNetwork().getNodes().stream()
-                .filter(node -> node.kind() == NodeKind.FEEDER)
-                .max(Comparator.comparingLong(NetworkNode::importLimitWatts))
-                .orElseThrow()
-                .id();
+    public String getLargestFeederId() {
+        return largestFeeder.id();
     }
 
     @Override
     public Network getNetwork() {
-        return generated.getNetwork();
+        return network;
     }
 
     @Override
@@ -75,12 +87,12 @@ public final class DemoScenario implements Scenario {
 
     @Override
     public long getMarginWatts(String nodeId) {
-        return generated.getMarginWatts(nodeId);
+        return nodeId.equals(IDLE_FEEDER_ID) ? 0 : generated.getMarginWatts(nodeId);
     }
 
     @Override
     public List<BaseLoad> getBaseLoad(String nodeId) {
-        return generated.getBaseLoad(nodeId);
+        return nodeId.equals(IDLE_FEEDER_ID) ? List.of() : generated.getBaseLoad(nodeId);
     }
 
     /** Lowers limits on the first evening, so that all three levels bind, and raises them after midnight, so that a late order fills. */
