@@ -7,40 +7,58 @@ for a 100 kW limit, but its request stayed in a TCP buffer and executed after th
 forwarding node that was stopped while the leader died retried a call that had already executed: 100, 3, 100. Operations had no
 id and no order. They were called idempotent, which holds only when nothing executes between two attempts.
 
-HTTP clients of the release send no id, so the node must supply it.
+## First design: tickets (0.1.0 and 0.2.0)
 
-## Options
+HTTP clients sent no id, so the node supplied the order. A change was sent only after the shard had committed a ticket for it. The shard recorded what each
+change overwrote (kind, market, range of times or device hashes), and refused an older ticket where they overlapped.
 
-None of the rejected ones was built; each fails on a case that can be written down.
+It worked for a node's own retries, and each further case needed more inference:
+
+| Case | Added | What stayed wrong |
+|---|---|---|
+| A call waits for its ticket behind a partition | An age in each request, and a start in market time | Three special cases for clocks that stop, restart or run fast |
+| A call waits in the socket of a stopped node | Probes through the HTTP selector, the workers and the gRPC event loops | A gRPC call on a new connection was still dated on arrival |
+| A scenario is sent again | A change time for every period of every value | An older file with equal row times overwrote values |
+| The earlier release had no record of a value | Inferred times, and a test of whether a row relaxes | Five known issues, two of which could overload a network |
+| Enrolments and removals | A range of device hashes | Unrelated devices got 409, because ten hashes span most of the range |
+
+No ticket helps against the caller's own repeat: 90, 5, 90 kW has the bytes of a deliberate restoration. The mistake was to keep an API in which one
+call can lift a restriction without naming it, and then to guess the intent.
+
+## Second design: the call names what it changes
 
 | Option | Why not |
 |---|---|
-| An id and a table of executed ids | Stops the repeat, but not a first execution that arrives late |
-| A deadline in each request | Needs agreed clocks, and a call can still be overtaken inside its 10 s |
-| Compare-and-set on a version per market | Of two concurrent calls it refuses whichever commits second, which can be the later derating. Concurrent supply for different slots would conflict too |
-| Order by market time alone | A simulated clock stands still during a load, and a derating would depend on the clocks |
-| **A ticket from the shard before the change is sent** | Kept |
+| A key alone | Stops a repeat, but not a first execution that arrives late |
+| Compare-and-set on every write | Refuses whichever of two calls commits second, which can be the later derating |
+| Equality with one version for each market | The daily forecast would refuse a concurrent margin, and one enrolment another |
+| Require a version or an issue time on every write | Breaks every plain forecast, enrolment and token call, although none of those lifts a limit |
+| The record in the shard's snapshot header, as the ledger was | It would be encoded in one piece, about 30 MB at 9,000 feeders by estimate, and need its own export in a move |
+| **Ids for limits, issue times for publications, and versions for the rest** | Built |
 
-## Design
+A derating commutes with everything, so it needs no version, which answers the objection to compare-and-set. Each market has a `ChangeLog` in its own state, and the
+control state has one. One structure serves the record, the keys and the versions: a call is outdated if a retained change of the same subject has a later version, or
+if the log no longer reaches back to its version. Each kind has its own size budget, or forecasts would evict the changes of limits within two weeks.
 
-A change is sent only after its ticket has been committed. If the caller has had any answer, even a timeout, every copy still
-in flight has an older ticket than any change that begins afterwards. No clock is involved. The shard records what each change
-overwrote (kind, market, range of times or device hashes), and refuses an older ticket only where they overlap. The ticket is
-also the id that answers a repeat.
+The version is the existing `requestedVersion`. A second counter would have been simpler in the engine, but callers would have sent the wrong one. Supply and devices
+therefore raise it without making the market pending.
 
-Three cases remained, and each needed more:
+A node reads the version for a call that has none, and sends it marked as implicit. That fences its own retries as the ticket did, with a read in place of a log entry, and permits
+no lower margin. A change with the same values is no conflict. Otherwise a caller's retry would get 409 whenever its first attempt executed in between.
 
-1. The call waits for its ticket, behind a partition, while a later one completes. Both calls are open, so either order is
-   linearizable, but an operator would not accept the reversal. The request for a ticket therefore states its age, and the ticket has a
-   start in market time. I first used a lower bound of that time. It refuses a legitimate change that follows another across a
-   failover. An upper bound never does. Its error is the delay of the request, so a ticket that took over 250 ms is requested again.
-2. The request waits in the socket of a stopped process, where it has no age. `StallDetector` dates whatever is read just after
-   a stall to the stall's start. The price is a possible 409 for a fresh call in the next 200 ms.
-3. The caller has closed its connection before the node had a ticket. The node checks that between ticket and change.
+The default issue time is the shard's last stamp plus 1 ms, not the clock of the node that took the call. Two nodes' clocks can order two consecutive uploads wrongly, and the second would be
+dropped. The extra millisecond lets an upload win against a row while a simulated clock stands still.
 
-## Cost
+### What was given up
 
-One more log entry for each call. A shard keeps 16,384 records and subjects, and refuses a ticket older than those.
+A call with no version and no issue time that is still open, as in a stopped node, can execute after a later call. The stall probes ordered such calls if they began 0.5 s apart.
+It can no longer lift a limit or a margin, but it can overwrite a forecast, supply, an enrolment, a parameter or a token. The command line and the Java client are not affected.
+Retrying an implicit conflict inside the node would have removed the remaining 409s, but would let a call that a partition has delayed overwrite an acknowledged one.
+
+### Token secrets
+
+The ticket carried the seed from which a repeated `CreateToken` got the same secret. The secret is now an HMAC, under the caller's own token, of the name, the key and the
+version of the change. Without the version, a key that is reused after its record has been evicted would revive a revoked secret.
 
 ## Pause
 

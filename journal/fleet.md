@@ -95,3 +95,21 @@ All runs used the SimBench network with 13,439 rows, on four cores shared with a
 Real time alone was expected to be enough, and was not. Overdue rows meet nodes that have compiled nothing yet, and a
 device's commands go one at a time, so a cancel waits for all amendments before it. The chosen run is not immune
 either: on a starved machine, a cancel among its first rows can still take over 5 s.
+
+## Reruns
+
+A rerun matched rows with the history by content, and guessed the rest: a decision had to follow the row's time within a clock tolerance, and a row that was sent again
+invalidated later matches of its order. Each rule answered one case of an edited file, and an edited placement still repeated its cancel, which removed a later order.
+
+| Option | Why not |
+|---|---|
+| The last sent row in the control state, updated during the run | A write for every few seconds, a fleet that stalls without the control shard, and the rows in flight at a crash are still unknown |
+| A file beside the results | Lost with the machine, and one for each partition |
+| History positions as the start | Needs every shard at the start, although a partition must run while other cells are down |
+| **One record at the start: hash, start time, last row time** | Built |
+
+With the files known to be unchanged, counting equal commands since the start is exact, so both rules went. The start is a node's clock reading. A rerun could repeat
+a command only if a shard's clock were behind by more than the time from that record to the first decision.
+
+The first record could have adopted all earlier history, which would continue a run of an earlier release without an option. It would also drop a row whenever any client had once
+sent an equal cancel, so that case is refused until the user decides.
