@@ -9,6 +9,8 @@ import java.util.concurrent.TimeoutException;
 import java.util.function.Function;
 import org.gridmarket.client.Futures;
 import org.gridmarket.control.placement.CellLayout;
+import org.gridmarket.protocol.access.TokenInterceptor;
+import org.gridmarket.protocol.access.Tokens;
 import org.gridmarket.protocol.control.ControlChange;
 import org.gridmarket.protocol.control.NodeStatus;
 
@@ -38,6 +40,26 @@ public final class ControlProposer {
     }
 
     /**
+     * Returns the latest view, unless it has revoked the token of the present gRPC call. A node's cache can miss a revocation, so this must
+     * precede each call that lifts a restriction.
+     */
+    public ControlView confirmCaller() throws InterruptedException {
+        ControlView view = readLatestView();
+        requireValidCaller(view);
+        return view;
+    }
+
+    /** A node's own changes have no caller. */
+    private static void requireValidCaller(ControlView view) {
+        String secret = TokenInterceptor.SECRET_KEY.get();
+        if (secret != null && !view.getCallersBySecretHash().containsKey(Tokens.hashSecret(secret))) {
+            throw (view.isUnconfirmedToken(secret) ? Status.UNAVAILABLE : Status.UNAUTHENTICATED)
+                    .withDescription("the bearer token has been revoked, or awaits the confirmation of a recovery")
+                    .asRuntimeException();
+        }
+    }
+
+    /**
      * Commits what {@code planner} returns until it returns {@link ControlChanges#NONE}, so a change that loses the
      * compare-and-set is planned again. It then waits for the reachable nodes to have that version.
      */
@@ -62,6 +84,7 @@ public final class ControlProposer {
         for (ControlChange change = planner.apply(view);
                 !change.equals(ControlChanges.NONE);
                 change = planner.apply(view)) {
+            requireValidCaller(view);
             UpgradeGate.checkChange(view, change);
             view = commitChange(change);
         }

@@ -11,9 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntConsumer;
-import java.util.stream.Stream;
 import org.gridmarket.control.placement.CellLayout;
-import org.gridmarket.core.fixture.ExpectedFailure;
 import org.gridmarket.protocol.access.Tokens;
 import org.gridmarket.protocol.control.ControlChange;
 import org.gridmarket.protocol.control.ControlState;
@@ -132,32 +130,6 @@ class ControlStateTest {
         Files.write(directory.resolve("cache"), content);
 
         assertThat(openCache("cache").isPopulated()).isFalse();
-    }
-
-    @Test
-    @ExpectedFailure("a node trusts its tokens for 30 s after the last response of a peer")
-    void cacheThatMissedARevocationDoesNotServeTheToken() {
-        try (ControlCache leader = openCache("leader");
-                ControlCache isolated = openCache("isolated")) {
-            addToken(leader, "revoked");
-            isolated.applyUpdate(ControlUpdate.newBuilder()
-                    .setState(leader.getView().getState())
-                    .build());
-            leader.markConfirmed(System.nanoTime());
-            isolated.markConfirmed(System.nanoTime());
-
-            leader.applyUpdate(ControlUpdate.newBuilder()
-                    .addChanges(ControlChanges.revokeToken(leader.getView(), "revoked"))
-                    .build());
-
-            assertThat(Stream.of(leader, isolated)
-                            .map(cache -> cache.isConfirmed()
-                                    && cache.getView()
-                                            .getCallersBySecretHash()
-                                            .containsKey(Tokens.hashSecret("secret of revoked"))))
-                    .as("whether the leader and the isolated node serve the token")
-                    .containsExactly(false, false);
-        }
     }
 
     private ControlCache openCache(String fileName) {

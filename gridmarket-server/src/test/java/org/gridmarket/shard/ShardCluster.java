@@ -40,6 +40,7 @@ import org.gridmarket.replication.transport.NodeTransport;
 import org.gridmarket.replication.transport.TransportConfig;
 import org.gridmarket.server.grpc.CallerRates;
 import org.gridmarket.server.grpc.EnrolmentGuard;
+import org.gridmarket.server.grpc.LiftGuard;
 import org.gridmarket.server.grpc.ShardServices;
 import org.gridmarket.shard.clock.ClockDefinition;
 import org.gridmarket.shard.clock.TimeSource;
@@ -180,7 +181,7 @@ public final class ShardCluster implements AutoCloseable {
         String name = InProcessServerBuilder.generateName();
         Server server = InProcessServerBuilder.forName(name)
                 .directExecutor()
-                .addServices(ShardServices.create(getHost(nodeId), EnrolmentGuard.NONE, rates))
+                .addServices(ShardServices.create(getHost(nodeId), EnrolmentGuard.NONE, LiftGuard.NONE, rates))
                 .intercept(rates)
                 .intercept(new ServerInterceptor() {
                     @Override

@@ -82,7 +82,7 @@ final class ConfirmRecoveryCommand extends ClusterAction {
         for (ScheduledLimit limit : market.scheduledLimits()) {
             output.println(
                     "    " + limit.direction().name().toLowerCase(Locale.ROOT) + " limit " + formatPower(limit.watts())
-                            + " from " + Instant.ofEpochMilli(limit.startMillis())
+                            + " (" + limit.limitId() + ") from " + Instant.ofEpochMilli(limit.startMillis())
                             + (limit.endMillis() < Limits.MAX_TIME_MILLIS
                                     ? " to " + Instant.ofEpochMilli(limit.endMillis())
                                     : ", with no end"));

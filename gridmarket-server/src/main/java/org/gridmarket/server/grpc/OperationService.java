@@ -1,5 +1,6 @@
 package org.gridmarket.server.grpc;
 
+import io.grpc.Context;
 import io.grpc.stub.StreamObserver;
 import java.time.Instant;
 import java.util.HashSet;
@@ -27,9 +28,11 @@ import org.gridmarket.shard.rpc.Statuses;
 final class OperationService extends OperationServiceGrpc.OperationServiceImplBase {
     private final ShardHost host;
     private final EnrolmentGuard guard;
+    private final LiftGuard liftGuard;
     private final Executor admissionExecutor;
 
-    OperationService(ShardHost host, EnrolmentGuard guard, Executor admissionExecutor) {
+    OperationService(ShardHost host, EnrolmentGuard guard, LiftGuard liftGuard, Executor admissionExecutor) {
+        this.liftGuard = liftGuard;
         this.admissionExecutor = admissionExecutor;
         this.host = host;
         this.guard = guard;
@@ -65,13 +68,18 @@ final class OperationService extends OperationServiceGrpc.OperationServiceImplBa
                     .toList();
             Executor executor =
                     MemoryAdmission.needsState(request.getOperationsList()) ? admissionExecutor : Runnable::run;
-            return guard.runExclusively(
-                    request.getShardId(),
-                    deviceIds,
-                    homeIds,
-                    locations -> CompletableFuture.completedFuture(request.getOperationsList())
-                            .thenComposeAsync(
-                                    operations -> applyUpToDuplicate(leader, caller, operations, locations), executor));
+            Executor liftExecutor = Context.currentContextExecutor(
+                    LiftGuard.needsState(request.getOperationsList()) ? admissionExecutor : Runnable::run);
+            return CompletableFuture.completedFuture(request.getOperationsList())
+                    .thenComposeAsync(operations -> liftGuard.checkOperations(leader, operations), liftExecutor)
+                    .thenCompose(confirmed -> guard.runExclusively(
+                            request.getShardId(),
+                            deviceIds,
+                            homeIds,
+                            locations -> CompletableFuture.completedFuture(request.getOperationsList())
+                                    .thenComposeAsync(
+                                            operations -> applyUpToDuplicate(leader, caller, operations, locations),
+                                            executor)));
         });
     }
 

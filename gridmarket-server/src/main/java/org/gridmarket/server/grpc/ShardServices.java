@@ -29,7 +29,7 @@ public final class ShardServices {
 
     /** The services expect a {@link Caller} in the context of each call. Their threads end when idle. */
     public static List<ServerServiceDefinition> create(
-            ShardHost host, EnrolmentGuard enrolmentGuard, CallerRates rates) {
+            ShardHost host, EnrolmentGuard enrolmentGuard, LiftGuard liftGuard, CallerRates rates) {
         ArchiveTimeout archiveTimeout = new ArchiveTimeout(ARCHIVE_TIMEOUT, ARCHIVE_RETRY_DELAY);
         QueryRunner queries = new QueryRunner(host, createExecutor("shard-query", QUERY_THREAD_COUNT, archiveTimeout));
         return Stream.of(
@@ -42,7 +42,10 @@ public final class ShardServices {
                         new QueryService(queries).bindService(),
                         new ChangeService(queries).bindService(),
                         new OperationService(
-                                        host, enrolmentGuard, createExecutor("memory-admission", 1, archiveTimeout))
+                                        host,
+                                        enrolmentGuard,
+                                        liftGuard,
+                                        createExecutor("memory-admission", 1, archiveTimeout))
                                 .bindService())
                 .map(service -> ServerInterceptors.intercept(service, MovingMarkets.createInterceptor(host)))
                 .toList();

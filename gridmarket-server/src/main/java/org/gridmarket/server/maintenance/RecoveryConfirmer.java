@@ -71,7 +71,7 @@ final class RecoveryConfirmer {
 
     /** Confirms the markets first, so that a token that returns finds them trading. */
     ControlView confirmItems(UnconfirmedItems items) throws InterruptedException {
-        ControlView view = proposer.readLatestView();
+        ControlView view = proposer.confirmCaller();
         Map<Integer, Map<String, Integer>> epochsByShardId = new TreeMap<>();
         Map<String, Integer> missingEpochs = new TreeMap<>(items.getEpochsByMarketIdMap());
         listMarkets(view).forEach((shardId, response) -> {

@@ -49,6 +49,7 @@ import org.gridmarket.replication.ReplicationOptions;
 import org.gridmarket.replication.transport.NodeTransport;
 import org.gridmarket.replication.transport.TransportConfig;
 import org.gridmarket.server.grpc.CallerRates;
+import org.gridmarket.server.grpc.LiftGuard;
 import org.gridmarket.server.grpc.ShardServices;
 import org.gridmarket.server.maintenance.MaintenanceService;
 import org.gridmarket.server.maintenance.NodeRequests;
@@ -175,8 +176,11 @@ public final class Node {
             ControlCache cache, ControlPlane control, NodeRequests nodeRequests, ShardHost shards, GridClient client)
             throws IOException {
         CallerRates rates = new CallerRates(registry);
-        List<ServerServiceDefinition> services =
-                new ArrayList<>(ShardServices.create(shards, nodeRequests.getEnrolmentGuard(), rates));
+        List<ServerServiceDefinition> services = new ArrayList<>(ShardServices.create(
+                shards,
+                nodeRequests.getEnrolmentGuard(),
+                new LiftGuard(addComponent(new CallerConfirmer(control.createProposer()))::confirmCaller),
+                rates));
         services.add(addComponent(new MaintenanceService(control, nodeRequests)).bindService());
         services.add(new RoutingService(control, shards.getClock()::findMarketMillis, tls != null).bindService());
         services.add(addComponent(new ControlService(control, client)).bindService());

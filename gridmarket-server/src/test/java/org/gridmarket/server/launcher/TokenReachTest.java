@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -23,10 +25,12 @@ import org.gridmarket.client.CommandResult;
 import org.gridmarket.client.EventSelection;
 import org.gridmarket.client.Futures;
 import org.gridmarket.client.GridClient;
-import org.gridmarket.core.fixture.ExpectedFailure;
+import org.gridmarket.control.rebalancing.MarketMover;
 import org.gridmarket.core.market.Operation;
 import org.gridmarket.core.network.Device;
 import org.gridmarket.core.network.DeviceKind;
+import org.gridmarket.core.network.ScheduledLimit;
+import org.gridmarket.core.view.MarketDetail;
 import org.gridmarket.protocol.control.ControlGrpc;
 import org.gridmarket.protocol.control.GetParametersRequest;
 import org.gridmarket.protocol.control.ListRunningMovesRequest;
@@ -190,25 +194,92 @@ class TokenReachTest {
     }
 
     @Test
-    @ExpectedFailure("a cell without the control shard keeps its tokens, so that it can trade")
-    void cellThatMissedARevocationRefusesTheToken() throws Exception {
+    void cellThatMissedARevocationTradesAndDeratesButLiftsNothing() throws Exception {
         try (LocalCluster cluster = InProcessCluster.start(directory, 6, TestClusters.SCENARIO, TestClusters.CLOCK);
                 GridClient operator = GridClient.create(cluster.getClusterFile())) {
             String secret = createSecret(operator);
-            cluster.stopNode("node-5");
-            cluster.stopNode("node-6");
-            TestClusters.revokeToken(operator, TOKEN_NAME);
-            for (String nodeId : List.of("node-1", "node-2", "node-3", "node-4")) {
+            MarketMover mover = new MarketMover(operator);
+            assertThat(mover.runMoves(mover.planMoves(List.of("north-1"), false, 4), result -> {}))
+                    .isTrue();
+            String limitPath = "/v1/markets/north-1/limits";
+            String limitId = readJson(sendRequest(cluster, "POST", limitPath, "{\"importLimitKw\": 50}", secret)
+                            .join())
+                    .get("limitId")
+                    .asText();
+            sendRequest(cluster, "POST", "/v1/markets/north-1/margin", "{\"marginKw\": 2}", secret)
+                    .join();
+            List<String> controlNodeIds = List.of("node-1", "node-2", "node-3");
+            List<String> cellNodeIds = List.of("node-4", "node-5", "node-6");
+            for (String nodeId : cellNodeIds) {
                 cluster.stopNode(nodeId);
             }
+            TestClusters.revokeToken(operator, TOKEN_NAME);
+            for (String nodeId : controlNodeIds) {
+                cluster.stopNode(nodeId);
+            }
+            for (String nodeId : cellNodeIds) {
+                cluster.startNode(nodeId);
+            }
+            awaitCondition().until(() -> fetchStatus(cluster, 5, "/v1/markets/north-1", secret) == 200);
 
-            cluster.startNode("node-5");
-            cluster.startNode("node-6");
+            String version = readJson(sendRequest(cluster, "GET", "/v1/markets/north-1/change", "", secret)
+                            .join())
+                    .get("requestedVersion")
+                    .asText();
+            List<CompletableFuture<HttpResponse<String>>> lifts = List.of(
+                    sendRequest(cluster, "DELETE", limitPath + "/" + limitId, "", secret),
+                    sendRequest(cluster, "POST", limitPath, "{\"importLimitKw\": 9000, \"aboveRating\": true}", secret),
+                    sendRequest(
+                            cluster,
+                            "POST",
+                            "/v1/markets/north-1/margin",
+                            "{\"marginKw\": 1}",
+                            secret,
+                            "If-Match",
+                            '"' + version + '"'),
+                    sendRequest(
+                            cluster, "POST", "/v1/tokens", "{\"name\": \"other\", \"role\": \"operator\"}", secret));
+            assertThat(sendRequest(cluster, "POST", limitPath, "{\"importLimitKw\": 40}", secret)
+                            .join()
+                            .statusCode())
+                    .isEqualTo(200);
+            String order = """
+                    {"sequence": 1, "action": "place", "orderId": "o", "side": "buy", "energyKwh": 1,
+                     "deadline": "2030-01-16T07:00:00Z", "maxPowerKw": 7, "serviceLevel": "silver"}""";
+            assertThat(sendRequest(cluster, "POST", "/v1/devices/ev-1/commands", order, secret)
+                            .join()
+                            .body())
+                    .contains("accepted");
+            assertThat(lifts)
+                    .allSatisfy(lift -> assertThat(lift.join().statusCode())
+                            .as(lift.join().body())
+                            .isEqualTo(503));
 
-            int status =
-                    awaitCondition().until(() -> fetchStatus(cluster, 5, "/v1/caller", secret), code -> code != 503);
-            assertThat(status).isEqualTo(401);
+            for (String nodeId : controlNodeIds) {
+                cluster.startNode(nodeId);
+            }
+            awaitCondition().until(() -> fetchStatus(cluster, 5, "/v1/caller", secret) == 401);
+            MarketDetail market = operator.getQueries().getMarket("north-1").join();
+            assertThat(market.scheduledLimits())
+                    .extracting(ScheduledLimit::watts)
+                    .containsExactlyInAnyOrder(40_000L, 50_000L);
+            assertThat(market.marginWatts()).isEqualTo(2000);
         }
+    }
+
+    /** Calls node-6. */
+    private CompletableFuture<HttpResponse<String>> sendRequest(
+            LocalCluster cluster, String method, String path, String body, String secret, String... headers) {
+        HttpRequest.Builder request =
+                createRequest(cluster, 5, path, secret).method(method, HttpRequest.BodyPublishers.ofString(body));
+        return http.sendAsync(
+                (headers.length == 0 ? request : request.headers(headers)).build(),
+                HttpResponse.BodyHandlers.ofString());
+    }
+
+    private static JsonNode readJson(HttpResponse<String> response) throws IOException {
+        assertThat(response.statusCode()).as(response.body()).isEqualTo(200);
+        return new ObjectMapper().readTree(response.body());
     }
 
     private static Device createDevice(String deviceId) {

@@ -1,0 +1,77 @@
+package org.gridmarket.server.grpc;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.gridmarket.core.InvalidInputException;
+import org.gridmarket.core.market.Operation;
+import org.gridmarket.core.market.SettingQueries;
+import org.gridmarket.core.market.ShardQueries;
+import org.gridmarket.core.network.Direction;
+import org.gridmarket.core.network.LimitEdit;
+import org.gridmarket.core.network.NetworkNode;
+import org.gridmarket.core.network.ScheduledLimit;
+import org.gridmarket.protocol.OperationCodec;
+import org.gridmarket.protocol.v1.OperationProto;
+import org.gridmarket.shard.ShardLeader;
+
+/**
+ * Lets operations lift a restriction only with a token that the control shard has just confirmed. All others, such as deratings, need no
+ * control shard.
+ *
+ * @param callerConfirmer completes once the token of the present call is confirmed
+ */
+public record LiftGuard(Supplier<CompletableFuture<?>> callerConfirmer) {
+    /** For shards without a control shard. */
+    public static final LiftGuard NONE = new LiftGuard(CompletableFuture::allOf);
+
+    /** Returns whether {@link #checkOperations} reads the shard's state, which an event loop must not wait for. */
+    static boolean needsState(List<OperationProto.Operation> operations) {
+        return operations.stream().anyMatch(LiftGuard::changesRestriction);
+    }
+
+    CompletableFuture<?> checkOperations(ShardLeader leader, List<OperationProto.Operation> operations) {
+        boolean liftsRestriction = operations.stream()
+                .filter(LiftGuard::changesRestriction)
+                .anyMatch(operation -> leader.getState().query(view -> liftsRestriction(operation, view.queries())));
+        return liftsRestriction ? callerConfirmer.get() : CompletableFuture.allOf();
+    }
+
+    private static boolean changesRestriction(OperationProto.Operation operation) {
+        return operation.hasAddLimit()
+                || operation.hasRemoveLimit()
+                || operation.hasSetLimit()
+                || operation.hasSetMargin();
+    }
+
+    private static boolean liftsRestriction(OperationProto.Operation message, ShardQueries queries) {
+        if (message.hasRemoveLimit() || message.getAddLimit().getReplace()) {
+            return true;
+        }
+        if (!queries.hasMarket(message.getMarketId())) {
+            return false;
+        }
+        SettingQueries settings = queries.getSettings(message.getMarketId());
+        Operation operation;
+        try {
+            operation = OperationCodec.decode(message);
+        } catch (InvalidInputException invalid) {
+            // The shard refuses it, and reports its index in the batch.
+            return false;
+        }
+        if (operation instanceof Operation.SetMargin margin) {
+            return margin.marginWatts() < settings.getMarginWatts();
+        }
+        NetworkNode node = queries.getOverview(message.getMarketId()).node();
+        LimitEdit edit = ((Operation.LimitChange) operation).toEdit();
+        List<ScheduledLimit> replaced = settings.listLimits(edit::replaces);
+        return edit.limits().stream()
+                .anyMatch(limit -> limit.watts() == ScheduledLimit.NORMAL
+                        || limit.watts()
+                                > (limit.direction() == Direction.IMPORT
+                                        ? node.importLimitWatts()
+                                        : node.exportLimitWatts())
+                        || replaced.stream()
+                                .anyMatch(stored -> stored.overlaps(limit) && stored.watts() < limit.watts()));
+    }
+}
