@@ -21,6 +21,12 @@ final class RequestReceiver implements StreamObserver<GatewayRequest> {
 
     private static final int RETRY_AFTER_MILLIS = 400;
 
+    /** A longer queue adds no throughput. Its commands would time out, and reach their shards again as repeats. */
+    private static final int CONGESTED_COMMAND_COUNT = 1 << 16;
+
+    /** A token with fewer unanswered commands is admitted to a congested gateway too. */
+    private static final int MIN_COMMANDS_PER_TOKEN = 512;
+
     private final Caller caller;
     private final DeviceScope scope;
     private final GridClient client;
@@ -83,7 +89,9 @@ final class RequestReceiver implements StreamObserver<GatewayRequest> {
             throw new InvalidInputException(
                     "feeder_ids has " + request.getFeederIdsCount() + " elements for " + count + " commands");
         }
-        boolean isAdmitted = host.admitBatch(caller, count) && pendingCommands.tryAdd(caller, count);
+        boolean isAdmitted = !pendingCommands.hasAtLeast(caller, MIN_COMMANDS_PER_TOKEN, CONGESTED_COMMAND_COUNT)
+                && host.admitBatch(caller, count)
+                && pendingCommands.tryAdd(caller, count);
         ResponseSender.Batch batch = sender.startBatch(
                 count, isAdmitted ? answeredCount -> pendingCommands.add(caller, -answeredCount) : answeredCount -> {});
         for (int index = 0; index < count; index++) {

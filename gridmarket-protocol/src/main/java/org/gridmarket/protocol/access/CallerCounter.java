@@ -27,6 +27,12 @@ public final class CallerCounter {
         return getRemaining(caller) <= 0;
     }
 
+    /** Returns whether the caller's token has at least {@code tokenCount}, and its role at least {@code roleCount}. */
+    public boolean hasAtLeast(Caller caller, long tokenCount, long roleCount) {
+        return countsByRole.get(caller.role().ordinal()) >= roleCount
+                && countsByName.getOrDefault(caller.name(), 0L) >= tokenCount;
+    }
+
     /** Adds {@code amount} and returns true, unless that would exceed a limit. */
     public synchronized boolean tryAdd(Caller caller, long amount) {
         if (amount > 0 && amount > getRemaining(caller)) {
