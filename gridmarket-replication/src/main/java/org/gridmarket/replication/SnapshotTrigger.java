@@ -14,7 +14,10 @@ final class SnapshotTrigger {
     /** Bounds the cost of a large state's snapshots, at the price of a longer replay. */
     static final int MIN_REPLAY_TO_SNAPSHOT_RATIO = 10;
 
-    private static final int LEADER_FACTOR = 4;
+    private static final int LEADER_BYTES_FACTOR = 4;
+
+    /** A minute of replay, which is needed only if no follower's snapshot is available. */
+    private static final int LEADER_REPLAY_FACTOR = 12;
     /** A transfer writes, copies and loads the state. */
     private static final int TRANSFER_TO_SNAPSHOT_RATIO = 3;
 
@@ -72,9 +75,10 @@ final class SnapshotTrigger {
 
     /** A leader's snapshot stalls its clients, so a leader accepts a longer replay. */
     boolean isDue(boolean leading) {
-        double factor = jitterFactor * (leading ? LEADER_FACTOR : 1);
-        return byteCount >= factor * options.snapshotLogBytes()
+        long replayNanos = Math.max(
+                REPLAY_NANOS * (leading ? LEADER_REPLAY_FACTOR : 1), MIN_REPLAY_TO_SNAPSHOT_RATIO * snapshotNanos);
+        return byteCount >= jitterFactor * options.snapshotLogBytes() * (leading ? LEADER_BYTES_FACTOR : 1)
                 || entryCount >= jitterFactor * options.snapshotEntryCount()
-                || applyNanos >= factor * Math.max(REPLAY_NANOS, MIN_REPLAY_TO_SNAPSHOT_RATIO * snapshotNanos);
+                || applyNanos >= jitterFactor * replayNanos;
     }
 }

@@ -23,7 +23,7 @@ class SnapshotTriggerTest {
     @Test
     void leaderWaitsForMoreApplyTimeAndBytes() {
         int logBytes = Math.toIntExact(ReplicationOptions.DEFAULTS.snapshotLogBytes());
-        trigger.recordEntry(2 * logBytes, SECONDS.toNanos(14));
+        trigger.recordEntry(2 * logBytes, SECONDS.toNanos(44));
         assertThat(trigger.isDue(true)).isFalse();
 
         trigger.recordEntry(3 * logBytes, 0);
@@ -32,7 +32,7 @@ class SnapshotTriggerTest {
 
     @Test
     void leaderTakesASnapshotBeforeItsReplayExceedsTheRecoveryLimit() {
-        trigger.recordEntry(1, SECONDS.toNanos(25));
+        trigger.recordEntry(1, SECONDS.toNanos(90));
 
         assertThat(trigger.isDue(true)).isTrue();
     }

@@ -268,6 +268,10 @@ public final class ShardReplica {
         return leader == null && isElected();
     }
 
+    private boolean isPreferredLeader() {
+        return node.routing().getReplicaNodeIds(shardId).indexOf(node.nodeId()) == 0;
+    }
+
     private boolean isStandby() {
         return node.nodeId().equals(findStandbyNodeId());
     }
@@ -367,16 +371,16 @@ public final class ShardReplica {
         }
 
         /**
-         * Clients wait for a leader and for an elected replica. A follower uses the CPU that they leave, until it falls behind. It
-         * then competes with them, because it is the next leader. A standby never does.
+         * Clients wait for a leader and for an elected replica. A follower uses the CPU that they leave, and competes with them
+         * only if it is to lead: as the preferred leader, or as the successor that has fallen behind.
          */
         private boolean hasPriority() {
-            return leader != null
-                    || isElected()
-                    || (log.isDone()
-                            && getLog().getBacklog().needsPriority()
-                            && !isStandby()
-                            && node.replicas().stream().noneMatch(ShardReplica::isTakingOver));
+            if (leader != null || isElected()) {
+                return true;
+            }
+            boolean isBehind = log.isDone() && getLog().getBacklog().needsPriority();
+            return (isPreferredLeader() || (isBehind && !isStandby()))
+                    && node.replicas().stream().noneMatch(ShardReplica::isTakingOver);
         }
 
         private void recordLoad(long index, EntryOutcome outcome, long elapsedNanos) {
@@ -454,7 +458,7 @@ public final class ShardReplica {
         public SnapshotTask captureSnapshot() {
             return new SnapshotWriter(
                     Objects.requireNonNull(state),
-                    /* defersWrites= */ leader != null,
+                    /* isLeader= */ leader != null,
                     StorageOptions.DEFAULTS.statementRetention(),
                     reason -> getLog().reportCorruption(reason));
         }

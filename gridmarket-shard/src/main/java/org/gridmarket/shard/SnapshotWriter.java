@@ -19,14 +19,13 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * One copy-on-write snapshot. A background thread encodes one market at a time between log entries. A market that an
+ * One snapshot. A follower's is copy-on-write: a background thread encodes one market at a time between log entries. A market that an
  * entry is about to change is encoded first, on the apply thread, into the same queue.
  */
 final class SnapshotWriter implements SnapshotTask {
     private static final Logger LOGGER = LoggerFactory.getLogger(SnapshotWriter.class);
 
     private final ShardState state;
-    private final boolean defersWrites;
     private final Consumer<String> corruptionHandler;
     private final Queue<ByteBuffer> chunks = new ConcurrentLinkedQueue<>();
     private final SnapshotHeader header;
@@ -41,13 +40,12 @@ final class SnapshotWriter implements SnapshotTask {
     /**
      * Captures the present state.
      *
-     * @param defersWrites whether the apply thread leaves all writing to the background thread. That shortens the shard's pause, but
-     *     can hold a copy of the shard on the heap, which a young collection then promotes
+     * @param isLeader whether to encode all markets now, onto the heap. Under load the next entries would do nearly all of that, and
+     *     a low-priority thread that holds the state's lock on a busy core would stall them for far longer
      */
     SnapshotWriter(
-            ShardState state, boolean defersWrites, Duration statementRetention, Consumer<String> corruptionHandler) {
+            ShardState state, boolean isLeader, Duration statementRetention, Consumer<String> corruptionHandler) {
         this.state = state;
-        this.defersWrites = defersWrites;
         this.corruptionHandler = corruptionHandler;
         this.statementsFromMillis =
                 state.query(view -> view.queries().getMarketMillis()) - statementRetention.toMillis();
@@ -55,6 +53,9 @@ final class SnapshotWriter implements SnapshotTask {
         this.header = state.callLocked(applier -> applier.startSnapshot(this::acceptChunk).toBuilder()
                 .setDecisionIndex(state.getDecisionIndex().captureState())
                 .build());
+        while (isLeader && !complete) {
+            encodeNextMarket();
+        }
     }
 
     @Override
@@ -130,7 +131,11 @@ final class SnapshotWriter implements SnapshotTask {
     }
 
     private void writeChunks(DataOutputStream output) throws IOException {
-        if (!defersWrites) {
+        if (complete) {
+            for (ByteBuffer chunk = chunks.poll(); chunk != null; chunk = chunks.poll()) {
+                SnapshotFile.writeChunk(output, chunk);
+            }
+        } else {
             state.callLocked(applier -> {
                 directOutput = output;
                 chunks.forEach(this::acceptChunk);
@@ -140,9 +145,6 @@ final class SnapshotWriter implements SnapshotTask {
         }
         while (!complete) {
             encodeNextMarket();
-            for (ByteBuffer chunk = chunks.poll(); chunk != null; chunk = chunks.poll()) {
-                SnapshotFile.writeChunk(output, chunk);
-            }
         }
         if (directFailure != null) {
             throw directFailure;

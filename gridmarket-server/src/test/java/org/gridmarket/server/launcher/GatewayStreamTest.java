@@ -12,6 +12,7 @@ import io.grpc.stub.MetadataUtils;
 import io.grpc.stub.StreamObserver;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -38,6 +39,7 @@ import org.gridmarket.protocol.v1.GatewayResponse;
 import org.gridmarket.protocol.v1.GatewayServiceGrpc;
 import org.gridmarket.protocol.v1.ShardEvents;
 import org.gridmarket.protocol.v1.UndecidedCommand;
+import org.gridmarket.protocol.v1.UndecidedOutcome;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -191,6 +193,37 @@ class GatewayStreamTest {
         }
     }
 
+    /** The three tokens are within their own limits, and the paused leaders leave their commands unanswered. */
+    @Test
+    void congestedGatewayRefusesOnlyTheTokensWithManyUnansweredCommands() throws InterruptedException {
+        ClusterMaintenance maintenance = new ClusterMaintenance(operator);
+        try (RawStream first = new RawStream(0, enrolAggregator("herd0"));
+                RawStream second = new RawStream(0, enrolAggregator("herd1"));
+                RawStream third = new RawStream(0, enrolAggregator("herd2"));
+                RawStream single = new RawStream(0, enrolAggregator("single"))) {
+            List<RawStream> herd = List.of(first, second, third);
+            maintenance.pauseCluster();
+            try {
+                for (int batch = 0; batch < 66; batch++) {
+                    Command[] commands = new Command[1024];
+                    Arrays.fill(commands, createCancel("herd" + batch % 3 + "-north", 2));
+                    herd.get(batch % 3)
+                            .send(createBatch(commands).addAllFeederIds(Collections.nCopies(1024, "north-1")));
+                }
+                await().until(() -> herd.stream()
+                                .mapToInt(stream -> stream.refusalCount.get())
+                                .sum()
+                        >= 1024);
+                single.send(createBatch(createCancel("single-south", 1)).addFeederIds("south-1"));
+            } finally {
+                maintenance.resumeCluster();
+            }
+
+            await().until(() -> !single.decisionsByNumber.isEmpty() || single.refusalCount.get() > 0);
+            assertThat(single.refusalCount).hasValue(0);
+        }
+    }
+
     @Test
     void deniedCommandDoesNotEndTheSubscriptionOfItsToken() {
         enrolAggregator("denied");
@@ -267,6 +300,7 @@ class GatewayStreamTest {
         final StreamObserver<GatewayRequest> requests;
         final CompletableFuture<String> firstCursor = new CompletableFuture<>();
         final AtomicInteger outageResponseCount = new AtomicInteger();
+        final AtomicInteger refusalCount = new AtomicInteger();
         volatile String cursor = "";
         private final ManagedChannel channel;
 
@@ -298,6 +332,9 @@ class GatewayStreamTest {
             }
             response.getUndecidedList()
                     .forEach(outcome -> undecidedByNumber.put(outcome.getCommandNumber(), outcome.getFinal()));
+            refusalCount.addAndGet((int) response.getUndecidedList().stream()
+                    .filter(UndecidedOutcome::hasRetryAfterMillis)
+                    .count());
             response.getQuotesList().forEach(quote -> quotedMarketIds.add(quote.getMarketId()));
             if (!response.getEventCursor().isEmpty()) {
                 cursor = response.getEventCursor();
