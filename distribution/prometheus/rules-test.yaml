@@ -108,6 +108,17 @@ tests:
 
   - interval: 1m
     input_series:
+      - {series: 'gridmarket_shard_dropped_inputs{job="gridmarket", instance="a", shard="1"}', values: 0x9 1x30}
+    alert_rule_test:
+      - {alertname: GridmarketInputDropped, eval_time: 9m}
+      - alertname: GridmarketInputDropped
+        eval_time: 11m
+        exp_alerts:
+          - exp_labels: {job: gridmarket, shard: "1", severity: critical}
+            exp_annotations: {summary: "Inputs that shard 1 dropped after an internal error: 1."}
+
+  - interval: 1m
+    input_series:
       - {series: 'gridmarket_shard_cut_off_markets{job="gridmarket", instance="a", shard="1"}', values: 0x9 1 1 stale}
       - {series: 'gridmarket_shard_cut_off_markets{job="gridmarket", instance="b", shard="1"}', values: _x12 1x20}
     alert_rule_test:

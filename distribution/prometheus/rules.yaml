@@ -74,6 +74,11 @@ groups:
         labels: {severity: critical}
         annotations: {summary: "Markets of shard {{ $labels.shard }} with a derating that is not in effect: {{ $value }}."}
 
+      - alert: GridmarketInputDropped
+        expr: max by (job, shard) (gridmarket_shard_dropped_inputs) > 0
+        labels: {severity: critical}
+        annotations: {summary: "Inputs that shard {{ $labels.shard }} dropped after an internal error: {{ $value }}."}
+
       - alert: GridmarketMarketCutOff
         expr: max by (job, shard) (gridmarket_shard_cut_off_markets) > 0
         for: 2m

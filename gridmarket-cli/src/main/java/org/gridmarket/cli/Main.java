@@ -6,6 +6,7 @@ import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Objects;
 import org.gridmarket.cli.cluster.ClusterCommand;
+import org.gridmarket.cli.cluster.DashboardCommand;
 import org.gridmarket.cli.cluster.NodeCommand;
 import org.gridmarket.cli.operator.ChangeQueryCommands;
 import org.gridmarket.cli.operator.DeviceCommand;
@@ -40,6 +41,7 @@ public final class Main {
             SimulateCommand.class,
             ClusterCommand.class,
             NodeCommand.class,
+            DashboardCommand.class,
             FleetCommand.class,
             MergeCommand.class,
             OrderCommand.class,

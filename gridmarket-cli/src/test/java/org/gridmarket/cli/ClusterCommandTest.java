@@ -55,8 +55,12 @@ class ClusterCommandTest {
 
     @Test
     void aDecisionSurvivesAKilledLeaderAnEmptiedDiskAndARestart() throws Exception {
-        assertThat(startCluster(0, 3)).contains("5 of 5 markets quote");
+        String startOutput = startCluster(0, 3);
         ClusterFile cluster = readClusterFile();
+        assertThat(startOutput + runCommand(0, "cluster", "load", "--scenario", scenario, "--cluster", data))
+                .contains("5 of 5 markets quote")
+                .doesNotContain(cluster.operatorToken());
+        assertThat(runCommand(0, "dashboard", "--cluster", data)).contains("#token=" + cluster.operatorToken());
         JsonNode decision = placeOrder(cluster, 0, "ev-1", DEADLINE);
         assertThat(decision.path("status").asText()).isEqualTo("filled");
 

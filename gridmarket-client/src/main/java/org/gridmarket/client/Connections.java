@@ -1,5 +1,6 @@
 package org.gridmarket.client;
 
+import com.google.common.net.UrlEscapers;
 import io.grpc.CallOptions;
 import io.grpc.ChannelCredentials;
 import io.grpc.ClientCall;
@@ -183,7 +184,7 @@ final class Connections implements AutoCloseable {
     }
 
     private ManagedChannel createChannel(String address) {
-        NettyChannelBuilder builder = NettyChannelBuilder.forTarget("dns:///" + address, credentials)
+        NettyChannelBuilder builder = NettyChannelBuilder.forTarget(formatTarget(address), credentials)
                 .executor(callbackExecutor)
                 .disableRetry()
                 .flowControlWindow(FLOW_CONTROL_WINDOW_BYTES)
@@ -195,6 +196,11 @@ final class Connections implements AutoCloseable {
         }
         options.channelCustomizer.accept(builder);
         return builder.build();
+    }
+
+    /** A target is a URI, in whose path the brackets of an IPv6 address must be percent-encoded. */
+    private static String formatTarget(String address) {
+        return "dns:///" + UrlEscapers.urlPathSegmentEscaper().escape(address);
     }
 
     private static ChannelCredentials createCredentials(@Nullable String caCertificate) {

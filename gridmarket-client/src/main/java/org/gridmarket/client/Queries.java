@@ -1,6 +1,7 @@
 package org.gridmarket.client;
 
 import io.grpc.MethodDescriptor;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -32,6 +33,7 @@ import org.gridmarket.protocol.v1.GetClockResponse;
 import org.gridmarket.protocol.v1.GetDeviceRequest;
 import org.gridmarket.protocol.v1.GetDeviceStatementRequest;
 import org.gridmarket.protocol.v1.ListDeviceEventsRequest;
+import org.gridmarket.protocol.v1.ListDevicesRequest;
 import org.gridmarket.protocol.v1.ListHomeDevicesRequest;
 import org.gridmarket.protocol.v1.ListSettlementRequest;
 import org.gridmarket.protocol.v1.MarketRequest;
@@ -159,10 +161,24 @@ public final class Queries {
 
     /** Lists a feeder's devices in order of enrolment, removed ones included. */
     public CompletableFuture<List<Device>> listDevices(String feederId) {
-        return callMarket(feederId, QueryServiceGrpc.getListDevicesMethod())
-                .thenApply(response -> response.getDevicesList().stream()
-                        .map(NetworkCodec::decode)
-                        .toList());
+        return appendDevices(feederId, 0, new ArrayList<>());
+    }
+
+    private CompletableFuture<List<Device>> appendDevices(String feederId, int offset, List<Device> devices) {
+        ListDevicesRequest request = ListDevicesRequest.newBuilder()
+                .setMarketId(feederId)
+                .setOffset(offset)
+                .build();
+        return callMarketShard(
+                        feederId,
+                        QueryServiceGrpc.getListDevicesMethod(),
+                        shardId -> request.toBuilder().setShardId(shardId).build())
+                .thenCompose(page -> {
+                    page.getDevicesList().forEach(device -> devices.add(NetworkCodec.decode(device)));
+                    return page.getNextOffset() == 0
+                            ? CompletableFuture.completedFuture(List.copyOf(devices))
+                            : appendDevices(feederId, page.getNextOffset(), devices);
+                });
     }
 
     /** Returns the size of {@link #listDevices} for each feeder where it is not 0. Every shard scans its devices. */

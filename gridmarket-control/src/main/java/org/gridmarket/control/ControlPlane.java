@@ -29,6 +29,7 @@ import org.gridmarket.shard.DiskSpace;
 import org.gridmarket.shard.ShardHost;
 import org.gridmarket.shard.ShardLeader;
 import org.gridmarket.shard.ShardReplica;
+import org.gridmarket.shard.ShardView;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -61,6 +62,7 @@ public final class ControlPlane implements AutoCloseable {
     private volatile long pauseResumeCount = NOT_PAUSED;
 
     private volatile long pauseStartNanos;
+    private volatile Map<Integer, Integer> droppedCountsByShardId = Map.of();
     private volatile boolean serving;
 
     private interface Step {
@@ -199,6 +201,7 @@ public final class ControlPlane implements AutoCloseable {
                                         leader.getState().getParameters()))))
                 .putAllRecoveryProblems(recoveryProblemsByShardId)
                 .putAllUnconfirmedMarketCounts(unconfirmedCountsByShardId)
+                .putAllDroppedInputCounts(droppedCountsByShardId)
                 .build();
     }
 
@@ -225,6 +228,10 @@ public final class ControlPlane implements AutoCloseable {
                         leader -> leader.getState()
                                 .query(shard ->
                                         shard.queries().getUnconfirmedEpochs().size())));
+        droppedCountsByShardId = listLeaders().stream()
+                .collect(Collectors.toMap(
+                        leader -> leader.getReplica().getShardId(),
+                        leader -> leader.getState().query(ShardView::droppedInputCount)));
         recoveryProblemsByShardId = listLeaders().stream()
                 .collect(Collectors.toMap(
                         leader -> leader.getReplica().getShardId(),

@@ -83,7 +83,11 @@ final class MarketAdministration {
             Futures.await(client.getOperations().apply(addition));
             // With the earliest issue time, a repeated call overwrites no later forecast.
             Futures.await(client.getOperations().apply(new Operation.SetBaseLoad(feeder.id(), baseLoads, 0)));
-            Futures.await(client.getOperations().apply(new Operation.OpenMarket(feeder.id())));
+            // Where its siblings have base load, an absent forecast does not mean that the feeder has none.
+            boolean needsForecast = baseLoads.isEmpty()
+                    && Futures.await(client.getQueries().getMarket(request.getParentId()))
+                            .hasForecastBelow();
+            Futures.await(client.getOperations().apply(new Operation.OpenMarket(feeder.id(), needsForecast)));
             Futures.await(client.getOperations().apply(new Operation.AddChild(request.getParentId(), feeder.id())));
         } catch (InvalidInputException | ClientException exception) {
             // Any other status would state that nothing has changed.

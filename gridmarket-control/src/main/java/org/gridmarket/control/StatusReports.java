@@ -37,6 +37,9 @@ public final class StatusReports {
     /** Ends a problem that only an operator resolves, so no command waits for its end. */
     public static final String UNCONFIRMED_RECOVERY = " until an operator runs 'gridmarket cluster confirm-recovery'";
 
+    /** Ends a problem that only an upgrade resolves, so no command waits for its end. */
+    static final String DROPPED_INPUTS = " inputs caused an internal error and were dropped; see the leader's log";
+
     static final String OUTDATED_PARAMETERS = "the latest parameters are not applied yet";
 
     private StatusReports() {}
@@ -87,6 +90,10 @@ public final class StatusReports {
             if (marketCount > 0) {
                 status.addProblems(marketCount + " markets fill nothing" + UNCONFIRMED_RECOVERY);
             }
+            int droppedCount = leaderNode.getDroppedInputCountsOrDefault(shard.getId(), 0);
+            if (droppedCount > 0) {
+                status.addProblems(droppedCount + DROPPED_INPUTS);
+            }
             cluster.addShards(status.setMarketCount(marketCounts.getOrDefault(shard.getId(), 0)));
         }
         return cluster.build();
@@ -94,7 +101,9 @@ public final class StatusReports {
 
     /** Returns whether {@code problem} lasts until an operator acts, and prevents no maintenance. */
     public static boolean needsOperator(String problem) {
-        return problem.endsWith(LOST_TRADES) || problem.endsWith(UNCONFIRMED_RECOVERY);
+        return problem.endsWith(LOST_TRADES)
+                || problem.endsWith(UNCONFIRMED_RECOVERY)
+                || problem.endsWith(DROPPED_INPUTS);
     }
 
     static long hashParameters(MarketParameters parameters) {

@@ -63,6 +63,7 @@ public final class MarketViewCodec {
                 .setFinalBeforeMillis(market.finalBeforeMillis())
                 .addAllSlots(Lists.map(market.slots(), MarketViewCodec::encodeSlot))
                 .addAllScheduledLimits(Lists.map(market.scheduledLimits(), LimitViewCodec::encode))
+                .setHasForecastBelow(market.hasForecastBelow())
                 .build();
     }
 
@@ -109,7 +110,8 @@ public final class MarketViewCodec {
                 decodeMoney(market.getMoney()),
                 market.getFinalBeforeMillis(),
                 Lists.map(market.getSlotsList(), MarketViewCodec::decodeSlot),
-                Lists.map(market.getScheduledLimitsList(), LimitViewCodec::decode));
+                Lists.map(market.getScheduledLimitsList(), LimitViewCodec::decode),
+                market.getHasForecastBelow());
     }
 
     static ViewProto.SlotPrice encodePrice(Quote.SlotPrice price) {

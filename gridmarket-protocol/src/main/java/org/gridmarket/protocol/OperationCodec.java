@@ -27,8 +27,8 @@ public final class OperationCodec {
                     .setNode(NetworkCodec.encode(add.node()))
                     .addAllAncestorIds(add.ancestorIds())
                     .addAllChildIds(add.childIds());
-        } else if (operation instanceof Operation.OpenMarket) {
-            message.setOpenMarket(OperationProto.OpenMarket.getDefaultInstance());
+        } else if (operation instanceof Operation.OpenMarket opening) {
+            message.getOpenMarketBuilder().setNeedsForecast(opening.needsForecast());
         } else if (operation instanceof Operation.AddChild add) {
             message.getAddChildBuilder().setChildId(add.childId());
         } else if (operation instanceof Operation.EnrolDevices enrol) {
@@ -68,7 +68,8 @@ public final class OperationCodec {
         return switch (message.getKindCase()) {
             case CONFIGURE -> new Operation.Configure(NetworkCodec.decode(message.getConfigure()));
             case ADD_MARKET -> decodeAddMarket(message.getAddMarket());
-            case OPEN_MARKET -> new Operation.OpenMarket(marketId);
+            case OPEN_MARKET ->
+                new Operation.OpenMarket(marketId, message.getOpenMarket().getNeedsForecast());
             case ADD_CHILD ->
                 new Operation.AddChild(marketId, message.getAddChild().getChildId());
             case ENROL_DEVICES ->

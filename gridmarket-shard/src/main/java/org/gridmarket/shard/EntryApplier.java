@@ -54,7 +54,7 @@ public final class EntryApplier {
 
         this.observer = observer;
         this.output = new OutputCollector(header, observer);
-        this.guard = new InputGuard(skippedInputs, header.getQuarantinedFingerprintsList());
+        this.guard = new InputGuard(skippedInputs, header);
         this.markets = chunks == null ? new MarketShard(output) : MarketShard.restore(chunks, output);
 
         this.handoff = new ShardHandoff(header.getHandoff(), markets, output);
@@ -132,7 +132,8 @@ public final class EntryApplier {
                 output.getRecords().getEndPosition(),
                 getEpochs(),
                 output.getLastSettlementPosition(),
-                output.getSettledBeforeMillis());
+                output.getSettledBeforeMillis(),
+                guard.getDroppedCount());
     }
 
     SnapshotHeader startSnapshot(Consumer<ByteBuffer> sink) {

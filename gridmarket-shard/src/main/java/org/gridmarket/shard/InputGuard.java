@@ -2,14 +2,15 @@ package org.gridmarket.shard;
 
 import java.util.BitSet;
 import java.util.LinkedHashSet;
-import java.util.List;
 import java.util.Set;
 import java.util.function.ToLongFunction;
+import org.gridmarket.core.market.MarketShard;
 import org.gridmarket.protocol.v1.log.SnapshotHeader;
 
 /**
  * Numbers the inputs of an entry, and withholds those that made the engine throw. A skipped command or operation is also
- * quarantined, as replicated state, so that a client's retry is refused and causes no second rebuild.
+ * quarantined, as replicated state, so that a client's retry is refused and causes no second rebuild. The
+ * quarantine ends with the rules version, because a later engine may have corrected the defect.
  */
 final class InputGuard {
     static final String QUARANTINE_MESSAGE = "the input caused an internal error in the market, and was not applied";
@@ -17,13 +18,17 @@ final class InputGuard {
     private static final int MAX_QUARANTINED_COUNT = 4096;
 
     private final SkippedInputs skippedInputs;
-    private final Set<Long> quarantinedFingerprints;
+    private final Set<Long> quarantinedFingerprints = new LinkedHashSet<>();
     private BitSet skippedSteps = new BitSet();
     private int step;
+    private int droppedCount;
 
-    InputGuard(SkippedInputs skippedInputs, List<Long> quarantinedFingerprints) {
+    InputGuard(SkippedInputs skippedInputs, SnapshotHeader header) {
         this.skippedInputs = skippedInputs;
-        this.quarantinedFingerprints = new LinkedHashSet<>(quarantinedFingerprints);
+        if (header.getQuarantineRulesVersion() == MarketShard.RULES_VERSION) {
+            quarantinedFingerprints.addAll(header.getQuarantinedFingerprintsList());
+            droppedCount = header.getDroppedInputCount();
+        }
     }
 
     void startEntry(long index) {
@@ -33,7 +38,9 @@ final class InputGuard {
 
     /** Moves to the entry's next input, and returns whether to apply it. */
     boolean admitNext() {
-        return !skippedSteps.get(++step);
+        boolean isSkipped = skippedSteps.get(++step);
+        droppedCount += isSkipped ? 1 : 0;
+        return !isSkipped;
     }
 
     /** Moves to the entry's next input, which a client may send again, and returns whether to apply it. */
@@ -49,11 +56,19 @@ final class InputGuard {
         return false;
     }
 
+    /** Returns how many inputs have been skipped under the present rules, without refused retries. */
+    int getDroppedCount() {
+        return droppedCount;
+    }
+
     int getStep() {
         return step;
     }
 
     SnapshotHeader.Builder addToSnapshotHeader(SnapshotHeader.Builder header) {
-        return header.addAllQuarantinedFingerprints(quarantinedFingerprints).setSkippedInputs(skippedInputs.toList());
+        return header.addAllQuarantinedFingerprints(quarantinedFingerprints)
+                .setQuarantineRulesVersion(MarketShard.RULES_VERSION)
+                .setDroppedInputCount(droppedCount)
+                .setSkippedInputs(skippedInputs.toList());
     }
 }

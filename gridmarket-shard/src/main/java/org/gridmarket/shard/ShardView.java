@@ -15,6 +15,7 @@ import org.gridmarket.shard.handoff.ShardHandoff;
  * @param historyPosition the end of the history
  * @param lastSettlementPosition the newest of the history's settlement records, which cover the slots that start before
  *     {@code settledBeforeMillis}
+ * @param droppedInputCount the inputs that made the engine throw since the last change of the rules version
  */
 public record ShardView(
         ShardQueries queries,
@@ -24,7 +25,8 @@ public record ShardView(
         long historyPosition,
         HistoryEpochs epochs,
         long lastSettlementPosition,
-        long settledBeforeMillis) {
+        long settledBeforeMillis,
+        int droppedInputCount) {
 
     /** Returns the rows of the slots in {@code [fromMillis, toMillis)} that the history does not hold yet. */
     public List<SettlementRow> listOpenSettlement(long fromMillis, long toMillis) {

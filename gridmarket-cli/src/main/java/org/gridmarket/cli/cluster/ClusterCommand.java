@@ -15,7 +15,6 @@ import org.gridmarket.client.Futures;
 import org.gridmarket.client.GridClient;
 import org.gridmarket.core.InvalidInputException;
 import org.gridmarket.core.view.MarketOverview;
-import org.gridmarket.gateway.dashboard.Dashboard;
 import org.gridmarket.protocol.control.ClusterStatus;
 import org.gridmarket.protocol.control.DiskState;
 import org.gridmarket.protocol.control.MemoryState;
@@ -290,7 +289,7 @@ public final class ClusterCommand {
                     + (quotingCount < markets.size() ? "; the others have no supply for an open slot." : "."));
             String httpUrl = cluster.nodes().get(0).httpUrl();
             output.println("HTTP API:  " + httpUrl);
-            output.println("Dashboard: " + Dashboard.formatSignInUrl(httpUrl, cluster.operatorToken()));
+            output.println("Dashboard: " + httpUrl + " ('gridmarket dashboard' prints an address that signs in)");
         }
     }
 }

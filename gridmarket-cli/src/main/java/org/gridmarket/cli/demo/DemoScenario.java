@@ -67,8 +67,7 @@ public final class DemoScenario implements Scenario {
     @Override
     public void forEachDevice(Consumer<Device> action) {
         generated.forEachDevice(action);
-        action.accept(
-                new Device(IDLE_DEVICE_ID, "demo-home", IDLE_FEEDER_ID, DeviceKind.EV, IDLE_DEVICE_WATTS, 0));
+        action.accept(new Device(IDLE_DEVICE_ID, "demo-home", IDLE_FEEDER_ID, DeviceKind.EV, IDLE_DEVICE_WATTS, 0));
     }
 
     public String getLargestFeederId() {

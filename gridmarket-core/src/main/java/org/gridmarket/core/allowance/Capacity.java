@@ -240,13 +240,28 @@ public final class Capacity {
         return publishedLoads.toRange(horizon.getClock().getMarketMillis());
     }
 
-    /** Adds the load of missing half hours, which state of format version 1 lacks. Returns whether the node has any. */
-    public boolean assumeMissingLoads() {
-        ownForecast = ownForecast.widenEffectiveTo(computeRequestedRange());
-        return !publishedLoads.isEmpty();
+    /** Adds the load of the missing half hours that state of {@code formatVersion} counts as 0 W. Returns whether there may be any. */
+    public boolean assumeMissingLoads(int formatVersion) {
+        boolean hasAny = formatVersion == 1 ? !publishedLoads.isEmpty() : formatVersion < 4 && publishedLoads.hasGap();
+        if (hasAny) {
+            ownForecast = ownForecast.widenEffectiveTo(computeRequestedRange());
+        }
+        return hasAny;
     }
 
-    /** Returns whether this node has had a forecast, but has none for {@code slot}. */
+    /** Leaves a node that has had no forecast without headroom until its first one. */
+    public void requireForecast() {
+        if (publishedLoads.isEmpty()) {
+            publishedLoads = PublishedLoads.UNKNOWN;
+        }
+    }
+
+    /** Returns whether any descendant has had a forecast. */
+    public boolean hasForecastBelow() {
+        return childrenForecast.getEndMillis() > 0;
+    }
+
+    /** Returns whether this node has had a forecast or needs one, but has none for {@code slot}. */
     public boolean isForecastMissing(int slot) {
         return publishedLoads.isMissing(horizon.getStartMillis(slot));
     }
@@ -277,6 +292,7 @@ public final class Capacity {
                 confirmedLimits.setLong(row, 0, highestWatts);
             }
             int newWatts = clampCapacity(limitWatts - marginWatts - getBaseWatts(row));
+            newWatts = publishedLoads.isUnknown() ? Math.min(0, newWatts) : newWatts;
             if (newWatts != getWatts(row)) {
                 checkDue |= newWatts < getWatts(row);
                 rows.set(row, Row.CAPACITY, newWatts);

@@ -4,6 +4,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.stream.LongStream;
+import org.gridmarket.core.migration.ForecastWithZeros;
 import org.gridmarket.core.network.BaseLoad;
 import org.gridmarket.core.state.Codec;
 import org.jspecify.annotations.Nullable;
@@ -15,15 +16,29 @@ final class PublishedLoads {
     /** A week of past values covers the peaks of working days and weekends. */
     private static final long RETAINED_PERIOD_COUNT = 7 * 48L;
 
-    static final PublishedLoads NONE = new PublishedLoads(new HalfHourSeries(0, new long[0], MISSING));
+    static final PublishedLoads NONE = new PublishedLoads(new HalfHourSeries(0, new long[0], MISSING), false);
+
+    /** The node has a base load, but no forecast shows its size yet. */
+    static final PublishedLoads UNKNOWN = new PublishedLoads(NONE.watts, true);
 
     private final HalfHourSeries watts;
+    private final boolean unknown;
 
-    private PublishedLoads(HalfHourSeries watts) {
+    private PublishedLoads(HalfHourSeries watts, boolean unknown) {
         this.watts = watts;
+        this.unknown = unknown;
     }
 
-    /** Returns whether the node has never had a forecast, and so has no base load of its own. */
+    boolean isUnknown() {
+        return unknown;
+    }
+
+    /** Returns whether a half hour between two published ones is missing. */
+    boolean hasGap() {
+        return !isEmpty() && listStartsMillis().size() < watts.getEndPeriod() - watts.getFirstPeriod();
+    }
+
+    /** Returns whether the node has never had a forecast. */
     boolean isEmpty() {
         return watts.getFirstPeriod() >= watts.getEndPeriod();
     }
@@ -42,7 +57,7 @@ final class PublishedLoads {
     }
 
     boolean isMissing(long millis) {
-        return !isEmpty() && watts.getValue(millis / BaseLoad.PERIOD_MILLIS) == MISSING;
+        return (unknown || !isEmpty()) && watts.getValue(millis / BaseLoad.PERIOD_MILLIS) == MISSING;
     }
 
     /** Returns a copy in which {@code loads} replace their half hours, without the values that are no longer retained. */
@@ -68,7 +83,7 @@ final class PublishedLoads {
                 values[(int) index] = load.watts();
             }
         }
-        return new PublishedLoads(new HalfHourSeries(first, values, MISSING));
+        return new PublishedLoads(new HalfHourSeries(first, values, MISSING), false);
     }
 
     /** Returns the load from {@code nowMillis} on. A missing half hour spans zero and every retained value. */
@@ -89,16 +104,10 @@ final class PublishedLoads {
     }
 
     PublishedLoads transfer(Codec codec) {
-        if (codec.getVersion() == 1) {
-            long firstPeriod = codec.transfer(0L);
-            // Version 1 stores the values twice, as both ends of a range.
-            codec.transfer(new long[0]);
-            // It also stores a gap as 0, so any 0 may be one.
-            long[] values = Arrays.stream(codec.transfer(new long[0]))
-                    .map(value -> value == 0 ? MISSING : value)
-                    .toArray();
-            return new PublishedLoads(new HalfHourSeries(firstPeriod, values, MISSING));
+        if (codec.getVersion() < 4) {
+            ForecastWithZeros stored = ForecastWithZeros.read(codec, MISSING);
+            return new PublishedLoads(new HalfHourSeries(stored.getFirstPeriod(), stored.getValues(), MISSING), false);
         }
-        return new PublishedLoads(watts.transfer(codec));
+        return new PublishedLoads(watts.transfer(codec), codec.transfer(unknown));
     }
 }

@@ -448,7 +448,7 @@ final class Market {
         String parentId = ancestorIds.isEmpty() ? null : ancestorIds.get(ancestorIds.size() - 1);
         Market market = new Market(new NetworkNode(id, parentId, kind, limits[0], limits[1]), ancestorIds, context);
         market.transferState(reader);
-        if (reader.getVersion() == 1 && market.boundary.getCapacity().assumeMissingLoads()) {
+        if (market.boundary.getCapacity().assumeMissingLoads(reader.getVersion())) {
             market.applyForecastChange();
             market.wake();
         }

@@ -164,7 +164,8 @@ final class MarketDescriber {
                 IntStream.range(0, horizon.getSlotCount())
                         .mapToObj(this::describeSlot)
                         .toList(),
-                capacity.listScheduledLimits());
+                capacity.listScheduledLimits(),
+                capacity.hasForecastBelow());
     }
 
     private MarketDetail.Slot describeSlot(int slot) {

@@ -61,8 +61,16 @@ public sealed interface Operation {
         }
     }
 
-    /** Declares a market's base load complete, so that it starts to report to its parent and to trade. */
-    record OpenMarket(String marketId) implements OnMarket {}
+    /**
+     * Declares a market's base load complete, so that it starts to report to its parent and to trade.
+     *
+     * @param needsForecast whether a market that has had no forecast gets no headroom until its first one
+     */
+    record OpenMarket(String marketId, boolean needsForecast) implements OnMarket {
+        public OpenMarket(String marketId) {
+            this(marketId, false);
+        }
+    }
 
     /** Attaches an open market to its running parent, which grants nothing more until that child has reported. */
     record AddChild(String marketId, String childId) implements OnMarket {
@@ -134,7 +142,7 @@ public sealed interface Operation {
         }
     }
 
-    /** Replaces the node's own base load in the listed half hours. A half hour that was never listed has none. */
+    /** Replaces the node's own base load in the listed half hours. A node that was never listed has none. */
     record SetBaseLoad(String marketId, List<BaseLoad> loads, long issuedMillis) implements Publication {
         public SetBaseLoad {
             loads = List.copyOf(loads);

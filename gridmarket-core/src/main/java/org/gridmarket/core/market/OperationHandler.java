@@ -54,7 +54,10 @@ final class OperationHandler {
     }
 
     private boolean applyToMarket(Market market, Operation operation) {
-        if (operation instanceof Operation.OpenMarket) {
+        if (operation instanceof Operation.OpenMarket opening) {
+            if (opening.needsForecast() && !market.isOpen()) {
+                market.getBoundary().getCapacity().requireForecast();
+            }
             market.open();
         } else if (operation instanceof Operation.AddChild addChild) {
             addChildren(market, List.of(addChild.childId()));

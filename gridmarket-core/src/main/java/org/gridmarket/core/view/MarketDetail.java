@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param money the subtree's cumulative totals, as last reported by the children
  * @param finalBeforeMillis every market of the subtree has closed the slots that start before this time
  * @param slots every slot of the horizon, from the current one
+ * @param hasForecastBelow whether any descendant has had a base-load forecast
  */
 public record MarketDetail(
         MarketOverview overview,
@@ -23,7 +24,8 @@ public record MarketDetail(
         Money money,
         long finalBeforeMillis,
         List<Slot> slots,
-        List<ScheduledLimit> scheduledLimits) {
+        List<ScheduledLimit> scheduledLimits,
+        boolean hasForecastBelow) {
     /** One slot. {@code price} is null until the slot opens. {@code baseLoadWatts} covers the subtree. */
     public record Slot(
             long startMillis, Quote.@Nullable SlotPrice price, long baseLoadWatts, Flow importFlow, Flow exportFlow) {

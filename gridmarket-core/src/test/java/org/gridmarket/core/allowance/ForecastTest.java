@@ -4,11 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.ByteBuffer;
 import java.util.List;
-import org.gridmarket.core.fixture.ExpectedFailure;
 import org.gridmarket.core.network.BaseLoad;
 import org.gridmarket.core.network.Direction;
 import org.gridmarket.core.state.Codec;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class ForecastTest {
     private static LoadRange createRange(long watts) {
@@ -46,20 +47,23 @@ class ForecastTest {
         assertThat(range.getFlowWatts(0, Direction.EXPORT)).isEqualTo(-6000);
     }
 
-    @Test
-    @ExpectedFailure("format version 2 stores a gap of version 1 with the same bytes as a published 0 W")
-    void gapThatFormatVersionTwoStoredAgainIsMissing() {
+    /** Versions 2 and 3 may have kept a gap of version 1 as a published 0 W. */
+    @ParameterizedTest
+    @CsvSource({"2, 6000", "3, 6000", "4, 0"})
+    void zeroThatMayBeAGapOfVersionOneIsMissing(int formatVersion, long expectedWatts) {
         Codec writer = Codec.createWriter();
-        new HalfHourSeries(0, new long[] {6000, 0, -3000}, Long.MIN_VALUE).transfer(writer);
+        new HalfHourSeries(0, new long[] {6000, 0, -3000, 0}, Long.MIN_VALUE).transfer(writer);
+        writer.transfer(false);
         byte[] bytes = writer.drainToArray();
         // The first byte is the format version, as a zigzag varint.
-        bytes[0] = 4;
+        bytes[0] = (byte) (2 * formatVersion);
 
-        LoadRange range = PublishedLoads.NONE
-                .transfer(Codec.createReader(ByteBuffer.wrap(bytes)))
-                .toRange(0);
+        PublishedLoads loads = PublishedLoads.NONE.transfer(Codec.createReader(ByteBuffer.wrap(bytes)));
 
-        assertThat(range.getFlowWatts(BaseLoad.PERIOD_MILLIS, Direction.IMPORT)).isEqualTo(6000);
+        assertThat(loads.toRange(0).getFlowWatts(BaseLoad.PERIOD_MILLIS, Direction.IMPORT))
+                .isEqualTo(expectedWatts);
+        assertThat(loads.isMissing(BaseLoad.PERIOD_MILLIS)).isEqualTo(expectedWatts != 0);
+        assertThat(loads.isMissing(3 * BaseLoad.PERIOD_MILLIS)).isFalse();
     }
 
     @Test

@@ -122,7 +122,9 @@ record Change(String method, String path, String versionPath, Map<String, ?> bod
                 "marketId", feeder.id(),
                 "parentId", Objects.requireNonNull(feeder.parentId()),
                 "importLimitKw", toKilowatts(feeder.importLimitWatts()),
-                "exportLimitKw", toKilowatts(feeder.exportLimitWatts()));
+                "exportLimitKw", toKilowatts(feeder.exportLimitWatts()),
+                // With a forecast of 0 kW for any time, the feeder has no base load, and trades at once.
+                "baseLoad", List.of(Map.of("start", "1970-01-01T00:00:00Z", "loadKw", 0)));
         return new Change("POST", "/v1/markets", CONTROL_VERSION_PATH, body, Map.of());
     }
 

@@ -4,13 +4,14 @@ import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import java.net.URLDecoder;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
+import java.util.function.ToIntFunction;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.eclipse.jetty.http.HttpField;
 import org.eclipse.jetty.http.HttpFields;
 import org.eclipse.jetty.http.HttpHeader;
 import org.eclipse.jetty.http.HttpURI;
@@ -52,7 +53,7 @@ public final class Request {
             throw Field.ofText("query", uri.getQuery()).reject("expected percent-encoded UTF-8");
         }
         for (Fields.Field parameter : queryParameters) {
-            if (!route.queryNames().contains(parameter.getName())) {
+            if (!route.acceptsQueryName(parameter.getName())) {
                 String expectation = route.queryNames().isEmpty() ? "none" : "one of " + route.queryNames();
                 throw Field.ofText(parameter.getName(), parameter.getValue())
                         .reject("unknown query parameter; expected " + expectation);
@@ -102,10 +103,20 @@ public final class Request {
         return new String(body, StandardCharsets.UTF_8);
     }
 
-    /** Returns whether the Accept header names {@code mediaType} explicitly. */
+    /** Returns whether the Accept header names {@code mediaType} explicitly, and gives JSON no higher quality. */
     public boolean accepts(String mediaType) {
-        return headers.getValuesList(HttpHeader.ACCEPT).stream()
-                .anyMatch(value -> value.toLowerCase(Locale.ROOT).contains(mediaType));
+        // The values are in order of quality, without those of quality 0.
+        return headers
+                .getQualityCSV(HttpHeader.ACCEPT, (ToIntFunction<String>) value -> isType(value, mediaType) ? 1 : 0)
+                .stream()
+                .filter(value -> isType(value, mediaType) || isType(value, "application/json"))
+                .findFirst()
+                .filter(value -> isType(value, mediaType))
+                .isPresent();
+    }
+
+    private static boolean isType(String value, String mediaType) {
+        return HttpField.stripParameters(value).equalsIgnoreCase(mediaType);
     }
 
     /** Returns the authenticated caller, or throws an exception with status 401. */

@@ -37,13 +37,17 @@ public final class Router {
             UriTemplatePathSpec path,
             List<String> queryNames,
             boolean requiresToken,
-            Handler handler) {}
+            Handler handler) {
+        boolean acceptsQueryName(String name) {
+            return queryNames.contains(name) || queryNames.contains("*");
+        }
+    }
 
     /**
      * Adds a route.
      *
      * @param template an RFC 6570 template such as <code>/v1/homes/{homeId}/statement{?from,to}</code>; a request with a
-     *     query parameter that it does not list gets status 400
+     *     query parameter that it does not list gets status 400, unless it lists {@code *}
      */
     public void add(HttpMethod method, String template, Handler handler) {
         addRoute(method, template, /* requiresToken= */ false, handler);
@@ -60,10 +64,10 @@ public final class Router {
         }
     }
 
-    /** Adds a GET route that needs no token and has no rate limit. */
+    /** Adds a GET route that needs no token, has no rate limit, and ignores the query that a probe may add. */
     public void addHealthCheck(String path, Supplier<Response> check) {
         healthCheckPaths.add(path);
-        add(HttpMethod.GET, path, request -> CompletableFuture.completedFuture(check.get()));
+        add(HttpMethod.GET, path + "{?*}", request -> CompletableFuture.completedFuture(check.get()));
     }
 
     /** Makes {@code format} produce the JSON body of failures under {@code pathPrefix}, for a protocol with its own. */

@@ -1,6 +1,7 @@
 package org.gridmarket.gateway.stream;
 
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -15,6 +16,7 @@ import org.gridmarket.protocol.HistoryEpochs;
 import org.gridmarket.protocol.QuoteUpdateCodec;
 import org.gridmarket.protocol.v1.EventBatch;
 import org.gridmarket.protocol.v1.GatewayResponse;
+import org.gridmarket.protocol.v1.QuoteUpdate;
 import org.gridmarket.protocol.v1.ShardEvents;
 import org.gridmarket.protocol.v1.UndecidedOutcome;
 
@@ -22,6 +24,9 @@ import org.gridmarket.protocol.v1.UndecidedOutcome;
 final class ResponseBuffer {
 
     private static final int OUTCOME_OVERHEAD_BYTES = 64;
+
+    /** With the other fields, a response then fits the 4 MiB that a gRPC client accepts by default. */
+    private static final int MAX_QUOTE_BYTES = 1 << 20;
 
     private final GatewayResponse.Builder response = GatewayResponse.newBuilder();
     private final EventBatchWriter decisions = new EventBatchWriter(HistoryEpochs.INITIAL);
@@ -73,23 +78,27 @@ final class ResponseBuffer {
         return getByteCount() == 0 && quotesByMarketId.isEmpty();
     }
 
-    /** Returns the response, after {@code completer} has added its fields, and starts an empty one. */
+    /** Returns the response, after {@code completer} has added its fields, and starts one with the quotes that did not fit. */
     GatewayResponse finish(Consumer<GatewayResponse.Builder> completer) {
         if (decisions.getEventCount() > 0) {
             response.setDecisions(decisions.finish());
         }
         idleWatermarksByShardId.forEach((shardId, watermark) ->
                 addBatch(shardId, EventBatch.newBuilder().setWatermark(watermark)));
-        for (ReceivedQuote received : quotesByMarketId.values()) {
+        Iterator<ReceivedQuote> quotes = quotesByMarketId.values().iterator();
+        for (long quoteByteCount = 0; quotes.hasNext() && quoteByteCount < MAX_QUOTE_BYTES; quotes.remove()) {
+            ReceivedQuote received = quotes.next();
             long waitMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - received.receivedNanos());
-            response.addQuotes(quoteCodec.encode(received.quote()).toBuilder()
-                    .setAgeMillis(received.quote().ageMillis() + waitMillis));
+            QuoteUpdate update = quoteCodec.encode(received.quote()).toBuilder()
+                    .setAgeMillis(received.quote().ageMillis() + waitMillis)
+                    .build();
+            response.addQuotes(update);
+            quoteByteCount += update.getSerializedSize();
         }
         completer.accept(response);
         GatewayResponse result = response.build();
         response.clear();
         idleWatermarksByShardId.clear();
-        quotesByMarketId.clear();
         lastCommandNumber = 0;
         otherByteCount = 0;
         return result;

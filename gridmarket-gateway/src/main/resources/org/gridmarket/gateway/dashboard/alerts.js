@@ -96,7 +96,7 @@ function createForecastAlert({ marketId, assumedSlotCount }) {
   return createAlert(
     "warning",
     createMarketLink(marketId),
-    ` has no base-load forecast for ${assumedSlotCount} of its open slots, and assumes its extremes.`,
+    ` has no base-load forecast for ${assumedSlotCount} of its open slots. There it assumes its extremes, or sells nothing if it has never had one.`,
   );
 }
 

@@ -32,6 +32,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 @Timeout(60)
 class HttpServerTest {
@@ -66,6 +68,41 @@ class HttpServerTest {
         assertThat(get("/items/a%2Fb+c%20%C3%A9%3F")).startsWith("HTTP/1.1 200").endsWith("[\"a/b+c é?\"]");
         assertThat(get("/items/50%25;a%5Cb")).endsWith("[\"50%;a\\\\b\"]");
         assertThat(get("/items/%2E%2E")).endsWith("[\"..\"]");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            text/csv                         | true
+            TEXT/CSV; charset=utf-8          | true
+            application/json, text/csv       | true
+            application/json;q=0.5, text/csv | true
+            application/json, text/csv;q=0   | false
+            application/json, text/csv;q=0.5 | false
+            text/csv;q=0                     | false
+            text/csv-schema                  | false
+            */*                              | false
+            """)
+    void acceptsAMediaTypeByItsQuality(String header, boolean expected) throws IOException {
+        router.add(GET, "/table", request -> respond(request.accepts("text/csv")));
+        startServer(HttpLimits.DEFAULTS);
+
+        assertThat(exchange("GET /table HTTP/1.1\r\nAccept: " + header + "\r\n" + CLOSE))
+                .contains("\r\n\r\n")
+                .endsWith("[" + expected + "]");
+    }
+
+    @Test
+    void healthCheckIgnoresItsQuery() throws IOException {
+        router.addHealthCheck("/alive", () -> Response.EMPTY_OBJECT);
+        startServer(HttpLimits.DEFAULTS);
+
+        assertThat(get("/alive?probe=1")).startsWith("HTTP/1.1 200");
+    }
+
+    @Test
+    void eventStreamTellsAProxyNotToBuffer() {
+        assertThat(Response.eventStream(worker -> new CompletableFuture<>()).headers())
+                .containsEntry("X-Accel-Buffering", "no");
     }
 
     @Test

@@ -1,5 +1,6 @@
 package org.gridmarket.server.grpc;
 
+import com.google.protobuf.CodedOutputStream;
 import io.grpc.Status;
 import io.grpc.stub.StreamObserver;
 import java.io.IOException;
@@ -9,6 +10,7 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.gridmarket.core.InvalidInputException;
+import org.gridmarket.core.Limits;
 import org.gridmarket.core.config.Parameter;
 import org.gridmarket.core.market.ShardQueries;
 import org.gridmarket.core.settlement.SettlementCopy;
@@ -24,6 +26,7 @@ import org.gridmarket.protocol.v1.ExplainOrderRequest;
 import org.gridmarket.protocol.v1.GetDeviceRequest;
 import org.gridmarket.protocol.v1.GetDeviceStatementRequest;
 import org.gridmarket.protocol.v1.GetShardResponse;
+import org.gridmarket.protocol.v1.ListDevicesRequest;
 import org.gridmarket.protocol.v1.ListDevicesResponse;
 import org.gridmarket.protocol.v1.ListHomeDevicesRequest;
 import org.gridmarket.protocol.v1.ListHomeDevicesResponse;
@@ -43,6 +46,9 @@ import org.gridmarket.shard.rpc.Statuses;
 /** Reads a shard's markets and devices. Every call is linearizable, except that a quote states its age instead. */
 final class QueryService extends QueryServiceGrpc.QueryServiceImplBase {
     private static final int MAX_SETTLEMENT_ROWS = 500_000;
+
+    /** A gRPC client accepts 4 MiB by default. */
+    private static final int MAX_DEVICE_PAGE_BYTES = 3 << 20;
 
     private final QueryRunner runner;
 
@@ -113,17 +119,25 @@ final class QueryService extends QueryServiceGrpc.QueryServiceImplBase {
     }
 
     @Override
-    public void listDevices(MarketRequest request, StreamObserver<ListDevicesResponse> observer) {
+    public void listDevices(ListDevicesRequest request, StreamObserver<ListDevicesResponse> observer) {
         runner.runLinearizable(request.getShardId(), observer, (caller, leader) -> {
             var devices = query(leader, queries -> {
-                Statuses.requireFound(queries.findQuote(request.getMarketId()), describeMarket(request));
+                Statuses.requireFound(
+                        queries.findQuote(request.getMarketId()), "market '" + request.getMarketId() + "'");
                 return queries.listDevices(request.getMarketId());
             });
-            ListDevicesResponse.Builder response = ListDevicesResponse.newBuilder();
-            devices.stream()
+            Limits.checkRange("offset", Integer.toUnsignedLong(request.getOffset()), 0, Limits.MAX_DEVICES_PER_FEEDER);
+            var readable = devices.stream()
                     .filter(device -> caller.canReadDevice(device.id()))
-                    .forEach(device -> response.addDevices(NetworkCodec.encode(device)));
-            return response.build();
+                    .toList();
+            ListDevicesResponse.Builder response = ListDevicesResponse.newBuilder();
+            int index = request.getOffset();
+            for (long byteCount = 0; index < readable.size() && byteCount < MAX_DEVICE_PAGE_BYTES; index++) {
+                OperationProto.Device device = NetworkCodec.encode(readable.get(index));
+                response.addDevices(device);
+                byteCount += CodedOutputStream.computeMessageSize(ListDevicesResponse.DEVICES_FIELD_NUMBER, device);
+            }
+            return response.setNextOffset(index < readable.size() ? index : 0).build();
         });
     }
 

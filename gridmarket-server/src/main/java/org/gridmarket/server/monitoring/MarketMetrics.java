@@ -16,6 +16,7 @@ import org.gridmarket.server.grpc.MovingMarkets;
 import org.gridmarket.shard.ShardHost;
 import org.gridmarket.shard.ShardLeader;
 import org.gridmarket.shard.ShardReplica;
+import org.gridmarket.shard.ShardView;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -31,8 +32,13 @@ public record MarketMetrics(ShardHost host) implements MeterBinder {
                 continue;
             }
             try {
+                Samples samples = Samples.ofShard(registry, replica.getShardId());
+                samples.addGauge(
+                        "dropped.inputs",
+                        "Inputs that made the engine of this rules version throw",
+                        leader.getState().query(ShardView::droppedInputCount));
                 addCounts(
-                        Samples.ofShard(registry, replica.getShardId()),
+                        samples,
                         MovingMarkets.queryEachMarket(
                                 leader.getState(), (queries, id) -> sampleMarket(registry, queries, id)));
             } catch (ReplicationException | StatusRuntimeException exception) {
@@ -48,7 +54,7 @@ public record MarketMetrics(ShardHost host) implements MeterBinder {
         samples.addGauge("markets", "Markets of the shard", markets.size());
         samples.addGauge(
                 "missing.forecast.markets",
-                "Markets that trade a slot on an assumed base load",
+                "Markets without a forecast for an open slot",
                 countMarkets(markets, market -> market.assumedSlotCount() > 0));
         markets.stream()
                 .mapToLong(MarketOverview::forecastRemainingMillis)

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.collect.Lists;
 import io.grpc.Grpc;
 import io.grpc.InsecureChannelCredentials;
 import io.grpc.ManagedChannel;
@@ -13,12 +14,20 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
+import org.gridmarket.client.ClientOptions;
+import org.gridmarket.client.CommandRequest;
 import org.gridmarket.client.Futures;
 import org.gridmarket.client.GridClient;
 import org.gridmarket.core.market.Operation;
 import org.gridmarket.core.network.BaseLoad;
+import org.gridmarket.core.network.Device;
+import org.gridmarket.core.network.DeviceKind;
 import org.gridmarket.core.network.NetworkNode;
 import org.gridmarket.core.network.NodeKind;
+import org.gridmarket.core.order.OrderTerms;
+import org.gridmarket.core.order.ServiceLevel;
+import org.gridmarket.core.order.Side;
 import org.gridmarket.core.view.MarketDetail;
 import org.gridmarket.protocol.access.Tokens;
 import org.gridmarket.protocol.control.AddFeederRequest;
@@ -95,6 +104,84 @@ class AddFeederTest {
                         () -> operator.getQueries().getMarket("retried").join(),
                         market -> !market.overview().changeStatus().isPending());
         assertThat(feeder.slots().get(0).baseLoadWatts()).isEqualTo(2000);
+    }
+
+    @Test
+    void feederWaitsForAForecastOnlyIfASiblingHasOne() {
+        long startMillis = TestClusters.CLOCK.startMillis();
+        addFeederWithOrder("first");
+        await().atMost(Duration.ofSeconds(30)).until(() -> getFilledWh("first") == 7000);
+        operator.getOperations()
+                .apply(new Operation.SetBaseLoad("south-1", List.of(new BaseLoad(startMillis, 1000))))
+                .join();
+        await().atMost(Duration.ofSeconds(30))
+                .until(() -> operator.getQueries().getMarket("south").join().hasForecastBelow());
+
+        addFeederWithOrder("second");
+
+        MarketDetail waiting = operator.getQueries().getMarket("second").join();
+        assertThat(waiting.slots())
+                .allMatch(slot -> slot.importFlow().capacityWatts() == 0
+                        && slot.exportFlow().capacityWatts() == 0);
+        assertThat(waiting.overview().assumedSlotCount()).isPositive();
+        assertThat(getFilledWh("second")).isZero();
+
+        operator.getOperations()
+                .apply(new Operation.SetBaseLoad("second", List.of(new BaseLoad(startMillis, 0))))
+                .join();
+        await().atMost(Duration.ofSeconds(30)).until(() -> getFilledWh("second") == 7000);
+    }
+
+    @Test
+    void listsMoreDevicesThanFitADefaultGrpcResponse() {
+        String feederId = "north-1";
+        List<Device> devices = IntStream.range(0, 18_000)
+                .mapToObj(index -> "d".repeat(120) + index)
+                .map(id -> new Device(id, id, feederId, DeviceKind.EV, 7000, 0))
+                .toList();
+        Lists.partition(devices, 3000)
+                .forEach(part -> operator.getOperations()
+                        .apply(new Operation.EnrolDevices(feederId, part))
+                        .join());
+        ClientOptions defaultLimit = ClientOptions.of(cluster.getClusterFile())
+                .withChannelCustomizer(channel -> channel.maxInboundMessageSize(4 << 20));
+
+        try (GridClient client = GridClient.create(defaultLimit)) {
+            List<Device> listed = client.getQueries().listDevices(feederId).join();
+            assertThat(listed.subList(2, listed.size())).isEqualTo(devices);
+        }
+    }
+
+    /** Adds a feeder without a forecast, and orders 7 kWh for a device with the same id. */
+    private static void addFeederWithOrder(String id) {
+        AddFeederRequest request = AddFeederRequest.newBuilder()
+                .setId(id)
+                .setParentId("south")
+                .setImportLimitWatts(50_000)
+                .setExportLimitWatts(50_000)
+                .build();
+        operator.callAnyNode(ControlGrpc.getAddFeederMethod(), request).join();
+        operator.getOperations()
+                .apply(new Operation.EnrolDevices(id, List.of(new Device(id, id, id, DeviceKind.EV, 7000, 0))))
+                .join();
+        await().atMost(Duration.ofSeconds(30))
+                .until(() ->
+                        operator.getQueries().getMarket(id).join().overview().quoting());
+        long startMillis =
+                TestClusters.CLOCK.startMillis() + Duration.ofHours(1).toMillis();
+        OrderTerms terms = new OrderTerms(
+                Side.BUY,
+                7000,
+                startMillis,
+                startMillis + Duration.ofHours(2).toMillis(),
+                7000,
+                ServiceLevel.GOLD,
+                OrderTerms.NO_LIMIT_PRICE);
+        operator.submitNext(CommandRequest.place(id, "order", terms)).join();
+    }
+
+    private static long getFilledWh(String deviceId) {
+        return operator.getQueries().getDevice(deviceId).join().orders().get(0).filledWh();
     }
 
     @Test
