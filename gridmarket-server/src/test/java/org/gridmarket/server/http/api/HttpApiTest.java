@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Sets;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.math.BigDecimal;
@@ -528,7 +529,8 @@ class HttpApiTest {
     void deratingOfNewFeederAppearsInStatementAndSettlement() throws InterruptedException {
         api.post(
                 "/v1/markets",
-                "{'marketId': 'south-2', 'parentId': 'south', 'importLimitKw': 50, 'exportLimitKw': 50}");
+                "{'marketId': 'south-2', 'parentId': 'south', 'importLimitKw': 50, 'exportLimitKw': 50,"
+                        + " 'baseLoad': [{'start': '" + START + "', 'loadKw': 0}]}");
         String device = enrolDevice("=SUM(1,2)", "south-2");
         String home = device.replace("devices", "homes");
         api.post(device + "/commands", formatPlace(1, "buy"));
@@ -691,7 +693,7 @@ class HttpApiTest {
         Map<String, Set<String>> queryNamesByRoute = router.listRoutes().stream()
                 .collect(Collectors.toMap(
                         route -> route.method() + " " + route.path().getDeclaration(),
-                        route -> Set.copyOf(route.queryNames())));
+                        route -> Sets.difference(Set.copyOf(route.queryNames()), Set.of("*"))));
         assertThat(api.description().listQueryNamesByRoute()).containsExactlyInAnyOrderEntriesOf(queryNamesByRoute);
     }
 
@@ -757,7 +759,8 @@ class HttpApiTest {
     void countsCommandsAndCurtailmentOnce() throws InterruptedException {
         api.post(
                 "/v1/markets",
-                "{'marketId': 'metered', 'parentId': 'south', 'importLimitKw': 50, 'exportLimitKw': 50}");
+                "{'marketId': 'metered', 'parentId': 'south', 'importLimitKw': 50, 'exportLimitKw': 50,"
+                        + " 'baseLoad': [{'start': '" + START + "', 'loadKw': 0}]}");
         String device = enrolDevice("metered", "metered");
         createTokenCaller("{'name': 'metered', 'role': 'aggregator', 'deviceIdPrefixes': ['metered']}")
                 .post(device + "/commands", formatPlace(1, "buy"));
