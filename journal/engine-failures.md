@@ -28,3 +28,10 @@ A failure need not be deterministic. A replica that alone skips an input diverge
 kept its list of skipped inputs, so it would have diverged again. Replay also took the union of all replicas' lists, and
 so would have dropped a command that was acknowledged. Writing `ShardRecoveryTest` exposed both. An outvoted replica now
 deletes its list, and replay skips only what two replicas list.
+
+## Showing a dropped input
+
+A dropped input left only a log line. `audit` mentioned it and passed, and its fingerprint stayed refused after the defect was corrected. The count is now
+replicated state beside the fingerprints, and appears in status and metrics. Both end when the rules version changes. Ending them with any new build was
+rejected: replicas of one rules version run side by side during a rolling upgrade, and would disagree about a retry. `audit` fails while the entry is in the
+retained log, and afterwards prints the total.

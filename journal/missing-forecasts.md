@@ -20,5 +20,24 @@ in a partition. A node that never had a forecast has no load of its own. The aud
 
 ## Limits
 
-A node whose only forecasts are low is assumed to stay low. Release 0.1.0 stored a gap between two forecasts as zero; see
-[bug 13](bug-13-stored-forecast-gap.md).
+A node whose only forecasts are low is assumed to stay low. 
+
+## A feeder that has never had a forecast
+
+Its base load counted as zero, so an added feeder sold its full rating and appeared in no list. A network without forecasts must still trade, so
+the feeder waits only if a node below its parent has one.
+
+| Option | Verdict |
+|---|---|
+| Refuse the addition | The forecast usually comes with the next daily upload, which needs the feeder to exist |
+| Assume its rating as its load | Its ancestors would reserve that, and curtail its siblings |
+| A limit of 0 kW that the first forecast removes | One call would then remove another's limit, which no other call does |
+| Hold it, as after a recovery | Its queue would still request allowance that its siblings could use |
+| A capacity of 0: chosen | It requests nothing, and its limits stay the operator's |
+
+## A gap that was stored as zero
+
+Release 0.1.0 stored a gap between two forecasts as 0 W, and the next release kept that as a published value. The two cannot be told apart.
+An earlier decision left them as zero, because a cluster that means zero would have fills curtailed at its upgrade. But the other error overloads
+a wire, so such a value now reads as missing, is listed, and one upload corrects it. The last value of a forecast cannot be a gap, and a forecast of only
+zeros reads the same either way. Rebuilding the forecasts from the history would be exact, but it is spread over every shard that the market has been on.

@@ -538,10 +538,8 @@ class HttpApiTest {
         api.post("/v1/markets/south-2/limits", "{'importLimitKw': 1, 'exportLimitKw': 50}");
         waitUntil(() ->
                 api.get("/v1/markets/south-2/change").get("status").asText().equals("effective"));
-        api.call(200, "DELETE", device, "");
 
         JsonNode detail = api.get(home + "/devices").at("/devices/0");
-        assertThat(detail.get("removed").asBoolean()).isTrue();
         assertThat(detail.findValues("powerKw")).isNotEmpty().allMatch(power -> power.asDouble() <= 1);
         JsonNode statement = api.get(home + "/statement");
         assertThat(statement.get("energyKwh")).isEqualTo(detail.at("/orders/0/filledKwh"));
@@ -564,6 +562,12 @@ class HttpApiTest {
         assertThat(feederCharges)
                 .isPositive()
                 .isEqualByComparingTo(statement.get("amountGbp").decimalValue());
+
+        api.call(200, "DELETE", device, "");
+        assertThat(api.get(home + "/devices").at("/devices/0/removed").asBoolean())
+                .isTrue();
+        assertThat(api.get(home + "/statement").at("/lines/0/curtailedKwh"))
+                .isEqualTo(statement.at("/lines/0/curtailedKwh"));
     }
 
     @Test
