@@ -82,5 +82,5 @@ Each shard settles the postings that it made, so that a sum over shards is exact
 | The shard that closes a slot settles all of it | Open slots would need a consistent read across shards, and `fleet --partition` and the audit rely on each shard's postings |
 | **The market carries its open ledger rows at each departure** | Kept. A stay's postings are the difference between two departures, on whichever shard the market now is |
 
-The rows of 16 departures are kept, for the ledger's retention. The events of a lost stay remain in the devices' histories on the destination, but
-not in the stream of all events or in `replay`.
+The rows of 16 departures are kept, for the ledger's retention. `replay` takes the events of a lost stay from the copies on the destination,
+in a second pass that only such a recovery needs. The stream of all events has no position for them, and refuses an earlier cursor.

@@ -55,7 +55,7 @@ final class ReplayCommand implements Runnable {
         }
         if (!summary.incompleteMarketIds().isEmpty()) {
             output.printf(
-                    "fills.csv lacks schedule changes of markets %s that a forced recovery lost.%n",
+                    "A forced recovery lost log entries of markets %s. Their rows come from the history that moved with them.%n",
                     summary.incompleteMarketIds());
         }
         if (!summary.settlementGaps().isEmpty()) {

@@ -170,9 +170,7 @@ public final class BookQueries {
         }
     }
 
-    public long hashLedgerTotals() {
-        return book.ledger.hashTotals();
-    }
+    
 
     public void forEachSettlementRow(long fromMillis, long toMillis, Consumer<SettlementRow> consumer) {
         book.ledger.forEachRow(fromMillis, toMillis, consumer);

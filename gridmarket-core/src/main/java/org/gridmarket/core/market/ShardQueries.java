@@ -277,12 +277,7 @@ public final class ShardQueries {
         return rows;
     }
 
-    /** Returns a value that a market's postings change, and that is 0 without any. */
-    public long hashLedgerTotals(String marketId) {
-        return markets.get(marketId).getAllocator() instanceof Feeder feeder
-                ? feeder.getQueries().hashLedgerTotals()
-                : 0;
-    }
+    
 
     /** Returns the ids from the root to the parent of a market of this shard. */
     public List<String> listAncestorIds(String marketId) {

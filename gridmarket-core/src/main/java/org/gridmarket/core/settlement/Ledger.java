@@ -138,10 +138,7 @@ public final class Ledger {
                 - accounts[supplySpreadAccount];
     }
 
-    /** Returns a hash of the totals of all slots so far, which is 0 without postings. */
-    public long hashTotals() {
-        return Arrays.stream(totals).reduce(0, (hash, total) -> hash * 0x9E3779B97F4A7C15L + total);
-    }
+    
 
     /** Writes the totals of all slots so far to the summary, with the rent of all markets together. */
     public void report(Link link) {

@@ -52,7 +52,7 @@ record EventCursor(long sequence, long epochId) {
         return new EventCursor(
                 page.events().isEmpty()
                         ? page.lastSequence()
-                        : Iterables.getLast(page.events()).getSequence(),
+                        : page.events().get(page.events().size() - 1).getSequence(),
                 page.epochId());
     }
 

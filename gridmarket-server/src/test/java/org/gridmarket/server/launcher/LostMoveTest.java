@@ -1,5 +1,7 @@
 package org.gridmarket.server.launcher;
 
+import org.gridmarket.core.order.DeviceEvent;
+import java.nio.file.Files;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.gridmarket.shard.ShardCluster.awaitCondition;
@@ -119,9 +121,16 @@ class LostMoveTest {
         List<SettlementRow> expectedRows = loseTradeAndDeparture(1);
 
         assertThat(listSettlement()).isNotEmpty().isEqualTo(expectedRows);
-        cluster.close();
-        Replay.Summary replay = Replay.writeResults(directory, directory.resolve("replayed"));
+        int changeCount = client.getQueries().listDeviceEvents("ev-1", 0, 1000).join().events().stream()
+                .mapToInt(DeviceEvent::getChangeCount)
+                .sum();
+        assertThat(changeCount).isPositive();
+        cluster.close(); Replay.Summary replay = Replay.writeResults(directory, directory.resolve("replayed"));
         assertThat(replay.incompleteMarketIds()).containsExactly(FEEDER_ID);
+        assertThat(Files.readAllLines(directory.resolve("replayed/fills.csv")))
+                .filteredOn(line -> line.contains(",missed,"))
+                .doesNotHaveDuplicates()
+                .hasSize(changeCount);
         assertThat(replay.settlementGaps()).isEmpty();
     }
 
@@ -274,10 +283,6 @@ class LostMoveTest {
         recoverCell();
 
         awaitRepair();
-        awaitCondition()
-                .until(() -> ClusterMonitor.listProblems(new ClusterMaintenance(client).readStatus()).stream()
-                        .anyMatch(
-                                problem -> problem.startsWith("shard 1: replay lacks trades that markets [north-1]")));
         return rows;
     }
 

@@ -1,5 +1,8 @@
 package org.gridmarket.shard.audit;
 
+import java.io.UncheckedIOException;
+import java.util.TreeSet;
+import java.util.Set;
 import com.google.common.collect.Iterables;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -29,7 +32,7 @@ public final class Replay {
      *     from the event history, because their log entries have passed the retention
      * @param expiredBeforeMillis 0 if fills.csv is whole; otherwise the market time before which it lacks expired events
      * @param unreplicatedEntryCount the final entries that are on no majority of disks, and may not have been acknowledged
-     * @param incompleteMarketIds the markets of which a forced recovery has lost events, which fills.csv therefore lacks
+     * @param incompleteMarketIds the markets of which a forced recovery has lost log entries. Their rows come from the events that moved with them
      * @param settlementGaps a description for each shard whose part of settlement.csv is incomplete
      */
     public record Summary(
@@ -57,6 +60,10 @@ public final class Replay {
             try (var tasks = new ShardTasks<>(shards, threadCount, shard -> replayShard(shard, sinks.get()))) {
                 results = tasks.awaitResults();
             }
+            Set<String> incompleteMarketIds = results.stream()
+                    .flatMap(result -> result.incompleteMarketIds.stream())
+                    .collect(Collectors.toCollection(TreeSet::new));
+            addLostEvents(shards, incompleteMarketIds, sinks.get());
             SettlementWriter.write(
                     outputDirectory,
                     Iterables.concat(results.stream().map(result -> result.rows).toList()));
@@ -75,12 +82,18 @@ public final class Replay {
                     results.stream()
                             .mapToLong(result -> result.unreplicatedEntryCount)
                             .sum(),
-                    results.stream()
-                            .flatMap(result -> result.incompleteMarketIds.stream())
-                            .toList(),
+                    List.copyOf(incompleteMarketIds),
                     results.stream()
                             .flatMap(result -> result.settlementGap.stream())
                             .toList());
+        }
+    }
+
+    private static void addLostEvents(List<StoredShard> shards, Set<String> marketIds, FillSink sink) {
+        try {
+            LostEventFinder.findEvents(shards, marketIds).forEach(sink::addEvent);
+        } catch (IOException exception) {
+            throw new UncheckedIOException(exception);
         }
     }
 

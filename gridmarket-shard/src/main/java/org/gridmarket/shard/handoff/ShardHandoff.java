@@ -383,7 +383,7 @@ public final class ShardHandoff {
                 .map(marketId -> createMarketPackage(move, marketId))
                 .toList();
         marketPackages.forEach(copies::retainPackage);
-        HandoffPackage contents = createPackage(move, marketPackages);
+        HandoffPackage contents = createPackage(marketPackages);
         removeMarkets(contents);
         packageBytes = contents.toByteString();
         progress = progress.toBuilder().setPhase(Phase.FROZEN).build();
@@ -398,7 +398,7 @@ public final class ShardHandoff {
         output.onMove(contents.getRecord());
     }
 
-    private HandoffPackage createPackage(MarketMove move, List<HandoffPackage> marketPackages) {
+    private static HandoffPackage createPackage(List<HandoffPackage> marketPackages) {
         HandoffPackage.Builder contents = HandoffPackage.newBuilder();
         // A merge concatenates the repeated fields, and the packages agree in all others.
         marketPackages.forEach(contents::mergeFrom);
