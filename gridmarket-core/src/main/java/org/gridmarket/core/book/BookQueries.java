@@ -170,8 +170,6 @@ public final class BookQueries {
         }
     }
 
-    
-
     public void forEachSettlementRow(long fromMillis, long toMillis, Consumer<SettlementRow> consumer) {
         book.ledger.forEachRow(fromMillis, toMillis, consumer);
     }

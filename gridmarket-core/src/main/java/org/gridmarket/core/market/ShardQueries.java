@@ -277,8 +277,6 @@ public final class ShardQueries {
         return rows;
     }
 
-    
-
     /** Returns the ids from the root to the parent of a market of this shard. */
     public List<String> listAncestorIds(String marketId) {
         return List.copyOf(markets.get(marketId).getAncestorIds());

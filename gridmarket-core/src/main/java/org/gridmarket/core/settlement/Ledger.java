@@ -138,8 +138,6 @@ public final class Ledger {
                 - accounts[supplySpreadAccount];
     }
 
-    
-
     /** Writes the totals of all slots so far to the summary, with the rent of all markets together. */
     public void report(Link link) {
         for (int account = 0; account < RENT_BY_DEPTH; account++) {

@@ -1,6 +1,5 @@
 package org.gridmarket.gateway.api;
 
-import com.google.common.collect.Iterables;
 import java.util.concurrent.CompletableFuture;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;

@@ -1,7 +1,5 @@
 package org.gridmarket.server.launcher;
 
-import org.gridmarket.core.order.DeviceEvent;
-import java.nio.file.Files;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.gridmarket.shard.ShardCluster.awaitCondition;
@@ -9,6 +7,7 @@ import static org.gridmarket.shard.ShardCluster.awaitCondition;
 import com.google.common.base.Splitter;
 import com.google.common.collect.Iterators;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Iterator;
@@ -25,6 +24,7 @@ import org.gridmarket.client.GridClient;
 import org.gridmarket.client.RoutingTable;
 import org.gridmarket.control.ControlView;
 import org.gridmarket.control.rebalancing.MarketMover;
+import org.gridmarket.core.order.DeviceEvent;
 import org.gridmarket.core.settlement.Money;
 import org.gridmarket.core.settlement.SettlementRow;
 import org.gridmarket.protocol.control.DeviceSearch;
@@ -125,7 +125,8 @@ class LostMoveTest {
                 .mapToInt(DeviceEvent::getChangeCount)
                 .sum();
         assertThat(changeCount).isPositive();
-        cluster.close(); Replay.Summary replay = Replay.writeResults(directory, directory.resolve("replayed"));
+        cluster.close();
+        Replay.Summary replay = Replay.writeResults(directory, directory.resolve("replayed"));
         assertThat(replay.incompleteMarketIds()).containsExactly(FEEDER_ID);
         assertThat(Files.readAllLines(directory.resolve("replayed/fills.csv")))
                 .filteredOn(line -> line.contains(",missed,"))

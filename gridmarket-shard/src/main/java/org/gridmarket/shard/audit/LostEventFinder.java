@@ -58,7 +58,6 @@ final class LostEventFinder implements StoredShard.Visitor {
         }
     }
 
-    
     @Override
     public void onMove(MoveRecord record) {
         pendingEvents.forEach((key, event) -> {
@@ -66,6 +65,8 @@ final class LostEventFinder implements StoredShard.Visitor {
                 arrivedEvents.put(key, event);
             }
         });
-        pendingEvents.values().removeIf(event -> record.getMove().getMarketIdsList().contains(event.getFeederId()));
+        pendingEvents
+                .values()
+                .removeIf(event -> record.getMove().getMarketIdsList().contains(event.getFeederId()));
     }
 }

@@ -1,15 +1,15 @@
 package org.gridmarket.shard.audit;
 
-import java.io.UncheckedIOException;
-import java.util.TreeSet;
-import java.util.Set;
 import com.google.common.collect.Iterables;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.Collectors;
 import org.gridmarket.core.order.DeviceEvent;
 import org.gridmarket.core.settlement.SettlementRow;
