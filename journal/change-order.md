@@ -49,11 +49,19 @@ no lower margin. A change with the same values is no conflict. Otherwise a calle
 The default issue time is the shard's last stamp plus 1 ms, not the clock of the node that took the call. Two nodes' clocks can order two consecutive uploads wrongly, and the second would be
 dropped. The extra millisecond lets an upload win against a row while a simulated clock stands still.
 
-### What was given up
+### The stall probes had to stay
 
-A call with no version and no issue time that is still open, as in a stopped node, can execute after a later call. The stall probes ordered such calls if they began 0.5 s apart.
-It can no longer lift a limit or a margin, but it can overwrite a forecast, supply, an enrolment, a parameter or a token. The command line and the Java client are not affected.
-Retrying an implicit conflict inside the node would have removed the remaining 409s, but would let a call that a partition has delayed overwrite an acknowledged one.
+The first version deleted them, on the argument that a call which is still open is concurrent with a later one, and can no longer lift a limit or a margin. An independent test
+stopped a node for 5 s with plain calls in its socket. When it resumed, they lowered a forecast from 9 to 1 kW, enrolled a removed device again and reset a parameter, each over an acknowledged change.
+
+| Option | Why not |
+|---|---|
+| Refuse every plain write just after a stall, or after a slow read | A busy machine or a failover would refuse calls that conflict with nothing |
+| Refuse every plain write that overwrites | Breaks each daily forecast |
+| Retry an implicit conflict inside the node | Removes the remaining 409s, and is the same reversal |
+| **Read the version as of the call's arrival** | Built |
+
+The log has each change's time, so the age only selects a version, and everything after that read is free of clocks. A publication gets a version only if its market has changed since it arrived.
 
 ### Token secrets
 

@@ -122,9 +122,10 @@ class DashboardTest {
         browser.waitForText("#market", "north-1", "Peak loading 7%");
         browser.clickElement("#set-limit");
         browser.enterText("#limit-import", "1e20", Keys.ENTER);
-        browser.waitForText("#limit-error", "The limit is not set: importLimitKw '1e20' is invalid");
+        Browser.retryUntilPassing(() -> browser.driver().switchTo().alert().accept());
+        browser.waitForText("#limit-error", "The limit is not added: importLimitKw '1e20' is invalid");
         browser.enterText("#limit-import", "3.5", Keys.ENTER);
-        browser.waitForText("#limit-dialog", "The limit is set.", "Import 3.5 kW Tue 15 Jan");
+        browser.waitForText("#limit-dialog", "The limit is added.", "Import 3.5 kW Tue 15 Jan");
         browser.waitForText("#market", "limit 3.5 kW", "Queued orders 1 of 1 live");
         browser.waitForText("#congestion a:first-child", "north-1");
         MarketOverview feeder = client.getQueries().getMarket("north-1").join().overview();

@@ -7,7 +7,6 @@ import static org.gridmarket.cli.TestCommandLine.runCommand;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
-import com.google.common.collect.Maps;
 import com.google.common.util.concurrent.Futures;
 import com.google.common.util.concurrent.ListenableFuture;
 import io.grpc.ChannelCredentials;
@@ -26,15 +25,11 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.IntFunction;
 import org.gridmarket.client.ClusterFile;
 import org.gridmarket.protocol.access.Tokens;
-import org.gridmarket.protocol.change.ChangeHeaders;
 import org.gridmarket.protocol.control.ControlGrpc;
 import org.gridmarket.protocol.control.Parameters;
-import org.gridmarket.protocol.v1.OperationProto;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
@@ -44,7 +39,7 @@ import org.junit.jupiter.api.condition.DisabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Sends SIGSTOP to a node process during an operator's calls. They send the version that the operator has read, and no idempotency key. */
+/** Sends SIGSTOP to a node process during an operator's calls. Its HTTP and gRPC clients send no version and no idempotency key. */
 @Timeout(180)
 @DisabledOnOs(OS.WINDOWS)
 class StoppedNodeTest {
@@ -104,30 +99,24 @@ class StoppedNodeTest {
         ControlGrpc.ControlFutureStub control = ControlGrpc.newFutureStub(channel);
         Parameters earlierParameters =
                 Parameters.newBuilder().putValues("gate_seconds", 90).build();
-        long controlVersion = control.setParameters(earlierParameters).get().getControlVersion();
-        Metadata headers = new Metadata();
-        headers.put(
-                ChangeHeaders.METADATA_KEY,
-                OperationProto.ChangeHeader.newBuilder()
-                        .setSeenVersion(controlVersion)
-                        .build()
-                        .toByteArray());
-        control = control.withInterceptors(MetadataUtils.newAttachHeadersInterceptor(headers));
-        Map<Call, String> seenVersions = Maps.toMap(earlierCalls, StoppedNodeTest::readVersion);
+        control.setParameters(earlierParameters).get();
 
         List<CompletableFuture<HttpResponse<String>>> delayedResponses;
         ListenableFuture<Parameters> delayedGrpcResponse;
         sendSignal(stoppedNode, "STOP");
         try {
             delayedResponses = earlierCalls.stream()
-                    .map(call -> sendCall(stoppedNode, call, seenVersions.get(call)))
+                    .map(call -> sendCall(stoppedNode, call))
                     .toList();
             delayedGrpcResponse = control.setParameters(earlierParameters);
-
+            // Overlapping calls are ordered only if they start half a second apart.
             Thread.sleep(2000);
             for (List<Call> calls : List.of(earlierCalls, laterCalls)) {
                 for (Call call : calls) {
-                    completeCall(runningNode, call);
+                    // The margin only rises here, because a lower one needs a version.
+                    if (calls.equals(laterCalls) || !call.path().endsWith("/margin")) {
+                        completeCall(runningNode, call);
+                    }
                 }
             }
         } finally {
@@ -175,27 +164,22 @@ class StoppedNodeTest {
     }
 
     @Test
-    void callWithoutAVersionThatWaitedInAStoppedNodeLiftsNothing() throws Exception {
+    void laterChangeThatWaitedInAStoppedNodeIsNotReportedAsSuperseded() throws Exception {
         ClusterFile.Node stoppedNode = cluster.nodes().get(2);
-        String market = "/v1/markets/south-1";
-        IntFunction<Call> margin = kw -> new Call("POST", market + "/margin", "{'marginKw': %d}".formatted(kw));
-        IntFunction<Call> limit = kw -> new Call("POST", market + "/limits", "{'importLimitKw': %d}".formatted(kw));
-        List<CompletableFuture<HttpResponse<String>>> delayedResponses;
+        String path = "/v1/markets/south-1/margin";
+        CompletableFuture<HttpResponse<String>> laterResponse;
         sendSignal(stoppedNode, "STOP");
         try {
-            delayedResponses =
-                    List.of(sendCall(stoppedNode, margin.apply(1), "*"), sendCall(stoppedNode, limit.apply(90), "*"));
             Thread.sleep(2000);
-            completeCall(cluster.nodes().get(0), margin.apply(2));
-            completeCall(cluster.nodes().get(0), limit.apply(50));
+            completeCall(cluster.nodes().get(0), new Call("POST", path, "{'marginKw': 1}"));
+            laterResponse = sendCall(stoppedNode, new Call("POST", path, "{'marginKw': 2}"));
+            Thread.sleep(500);
         } finally {
             sendSignal(stoppedNode, "CONT");
         }
-        delayedResponses.forEach(CompletableFuture::join);
 
-        assertThat(readResource(market).path("marginKw").asInt()).isEqualTo(2);
-        assertThat(readResource(market).at("/slots/1/importFlow/limitKw").asInt())
-                .isEqualTo(50);
+        assertThat(laterResponse.join().statusCode()).isEqualTo(503);
+        assertThat(readResource("/v1/markets/south-1").path("marginKw").asInt()).isEqualTo(1);
     }
 
     private static List<Call> listChanges(int value, Call enrolment, Call token) {
@@ -203,7 +187,7 @@ class StoppedNodeTest {
                 new Call(
                         "POST",
                         "/v1/markets/north-1/limits",
-                        "{'importLimitKw': %d, 'exportLimitKw': 100, 'replace': true}".formatted(value)),
+                        "{'importLimitKw': %d, 'exportLimitKw': 100}".formatted(value)),
                 new Call("POST", "/v1/markets/north-1/margin", "{'marginKw': %d}".formatted(value)),
                 new Call(
                         "POST",
@@ -227,27 +211,15 @@ class StoppedNodeTest {
     }
 
     private static JsonNode completeCall(ClusterFile.Node node, Call call) throws IOException {
-        HttpResponse<String> response = sendCall(node, call, call.method().equals("GET") ? "*" : readVersion(call))
-                .join();
+        HttpResponse<String> response = sendCall(node, call).join();
         assertThat(response.statusCode()).as("%s: %s", call, response.body()).isEqualTo(200);
         return new ObjectMapper().readTree(response.body());
     }
 
-    private static String readVersion(Call call) {
-        String path = call.path().replace("/v1/devices/late", "/v1/markets/north-1/devices");
-        String versionPath = path.startsWith("/v1/markets/") ? path.replaceFirst("[^/]+$", "change") : "/v1/tokens";
-        return sendCall(cluster.nodes().get(0), new Call("GET", versionPath, ""), "*")
-                .join()
-                .headers()
-                .firstValue("ETag")
-                .orElseThrow();
-    }
-
-    private static CompletableFuture<HttpResponse<String>> sendCall(ClusterFile.Node node, Call call, String version) {
+    private static CompletableFuture<HttpResponse<String>> sendCall(ClusterFile.Node node, Call call) {
         return httpClient.sendAsync(
                 HttpRequest.newBuilder(URI.create(node.httpUrl() + call.path()))
                         .header("Authorization", "Bearer " + cluster.operatorToken())
-                        .header("If-Match", version)
                         .method(
                                 call.method(),
                                 HttpRequest.BodyPublishers.ofString(call.body().replace('\'', '"')))

@@ -1,7 +1,6 @@
 package org.gridmarket.client;
 
 import java.util.Objects;
-import java.util.function.BooleanSupplier;
 import org.gridmarket.protocol.change.ChangeHeaders;
 import org.gridmarket.protocol.v1.OperationProto.ChangeHeader;
 import org.jspecify.annotations.Nullable;
@@ -13,31 +12,30 @@ import org.jspecify.annotations.Nullable;
  * @param seenVersion the version of the market or of the control state that the caller has seen. If null, the client reads it
  *     at the start of each call that overwrites a margin, a device, a parameter or a token
  * @param mayLowerMargin whether a version that the client has read permits a lower margin
- * @param isAbandoned whether the operator has stopped waiting, and so may have made a later change
  */
 public record ChangeOptions(
         @Nullable String idempotencyKey,
         @Nullable Long seenVersion,
         String reason,
         boolean mayLowerMargin,
-        BooleanSupplier isAbandoned) {
-    public static final ChangeOptions DEFAULTS = new ChangeOptions(null, null, "", true, () -> false);
+        ChangeOrigin origin) {
+    public static final ChangeOptions DEFAULTS = new ChangeOptions(null, null, "", true, ChangeOrigin.LOCAL);
 
     /** Returns the options of a call that is made for another program, and lifts no restriction without that one's version. */
-    public static ChangeOptions forProxy(BooleanSupplier isAbandoned) {
-        return new ChangeOptions(null, null, "", false, isAbandoned);
+    public static ChangeOptions forProxy(ChangeOrigin origin) {
+        return new ChangeOptions(null, null, "", false, origin);
     }
 
     public ChangeOptions withIdempotencyKey(@Nullable String key) {
-        return new ChangeOptions(key, seenVersion, reason, mayLowerMargin, isAbandoned);
+        return new ChangeOptions(key, seenVersion, reason, mayLowerMargin, origin);
     }
 
     public ChangeOptions withSeenVersion(@Nullable Long version) {
-        return new ChangeOptions(idempotencyKey, version, reason, mayLowerMargin, isAbandoned);
+        return new ChangeOptions(idempotencyKey, version, reason, mayLowerMargin, origin);
     }
 
     public ChangeOptions withReason(String newReason) {
-        return new ChangeOptions(idempotencyKey, seenVersion, newReason, mayLowerMargin, isAbandoned);
+        return new ChangeOptions(idempotencyKey, seenVersion, newReason, mayLowerMargin, origin);
     }
 
     /** Returns the header of a new call. */
@@ -47,12 +45,5 @@ public record ChangeOptions(
                 .setReason(reason);
         return (seenVersion == null ? header.setIsVersionImplicit(!mayLowerMargin) : header.setSeenVersion(seenVersion))
                 .build();
-    }
-
-    /** Must follow the read of a version: one that was read after the operator gave up could cover a later change. */
-    void checkNotAbandoned() {
-        if (isAbandoned.getAsBoolean()) {
-            throw new ClientException(ClientException.Kind.UNAVAILABLE, "the caller abandoned the change");
-        }
     }
 }

@@ -186,23 +186,28 @@ public final class GridClient implements AutoCloseable {
             // A node that reaches no other still reports its status, but serves no routing table.
             return routing.callAnyNode(new UnaryRequest<>(token, method, request));
         }
+        ChangeOrigin origin = changeOptions.origin().startCall();
         return routing.refresh(token)
                 .thenCompose(table -> CONTROL_CHANGE_METHODS.contains(method)
-                        ? createControlHeader()
+                        ? createControlHeader(origin)
                                 .thenCompose(header ->
                                         routing.callAnyNode(new UnaryRequest<>(token, method, request, header)))
                         : routing.callAnyNode(new UnaryRequest<>(token, method, request)));
     }
 
-    private CompletableFuture<OperationProto.ChangeHeader> createControlHeader() {
+    private CompletableFuture<OperationProto.ChangeHeader> createControlHeader(ChangeOrigin origin) {
         OperationProto.ChangeHeader header = changeOptions.createHeader();
         CompletableFuture<Long> version = header.hasSeenVersion()
                 ? CompletableFuture.completedFuture(header.getSeenVersion())
-                : routing.callAnyNode(new UnaryRequest<>(
-                                token, ControlGrpc.getGetVersionMethod(), GetVersionRequest.getDefaultInstance()))
+                : origin.readVersion(ageMillis -> routing.callAnyNode(new UnaryRequest<>(
+                                token,
+                                ControlGrpc.getGetVersionMethod(),
+                                GetVersionRequest.newBuilder()
+                                        .setAgeMillis(ageMillis)
+                                        .build())))
                         .thenApply(ChangeResponse::getControlVersion);
         return version.thenApply(seenVersion -> {
-            changeOptions.checkNotAbandoned();
+            origin.checkNotAbandoned();
             return header.toBuilder().setSeenVersion(seenVersion).build();
         });
     }

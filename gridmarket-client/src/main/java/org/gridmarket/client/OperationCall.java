@@ -39,14 +39,14 @@ final class OperationCall {
 
     private final Routing routing;
     private final String token;
-    private final ChangeOptions options;
+    private final ChangeOrigin origin;
     private final ChangeHeader header;
     private final List<Operation> operations;
     private final Map<String, MarketState> statesByMarketId = new ConcurrentHashMap<>();
     private final SortedMap<Integer, Operation.Publication> outdatedByIndex = new ConcurrentSkipListMap<>();
 
-    /** A market as the call first read it. */
-    private record MarketState(long version, long uploadMillis) {}
+    /** A market at the start of the call. It {@code hasChanged} if it had a later version when the call read that. */
+    private record MarketState(long version, long uploadMillis, boolean hasChanged) {}
 
     /** The operations of one request, with their indexes in the call. */
     private record Batch(List<Integer> indexes, List<OperationProto.Operation> messages) {}
@@ -54,7 +54,7 @@ final class OperationCall {
     OperationCall(Routing routing, String token, ChangeOptions options, List<? extends Operation> operations) {
         this.routing = routing;
         this.token = token;
-        this.options = options;
+        origin = options.origin().startCall();
         this.operations = List.copyOf(operations);
         header = options.createHeader();
     }
@@ -151,7 +151,7 @@ final class OperationCall {
             if (!hasStates) {
                 return CompletableFuture.completedFuture(indexes);
             }
-            options.checkNotAbandoned();
+            origin.checkNotAbandoned();
             CompletableFuture<Integer> appliedCount = CompletableFuture.completedFuture(0);
             int requestedCount = 0;
             for (Batch batch : splitIntoBatches(indexes)) {
@@ -181,14 +181,20 @@ final class OperationCall {
                 .setShardId(shardId)
                 .addAllMarketIds(marketIds)
                 .build();
-        return callLeader(shardId, ChangeServiceGrpc.getGetVersionsMethod(), request)
+        return origin.readVersion(ageMillis -> callLeader(
+                        shardId,
+                        ChangeServiceGrpc.getGetVersionsMethod(),
+                        request.toBuilder().setAgeMillis(ageMillis).build()))
                 .thenApply(response -> {
                     if (!response.getMarketMoved()) {
+                        Set<String> changedIds = Set.copyOf(response.getChangedMarketIdsList());
                         // A market that the call itself adds starts at version 0.
                         marketIds.forEach(id -> statesByMarketId.put(
                                 id,
                                 new MarketState(
-                                        response.getVersionsByMarketIdOrDefault(id, 0), response.getUploadMillis())));
+                                        response.getVersionsByMarketIdOrDefault(id, 0),
+                                        response.getUploadMillis(),
+                                        changedIds.contains(id))));
                     }
                     return !response.getMarketMoved();
                 });
@@ -232,6 +238,10 @@ final class OperationCall {
             operationHeader.setSeenVersion(state.version());
         } else if (state != null && needsUploadTime(operation)) {
             operationHeader.setUploadMillis(state.uploadMillis());
+            if (state.hasChanged() && !header.hasSeenVersion()) {
+                // The upload time follows a change that may have begun after this call.
+                operationHeader.setSeenVersion(state.version()).setIsVersionImplicit(true);
+            }
         }
         return message.toBuilder().setHeader(operationHeader).build();
     }

@@ -11,6 +11,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.function.LongFunction;
 import java.util.function.Supplier;
 import org.gridmarket.client.ChangeOptions;
+import org.gridmarket.client.ChangeOrigin;
 import org.gridmarket.client.ClientException;
 import org.gridmarket.client.GridClient;
 import org.gridmarket.core.InvalidInputException;
@@ -57,6 +58,7 @@ public final class ControlService extends ControlGrpc.ControlImplBase implements
     private final ControlProposer proposer;
     private final OperatorChanges changes;
     private final GridClient client;
+    private final long startupVersion;
 
     private final Supplier<CompletableFuture<ClusterStatus>> status;
     private final ExecutorService executor = CallExecutors.createExecutor("control-call", 1);
@@ -71,6 +73,7 @@ public final class ControlService extends ControlGrpc.ControlImplBase implements
         proposer = control.createProposer();
         changes = control.createOperatorChanges();
 
+        startupVersion = control.getView().getVersion();
         long cacheMillis =
                 STATUS_CACHE_MILLIS_PER_NODE * control.getView().getNodeIds().size();
         status = Suppliers.memoizeWithExpiration(control::collectStatus, Duration.ofMillis(cacheMillis))::get;
@@ -91,7 +94,13 @@ public final class ControlService extends ControlGrpc.ControlImplBase implements
 
     @Override
     public void getVersion(GetVersionRequest request, StreamObserver<ChangeResponse> observer) {
-        runOperatorCall(observer, markets -> toResponse(proposer.readLatestView()));
+        // A simulated clock restarts at the last stamp, which may precede the last changes of its previous run.
+        long minVersion = control.getView().getClock().simulated() ? startupVersion : 0;
+        runOperatorCall(
+                observer,
+                markets -> ChangeResponse.newBuilder()
+                        .setControlVersion(Math.max(minVersion, changes.readVersion(request.getAgeMillis())))
+                        .build());
     }
 
     @Override
@@ -230,7 +239,7 @@ public final class ControlService extends ControlGrpc.ControlImplBase implements
             Caller.getCurrent().requireOperator();
             Context context = Context.current();
             GridClient callerClient = client.withToken(TokenInterceptor.SECRET_KEY.get())
-                    .withChangeOptions(ChangeOptions.forProxy(context::isCancelled)
+                    .withChangeOptions(ChangeOptions.forProxy(new ChangeOrigin(null, context::isCancelled))
                             .withReason(ChangeHeaders.getCurrent().getReason()));
             MarketAdministration markets = new MarketAdministration(control, proposer, callerClient);
             return CompletableFuture.supplyAsync(

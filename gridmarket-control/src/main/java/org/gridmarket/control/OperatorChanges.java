@@ -5,6 +5,7 @@ import com.google.protobuf.TextFormat;
 import io.grpc.Context;
 import io.grpc.Status;
 import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.gridmarket.core.Hashing;
 import org.gridmarket.core.change.Change;
@@ -15,6 +16,7 @@ import org.gridmarket.protocol.control.ControlChange;
 import org.gridmarket.protocol.v1.ChangeRecord;
 import org.gridmarket.protocol.v1.OperationProto.ChangeHeader;
 import org.gridmarket.shard.ShardHost;
+import org.gridmarket.shard.rpc.CallPeriod;
 
 /** Commits and records an operator's changes of the control state, under the header of the current gRPC call. Its methods block. */
 public final class OperatorChanges {
@@ -59,7 +61,9 @@ public final class OperatorChanges {
             completed.setIdempotencyKey(ChangeHeaders.generateKey());
         }
         if (!header.hasSeenVersion()) {
-            completed.setSeenVersion(proposer.readLatestView().getVersion()).setIsVersionImplicit(true);
+            completed
+                    .setSeenVersion(readVersion(ChangeHeaders.computeCallAgeMillis()))
+                    .setIsVersionImplicit(true);
             if (Context.current().isCancelled()) {
                 throw Status.CANCELLED
                         .withDescription("the caller cancelled the change")
@@ -81,6 +85,11 @@ public final class OperatorChanges {
             return ControlChanges.NONE;
         }
         if (log.isOutdated(change, header.getSeenVersion(), view.getVersion())) {
+            if (!ChangeHeaders.getCurrent().hasSeenVersion() && ChangeHeaders.isCallDelayed()) {
+                throw Status.ABORTED
+                        .withDescription(ChangeHeaders.UNKNOWN_ORDER_MESSAGE)
+                        .asRuntimeException();
+            }
             throw Status.FAILED_PRECONDITION
                     .withDescription(
                             ChangeHeaders.describeConflict(header, write.describeSubjects(), view.getVersion()))
@@ -94,15 +103,18 @@ public final class OperatorChanges {
                 .setNewValue(write.valueReader().apply(view.applyChange(planned.build())))
                 .build();
         Codec writer = Codec.createWriter();
-        new ChangeLog.Entry(change, view.getVersion() + 1, getMarketMillis(), record.toByteArray()).transfer(writer);
+        new ChangeLog.Entry(
+                        change, view.getVersion() + 1, CallPeriod.readClock(shards.getClock(), 0), record.toByteArray())
+                .transfer(writer);
         return planned.setChangeLogEntry(ByteString.copyFrom(writer.drain())).build();
     }
 
-    private long getMarketMillis() {
-        return shards.getClock()
-                .findMarketMillis()
-                .orElseThrow(() -> Status.UNAVAILABLE
-                        .withDescription("the node has not yet agreed market time with a peer")
-                        .asRuntimeException());
+    /** Returns the version that the state had when a call arrived that is {@code ageMillis} old at the start of this method. */
+    long readVersion(long ageMillis) throws InterruptedException {
+        long startNanos = System.nanoTime();
+        ControlView view = proposer.readLatestView();
+        return CallPeriod.ofAge(
+                        ageMillis + TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos), shards.getClock())
+                .findVersionAtStart(view.readChangeLog(), view.getVersion());
     }
 }

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The recent operator changes of one market, or of the control state. Each has a version, by which a later call can state
- * what its caller has seen. No clock takes part in either check.
+ * what its caller has seen.
  */
 public final class ChangeLog {
     /** Kept for each kind whatever their size, so that one large change does not outdate the calls that run beside it. */
@@ -115,6 +115,27 @@ public final class ChangeLog {
                                 && unseen.sharesSubjectWith(change));
     }
 
+    /** Returns a version that precedes every change in {@code (startMillis, endMillis]}, or {@link Long#MAX_VALUE} if there is none. */
+    public long findVersionBefore(long startMillis, long endMillis) {
+        long version = Long.MAX_VALUE;
+        int[] countsByKind = new int[completeSinceVersions.length];
+        for (Entry entry : entries) {
+            if (entry.timeMillis > startMillis && entry.timeMillis <= endMillis) {
+                int kind = entry.change.kind.ordinal();
+                // The period may also hold changes that these have evicted.
+                boolean mayLackChanges = ++countsByKind[kind] >= MIN_ENTRY_COUNT
+                        && completeSinceVersions[kind] > 0
+                        && countsByKind[kind] == listEntries(entry.change.kind).size();
+                version = Math.min(version, (mayLackChanges ? completeSinceVersions[kind] : entry.version) - 1);
+            }
+        }
+        return version;
+    }
+
+    private List<Entry> listEntries(ChangeKind kind) {
+        return entries.stream().filter(entry -> entry.change.kind == kind).toList();
+    }
+
     /** An earlier write of the call is still retained, and so is every change since that write. */
     private boolean continuesCall(Change change) {
         return entries.stream()
@@ -129,8 +150,7 @@ public final class ChangeLog {
     }
 
     private void evictEntries(ChangeKind kind) {
-        List<Entry> ofKind =
-                entries.stream().filter(entry -> entry.change.kind == kind).toList();
+        List<Entry> ofKind = listEntries(kind);
         long byteCount = ofKind.stream().mapToLong(Entry::estimateBytes).sum();
         for (int index = 0; byteCount > kind.retainedBytes && index < ofKind.size() - MIN_ENTRY_COUNT; index++) {
             Entry evicted = ofKind.get(index);

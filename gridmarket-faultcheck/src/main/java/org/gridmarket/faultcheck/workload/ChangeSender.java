@@ -105,8 +105,8 @@ final class ChangeSender {
         Observation.ChangeSent call = new Observation.ChangeSent(
                 lastCallId.incrementAndGet(), node.id(), change.path(), change.values(), System.nanoTime());
         recorder.addObservation(call);
-        HttpRequest.Builder request = createRequest(node, change.path(), timeout)
-                .method(change.method(), createBody(change, call, version != null));
+        HttpRequest.Builder request =
+                createRequest(node, change.path(), timeout).method(change.method(), createBody(change, call));
         if (version != null) {
             request.header("If-Match", version);
         }
@@ -125,16 +125,12 @@ final class ChangeSender {
     }
 
     /** A connection or its TLS handshake can take long, so the call starts only when the client reads its body. */
-    private BodyPublisher createBody(Change change, Observation.ChangeSent call, boolean hasVersion) {
+    private BodyPublisher createBody(Change change, Observation.ChangeSent call) {
         if (change.body().isEmpty()) {
             return BodyPublishers.noBody();
         }
         BodyPublisher json =
                 BodyPublishers.ofString(MAPPER.valueToTree(change.body()).toString());
-        if (!hasVersion) {
-            // Only its end orders a call without a version.
-            return json;
-        }
         return BodyPublishers.fromPublisher(
                 subscriber -> {
                     json.subscribe(subscriber);

@@ -21,7 +21,7 @@ public final class ChangeConditions {
 
     static ChangeOptions readOptions(Request request, Field body) {
         Field reason = body.get("reason").isPresent() ? body.get("reason") : request.getQueryParameter("reason");
-        return ChangeOptions.forProxy(request::isAbandoned)
+        return ChangeOptions.forProxy(request.getOrigin())
                 .withIdempotencyKey(request.getHeader("Idempotency-Key")
                         .asOptional()
                         .map(Field::asId)

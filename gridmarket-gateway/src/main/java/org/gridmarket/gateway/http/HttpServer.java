@@ -8,6 +8,7 @@ import java.net.InetSocketAddress;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import org.eclipse.jetty.http.UriCompliance;
 import org.eclipse.jetty.http.UriCompliance.Violation;
+import org.eclipse.jetty.io.ManagedSelector;
 import org.eclipse.jetty.server.ConnectionFactory;
 import org.eclipse.jetty.server.HttpConfiguration;
 import org.eclipse.jetty.server.HttpConnectionFactory;
@@ -15,7 +16,6 @@ import org.eclipse.jetty.server.SecureRequestCustomizer;
 import org.eclipse.jetty.server.Server;
 import org.eclipse.jetty.server.ServerConnector;
 import org.eclipse.jetty.util.component.LifeCycle;
-import org.eclipse.jetty.util.thread.QueuedThreadPool;
 import org.eclipse.jetty.util.thread.ScheduledExecutorScheduler;
 import org.gridmarket.core.InvalidInputException;
 import org.jspecify.annotations.Nullable;
@@ -24,9 +24,8 @@ import org.jspecify.annotations.Nullable;
 public final class HttpServer implements AutoCloseable {
     private static final int MAX_REQUEST_HEAD_BYTES = 12 << 10;
 
-    /** One selector and two workers, so that a long parse or encoding does not delay a health check. */
-    private static final int THREAD_COUNT = 3;
-
+    private final WorkerPool threads = new WorkerPool();
+    private final ArrivalEstimator arrivals = new ArrivalEstimator();
     private final Server server;
     private final HttpLimits limits;
     private final Quotas quotas;
@@ -37,13 +36,9 @@ public final class HttpServer implements AutoCloseable {
         this.limits = limits;
         quotas = new Quotas(limits);
         timer.setRemoveOnCancelPolicy(true);
-        QueuedThreadPool threads = new QueuedThreadPool(THREAD_COUNT, THREAD_COUNT);
-        threads.setName("http");
-        threads.setDaemon(true);
-        threads.setReservedThreads(0);
         server = new Server(threads, new ScheduledExecutorScheduler(timer), null);
         server.setHandler(new RouteHandler(
-                router, authenticator, limits, quotas, new HttpMetrics(registry), new FairExecutor(threads)));
+                router, authenticator, limits, quotas, new HttpMetrics(registry), arrivals, new FairExecutor(threads)));
         server.setErrorHandler(RouteHandler::handleProtocolError);
     }
 
@@ -71,6 +66,7 @@ public final class HttpServer implements AutoCloseable {
             throw new IOException("cannot bind HTTP address " + address + ": " + exception.getCause(), exception);
         }
         LifeCycle.start(server);
+        arrivals.startProbing(timer, connector.getSelectorManager().getBean(ManagedSelector.class), threads);
         return connector.getLocalPort();
     }
 
@@ -97,7 +93,7 @@ public final class HttpServer implements AutoCloseable {
                 Violation.SUSPICIOUS_PATH_CHARACTERS));
         HttpConnectionFactory http = new HttpConnectionFactory(configuration);
         http.addEventListener(quotas);
-
+        http.addEventListener(arrivals);
         ConnectionFactory[] protocols = {http};
         if (sslContext != null) {
             // A load balancer forwards its own name in the Host header.

@@ -7,7 +7,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.function.BooleanSupplier;
 import java.util.function.ToIntFunction;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -17,6 +16,7 @@ import org.eclipse.jetty.http.HttpHeader;
 import org.eclipse.jetty.http.HttpURI;
 import org.eclipse.jetty.util.Fields;
 import org.eclipse.jetty.util.UrlEncoded;
+import org.gridmarket.client.ChangeOrigin;
 import org.gridmarket.protocol.access.Caller;
 import org.jspecify.annotations.Nullable;
 
@@ -29,7 +29,7 @@ public final class Request {
     private final Fields queryParameters = new Fields(/* caseSensitive= */ true);
     private final byte[] body;
     private final @Nullable Caller caller;
-    private final BooleanSupplier isAbandoned;
+    private final ChangeOrigin origin;
 
     /** Throws an exception if {@code route} needs a token, or does not declare one of the query parameters. */
     Request(
@@ -38,12 +38,12 @@ public final class Request {
             HttpFields headers,
             byte[] body,
             @Nullable Caller caller,
-            BooleanSupplier isAbandoned) {
+            ChangeOrigin origin) {
         this.headers = headers;
         this.encodedPathParameters = route.path().getPathParams(uri.getPath());
         this.body = body;
         this.caller = caller;
-        this.isAbandoned = isAbandoned;
+        this.origin = origin;
         if (route.requiresToken()) {
             requireCaller();
         }
@@ -129,7 +129,11 @@ public final class Request {
 
     /** Returns whether the caller has disconnected, or already has a response such as a timeout. */
     boolean isAbandoned() {
-        return isAbandoned.getAsBoolean();
+        return origin.isAbandoned().getAsBoolean();
+    }
+
+    ChangeOrigin getOrigin() {
+        return origin;
     }
 
     String getBearerToken() {

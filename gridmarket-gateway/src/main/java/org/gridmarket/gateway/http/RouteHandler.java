@@ -2,10 +2,12 @@ package org.gridmarket.gateway.http;
 
 import java.net.InetSocketAddress;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import org.eclipse.jetty.http.HttpStatus;
+import org.eclipse.jetty.io.Connection;
 import org.eclipse.jetty.io.Content;
 import org.eclipse.jetty.io.EofException;
 import org.eclipse.jetty.server.Handler;
@@ -13,9 +15,12 @@ import org.eclipse.jetty.server.handler.ErrorHandler;
 import org.eclipse.jetty.util.Callback;
 import org.eclipse.jetty.util.NanoTime;
 import org.eclipse.jetty.util.Promise;
+import org.gridmarket.client.ChangeOrigin;
+import org.gridmarket.client.ClientException;
 import org.gridmarket.client.Futures;
 import org.gridmarket.protocol.access.Caller;
 import org.gridmarket.protocol.access.Role;
+import org.gridmarket.protocol.change.ChangeHeaders;
 import org.jspecify.annotations.Nullable;
 
 /** Takes each request through authentication, the quotas and its route's handler. */
@@ -25,7 +30,7 @@ final class RouteHandler extends Handler.Abstract {
     private final HttpLimits limits;
     private final Quotas quotas;
     private final HttpMetrics metrics;
-
+    private final ArrivalEstimator arrivals;
     private final FairExecutor workers;
 
     RouteHandler(
@@ -34,9 +39,10 @@ final class RouteHandler extends Handler.Abstract {
             HttpLimits limits,
             Quotas quotas,
             HttpMetrics metrics,
+            ArrivalEstimator arrivals,
             FairExecutor workers) {
         this.workers = workers;
-
+        this.arrivals = arrivals;
         this.router = router;
         this.authenticator = authenticator;
         this.limits = limits;
@@ -49,6 +55,9 @@ final class RouteHandler extends Handler.Abstract {
             org.eclipse.jetty.server.Request request, org.eclipse.jetty.server.Response output, Callback callback) {
         // The handler timeout applies while a handler works, and the idle timeout only to reads and writes.
         request.addIdleTimeoutListener(timeout -> false);
+        Connection connection = request.getConnectionMetaData().getConnection();
+        org.eclipse.jetty.server.Request.addCompletionListener(
+                request, failure -> arrivals.recordResponseEnd(connection, System.nanoTime()));
         Callback.from(callback::succeeded, failure -> callback.failed(Futures.unwrap(failure)))
                 .completeWith(new Exchange(request, output).serve());
         return true;
@@ -75,6 +84,9 @@ final class RouteHandler extends Handler.Abstract {
     private final class Exchange extends org.eclipse.jetty.server.Request.Wrapper {
         private final org.eclipse.jetty.server.Response output;
         private final String path;
+        private final long readNanos = System.nanoTime();
+        private final OptionalLong stallStartNanos =
+                arrivals.findStallStartNanos(getConnectionMetaData().getConnection(), readNanos);
         private final DisconnectionDetector disconnection;
         private @Nullable Caller caller;
         private Quotas.@Nullable Reservation reservation;
@@ -98,13 +110,20 @@ final class RouteHandler extends Handler.Abstract {
                             : CompletableFuture.failedFuture(failure))
                     .thenCompose(this::dispatch)
                     .thenApplyAsync(this::reserveResponse, this::executeTask)
-                    .exceptionally(failure -> router.formatFailure(path, Failures.translate(failure, path, limits)))
+                    .exceptionally(failure -> router.formatFailure(path, translateFailure(failure)))
                     .thenCompose(response -> {
                         disconnection.stopPolling();
                         metrics.recordResponse(caller, response.status(), NanoTime.since(getBeginNanoTime()));
                         return ResponseWriter.write(response, output, this::reserveMemory, this::executeTask);
                     })
                     .whenComplete((written, failure) -> releaseResources());
+        }
+
+        private HttpException translateFailure(Throwable failure) {
+            // The request's date is then a lower bound, so the other change need not be later.
+            return stallStartNanos.isPresent() && Gateway.hasKind(failure, ClientException.Kind.SUPERSEDED)
+                    ? HttpException.unavailable(ChangeHeaders.UNKNOWN_ORDER_MESSAGE)
+                    : Failures.translate(failure, path, limits);
         }
 
         /** Runs a parse or an encoding. Only operators and requests without a token may occupy every worker. */
@@ -168,8 +187,9 @@ final class RouteHandler extends Handler.Abstract {
 
         private CompletableFuture<Response> callHandler(byte[] body) {
             Router.Route route = router.getRoute(getMethod(), path);
-            handlerResponse = route.handler()
-                    .handle(new Request(route, getHttpURI(), getHeaders(), body, caller, disconnection::isAbandoned));
+            ChangeOrigin origin = new ChangeOrigin(stallStartNanos.orElse(readNanos), disconnection::isAbandoned);
+            handlerResponse =
+                    route.handler().handle(new Request(route, getHttpURI(), getHeaders(), body, caller, origin));
             // The copy keeps the timeout from failing a future that the handler shares between requests.
             return handlerResponse.copy().orTimeout(limits.handlerTimeout().toMillis(), TimeUnit.MILLISECONDS);
         }

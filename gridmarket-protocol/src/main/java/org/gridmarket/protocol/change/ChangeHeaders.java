@@ -7,7 +7,10 @@ import io.grpc.Metadata;
 import io.grpc.ServerCall;
 import io.grpc.ServerCallHandler;
 import io.grpc.ServerInterceptor;
+import java.util.OptionalLong;
 import java.util.UUID;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.gridmarket.core.Hashing;
 import org.gridmarket.core.InvalidInputException;
 import org.gridmarket.core.Limits;
@@ -15,15 +18,42 @@ import org.gridmarket.core.change.Change;
 import org.gridmarket.protocol.access.Caller;
 import org.gridmarket.protocol.v1.OperationProto.ChangeHeader;
 
-/** Validates the {@link ChangeHeader} of a call, and passes one in the metadata to its service. */
+/** Validates the {@link ChangeHeader} of a call, and passes one in the metadata to its service with the time of arrival. */
 public final class ChangeHeaders implements ServerInterceptor {
     public static final Metadata.Key<byte[]> METADATA_KEY =
             Metadata.Key.of("change-header-bin", Metadata.BINARY_BYTE_MARSHALLER);
     public static final String NO_TICKETS_MESSAGE = "change tickets no longer exist; send a ChangeHeader with an"
             + " idempotency_key and a seen_version instead, or use the Java client of release 0.3.0";
 
+    public static final String UNKNOWN_ORDER_MESSAGE =
+            "the change did not execute: the node stalled, and cannot tell whether another"
+                    + " change of the same value came later; read the present value, and repeat the call if it is still needed";
+
     private static final int MAX_REASON_BYTES = 512;
     private static final Context.Key<byte[]> CONTEXT_KEY = Context.key("gridmarket-change-header");
+
+    private static final Context.Key<Arrival> ARRIVAL_KEY = Context.key("gridmarket-arrival");
+
+    private final Supplier<OptionalLong> stallStart;
+
+    private record Arrival(long earliestNanos, boolean isDelayed) {}
+
+    /** @param stallStart returns the {@link System#nanoTime} since which a call that starts now may have waited in its socket */
+    public ChangeHeaders(Supplier<OptionalLong> stallStart) {
+        this.stallStart = stallStart;
+    }
+
+    /** Returns the longest real time that can have passed since the current gRPC call arrived, or 0 outside a call. */
+    public static long computeCallAgeMillis() {
+        Arrival arrival = ARRIVAL_KEY.get();
+        return arrival == null ? 0 : TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - arrival.earliestNanos());
+    }
+
+    /** Returns whether the current gRPC call was read after a stall, so that its age is only an upper bound. */
+    public static boolean isCallDelayed() {
+        Arrival arrival = ARRIVAL_KEY.get();
+        return arrival != null && arrival.isDelayed();
+    }
 
     /** Returns the header in the metadata of the current gRPC call, with the caller's name. */
     public static ChangeHeader getCurrent() {
@@ -74,9 +104,9 @@ public final class ChangeHeaders implements ServerInterceptor {
     @Override
     public <I, O> ServerCall.Listener<I> interceptCall(
             ServerCall<I, O> call, Metadata headers, ServerCallHandler<I, O> next) {
-        byte[] bytes = headers.get(METADATA_KEY);
-        return bytes == null
-                ? next.startCall(call, headers)
-                : Contexts.interceptCall(Context.current().withValue(CONTEXT_KEY, bytes), call, headers, next);
+        OptionalLong stallStartNanos = stallStart.get();
+        Arrival arrival = new Arrival(stallStartNanos.orElseGet(System::nanoTime), stallStartNanos.isPresent());
+        Context context = Context.current().withValues(CONTEXT_KEY, headers.get(METADATA_KEY), ARRIVAL_KEY, arrival);
+        return Contexts.interceptCall(context, call, headers, next);
     }
 }

@@ -22,14 +22,18 @@ import org.gridmarket.protocol.v1.ListLimitsRequest;
 import org.gridmarket.protocol.v1.ListLimitsResponse;
 import org.gridmarket.protocol.v1.PreviewPublicationsRequest;
 import org.gridmarket.protocol.v1.PreviewPublicationsResponse;
+import org.gridmarket.shard.ShardHost;
 import org.gridmarket.shard.ShardState;
+import org.gridmarket.shard.rpc.CallPeriod;
 import org.gridmarket.shard.rpc.Statuses;
 
 /** Reads the versions, the recorded changes and the limits of a shard's markets. Every call is linearizable. */
 final class ChangeService extends ChangeServiceGrpc.ChangeServiceImplBase {
     private final QueryRunner runner;
+    private final ShardHost host;
 
-    ChangeService(QueryRunner runner) {
+    ChangeService(ShardHost host, QueryRunner runner) {
+        this.host = host;
         this.runner = runner;
     }
 
@@ -39,6 +43,7 @@ final class ChangeService extends ChangeServiceGrpc.ChangeServiceImplBase {
                 request.getShardId(),
                 observer,
                 state -> state.query(view -> {
+                    CallPeriod period = CallPeriod.ofAge(request.getAgeMillis(), host.getClock());
                     GetVersionsResponse.Builder response = GetVersionsResponse.newBuilder()
                             .setUploadMillis(Operation.Publication.toUploadMillis(
                                     view.queries().getMarketMillis()));
@@ -46,9 +51,12 @@ final class ChangeService extends ChangeServiceGrpc.ChangeServiceImplBase {
                         if (view.handoff().hasDeparted(marketId)) {
                             response.setMarketMoved(true);
                         } else if (view.queries().hasMarket(marketId)) {
-                            response.putVersionsByMarketId(
-                                    marketId,
-                                    view.queries().getSettings(marketId).getVersion());
+                            SettingQueries settings = view.queries().getSettings(marketId);
+                            long version = period.findVersionAtStart(settings.getChangeLog(), settings.getVersion());
+                            response.putVersionsByMarketId(marketId, version);
+                            if (version < settings.getVersion()) {
+                                response.addChangedMarketIds(marketId);
+                            }
                         }
                     }
                     return response.build();

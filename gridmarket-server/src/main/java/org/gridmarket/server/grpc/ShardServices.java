@@ -40,7 +40,7 @@ public final class ShardServices {
                                         rates)
                                 .bindService(),
                         new QueryService(queries).bindService(),
-                        new ChangeService(queries).bindService(),
+                        new ChangeService(host, queries).bindService(),
                         new OperationService(
                                         host,
                                         enrolmentGuard,

@@ -10,6 +10,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import org.gridmarket.client.ChangeOptions;
+import org.gridmarket.client.ChangeOrigin;
 import org.gridmarket.client.Futures;
 import org.gridmarket.client.GridClient;
 import org.gridmarket.client.Operations;
@@ -153,8 +154,8 @@ public final class ScenarioLoader {
 
     /** An operator may have raised a margin while an earlier load was interrupted. */
     private static void raiseMargins(GridClient client, List<Operation.SetMargin> margins) {
-        Operations operations =
-                client.withChangeOptions(ChangeOptions.forProxy(() -> false)).getOperations();
+        Operations operations = client.withChangeOptions(ChangeOptions.forProxy(ChangeOrigin.LOCAL))
+                .getOperations();
         for (List<Operation.SetMargin> batch : Iterables.partition(margins, MAX_CONCURRENT_CALLS)) {
             Map<Operation.SetMargin, MarketDetail> markets = Futures.await(
                     Futures.gather(batch, margin -> client.getQueries().getMarket(margin.marketId())));

@@ -1,5 +1,6 @@
 package org.gridmarket.server.node;
 
+import com.google.common.collect.Streams;
 import io.grpc.Server;
 import io.grpc.ServerInterceptor;
 import io.grpc.ServerServiceDefinition;
@@ -8,7 +9,10 @@ import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import org.gridmarket.client.StallDetector;
 import org.gridmarket.protocol.access.ConnectionLimiter;
 import org.gridmarket.protocol.change.ChangeHeaders;
 import org.gridmarket.server.grpc.CallerRates;
@@ -44,6 +48,8 @@ final class GrpcServer implements AutoCloseable {
             throws IOException {
         GrpcConnections connections =
                 new GrpcConnections(ConnectionLimiter.DEFAULT_MAX_CONNECTIONS_PER_TOKEN, MAX_CALLS_PER_TOKEN);
+        StallDetector stalls = new StallDetector();
+        stalls.startProbing(eventLoops.next(), () -> awaitSocketReads(eventLoops), startNanos -> {});
         NettyServerBuilder builder = NettyServerBuilder.forAddress(address)
                 .bossEventLoopGroup(eventLoops)
                 .workerEventLoopGroup(eventLoops)
@@ -56,7 +62,7 @@ final class GrpcServer implements AutoCloseable {
                 .permitKeepAliveTime(MIN_CLIENT_KEEPALIVE_SECONDS, TimeUnit.SECONDS)
                 .permitKeepAliveWithoutCalls(true)
                 // The last interceptor runs first.
-                .intercept(new ChangeHeaders())
+                .intercept(new ChangeHeaders(stalls::findStallStartNanos))
                 .intercept(rates)
                 .intercept(connections)
                 .intercept(authentication)
@@ -65,6 +71,18 @@ final class GrpcServer implements AutoCloseable {
             builder.sslContext(tls.createGrpcContext());
         }
         server = builder.build().start();
+    }
+
+    /** An event loop reads its sockets between two turns of a delayed task, but not always between immediate ones. */
+    private static CompletableFuture<Void> awaitSocketReads(EventLoopGroup eventLoops) {
+        return CompletableFuture.allOf(Streams.stream(eventLoops)
+                .map(loop -> StallDetector.awaitTurns(task -> scheduleTurn(loop, task), 2))
+                .toArray(CompletableFuture[]::new));
+    }
+
+    @SuppressWarnings("FutureReturnValueIgnored") // The task completes its own future.
+    private static void scheduleTurn(ScheduledExecutorService loop, Runnable task) {
+        loop.schedule(task, 1, TimeUnit.NANOSECONDS);
     }
 
     /** Cancels the open calls. Clients repeat them at the next leader, which recognizes repeated commands. */

@@ -12,6 +12,7 @@ import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
 import io.grpc.Status;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
@@ -19,6 +20,7 @@ import java.util.function.BiPredicate;
 import java.util.stream.IntStream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.gridmarket.client.ChangeOptions;
+import org.gridmarket.client.ChangeOrigin;
 import org.gridmarket.client.ClientException;
 import org.gridmarket.client.ClientOptions;
 import org.gridmarket.client.Futures;
@@ -56,6 +58,9 @@ import org.junit.jupiter.params.provider.EnumSource;
 class ChangeOrderTest {
 
     private static final String FEEDER_ID = "north-1";
+
+    /** Longer than a restart, so that the restarted clock is still behind the time of the pause's end. */
+    private static final Duration PAUSE_DURATION = Duration.ofSeconds(15);
 
     @TempDir
     static Path directory;
@@ -145,14 +150,24 @@ class ChangeOrderTest {
     void delayedChangeDoesNotReverseALaterOne(Setting setting) {
         Obstruction obstruction = new Obstruction((method, headers) -> isWrite(method), false);
 
-        assertSuperseded(() -> runAroundLaterChange(setting, obstruction));
+        assertSuperseded(() -> runAroundLaterChange(setting, obstruction, Duration.ZERO));
         assertThat(setting.readValue()).isEqualTo(30);
     }
 
     @ParameterizedTest
     @EnumSource
     void retryAfterALostAnswerDoesNotExecuteAgain(Setting setting) throws Exception {
-        runAroundLaterChange(setting, new Obstruction((method, headers) -> isWrite(method), true));
+        runAroundLaterChange(setting, new Obstruction((method, headers) -> isWrite(method), true), Duration.ZERO);
+
+        assertThat(setting.readValue()).isEqualTo(30);
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void changeThatWaitedForItsVersionDoesNotReverseALaterOne(Setting setting) {
+        Obstruction obstruction = new Obstruction((method, headers) -> method.startsWith("GetVersion"), false);
+
+        assertSuperseded(() -> runAroundLaterChange(setting, obstruction, Duration.ofSeconds(2)));
 
         assertThat(setting.readValue()).isEqualTo(30);
     }
@@ -186,7 +201,7 @@ class ChangeOrderTest {
     void abandonedChangeIsNotSent(Setting setting) {
         setting.writeValue(operator, 30).join();
 
-        GridClient proxy = operator.withChangeOptions(ChangeOptions.forProxy(() -> true));
+        GridClient proxy = operator.withChangeOptions(ChangeOptions.forProxy(new ChangeOrigin(null, () -> true)));
 
         assertThatThrownBy(() -> setting.writeValue(proxy, 100).join()).hasMessageContaining("abandoned");
         assertThat(setting.readValue()).isEqualTo(30);
@@ -198,7 +213,7 @@ class ChangeOrderTest {
         try (LocalCluster paused = InProcessCluster.start(pausedDirectory, 3, TestClusters.SCENARIO, clock);
                 GridClient client = GridClient.create(paused.getClusterFile())) {
             new ClusterMaintenance(client).pauseCluster();
-
+            Thread.sleep(PAUSE_DURATION.toMillis());
             TestClusters.createToken(
                     client, TokenScope.newBuilder().setName("early").setRole(TokenScope.Role.READ_ONLY));
             Setting.PARAMETER.writeValue(client, 100).join();
@@ -206,8 +221,11 @@ class ChangeOrderTest {
         try (LocalCluster restarted = InProcessCluster.start(pausedDirectory, 3, TestClusters.SCENARIO, clock);
                 GridClient client = GridClient.create(restarted.getClusterFile())) {
 
+            ChangeOrigin beforeRestart = new ChangeOrigin(System.nanoTime() - PAUSE_DURATION.toNanos(), () -> false);
             TestClusters.revokeToken(client, "early");
-            Setting.PARAMETER.writeValue(client, 30).join();
+            Setting.PARAMETER
+                    .writeValue(client.withChangeOptions(ChangeOptions.forProxy(beforeRestart)), 30)
+                    .join();
 
             assertThat(new ClusterMaintenance(client).readState().getTokensList())
                     .hasSize(1);
@@ -319,12 +337,14 @@ class ChangeOrderTest {
     }
 
     /** Starts a change to 100, completes a change to 30 while the first is obstructed, and then lets the first continue. */
-    private static void runAroundLaterChange(Setting setting, Obstruction obstruction) throws InterruptedException {
+    private static void runAroundLaterChange(Setting setting, Obstruction obstruction, Duration interval)
+            throws InterruptedException {
         try (GridClient client = GridClient.create(ClientOptions.of(cluster.getClusterFile())
                 .withChannelCustomizer(channel -> channel.intercept(obstruction)))) {
             CompletableFuture<?> earlier = setting.writeValue(client, 100);
             obstruction.firstFailure.await();
 
+            Thread.sleep(interval.toMillis());
             setting.writeValue(operator, 30).join();
             obstruction.active = false;
             Futures.await(earlier);

@@ -41,6 +41,20 @@ class MarketClockTest {
     }
 
     @Test
+    void simulatedClockDoesNotCountTheTimeBeforeARestartAsRunning() {
+        ManualTime machineTime = new ManualTime();
+        MarketClock restarted = MarketClock.create(new ClockDefinition(true, 0, 60), machineTime);
+        machineTime.advance(5000);
+        restarted.resume();
+        machineTime.advance(1000);
+        restarted.observeStamp(3_600_000);
+        restarted.observeResponse("b", ClockReading.getDefaultInstance(), 0);
+        machineTime.advance(200);
+
+        assertThat(restarted.findEarlierMillis(6200)).hasValue(3_600_000);
+    }
+
+    @Test
     void ignoresOneSkewedPeer() {
         time.setWallMillis(NOW_MILLIS);
         receiveWallTime("b", NOW_MILLIS + HOUR_MILLIS);

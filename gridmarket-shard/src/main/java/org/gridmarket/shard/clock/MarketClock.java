@@ -12,6 +12,12 @@ public sealed interface MarketClock permits UtcClock, SimulatedClock {
     /** Returns market time, or nothing until a peer has confirmed this node's clock. */
     OptionalLong findMarketMillis();
 
+    /**
+     * Returns the market time of {@code realMillis} ago, or nothing as {@link #findMarketMillis} does. It follows wall clocks that are
+     * set back, and reaches back to no time before a halt.
+     */
+    OptionalLong findEarlierMillis(long realMillis);
+
     /** Lets a halted clock run, and returns whether it was halted. */
     default boolean resume() {
         return false;

@@ -10,12 +10,14 @@ import org.gridmarket.protocol.v1.log.ClockReading;
  * resumes from the newest stamp in the logs.
  */
 final class SimulatedClock implements MarketClock {
+    /** A stamp that is further ahead, in real time, comes from a log that this node is loading after a restart. */
+    private static final long MAX_DRIFT_MILLIS = 50;
 
     private final TimeSource time;
     private final double speed;
     private long anchorMillis;
     private long anchorNanos;
-
+    private long runningSinceMillis;
     private boolean running;
     private boolean confirmed;
 
@@ -37,13 +39,25 @@ final class SimulatedClock implements MarketClock {
         }
         anchorNanos = time.getMonotonicNanos();
         running = true;
+        runningSinceMillis = time.getMonotonicMillis();
         return true;
+    }
+
+    @Override
+    public synchronized OptionalLong findEarlierMillis(long realMillis) {
+        long runningMillis = Math.min(realMillis, running ? time.getMonotonicMillis() - runningSinceMillis : 0);
+        return findMarketMillis().stream()
+                .map(millis -> millis - (long) (speed * runningMillis))
+                .findAny();
     }
 
     @Override
     public synchronized void observeStamp(long marketMillis) {
         long nowNanos = time.getMonotonicNanos();
         long leadMillis = marketMillis - computeMillis(nowNanos);
+        if (leadMillis > MAX_DRIFT_MILLIS * speed) {
+            runningSinceMillis = time.getMonotonicMillis();
+        }
         if (leadMillis > 0) {
             anchorMillis = marketMillis;
             anchorNanos = nowNanos;

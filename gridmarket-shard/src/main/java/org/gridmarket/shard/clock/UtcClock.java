@@ -37,6 +37,11 @@ final class UtcClock implements MarketClock {
         return OptionalLong.of(latestMillis);
     }
 
+    @Override
+    public synchronized OptionalLong findEarlierMillis(long realMillis) {
+        return findUnclampedMillis().stream().map(millis -> millis - realMillis).findAny();
+    }
+
     private OptionalLong findUnclampedMillis() {
         return offsetMillis.isEmpty()
                 ? offsetMillis
