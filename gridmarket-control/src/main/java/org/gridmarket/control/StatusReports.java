@@ -141,19 +141,13 @@ public final class StatusReports {
             }
         }
         int count = leader.getState().query(shard -> shard.queries().countRecoveringMarkets());
-        List<String> incompleteIds =
-                leader.getState().query(shard -> shard.handoff().listIncompleteMarketIds());
-        List<String> losses = new ArrayList<>();
-        if (!incompleteIds.isEmpty()) {
-            losses.add("replay lacks trades that markets " + incompleteIds + " made before a lost move");
+        if (count > 0) {
+            return count + " markets are reconciling their allowances";
         }
-        leader.getState()
+        return leader.getState()
                 .query(shard -> shard.handoff().getSettlementGaps().describeGap(0, Long.MAX_VALUE))
-                .ifPresent(losses::add);
-        if (count == 0 && !losses.isEmpty()) {
-            return String.join(", and ", losses) + LOST_TRADES;
-        }
-        return count == 0 ? "" : count + " markets are reconciling their allowances";
+                .map(gap -> gap + LOST_TRADES)
+                .orElse("");
     }
 
     private static ReplicaReport describeReplica(int shardId, ReplicaStatus status) {

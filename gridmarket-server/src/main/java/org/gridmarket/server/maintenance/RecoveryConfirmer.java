@@ -4,6 +4,7 @@ import com.google.common.base.Throwables;
 import com.google.common.collect.Maps;
 import io.grpc.Status;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -96,7 +97,7 @@ final class RecoveryConfirmer {
                                 view.getReplicaNodeIds(shardId),
                                 NodeRequest.newBuilder()
                                         .setConfirmRecoveryShardId(shardId)
-                                        .putAllConfirmedEpochs(epochsByShardId.get(shardId))
+                                        .putAllConfirmedEpochs(Objects.requireNonNull(epochsByShardId.get(shardId)))
                                         .build()))
                 .exceptionally(failure -> {
                     throw Status.UNAVAILABLE

@@ -200,6 +200,7 @@ class LostMoveTest {
 
         awaitRepair();
         assertThat(listSettlement()).isNotEmpty().isEqualTo(expectedRows);
+        TestClusters.confirmRecovery(cluster);
         awaitCondition()
                 .until(() -> ClusterMonitor.listProblems(new ClusterMaintenance(client).readStatus())
                         .isEmpty());
