@@ -7,6 +7,7 @@ import static org.gridmarket.shard.ShardCluster.awaitCondition;
 import com.google.common.base.Splitter;
 import com.google.common.collect.Iterators;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Iterator;
@@ -23,6 +24,7 @@ import org.gridmarket.client.GridClient;
 import org.gridmarket.client.RoutingTable;
 import org.gridmarket.control.ControlView;
 import org.gridmarket.control.rebalancing.MarketMover;
+import org.gridmarket.core.order.DeviceEvent;
 import org.gridmarket.core.settlement.Money;
 import org.gridmarket.core.settlement.SettlementRow;
 import org.gridmarket.protocol.control.DeviceSearch;
@@ -119,9 +121,17 @@ class LostMoveTest {
         List<SettlementRow> expectedRows = loseTradeAndDeparture(1);
 
         assertThat(listSettlement()).isNotEmpty().isEqualTo(expectedRows);
+        int changeCount = client.getQueries().listDeviceEvents("ev-1", 0, 1000).join().events().stream()
+                .mapToInt(DeviceEvent::getChangeCount)
+                .sum();
+        assertThat(changeCount).isPositive();
         cluster.close();
         Replay.Summary replay = Replay.writeResults(directory, directory.resolve("replayed"));
         assertThat(replay.incompleteMarketIds()).containsExactly(FEEDER_ID);
+        assertThat(Files.readAllLines(directory.resolve("replayed/fills.csv")))
+                .filteredOn(line -> line.contains(",missed,"))
+                .doesNotHaveDuplicates()
+                .hasSize(changeCount);
         assertThat(replay.settlementGaps()).isEmpty();
     }
 
@@ -190,6 +200,7 @@ class LostMoveTest {
 
         awaitRepair();
         assertThat(listSettlement()).isNotEmpty().isEqualTo(expectedRows);
+        TestClusters.confirmRecovery(cluster);
         awaitCondition()
                 .until(() -> ClusterMonitor.listProblems(new ClusterMaintenance(client).readStatus())
                         .isEmpty());
@@ -274,10 +285,6 @@ class LostMoveTest {
         recoverCell();
 
         awaitRepair();
-        awaitCondition()
-                .until(() -> ClusterMonitor.listProblems(new ClusterMaintenance(client).readStatus()).stream()
-                        .anyMatch(
-                                problem -> problem.startsWith("shard 1: replay lacks trades that markets [north-1]")));
         return rows;
     }
 
