@@ -16,7 +16,7 @@ public final class UploadFiles {
     private final NetworkFile network;
     private final long marketMillis;
 
-    /** @param futurePublicationCount the publications that {@code publications} omits, because they are not due */
+    /** The operations of a file, and the number of its publications that they omit because those are not due. */
     public record Upload(List<Operation.Publication> publications, long futurePublicationCount) {}
 
     public UploadFiles(Collection<NetworkNode> nodes, long marketMillis) {

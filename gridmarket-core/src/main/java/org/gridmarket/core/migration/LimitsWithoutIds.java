@@ -19,7 +19,7 @@ public final class LimitsWithoutIds {
 
     private LimitsWithoutIds() {}
 
-    /** @param steps the limits by direction from each key, which {@code reader} has just read */
+    /** Reads the limits that follow {@code steps}, which {@code reader} has just read: the limits by direction from each key. */
     public static List<ScheduledLimit> readLimits(Codec reader, NavigableMap<Long, long[]> steps, long[] ratings) {
         LimitsWithoutIds result = new LimitsWithoutIds();
         if (reader.getVersion() == 1) {

@@ -12,7 +12,7 @@ public record CallPeriod(long startMillis, long endMillis) {
     /** A change beyond this was dated by a clock that has since been set back. */
     private static final long MAX_CLOCK_SKEW_MILLIS = 1000;
 
-    /** @param ageMillis the real time since the call may have arrived */
+    /** Returns the period of a call that may have arrived {@code ageMillis} of real time ago. */
     public static CallPeriod ofAge(long ageMillis, MarketClock clock) {
         if (ageMillis <= TOLERANCE_MILLIS) {
             return new CallPeriod(0, 0);
