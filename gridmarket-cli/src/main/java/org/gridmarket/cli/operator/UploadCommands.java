@@ -32,7 +32,7 @@ import picocli.CommandLine.Parameters;
 public final class UploadCommands {
     private UploadCommands() {}
 
-    private abstract static class Upload extends CapacityCommand {
+    abstract static class Upload extends CapacityCommand {
         private static final int MAX_WARNING_COUNT = 20;
 
         @Parameters(index = "0", arity = "0..1", paramLabel = "MARKET", description = "The market id, without --file.")
