@@ -21,9 +21,9 @@ import org.gridmarket.protocol.control.NodeStatus;
 import org.gridmarket.protocol.control.ReplicaReport;
 import org.gridmarket.protocol.control.ShardAssignment;
 import org.gridmarket.protocol.control.ShardStatus;
-import org.gridmarket.replication.ReplicaDirectories;
 import org.gridmarket.replication.ReplicaStatus;
 import org.gridmarket.replication.ReplicatedLog;
+import org.gridmarket.replication.storage.RecoveryEpochs;
 import org.gridmarket.shard.ShardLeader;
 
 /** Builds a node's status, and combines the statuses of all nodes into the cluster's. */
@@ -122,7 +122,7 @@ public final class StatusReports {
             return "it decides nothing until the other shards have listed their markets";
         }
 
-        boolean hasRecovered = ReplicaDirectories.countRecoveries(leader.getTerm()) > 0;
+        boolean hasRecovered = RecoveryEpochs.getEpoch(leader.getTerm()) > 0;
         if (!hasRecovered && !view.hasRecovered()) {
             return "";
         }

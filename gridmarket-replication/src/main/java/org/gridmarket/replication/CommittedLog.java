@@ -16,6 +16,7 @@ import org.gridmarket.replication.storage.LogPosition;
 import org.gridmarket.replication.storage.LogRecord;
 import org.gridmarket.replication.storage.Memberships;
 import org.gridmarket.replication.storage.RecordVisitor;
+import org.gridmarket.replication.storage.RecoveryEpochs;
 import org.gridmarket.replication.storage.ReplicaStorage;
 import org.gridmarket.replication.storage.StoredSnapshot;
 import org.jspecify.annotations.Nullable;
@@ -98,10 +99,9 @@ public final class CommittedLog implements Closeable {
         loadBaseSnapshot(snapshot -> snapshot.findReplayBaseIndex(rulesVersion));
     }
 
-    /** Returns {@link ReplicaDirectories#countRecoveries} for the last entry. */
-    public int getRecoveryCount() {
-        return ReplicaDirectories.countRecoveries(
-                replicas.get(0).getLastPosition().term());
+    /** Returns the epoch of the last entry. */
+    public int getRecoveryEpoch() {
+        return RecoveryEpochs.getEpoch(replicas.get(0).getLastPosition().term());
     }
 
     private void loadBaseSnapshot(ToLongFunction<StoredSnapshot> baseIndex) throws IOException {

@@ -12,6 +12,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.LongStream;
 import java.util.zip.CRC32C;
 import org.gridmarket.replication.storage.CorruptDataException;
+import org.gridmarket.replication.storage.RecoveryEpochs;
 import org.gridmarket.replication.storage.ReplicaStorage;
 import org.gridmarket.replication.storage.StoredSnapshot;
 
@@ -31,11 +32,11 @@ public final class LogComparison {
             long firstIndex,
             long snapshotIndex,
             long termStartIndex,
-            int recoveryCount,
+            int recoveryEpoch,
             long[] digests) {
         /** Returns an index up to which {@code other} cannot have committed different entries. A forced recovery can lose a whole term. */
         long getCommittedIndex(DigestedLog other) {
-            return Math.max(snapshotIndex, recoveryCount == other.recoveryCount ? termStartIndex : 0);
+            return Math.max(snapshotIndex, recoveryEpoch == other.recoveryEpoch ? termStartIndex : 0);
         }
 
         long getEndIndex() {
@@ -91,7 +92,7 @@ public final class LogComparison {
                     firstIndex,
                     storage.snapshots().getLatestPosition().index(),
                     termStartIndex.get(),
-                    ReplicaDirectories.countRecoveries(storage.getLastPosition().term()),
+                    RecoveryEpochs.getEpoch(storage.getLastPosition().term()),
                     digests.build().toArray());
         }
     }

@@ -66,11 +66,6 @@ public final class ReplicaDirectories {
         }
     }
 
-    /** Returns a number that each restore or forced recovery before {@code term} has raised from 0. Each may have lost committed entries. */
-    public static int countRecoveries(long term) {
-        return RecoveryEpochs.getEpoch(term);
-    }
-
     /** Returns the highest epoch that a stopped replica or a backup has seen, or 0 if {@code directory} holds neither. */
     public static int readEpoch(Path directory) throws IOException {
         if (!hasReplica(directory)) {
@@ -81,15 +76,16 @@ public final class ReplicaDirectories {
         }
     }
 
-    /** Returns {@link #countRecoveries} for the last entry of a stopped replica, or empty if it has no readable entry. */
-    public static OptionalInt findRecoveryCount(Path directory) throws IOException {
+    /** Returns the epoch of the last entry of a stopped replica, or empty if it has no readable entry. */
+    public static OptionalInt findLogEpoch(Path directory) throws IOException {
         if (!hasReplica(directory)) {
             return OptionalInt.empty();
         }
         try (ReplicaStorage storage = ReplicaStorage.openReadOnly(directory)) {
             return storage.getLastPosition().index() == 0
                     ? OptionalInt.empty()
-                    : OptionalInt.of(countRecoveries(storage.getLastPosition().term()));
+                    : OptionalInt.of(
+                            RecoveryEpochs.getEpoch(storage.getLastPosition().term()));
         } catch (CorruptDataException exception) {
             return OptionalInt.empty();
         }
@@ -99,8 +95,7 @@ public final class ReplicaDirectories {
     public static boolean mayHaveOwnEntries(Path directory, int groupEpoch) throws IOException {
         try {
             return ReplicaStorage.hasQuarantine(directory)
-                    || (readLastIndex(directory) > 0
-                            && findRecoveryCount(directory).orElseThrow() != groupEpoch);
+                    || (readLastIndex(directory) > 0 && findLogEpoch(directory).orElseThrow() != groupEpoch);
         } catch (CorruptDataException exception) {
             return true;
         }

@@ -18,8 +18,8 @@ final class DivergenceDetector {
     private final ArrayDeque<StateHash> ownHashes = new ArrayDeque<>();
     private final Map<String, StateHashReport> reportsByNodeId = new HashMap<>();
     private int unverifiedMarketCount;
-    private int hashRecoveryCount;
-    private int logRecoveryCount;
+    private int hashRecoveryEpoch;
+    private int logRecoveryEpoch;
     private @Nullable StateHash loggedHash;
     private boolean arbitrating;
     private volatile boolean peersDisagree;
@@ -32,9 +32,9 @@ final class DivergenceDetector {
      */
     record Divergence(long index, boolean outvoted) {}
 
-    /** @param recoveryCount that of the hashed entry's term */
-    synchronized void recordOwnHash(StateHash hash, int recoveryCount) {
-        hashRecoveryCount = recoveryCount;
+    /** @param recoveryEpoch that of the hashed entry's term */
+    synchronized void recordOwnHash(StateHash hash, int recoveryEpoch) {
+        hashRecoveryEpoch = recoveryEpoch;
         if (ownHashes.size() == RETAINED_HASH_COUNT) {
             ownHashes.remove();
         }
@@ -52,8 +52,8 @@ final class DivergenceDetector {
     }
 
     /** Sets the recovery count of the log's term. Reports with another count describe other entries at the same indexes. */
-    synchronized void setLogRecoveryCount(int recoveryCount) {
-        logRecoveryCount = recoveryCount;
+    synchronized void setLogRecoveryEpoch(int recoveryEpoch) {
+        logRecoveryEpoch = recoveryEpoch;
     }
 
     /** Forgets the hashes of a state that has been replaced. */
@@ -96,7 +96,7 @@ final class DivergenceDetector {
     synchronized StateHashReport createReport() {
         return StateHashReport.newBuilder()
                 .addAllHashes(ownHashes)
-                .setRecoveryCount(hashRecoveryCount)
+                .setRecoveryEpoch(hashRecoveryEpoch)
                 .setUnverifiedCopy(unverifiedMarketCount > 0)
                 .build();
     }
@@ -115,7 +115,7 @@ final class DivergenceDetector {
             String peerId, StateHashReport report, List<String> memberIds, boolean isLeader) {
         reportsByNodeId.put(peerId, report);
         reportsByNodeId.keySet().retainAll(memberIds);
-        reportsByNodeId.values().removeIf(peerReport -> peerReport.getRecoveryCount() != logRecoveryCount);
+        reportsByNodeId.values().removeIf(peerReport -> peerReport.getRecoveryEpoch() != logRecoveryEpoch);
         Map<StateHash, Integer> voteCounts = new HashMap<>();
         for (StateHashReport peerReport : reportsByNodeId.values()) {
             int weight = isLeader && peerReport.getUnverifiedCopy() ? 0 : 1;

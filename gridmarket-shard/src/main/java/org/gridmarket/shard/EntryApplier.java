@@ -14,8 +14,8 @@ import org.gridmarket.protocol.v1.log.LogEntry;
 import org.gridmarket.protocol.v1.log.MessageBatch;
 import org.gridmarket.protocol.v1.log.SnapshotHeader;
 import org.gridmarket.protocol.v1.log.StateHash;
-import org.gridmarket.replication.ReplicaDirectories;
 import org.gridmarket.replication.SnapshotSource;
+import org.gridmarket.replication.storage.RecoveryEpochs;
 import org.gridmarket.shard.handoff.ShardHandoff;
 import org.jspecify.annotations.Nullable;
 
@@ -42,7 +42,7 @@ public final class EntryApplier {
     private final OperationExecutor operationExecutor;
     private final BatchExecutor batchExecutor;
     private long tickCount;
-    private int recoveryCount;
+    private int recoveryEpoch;
     private long monotonicMillis;
 
     private EntryApplier(
@@ -61,7 +61,7 @@ public final class EntryApplier {
         this.operationExecutor = new OperationExecutor(markets, handoff, guard, output);
         this.batchExecutor = new BatchExecutor(markets, handoff, guard, output.getRecords(), observer);
         this.tickCount = header.getTickCount();
-        this.recoveryCount = header.getRecoveryCount();
+        this.recoveryEpoch = header.getRecoveryEpoch();
     }
 
     /** Loads {@code snapshot}, or for null creates the state before the first entry. */
@@ -95,18 +95,18 @@ public final class EntryApplier {
                 // No input may execute on the stamps of an earlier entry.
                 return applyInputs(index, LogEntry.getDefaultInstance());
             }
-            boolean startsRecovery = ReplicaDirectories.countRecoveries(term) > recoveryCount;
+            boolean startsRecovery = RecoveryEpochs.getEpoch(term) > recoveryEpoch;
             if (startsRecovery) {
-                recoveryCount = ReplicaDirectories.countRecoveries(term);
+                recoveryEpoch = RecoveryEpochs.getEpoch(term);
                 // The epoch must also cover the events of the slots that advanceClock closes.
                 output.startEpoch(entry.getRecoveryPlan().getEpochId());
-                handoff.applyRecoveryPlan(entry.getRecoveryPlan(), recoveryCount);
+                handoff.applyRecoveryPlan(entry.getRecoveryPlan(), recoveryEpoch);
             }
 
             markets.advanceClock(term, entry.getMarketMillis(), entry.getMonotonicMillis());
             monotonicMillis = entry.getMonotonicMillis();
             if (startsRecovery) {
-                markets.beginRecovery(recoveryCount);
+                markets.beginRecovery(recoveryEpoch);
                 observer.onRecovery(markets.getQueries().getMarketMillis());
             }
             return applyInputs(index, entry);
@@ -119,8 +119,8 @@ public final class EntryApplier {
         return output.getEpochs();
     }
 
-    int getRecoveryCount() {
-        return recoveryCount;
+    int getRecoveryEpoch() {
+        return recoveryEpoch;
     }
 
     public ShardView getView() {
@@ -142,7 +142,7 @@ public final class EntryApplier {
                 .setFormatVersion(FormatVersions.SNAPSHOT)
                 .setTickCount(tickCount)
                 .setHandoff(handoff.captureState())
-                .setRecoveryCount(recoveryCount)
+                .setRecoveryEpoch(recoveryEpoch)
                 .build();
     }
 

@@ -17,7 +17,7 @@ import org.gridmarket.protocol.v1.log.OperationBatch;
 import org.gridmarket.protocol.v1.log.RecoveryPlan;
 import org.gridmarket.protocol.v1.log.ScopedCommandBatch;
 import org.gridmarket.protocol.v1.log.StateHash;
-import org.gridmarket.replication.ReplicaDirectories;
+import org.gridmarket.replication.storage.RecoveryEpochs;
 import org.gridmarket.shard.history.RecentRecords;
 import org.gridmarket.shard.history.SettlementIndex;
 import org.jspecify.annotations.Nullable;
@@ -95,7 +95,7 @@ public final class ShardLeader {
 
     /** Returns whether the shard has lost entries and applied none since. It proposes none without a {@link RecoveryPlan}. */
     public boolean isRecoveryPending() {
-        return ReplicaDirectories.countRecoveries(term) > state.getRecoveryCount();
+        return RecoveryEpochs.getEpoch(term) > state.getRecoveryEpoch();
     }
 
     public void setRecoveryPlan(RecoveryPlan plan) {
@@ -120,7 +120,7 @@ public final class ShardLeader {
     public long getMinRoutingVersion() {
         return Math.max(
                 state.getMinRoutingVersion(),
-                ReplicaDirectories.countRecoveries(term) > 0 ? node.routing().getVersion() : 0);
+                RecoveryEpochs.getEpoch(term) > 0 ? node.routing().getVersion() : 0);
     }
 
     /** Runs before each entry and query, so that the devices of a market that a lost move has displaced are not reported as unknown. */

@@ -20,7 +20,6 @@ import org.gridmarket.protocol.v1.log.LogEntry;
 import org.gridmarket.protocol.v1.log.StateHash;
 import org.gridmarket.protocol.v1.log.StateHashReport;
 import org.gridmarket.replication.BackgroundRunner;
-import org.gridmarket.replication.ReplicaDirectories;
 import org.gridmarket.replication.ReplicaStatus;
 import org.gridmarket.replication.ReplicatedLog;
 import org.gridmarket.replication.ReplicationException;
@@ -29,6 +28,7 @@ import org.gridmarket.replication.SnapshotSource;
 import org.gridmarket.replication.SnapshotTask;
 import org.gridmarket.replication.StateMachine;
 import org.gridmarket.replication.storage.ExternalArchive;
+import org.gridmarket.replication.storage.RecoveryEpochs;
 import org.gridmarket.shard.handoff.Arrivals;
 import org.gridmarket.shard.history.History;
 import org.gridmarket.shard.history.InvalidRecordException;
@@ -228,8 +228,8 @@ public final class ShardReplica {
     }
 
     void compareHashes(String peerId, StateHashReport report) {
-        divergenceDetector.setLogRecoveryCount(
-                ReplicaDirectories.countRecoveries(getLog().getStatus().term()));
+        divergenceDetector.setLogRecoveryEpoch(
+                RecoveryEpochs.getEpoch(getLog().getStatus().term()));
         DivergenceDetector.Divergence divergence =
                 divergenceDetector.compare(peerId, report, node.routing().getReplicaNodeIds(shardId), leader != null);
         if (divergence == null) {
@@ -357,7 +357,7 @@ public final class ShardReplica {
             }
             StateHash stateHash = outcome.stateHash();
             if (stateHash != null) {
-                divergenceDetector.recordOwnHash(stateHash, ReplicaDirectories.countRecoveries(term));
+                divergenceDetector.recordOwnHash(stateHash, RecoveryEpochs.getEpoch(term));
             }
             if (proposal != null) {
                 proposal.complete(outcome);

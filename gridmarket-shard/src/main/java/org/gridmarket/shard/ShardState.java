@@ -35,7 +35,7 @@ public final class ShardState {
     private @Nullable EntryApplier applier;
     private volatile MarketParameters parameters;
     private volatile HistoryEpochs epochs;
-    private volatile int recoveryCount;
+    private volatile int recoveryEpoch;
     private volatile long memoryBytes;
     private long nextEstimateNanos;
     private long admittedBytes;
@@ -45,7 +45,7 @@ public final class ShardState {
         this.handoff = applier.getView().handoff();
         this.parameters = applier.getView().queries().getParameters();
         this.epochs = applier.getEpochs();
-        this.recoveryCount = applier.getRecoveryCount();
+        this.recoveryEpoch = applier.getRecoveryEpoch();
         this.history = history;
         this.compressor = new SegmentCompressor(history);
         this.decisionIndex = decisionIndex;
@@ -99,8 +99,8 @@ public final class ShardState {
         return epochs;
     }
 
-    int getRecoveryCount() {
-        return recoveryCount;
+    int getRecoveryEpoch() {
+        return recoveryEpoch;
     }
 
     public History getHistory() {
@@ -158,7 +158,7 @@ public final class ShardState {
             applier = null;
             EntryOutcome outcome = current.apply(index, term, entry);
             epochs = current.getEpochs();
-            recoveryCount = current.getRecoveryCount();
+            recoveryEpoch = current.getRecoveryEpoch();
             history.append(outcome.records());
             decisionIndex.addRecords(outcome.records());
             if (entry.getOperationBatchesCount() > 0) {

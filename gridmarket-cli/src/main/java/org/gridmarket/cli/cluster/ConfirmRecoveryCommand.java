@@ -55,8 +55,9 @@ final class ConfirmRecoveryCommand extends ClusterAction {
                 maintenance.confirmRecovery(report);
                 output.println("Confirmed " + marketCount + " markets and " + report.getTokensCount() + " tokens.");
             } else {
-                output.println("Send the missing limits and margins again, and revoke the tokens that had been revoked."
-                        + " Then repeat this command with --yes.");
+                output.println(
+                        "Send the missing limits, margins, base load and device removals again, and revoke the tokens that had been revoked."
+                                + " Then repeat this command with --yes.");
             }
             return report.getProblemsCount() == 0;
         }

@@ -37,6 +37,12 @@ public record MarketMetrics(ShardHost host) implements MeterBinder {
                         "dropped.inputs",
                         "Inputs that made the engine of this rules version throw",
                         leader.getState().query(ShardView::droppedInputCount));
+                samples.addGauge(
+                        "unconfirmed.markets",
+                        "Markets that fill nothing until an operator confirms a recovery",
+                        leader.getState()
+                                .query(view ->
+                                        view.queries().getUnconfirmedEpochs().size()));
                 addCounts(
                         samples,
                         MovingMarkets.queryEachMarket(

@@ -6,6 +6,7 @@ import org.gridmarket.control.ControlPlane;
 import org.gridmarket.protocol.control.DiskState;
 import org.gridmarket.replication.ReplicaStatus;
 import org.gridmarket.replication.ReplicaStatus.State;
+import org.gridmarket.replication.storage.RecoveryEpochs;
 import org.gridmarket.shard.DiskSpace;
 import org.gridmarket.shard.ShardHost;
 import org.gridmarket.shard.ShardLoad;
@@ -64,6 +65,10 @@ public record ReplicaMetrics(ControlPlane control, ShardHost host) implements Me
                 "1 if the replica cannot rejoin until a peer answers or an operator overrides",
                 status.state() == State.PROBING && unresponsiveCount > 0);
         samples.addGauge("term", "Raft term since the last restore or forced recovery", (int) status.term());
+        samples.addGauge(
+                "recovery.epoch",
+                "Epoch of the last restore or forced recovery",
+                RecoveryEpochs.getEpoch(status.term()));
         samples.addGauge("last.log.index", "Index of the last stored entry", status.lastLogIndex());
         samples.addGauge("applied.index", "Index of the last applied entry", status.appliedIndex());
         samples.addGauge("snapshot.index", "Index of the last snapshot", status.snapshotIndex());

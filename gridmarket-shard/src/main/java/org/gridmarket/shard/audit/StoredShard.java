@@ -17,6 +17,7 @@ import org.gridmarket.protocol.v1.log.LogEntry;
 import org.gridmarket.replication.CommittedLog;
 import org.gridmarket.replication.ReplicaDirectories;
 import org.gridmarket.replication.SnapshotSource;
+import org.gridmarket.replication.storage.RecoveryEpochs;
 import org.gridmarket.shard.EntryApplier;
 import org.gridmarket.shard.EntryOutcome;
 import org.gridmarket.shard.ShardDirectory;
@@ -76,14 +77,14 @@ record StoredShard(int shardId, List<ShardDirectory> replicas) {
 
     /** Omits the replicas that a forced recovery has left behind, whose histories can hold events that it lost. */
     List<ShardDirectory> listCurrentReplicas() throws IOException {
-        Map<ShardDirectory, Integer> recoveryCounts = new HashMap<>();
+        Map<ShardDirectory, Integer> recoveryEpochs = new HashMap<>();
         for (ShardDirectory replica : replicas) {
-            ReplicaDirectories.findRecoveryCount(replica.getLogDirectory())
-                    .ifPresent(count -> recoveryCounts.put(replica, count));
+            ReplicaDirectories.findLogEpoch(replica.getLogDirectory())
+                    .ifPresent(count -> recoveryEpochs.put(replica, count));
         }
-        int maxCount = recoveryCounts.values().stream().reduce(0, Math::max);
+        int maxCount = recoveryEpochs.values().stream().reduce(0, Math::max);
         return replicas.stream()
-                .filter(replica -> recoveryCounts.getOrDefault(replica, maxCount) == maxCount)
+                .filter(replica -> recoveryEpochs.getOrDefault(replica, maxCount) == maxCount)
                 .toList();
     }
 
@@ -95,13 +96,12 @@ record StoredShard(int shardId, List<ShardDirectory> replicas) {
     /** Returns the market time of the last restore or forced recovery in the retained log, or 0. */
     long findLastRecoveryMillis() throws IOException {
         try (CommittedLog log = CommittedLog.open(listLogDirectories())) {
-            Map<Integer, Long> firstMillisByRecoveryCount = new HashMap<>();
-            if (log.getRecoveryCount() > 0) {
-                log.forEachEntry((index, term, data) -> firstMillisByRecoveryCount.putIfAbsent(
-                        ReplicaDirectories.countRecoveries(term),
-                        LogEntry.parseFrom(data).getMarketMillis()));
+            Map<Integer, Long> firstMillisByRecoveryEpoch = new HashMap<>();
+            if (log.getRecoveryEpoch() > 0) {
+                log.forEachEntry((index, term, data) -> firstMillisByRecoveryEpoch.putIfAbsent(
+                        RecoveryEpochs.getEpoch(term), LogEntry.parseFrom(data).getMarketMillis()));
             }
-            return firstMillisByRecoveryCount.getOrDefault(log.getRecoveryCount(), 0L);
+            return firstMillisByRecoveryEpoch.getOrDefault(log.getRecoveryEpoch(), 0L);
         }
     }
 
