@@ -51,6 +51,17 @@ tests:
 
   - interval: 1m
     input_series:
+      - {series: 'gridmarket_shard_unconfirmed_markets{job="gridmarket", instance="a", shard="1"}', values: 0x9 5x30}
+    alert_rule_test:
+      - {alertname: GridmarketRecoveryUnconfirmed, eval_time: 9m}
+      - alertname: GridmarketRecoveryUnconfirmed
+        eval_time: 13m
+        exp_alerts:
+          - exp_labels: {job: gridmarket, instance: "a", shard: "1", severity: critical}
+            exp_annotations: {summary: "Markets of shard 1 fill nothing until 'gridmarket cluster confirm-recovery'."}
+
+  - interval: 1m
+    input_series:
       - {series: 'gridmarket_shard_ready{job="gridmarket", instance="a", shard="1"}', values: 1x9 0x30}
     alert_rule_test:
       - {alertname: GridmarketReplicaNotReady, eval_time: 9m}

@@ -26,6 +26,12 @@ groups:
         labels: {severity: critical}
         annotations: {summary: "Shard {{ $labels.shard }} on {{ $labels.instance }} waits for a dead peer. See docs/recovery.md."}
 
+      - alert: GridmarketRecoveryUnconfirmed
+        expr: gridmarket_shard_unconfirmed_markets > 0
+        for: 2m
+        labels: {severity: critical}
+        annotations: {summary: "Markets of shard {{ $labels.shard }} fill nothing until 'gridmarket cluster confirm-recovery'."}
+
       - alert: GridmarketReplicaNotReady
         expr: gridmarket_shard_ready == 0
         for: 5m
