@@ -1,6 +1,8 @@
 package org.gridmarket.protocol;
 
+import java.util.List;
 import java.util.function.LongConsumer;
+import java.util.stream.IntStream;
 import org.gridmarket.core.InvalidInputException;
 import org.gridmarket.core.Limits;
 import org.gridmarket.core.market.Operation;
@@ -36,9 +38,7 @@ public final class OperationCodec {
         } else if (operation instanceof Operation.RemoveDevices remove) {
             message.getRemoveDevicesBuilder().addAllDeviceIds(remove.deviceIds());
         } else if (operation instanceof Operation.SetBaseLoad baseLoad) {
-            OperationProto.SetBaseLoad.Builder forecast = message.getSetBaseLoadBuilder();
-            forecast.addAllLoads(Lists.map(baseLoad.loads(), OperationCodec::encodeBaseLoad));
-            setIfDifferent(baseLoad.issuedMillis(), Operation.Publication.UPLOAD_TIME, forecast::setIssuedMillis);
+            message.setSetBaseLoad(encodeSetBaseLoad(baseLoad));
         } else if (operation instanceof Operation.PublishSupply supply) {
             OperationProto.PublishSupply.Builder publication = message.getPublishSupplyBuilder();
             publication.addAllSlots(Lists.map(supply.slots(), OperationCodec::encodeSupply));
@@ -104,10 +104,36 @@ public final class OperationCodec {
                 new FileRow(limit.getFileHash(), limit.getRowNumber()));
     }
 
+    private static OperationProto.SetBaseLoad encodeSetBaseLoad(Operation.SetBaseLoad forecast) {
+        OperationProto.SetBaseLoad.Builder message = OperationProto.SetBaseLoad.newBuilder();
+        setIfDifferent(forecast.issuedMillis(), Operation.Publication.UPLOAD_TIME, message::setIssuedMillis);
+        List<BaseLoad> loads = forecast.loads();
+        boolean isRun = loads.size() > 1
+                && IntStream.range(1, loads.size())
+                        .allMatch(index -> loads.get(index).startMillis()
+                                == loads.get(index - 1).startMillis() + BaseLoad.PERIOD_MILLIS);
+        if (!isRun) {
+            return message.addAllLoads(Lists.map(loads, OperationCodec::encodeBaseLoad))
+                    .build();
+        }
+        loads.forEach(load -> message.addRunWatts(load.watts()));
+        return message.setRunStartMillis(loads.get(0).startMillis()).build();
+    }
+
     private static Operation decodeSetBaseLoad(String marketId, OperationProto.SetBaseLoad forecast) {
+        if (forecast.getLoadsCount() > 0 && forecast.getRunWattsCount() > 0) {
+            throw new InvalidInputException("the base load of market '" + marketId + "' has both loads and run_watts");
+        }
+        List<BaseLoad> loads = forecast.getRunWattsCount() == 0
+                ? Lists.map(forecast.getLoadsList(), OperationCodec::decodeBaseLoad)
+                : IntStream.range(0, forecast.getRunWattsCount())
+                        .mapToObj(index -> new BaseLoad(
+                                forecast.getRunStartMillis() + index * BaseLoad.PERIOD_MILLIS,
+                                forecast.getRunWatts(index)))
+                        .toList();
         return new Operation.SetBaseLoad(
                 marketId,
-                Lists.map(forecast.getLoadsList(), OperationCodec::decodeBaseLoad),
+                loads,
                 forecast.hasIssuedMillis() ? forecast.getIssuedMillis() : Operation.Publication.UPLOAD_TIME);
     }
 

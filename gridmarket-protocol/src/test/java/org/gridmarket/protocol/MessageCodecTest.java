@@ -80,6 +80,8 @@ class MessageCodecTest {
                 new Operation.AddLimit("f", "id", 0, Limits.MAX_TIME_MILLIS, ScheduledLimit.UNCHANGED, 0, true, true),
                 new Operation.RemoveLimit("f", "id"),
                 new Operation.SetBaseLoad("f", List.of(), 0),
+                new Operation.SetBaseLoad("f", List.of(new BaseLoad(1_800_000, -1), new BaseLoad(3_600_000, 0))),
+                new Operation.SetBaseLoad("f", List.of(new BaseLoad(3_600_000, -1), new BaseLoad(1_800_000, 0))),
                 new Operation.PublishSupply("f", List.of(), 5),
                 new Operation.SetMargin("f", 0),
                 new Operation.SetMargin("f", 5));

@@ -4,26 +4,29 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
 import org.gridmarket.core.InvalidInputException;
 import org.gridmarket.core.market.Operation;
+import org.gridmarket.core.network.Network;
 import org.gridmarket.core.network.NetworkNode;
 import org.gridmarket.scenario.csv.ProblemHandler;
 
 /** Reads a base_load.csv or a supply.csv under any name, for the network that a cluster has now. */
 public final class UploadFiles {
     private final NetworkFile network;
+    private final Network tree;
     private final long marketMillis;
 
     /** The operations of a file, and the number of its publications that they omit because those are not due. */
     public record Upload(List<Operation.Publication> publications, long futurePublicationCount) {}
 
-    public UploadFiles(Collection<NetworkNode> nodes, long marketMillis) {
+    public UploadFiles(List<NetworkNode> nodes, long marketMillis) {
         if (nodes.isEmpty()) {
             throw new InvalidInputException("the cluster has no network; run 'gridmarket cluster load' first");
         }
         network = NetworkFile.ofNodes(nodes, "the cluster");
+        tree = new Network(nodes);
         this.marketMillis = marketMillis;
     }
 
@@ -34,7 +37,13 @@ public final class UploadFiles {
         if (forecasts.isEmpty()) {
             throw new InvalidInputException(file + " has no rows");
         }
+        forecasts.sort(compareByRoot(tree));
         return new Upload(forecasts, 0);
+    }
+
+    /** Each request that changes a tree's base load reprices all its feeders, so one tree's forecasts should share requests. */
+    public static Comparator<Operation.OnMarket> compareByRoot(Network network) {
+        return Comparator.comparing(operation -> network.getRootId(operation.marketId()));
     }
 
     /** Takes the latest due publication of each slot that has not ended. */

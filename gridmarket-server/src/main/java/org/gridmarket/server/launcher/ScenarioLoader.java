@@ -30,6 +30,7 @@ import org.gridmarket.protocol.control.Load;
 import org.gridmarket.protocol.control.Parameters;
 import org.gridmarket.scenario.Scenario;
 import org.gridmarket.scenario.Timetable;
+import org.gridmarket.scenario.UploadFiles;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -43,7 +44,7 @@ public final class ScenarioLoader {
     private static final int MAX_CONCURRENT_CALLS = 32;
 
     /** Bounds the memory of the encoded requests. */
-    private static final int FORECAST_BATCH_SIZE = 1000;
+    private static final int FORECAST_BATCH_SIZE = 10_000;
 
     private static final long HOUR_MILLIS = 3_600_000;
 
@@ -171,6 +172,7 @@ public final class ScenarioLoader {
         List<Operation.SetBaseLoad> forecasts = scenario.getNetwork().getNodes().stream()
                 .map(node -> new Operation.SetBaseLoad(node.id(), scenario.getBaseLoad(node.id())))
                 .filter(forecast -> !forecast.loads().isEmpty())
+                .sorted(UploadFiles.compareByRoot(scenario.getNetwork()))
                 .toList();
         if (forecasts.isEmpty()) {
             return;
