@@ -1,0 +1,135 @@
+package org.gridmarket.core.market;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+import static org.gridmarket.core.fixture.TestGrid.ORDER_ID;
+import static org.gridmarket.core.fixture.TestGrid.toSlotMillis;
+
+import java.io.IOException;
+import java.util.List;
+import org.gridmarket.core.fixture.GridBuilder;
+import org.gridmarket.core.fixture.RecordedEvent;
+import org.gridmarket.core.fixture.ReleasedShards;
+import org.gridmarket.core.order.Action;
+import org.gridmarket.core.order.FillKind;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * Opens snapshots that release 0.2.0 wrote in the middle of a trade. Each has the markets of {@link GridBuilder#describeTree}, one on
+ * each shard.
+ */
+class InterruptedTradesUpgradeTest {
+    private static final int SETTLING_TICK_COUNT = 80;
+
+    private static long sumPowerWatts(ReleasedShards shards, String deviceId, int slot) {
+        return shards.sumPowerWatts(deviceId, toSlotMillis(slot), toSlotMillis(slot + 1));
+    }
+
+    private static long sumNetworkRent(ReleasedShards shards) {
+        return shards.sumSettlement(row -> row.money().computeNetworkRent().longValueExact());
+    }
+
+    /**
+     * "a" holds the substation's 10 kW in slot 1. "b" has a locked bid for 10 kW more, at 50,000. In the first file, "c" has a
+     * locked offer, and in the second it has sold.
+     */
+    @ParameterizedTest
+    @ValueSource(strings = {"relief-locked-format-3.bin.gz", "relief-sold-format-3.bin.gz"})
+    void reliefRoundFinishesAndItsBuyerPaysThePremium(String fileName) throws IOException {
+        ReleasedShards shards = ReleasedShards.readResource(fileName);
+
+        shards.runTicks(SETTLING_TICK_COUNT);
+
+        assertThat(List.of("a", "b", "c"))
+                .map(deviceId -> sumPowerWatts(shards, deviceId, 1))
+                .containsExactly(10_000L, 10_000L, -10_000L);
+        assertThat(shards.getDevice("b").orders().get(0).schedule().get(0).amount())
+                .isEqualTo(5000L * 50_000);
+        assertThat(sumNetworkRent(shards)).isZero();
+    }
+
+    /**
+     * In slots 1 and 2, the first 1,000 Wh cost 5,000 and the rest 100,000. Each feeder has bought 700 Wh in both, and no round has
+     * followed, so the supplier has 14,000,000. Slot 1 was then republished.
+     */
+    @ParameterizedTest
+    @ValueSource(ints = {0, SETTLING_TICK_COUNT})
+    void supplierGetsItsOpenCorrections(int openTickCount) throws IOException {
+        ReleasedShards shards = ReleasedShards.readResource("open-correction-format-3.bin.gz");
+
+        shards.runTicks(openTickCount);
+        shards.runTicks(SETTLING_TICK_COUNT, toSlotMillis(3));
+
+        assertThat(shards.sumSettlement(row -> row.money().paidToSupply().longValueExact()))
+                .isCloseTo(2 * (1000L * 5000 + 400L * 100_000), within(400_000L));
+        assertThat(shards.sumSettlement(row -> row.money().charged().longValueExact()))
+                .isEqualTo(4 * 22_500_000);
+        assertThat(shards.sumSettlement(row -> row.money().computeImbalance().longValueExact()))
+                .isZero();
+    }
+
+    /**
+     * The substation's limits are 2 kW each way. In slot 1, "a" buys 10 kW and "c" sells 10 kW. In slot 2, "b" buys 10 kW, and the
+     * cancelled "d" has a pending release of 8 kW.
+     */
+    private static ReleasedShards readTwoSidedNetting() throws IOException {
+        return ReleasedShards.readResource("two-sided-netting-format-3.bin.gz");
+    }
+
+    /** A fill that the present rules cannot keep must be curtailed with an event, and refunded in full. */
+    @Test
+    void nettingOnBothSidesStaysWithinTheLimits() throws IOException {
+        ReleasedShards shards = readTwoSidedNetting();
+
+        shards.runTicks(SETTLING_TICK_COUNT);
+
+        assertThat(sumPowerWatts(shards, "a", 1) + sumPowerWatts(shards, "c", 1))
+                .isBetween(-2000L, 2000L);
+        assertThat(sumPowerWatts(shards, "b", 2) + sumPowerWatts(shards, "d", 2))
+                .isBetween(-2000L, 2000L);
+        for (String deviceId : List.of("a", "c")) {
+            List<RecordedEvent.Change> changes = shards.getEvents().stream()
+                    .filter(event -> event.deviceId().equals(deviceId))
+                    .flatMap(event -> event.changes().stream())
+                    .toList();
+            assertThat(sumPowerWatts(shards, deviceId, 1))
+                    .isEqualTo((deviceId.equals("a") ? 10_000 : -10_000)
+                            + changes.stream()
+                                    .mapToLong(RecordedEvent.Change::watts)
+                                    .sum());
+            assertThat(changes).allSatisfy(change -> {
+                assertThat(change.kind()).isNotEqualTo(FillKind.RELEASE);
+                assertThat(change.amount()).isEqualTo(change.energyWh() * 10_000L);
+            });
+        }
+    }
+
+    @Test
+    void pendingReleaseExecutesWhenItsBuyerCancels() throws IOException {
+        ReleasedShards shards = readTwoSidedNetting();
+        shards.runTicks(1);
+
+        shards.execute("b", Action.CANCEL, ORDER_ID, null);
+        shards.runTicks(SETTLING_TICK_COUNT);
+
+        assertThat(List.of("b", "d"))
+                .allSatisfy(deviceId ->
+                        assertThat(shards.getDevice(deviceId).orders()).isEmpty());
+    }
+
+    @Test
+    void outageCurtailsNettingOnBothSides() throws IOException {
+        ReleasedShards shards = readTwoSidedNetting();
+        shards.runTicks(1);
+
+        shards.apply(new Operation.SetLimit("left", toSlotMillis(1), toSlotMillis(3), 0, 0));
+        shards.runTicks(SETTLING_TICK_COUNT);
+
+        assertThat(List.of(sumPowerWatts(shards, "a", 1), sumPowerWatts(shards, "b", 2)))
+                .containsOnly(0L);
+        assertThat(List.of(sumPowerWatts(shards, "c", 1), sumPowerWatts(shards, "d", 2)))
+                .allSatisfy(watts -> assertThat(watts).isBetween(-2000L, 0L));
+    }
+}
