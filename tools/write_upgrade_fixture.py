@@ -6,18 +6,24 @@
 The archive holds `paused/` (a cluster after `cluster pause`), its `backup/`, `unpaused/` (the same cluster, restarted
 and then stopped without a pause), and in `expected/` what the release's API answered during the pause.
 With `--overloads`, `south-1` also gets orders that rules version 2 commits beyond its limit, at hours 56 and 58.
+With `--open-trades`, the pause interrupts what `add_open_trades` and `pause_during_relief` describe, at hours 40 to 49.
 """
 
 import argparse
+import contextlib
 import csv
+import itertools
 import json
 import os
 import shutil
 import signal
 import subprocess
 import tempfile
+import threading
 import time
+import urllib.error
 import urllib.request
+from collections.abc import Callable
 from datetime import UTC, datetime, timedelta
 from pathlib import Path
 from typing import Any
@@ -162,6 +168,87 @@ def add_overloads(cluster: Cluster) -> None:
     time.sleep(4)
 
 
+def build_order(side: str, power_kw: float, hours: float, action: str = "place") -> dict[str, object]:
+    """Returns a gold order for `power_kw` throughout the half hour that starts at `hours`."""
+    period = {"earliestStart": format_time(hours), "deadline": format_time(hours + 0.5)}
+    terms = {"side": side, "energyKwh": round(power_kw / 2, 3), "maxPowerKw": power_kw, "serviceLevel": "gold"}
+    return {"action": action, "orderId": f"open-{hours}", **period, **terms}
+
+
+def add_open_trades(cluster: Cluster) -> None:
+    """Adds operator state, and 5 kW of netting on both sides of 2 kW limits: at `north` in hour 44, at `gsp` in 45.
+
+    The second half of each hour repeats its first half, and has a cancelled seller with a pending release.
+    """
+    cluster.set_limit("south-1", 8, 40, 43)
+    cluster.set_limit("south-1", 4, 41, 42, export_limit_kw=6)
+    cluster.call_api("/v1/markets/north-2/limits", {"exportLimitKw": 11})
+    for name in ("auditor", "revoked"):
+        cluster.call_api("/v1/tokens", {"name": name, "role": "read_only"})
+    cluster.call_api("/v1/tokens/revoked", method="DELETE")
+    for parent_id, seller_id, hours in (("north", "north-2", 44.0), ("gsp", "south-1", 45.0)):
+        for start_hours in (hours, hours + 0.5):
+            cluster.send_command(f"{seller_id}-home-1-battery", build_order("sell", 5, start_hours))
+            cluster.send_command("north-1-home-1-battery", build_order("buy", 5, start_hours))
+        time.sleep(4)
+        cluster.set_limit(parent_id, 2 if parent_id == "north" else 5, hours, hours + 1, export_limit_kw=2)
+        time.sleep(4)
+        cluster.send_command(f"{seller_id}-home-1-battery", {"action": "cancel", "orderId": f"open-{hours + 0.5}"})
+    time.sleep(4)
+
+
+def pause_during_relief(cluster: Cluster) -> None:
+    """Pauses after a sale of relief on `south-1` and before its purchase on `north-2`, which is on another shard.
+
+    The supply of hour 49 is republished between trades until the pause, which leaves supplier corrections open.
+    """
+    seller_id, buyer_id = "south-1-home-2-battery", "north-2-home-2-battery"
+
+    slot_hours = [46 + index / 2 for index in range(6)]
+    offer_steps = itertools.count()
+
+    def sum_filled_kwh(device_id: str) -> float:
+        orders = cluster.get_json(f"/v1/devices/{device_id}")["orders"]
+        return sum(float(order["filledKwh"]) for order in orders if order["orderId"].startswith("open-"))
+
+    def raise_offer(_: int) -> None:
+        slot_index, step = divmod(next(offer_steps), 35)
+        offer = build_order("sell", (step + 2) / 10, slot_hours[slot_index % 6], "amend")
+        cluster.send_command(seller_id, offer | {"limitPricePerMwh": 300})
+
+    def cross_tranche_edge(step: int) -> None:
+        for device_id in ("north-1-home-0-battery", "south-1-home-0-battery"):
+            cluster.send_command(device_id, build_order("buy", 1 + 2 * (step % 2), 49, "amend"))
+        tranches = [{"pricePerMwh": 90, "quantityKw": 6 + step % 2}, {"pricePerMwh": 140, "quantityKw": 45}]
+        cluster.call_api("/v1/markets/gsp/supply", {"slots": [{"start": format_time(49), "tranches": tranches}]})
+
+    def repeat_until_paused(run_step: Callable[[int], None], is_paused: threading.Event) -> None:
+        for step in itertools.count():
+            with contextlib.suppress(urllib.error.HTTPError):
+                run_step(step)
+            if is_paused.wait(0.2):
+                return
+
+    for device_id in ("north-1-home-0-battery", "south-1-home-0-battery"):
+        cluster.send_command(device_id, build_order("buy", 1, 49))
+    cluster.set_limit("gsp", 2, 46, 49, export_limit_kw=60)
+    time.sleep(2)
+    for hours in slot_hours:
+        cluster.send_command(buyer_id, build_order("buy", 5, hours))
+        cluster.send_command(seller_id, build_order("sell", 0.1, hours) | {"limitPricePerMwh": 300})
+    for _ in range(24):
+        is_paused = threading.Event()
+        for run_step in (raise_offer, cross_tranche_edge):
+            threading.Thread(target=repeat_until_paused, args=(run_step, is_paused), daemon=True).start()
+        cluster.run_command("pause")
+        is_paused.set()
+        # Base load takes all of the limit, so the buyer has bought only relief.
+        if sum_filled_kwh(seller_id) > sum_filled_kwh(buyer_id) + 0.01:
+            return
+        cluster.run_command("resume")
+    raise SystemExit("no pause fell between a sale of relief and its purchase; run the script again")
+
+
 def write_expected_answers(cluster: Cluster, directory: Path) -> None:
     targets = ["/v1/tokens"] + [f"/v1/homes/{home_id}/statement" for home_id in HOME_IDS]
     order_rows: list[list[object]] = [["device_id", "order_id", "filled_wh", "home_shortfall_ppm"]]
@@ -178,6 +265,9 @@ def write_expected_answers(cluster: Cluster, directory: Path) -> None:
     (directory / "responses.json").write_text(
         "{" + ",\n".join(f"{json.dumps(target)}: {cluster.call_api(target)}" for target in targets) + "}\n"
     )
+    market_ids = [row.split(",")[0] for row in NETWORK.splitlines()[1:]]
+    limits = {market_id: cluster.get_json(f"/v1/markets/{market_id}/limits") for market_id in market_ids}
+    (directory / "limits.json").write_text(json.dumps(limits))
     with (directory / "orders.csv").open("w") as file:
         csv.writer(file, lineterminator="\n").writerows(order_rows)
     settlement = cluster.call_api("/v1/settlement?from=2030-01-15T00:00:00Z&to=2030-01-20T00:00:00Z", accept="text/csv")
@@ -193,17 +283,22 @@ def copy_cluster(cluster: Cluster, directory: Path) -> None:
     (directory / "cluster.json").write_text(json.dumps(cluster_file))
 
 
-def write_fixture(cluster: Cluster, clock_speed: int, has_overloads: bool, directory: Path) -> None:
+def write_fixture(cluster: Cluster, arguments: argparse.Namespace, directory: Path) -> None:
     (directory / "expected").mkdir(parents=True)
     write_scenario(Path("scenario"))
     start = ["start", "--data-directory=cluster", "--jvm-option=-Xms128m"]
-    cluster.run_command(*start, "--scenario=scenario", f"--base-port={BASE_PORT}", f"--clock-speed={clock_speed}")
+    clock_option = f"--clock-speed={arguments.clock_speed}"
+    cluster.run_command(*start, "--scenario=scenario", f"--base-port={BASE_PORT}", clock_option)
     token = cluster.call_api("/v1/tokens", {"name": "north", "role": "aggregator", "deviceIdPrefixes": ["north-"]})
     (directory / "expected/token.json").write_text(token)
     run_market(cluster)
-    if has_overloads:
+    if arguments.overloads:
         add_overloads(cluster)
-    cluster.run_command("pause")
+    if arguments.open_trades:
+        add_open_trades(cluster)
+        pause_during_relief(cluster)
+    else:
+        cluster.run_command("pause")
     write_expected_answers(cluster, directory / "expected")
     cluster.run_command("backup", "--output-directory", str(directory / "backup"))
     cluster.run_command("stop", "--data-directory=cluster")
@@ -223,13 +318,14 @@ def main() -> None:
     parser.add_argument("output_file", type=Path)
     parser.add_argument("--clock-speed", type=int, default=240, help="also applies after the upgrade")
     parser.add_argument("--overloads", action="store_true")
+    parser.add_argument("--open-trades", action="store_true")
     arguments = parser.parse_args()
     cluster = Cluster(arguments.program.resolve())
     output_file = arguments.output_file.resolve()
     with tempfile.TemporaryDirectory() as work_directory:
         os.chdir(work_directory)
         try:
-            write_fixture(cluster, arguments.clock_speed, arguments.overloads, Path("fixture"))
+            write_fixture(cluster, arguments, Path("fixture"))
         finally:
             cluster.run_command("stop", "--data-directory=cluster")
         shutil.move(shutil.make_archive("fixture", "xztar", "fixture"), output_file)
