@@ -9,8 +9,20 @@ import org.gridmarket.core.fixture.TestShard;
 import org.gridmarket.core.market.MarketMessage;
 
 /** Loses, repeats, delays and reorders messages, and injects partitions, skew, new terms, restarts and handoffs. */
-final class FaultInjector implements TestNetwork.Policy {
+public final class FaultInjector implements TestNetwork.Policy {
     static final int MAX_DELAY_MILLIS = 4000;
+
+    public enum Fault {
+        ONE_WAY_PARTITION,
+        PARTITION,
+        CLOCK_SKEW,
+        LEADER_CHANGE,
+        RESTART,
+        MOVE
+    }
+
+    /** How many times more often the partitions end than any one fault occurs. */
+    private static final int RECONNECTION_WEIGHT = 3;
 
     private final RandomChoices random;
     private final TestGrid grid;
@@ -19,7 +31,7 @@ final class FaultInjector implements TestNetwork.Policy {
     private final int duplicationPercent;
     private final int longDelayPercent;
 
-    FaultInjector(RandomChoices random, TestGrid grid) {
+    public FaultInjector(RandomChoices random, TestGrid grid) {
         this.random = random;
         this.grid = grid;
         lossPercent = random.chooseInt(0, 5, 30);
@@ -40,21 +52,45 @@ final class FaultInjector implements TestNetwork.Policy {
     }
 
     void injectFault() {
+        injectFault(List.of(Fault.values()));
+    }
+
+    /** Injects one of {@code faults} or ends all partitions, and returns a description. */
+    public String injectFault(List<Fault> faults) {
         TestShard shard = random.chooseElement(grid.getShards());
         TestShard peer = random.chooseElement(grid.getShards());
-        switch (random.drawInt(0, 8)) {
-            case 0 -> blockedRoutes.add(List.of(shard, peer));
-            case 1 -> blockedRoutes.addAll(List.of(List.of(shard, peer), List.of(peer, shard)));
-            case 2 -> shard.setSkewMillis(random.chooseInt(0, 300, -300, 3000, -3000, 40_000, -40_000));
-            case 3 -> shard.changeLeader(random.drawInt(-100_000, 100_000));
-            case 4 -> shard.restart();
-            case 5 -> grid.moveMarket(random.chooseElement(grid.listMarketIds()), shard);
-            default -> blockedRoutes.clear();
+        int index = random.drawInt(0, faults.size() + RECONNECTION_WEIGHT - 1);
+        if (index >= faults.size()) {
+            blockedRoutes.clear();
+            return "partitions end";
         }
+        String detail = "";
+        switch (faults.get(index)) {
+            case ONE_WAY_PARTITION, PARTITION -> {
+                blockedRoutes.add(List.of(shard, peer));
+                if (faults.get(index) == Fault.PARTITION) {
+                    blockedRoutes.add(List.of(peer, shard));
+                }
+                detail = "to shard " + grid.getShards().indexOf(peer);
+            }
+            case CLOCK_SKEW -> {
+                int skewMillis = random.chooseInt(0, 300, -300, 3000, -3000, 40_000, -40_000);
+                shard.setSkewMillis(skewMillis);
+                detail = skewMillis + " ms";
+            }
+            case LEADER_CHANGE -> shard.changeLeader(random.drawInt(-100_000, 100_000));
+            case RESTART -> shard.restart();
+            case MOVE -> {
+                detail = random.chooseElement(grid.listMarketIds());
+                grid.moveMarket(detail, shard);
+            }
+        }
+        return faults.get(index) + " on shard " + grid.getShards().indexOf(shard) + " " + detail;
     }
 
     /** Ends all faults, brings every clock to the latest one, and waits for the delayed messages. */
-    void healFaults() {
+    public void healFaults() {
+        blockedRoutes.clear();
         grid.getNetwork().clearFaults();
         grid.getShards().forEach(shard -> shard.setSkewMillis(0));
         grid.advanceClocks(Math.max(0, grid.getLatestMarketMillis() - grid.getMarketMillis()), MAX_DELAY_MILLIS);
