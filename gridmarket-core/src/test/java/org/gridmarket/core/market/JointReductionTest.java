@@ -174,7 +174,7 @@ class JointReductionTest {
         setLimitsBothWays(grid, "north", 1000);
         deviceIds.forEach(grid::cancel);
 
-        grid.runWithDeadlockMoves(30);
+        grid.runTicks(120);
 
         assertThat(deviceIds).map(grid::sumEnergyWh).containsExactly(-1500L, 3500L);
         assertThat(grid.getShard("north-2")).as("shard of north-2").isSameAs(grid.getShard("gsp"));

@@ -592,7 +592,7 @@ class MinimumPowerAllowanceTest {
                 GridBuilder.describeTree(100_000, 20_000, 20_000)
                         .assignShard("right", 1)
                         .build(),
-                grid -> grid.runWithDeadlockMoves(30));
+                grid -> grid.runTicks(120));
     }
 
     /** The sell needs only 2 kW beside the buy of its own feeder. The part-slot buy of "d" would keep those 2 kW. */

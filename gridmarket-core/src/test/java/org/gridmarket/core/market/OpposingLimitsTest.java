@@ -57,7 +57,7 @@ class OpposingLimitsTest {
         grid.runPriceRounds();
         grid.setLimits("right", 100_000, 2000);
         if (allowsMoves) {
-            grid.runWithDeadlockMoves(60);
+            grid.runTicks(240);
         } else {
             grid.runTicks(60_000 / MarketShard.TICK_MILLIS);
         }

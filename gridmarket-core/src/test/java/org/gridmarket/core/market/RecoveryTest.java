@@ -289,7 +289,7 @@ class RecoveryTest {
         createGrid(0, 0, 1, 1);
         loseLimitIncrease("gsp");
 
-        grid.runWithDeadlockMoves(60);
+        grid.runTicks(240);
 
         assertThat(sumWatts(1, "a", "c")).isZero();
         assertThat(countRecoveringMarkets()).isZero();
@@ -303,7 +303,7 @@ class RecoveryTest {
         loseLimitIncrease("gsp");
         prepareRollback("right", true).run();
 
-        grid.runWithDeadlockMoves(60);
+        grid.runTicks(240);
 
         assertThat(sumWatts(1, "a", "c")).isZero();
         assertThat(countRecoveringMarkets()).isZero();
@@ -345,7 +345,7 @@ class RecoveryTest {
         assertThat(countRecoveringMarkets()).isZero();
         assertThat(sumWatts(2, "b")).isEqualTo(2000);
 
-        grid.runWithDeadlockMoves(30);
+        grid.runTicks(120);
         assertThat(sumWatts(1, "a")).isZero();
         assertThat(sumWatts(1, "c")).isZero();
         assertThat(grid.getChangeStatus(nodeId).isPending()).isFalse();

@@ -30,7 +30,6 @@ import org.gridmarket.control.ControlPlane;
 import org.gridmarket.control.ControlService;
 import org.gridmarket.control.MemberAddresses;
 import org.gridmarket.control.RoutingService;
-import org.gridmarket.control.rebalancing.DeadlockMover;
 import org.gridmarket.control.rebalancing.MoveSupervisor;
 import org.gridmarket.control.rebalancing.RebalancingService;
 import org.gridmarket.core.market.MarketShard;
@@ -139,7 +138,7 @@ public final class Node {
         control.start();
         addComponent(new RecoveryCensus(control.createProposer(), shards, nodeRequests));
         addComponent(new MoveSupervisor(cache, control, transport, shards));
-        addComponent(new DeadlockMover(control.createProposer(), shards));
+
         GridClient client = addComponent(createClient());
         startGrpcServer(cache, control, nodeRequests, shards, client);
         startHttpServer(cache, client, createMetrics(control, shards));

@@ -9,7 +9,6 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import org.gridmarket.client.CommandRequest;
 import org.gridmarket.client.GridClient;
-import org.gridmarket.control.ControlView;
 import org.gridmarket.core.Limits;
 import org.gridmarket.core.market.Operation;
 import org.gridmarket.core.network.BaseLoad;
@@ -30,55 +29,51 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
+/** A buy and a sell on feeders of two shards, of which one relies on the other. No market moves to unwind them. */
 @Timeout(180)
-class DeadlockMoverTest {
+class OffsetFillsTest {
     private static final int SLOT = 1;
     private static final int POWER_WATTS = 5000;
 
     @TempDir
     Path directory;
 
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void cancelledFillsThatOffsetEachOtherOnTwoShardsAreReleased(boolean pausesCluster) throws Exception {
+    @Test
+    void cancelledFillsThatOffsetEachOtherOnTwoShardsAreReleased() throws Exception {
         try (LocalCluster cluster = InProcessCluster.start(directory, 3, TestClusters.SCENARIO, TestClusters.CLOCK);
                 GridClient client = GridClient.create(cluster.getClusterFile())) {
             tradeOnTwoShards(client);
-            derateMarket(client, "gsp", 2000, 0);
+            derateMarket(client, "gsp", 0, POWER_WATTS);
 
             for (String deviceId : List.of("battery-1", "ev-2")) {
                 TestClusters.assertDecided(client.submitNext(CommandRequest.cancel(deviceId, "order"))
                         .join());
             }
 
-            if (pausesCluster) {
-                assertNoMoveStartsDuringAPause(new ClusterMaintenance(client));
-            }
             waitUntil(() -> listImportWatts(client).equals(List.of(0L, 0L)));
-            assertThat(client.getQueries().getShard(1).join().marketIds()).contains("south-1");
+            assertThat(client.getQueries().getShard(2).join().marketIds()).contains("south-1");
         }
         assertThat(Audit.checkCluster(directory).violations().listExamples()).isEmpty();
     }
 
-    /** A supply point with limits of zero leaves no headroom to curtail either fill first. */
+    /** The supply point has no headroom but that which the sell needs alone. */
     @ParameterizedTest
-    @ValueSource(strings = {"north-1", "south-1", "south"})
+    @ValueSource(strings = {"north-1", "south-1", "south", "gsp"})
     void deratingOfAFillThatIsOffsetOnAnotherShardTakesEffect(String marketId) throws Exception {
         try (LocalCluster cluster = InProcessCluster.start(directory, 3, TestClusters.SCENARIO, TestClusters.CLOCK);
                 GridClient client = GridClient.create(cluster.getClusterFile())) {
             tradeOnTwoShards(client);
-            derateMarket(client, "gsp", 0, 0);
-            assertThat(client.getQueries().getShard(2).join().marketIds()).contains("south-1");
+            derateMarket(client, "gsp", 0, POWER_WATTS);
 
             derateMarket(client, marketId, 0, 0);
 
-            assertThat(listImportWatts(client)).containsExactly(0L, 0L);
-            assertThat(client.getQueries().getShard(1).join().marketIds()).contains("south-1");
+            assertThat(listImportWatts(client))
+                    .containsExactly(marketId.startsWith("south") ? (long) -POWER_WATTS : 0L, 0L);
+            assertThat(client.getQueries().getShard(2).join().marketIds()).contains("south-1");
         }
         assertThat(Audit.checkCluster(directory).violations().listExamples()).isEmpty();
     }
 
-    /** The operator cannot schedule a backup around automatic moves. */
     @Test
     void backupWaitsForARunningMove() throws Exception {
         Path backupDirectory = directory.resolve("backup");
@@ -121,19 +116,6 @@ class DeadlockMoverTest {
                 .overview()
                 .changeStatus()
                 .isPending());
-    }
-
-    private static void assertNoMoveStartsDuringAPause(ClusterMaintenance maintenance) throws Exception {
-        // The parent must know of the deadlock before the pause.
-        Thread.sleep(2000);
-        maintenance.pauseCluster();
-        Callable<Long> readMoveId = () -> new ControlView(maintenance.readState())
-                .findMarket("south-1")
-                .getMove()
-                .getId();
-        long moveId = await().pollDelay(Duration.ofSeconds(1)).until(readMoveId, id -> true);
-        await().during(Duration.ofSeconds(7)).atMost(Duration.ofSeconds(20)).until(readMoveId, id -> id == moveId);
-        maintenance.resumeCluster();
     }
 
     private static void placeFixedOrder(GridClient client, String deviceId, Side side) {
