@@ -1,0 +1,258 @@
+package org.gridmarket.core.mixed;
+
+import static org.gridmarket.core.fixture.TestGrid.toSlotMillis;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.stream.Collectors;
+import org.gridmarket.core.fixture.RecordedEvent;
+import org.gridmarket.core.fixture.TestGrid;
+import org.gridmarket.core.fixture.TestShard;
+import org.gridmarket.core.market.Operation;
+import org.gridmarket.core.network.Device;
+import org.gridmarket.core.order.Action;
+import org.gridmarket.core.order.Command;
+import org.gridmarket.core.order.EventType;
+import org.gridmarket.core.order.OrderTerms;
+import org.gridmarket.core.pricing.Tranche;
+import org.gridmarket.core.view.ChangeStatus;
+import org.gridmarket.core.view.Quote;
+
+/** Sends each input to both the grid and the ledger, and checks limits and money after every input of a shard. */
+final class CheckedGrid {
+    private final TestGrid grid;
+    private final GridLedger ledger;
+    private final Findings findings;
+    private final LimitChecker limits;
+    private final MoneyChecker money;
+    private BiConsumer<RecordedEvent, OrderLedger> eventListener = (event, order) -> {};
+    private int readEventCount;
+    private int placementCount;
+
+    CheckedGrid(TestGrid grid, GridLedger ledger, Findings findings, int maxPremium) {
+        this.grid = grid;
+        this.ledger = ledger;
+        this.findings = findings;
+        limits = new LimitChecker(ledger, findings);
+        money = new MoneyChecker(ledger, findings, grid.getShards().size(), maxPremium);
+        ledger.nodes.forEach(node -> node.updateVersions(0, 0));
+        while (ledger.slots.size() < Slots.COUNT) {
+            ledger.slots.add(new SlotAccounts());
+        }
+        grid.setInputListener(this::checkInput);
+    }
+
+    void setEventListener(BiConsumer<RecordedEvent, OrderLedger> listener) {
+        eventListener = listener;
+    }
+
+    /** Returns the first whole second that every shard can still trade. */
+    long getNowMillis() {
+        return roundUpToSecond(Math.max(grid.getMarketMillis(), grid.getLatestMarketMillis()));
+    }
+
+    private static long roundUpToSecond(long millis) {
+        return (millis + 999) / 1000 * 1000;
+    }
+
+    // Commands
+
+    void placeOrder(String deviceId, OrderTerms terms, boolean namesQuote) {
+        executeCommand(ledger.devicesById.get(deviceId), Action.PLACE, "o" + ++placementCount, terms, namesQuote);
+    }
+
+    void amendOrder(OrderLedger order, OrderTerms terms, boolean namesQuote) {
+        executeCommand(order.device, Action.AMEND, order.id, terms, namesQuote);
+    }
+
+    void cancelOrder(OrderLedger order) {
+        executeCommand(order.device, Action.CANCEL, order.id, null, false);
+    }
+
+    private void executeCommand(Device device, Action action, String orderId, OrderTerms terms, boolean namesQuote) {
+        Quote quote = namesQuote ? grid.getQuote(device.feederId()) : null;
+        Command command = new Command(
+                device.id(),
+                grid.getDevice(device.id()).nextSequence(),
+                action,
+                orderId,
+                terms,
+                namesQuote ? quote.version() : Command.NO_QUOTE);
+        findings.trace(() -> "%s %s/%s %s%s"
+                .formatted(
+                        action,
+                        device.id(),
+                        orderId,
+                        terms == null ? "" : OrderLedger.formatTerms(terms),
+                        namesQuote ? " naming " + quote : ""));
+        int oldEventCount = grid.getEvents().size();
+        grid.execute(command);
+        List<RecordedEvent> decisions = grid
+                .getEvents()
+                .subList(oldEventCount, grid.getEvents().size())
+                .stream()
+                .filter(event -> command.equals(event.command()))
+                .toList();
+        findings.require(Check.IMMEDIATE_DECISION, decisions.size() == 1, () -> command + " got " + decisions);
+        if (namesQuote) {
+            decisions.forEach(decision -> money.checkQuotedPrices(decision, quote));
+        }
+    }
+
+    // Operations
+
+    void publishSupply(int slot, List<Tranche> tranches, boolean isIdle) {
+        findings.trace(() -> "SUPPLY of slot " + slot + " " + tranches);
+        ledger.slots.get(slot).beginPeriod(tranches, ledger.getRoot().sumBaseWatts(slot), isIdle);
+        grid.publishSupply(
+                ledger.getRoot().id, toSlotMillis(slot), toSlotMillis(slot + 1), tranches.toArray(Tranche[]::new));
+    }
+
+    void setLimit(NodeLedger node, NodeLedger.Limit limit) {
+        findings.trace(() -> "LIMIT of %s in %s: %d/%d W"
+                .formatted(
+                        node,
+                        Slots.formatPeriod(limit.startMillis(), limit.endMillis()),
+                        limit.importWatts(),
+                        limit.exportWatts()));
+        NodeLedger.Settings settings = node.getSettings();
+        List<NodeLedger.Limit> newLimits = new ArrayList<>(settings.limits());
+        newLimits.add(limit);
+        node.requestSettings(new NodeLedger.Settings(newLimits, settings.marginWatts(), settings.baseWatts()));
+        markDerated(Slots.toSlot(limit.startMillis()), Slots.toSlot(limit.endMillis() - 1));
+        grid.apply(new Operation.SetLimit(
+                node.id,
+                limit.startMillis(),
+                limit.endMillis(),
+                limit.importWatts(),
+                limit.exportWatts(),
+                /* replace= */ true));
+    }
+
+    void setMargin(NodeLedger node, long watts) {
+        findings.trace(() -> "MARGIN of " + node + ": " + watts + " W");
+        NodeLedger.Settings settings = node.getSettings();
+        node.requestSettings(new NodeLedger.Settings(settings.limits(), watts, settings.baseWatts()));
+        markDerated(0, Slots.COUNT - 1);
+        grid.apply(new Operation.SetMargin(node.id, watts));
+    }
+
+    void setBaseLoad(NodeLedger node, int slot, long watts) {
+        findings.trace(() -> "BASE LOAD of " + node + " in slot " + slot + ": " + watts + " W");
+        NodeLedger.Settings settings = node.getSettings();
+        List<Long> baseWatts = new ArrayList<>(settings.baseWatts());
+        baseWatts.set(slot, watts);
+        node.requestSettings(new NodeLedger.Settings(settings.limits(), settings.marginWatts(), baseWatts));
+        markDerated(slot, slot);
+        SlotAccounts accounts = ledger.slots.get(slot);
+        accounts.beginPeriod(accounts.getTranches(), ledger.getRoot().sumBaseWatts(slot), /* exact= */ false);
+        grid.apply(MixedWorkload.toForecast(node, baseWatts));
+    }
+
+    /** Removes a device, or enrols it again. Its earlier orders stay excluded from the checks of progress. */
+    void toggleEnrolment(Device device) {
+        if (ledger.removedDeviceIds.remove(device.id())) {
+            findings.trace(() -> "ENROL " + device.id());
+            grid.enrolDevice(device);
+            return;
+        }
+        findings.trace(() -> "REMOVE " + device.id());
+        markDerated(0, Slots.COUNT - 1);
+        grid.apply(new Operation.RemoveDevices(device.feederId(), List.of(device.id())));
+        boolean removed = grid.getDevice(device.id()).removed();
+        findings.require(Check.IMMEDIATE_DECISION, removed, () -> device.id() + " was not removed");
+        if (removed) {
+            ledger.removedDeviceIds.add(device.id());
+            ledger.ordersById.values().stream()
+                    .filter(order -> order.device.equals(device))
+                    .forEach(order -> order.expired = true);
+        }
+    }
+
+    private void markDerated(int firstSlot, int lastSlot) {
+        ledger.slots.subList(firstSlot, lastSlot + 1).forEach(accounts -> accounts.isDerated = true);
+    }
+
+    // Checks
+
+    private void checkInput(TestShard shard) {
+        List<RecordedEvent> events = List.copyOf(
+                grid.getEvents().subList(readEventCount, grid.getEvents().size()));
+        readEventCount += events.size();
+        for (RecordedEvent event : events) {
+            findings.trace(() -> "  " + formatEvent(event));
+            findings.addCount("events " + event.type());
+            if (event.type() != EventType.REFUSED) {
+                OrderLedger order = ledger.applyEvent(
+                        event, roundUpToSecond(shard.getEngine().getQueries().getMarketMillis()));
+                money.postEvent(event, order);
+                eventListener.accept(event, order);
+            }
+        }
+        boolean hasNewSettings = false;
+        for (NodeLedger node : ledger.nodes) {
+            // During a move the grid still names the source, which no longer has the market.
+            if (node.isPending()
+                    && shard.getEngine().getQueries().listMarketIds().contains(node.id)) {
+                ChangeStatus status =
+                        shard.getEngine().getQueries().getOverview(node.id).changeStatus();
+                if (node.updateVersions(status.requestedVersion(), status.effectiveVersion())) {
+                    findings.trace(() -> "  " + node + " is effective at " + status);
+                    hasNewSettings = true;
+                }
+            }
+        }
+        if (hasNewSettings || !events.isEmpty()) {
+            limits.checkFlows(getNowMillis());
+        }
+        if (!events.isEmpty()) {
+            limits.checkTrades(events, getNowMillis());
+            if (areAllMarketsHosted()) {
+                money.checkSettlement(grid.listSettlement());
+            }
+        }
+    }
+
+    /** A market that is being moved takes its settlement along. */
+    private boolean areAllMarketsHosted() {
+        return grid.getShards().stream()
+                        .mapToInt(shard ->
+                                shard.getEngine().getQueries().listMarketIds().size())
+                        .sum()
+                == ledger.nodes.size();
+    }
+
+    void checkIdleSettlement(boolean expectsBalancedRent) {
+        money.checkSettlement(grid.listSettlement());
+        if (expectsBalancedRent) {
+            money.checkRent(Slots.toSlot(getNowMillis()));
+        }
+    }
+
+    void checkFinalSettlement() {
+        money.checkSettlement(grid.listSettlement());
+        money.checkFinalCosts();
+    }
+
+    static String formatEvent(RecordedEvent event) {
+        return "%s %s/%s %s filled %d queued %d pending %d %s"
+                .formatted(
+                        event.type(),
+                        event.deviceId(),
+                        event.orderId(),
+                        event.type() == EventType.REFUSED ? event.refusalReason() : event.status(),
+                        event.filledWh(),
+                        event.queuedWh(),
+                        event.pendingReleaseWh(),
+                        event.changes().stream()
+                                .map(change -> "%s %s %d W %d Wh for %d"
+                                        .formatted(
+                                                change.kind(),
+                                                Slots.formatPeriod(change.startMillis(), change.endMillis()),
+                                                change.watts(),
+                                                change.energyWh(),
+                                                change.amount()))
+                                .collect(Collectors.joining("; ")));
+    }
+}

@@ -1,0 +1,103 @@
+package org.gridmarket.core.mixed;
+
+import java.util.List;
+import org.gridmarket.core.fixture.PowerProfile;
+import org.gridmarket.core.fixture.RecordedEvent;
+import org.gridmarket.core.network.Direction;
+import org.gridmarket.core.order.FillKind;
+
+/** The checks of flow that hold after every input. */
+final class LimitChecker {
+    private final GridLedger ledger;
+    private final Findings findings;
+
+    LimitChecker(GridLedger ledger, Findings findings) {
+        this.ledger = ledger;
+        this.findings = findings;
+    }
+
+    /** Checks every node at every instant from {@code nowMillis}. */
+    void checkFlows(long nowMillis) {
+        if (nowMillis >= Slots.END_MILLIS) {
+            return;
+        }
+        for (NodeLedger node : ledger.nodes) {
+            node.netImport.forEachStep(nowMillis, Slots.END_MILLIS, (millis, watts) -> {
+                if (watts != 0) {
+                    Direction direction = watts > 0 ? Direction.IMPORT : Direction.EXPORT;
+                    long capacityWatts = node.computeLoosestCapacityWatts(millis, direction);
+                    findings.require(
+                            Check.LIMITS,
+                            Math.abs(watts) <= capacityWatts,
+                            () -> describeFlow(node, millis, direction, capacityWatts));
+                }
+            });
+            node.grossPower.forEachStep(nowMillis, Slots.END_MILLIS, (millis, watts) -> {
+                if (node.hasEffectiveOutage(millis)) {
+                    findings.require(
+                            Check.OUTAGE,
+                            watts == 0,
+                            () -> "%d W are firm below %s at %s".formatted(watts, node, Slots.formatTime(millis)));
+                }
+            });
+        }
+    }
+
+    /** Checks the events of one input, which the ledger already holds. */
+    void checkTrades(List<RecordedEvent> events, long nowMillis) {
+        for (RecordedEvent event : events) {
+            if (ledger.removedDeviceIds.contains(event.deviceId())) {
+                findings.require(
+                        Check.REMOVAL,
+                        event.changes().stream().noneMatch(change -> change.kind() == FillKind.FILL),
+                        () -> "a removed device got " + event);
+            }
+        }
+        events.stream()
+                .map(RecordedEvent::feederId)
+                .distinct()
+                .forEach(feederId -> checkFeederTrades(
+                        ledger.getNode(feederId),
+                        events.stream()
+                                .filter(event -> event.feederId().equals(feederId))
+                                .flatMap(event -> event.changes().stream())
+                                .toList(),
+                        nowMillis));
+    }
+
+    /** A curtailment, or the release of a part-slot fill, may raise the opposite flow up to the old capacity. */
+    private void checkFeederTrades(NodeLedger feeder, List<RecordedEvent.Change> changes, long nowMillis) {
+        if (nowMillis >= Slots.END_MILLIS
+                || changes.stream().anyMatch(change -> change.kind() == FillKind.CURTAILMENT)) {
+            return;
+        }
+        PowerProfile addedImport = new PowerProfile();
+        changes.forEach(change -> addedImport.add(change.startMillis(), change.endMillis(), change.watts()));
+        feeder.netImport.forEachStep(nowMillis, Slots.END_MILLIS, (millis, watts) -> {
+            long addedWatts = addedImport.getWatts(millis);
+            boolean hasFill = changes.stream()
+                    .anyMatch(change -> change.kind() == FillKind.FILL
+                            && change.startMillis() <= millis
+                            && millis < change.endMillis()
+                            && Long.signum(change.watts()) == Long.signum(watts));
+            if (hasFill && Long.signum(addedWatts) == Long.signum(watts)) {
+                Direction direction = watts > 0 ? Direction.IMPORT : Direction.EXPORT;
+                long capacityWatts = feeder.computeCapacityWatts(millis, direction);
+                findings.require(
+                        Check.SALES_RESTRICTED,
+                        Math.abs(watts) <= capacityWatts,
+                        () -> "after a trade, " + describeFlow(feeder, millis, direction, capacityWatts));
+            }
+        });
+    }
+
+    private static String describeFlow(NodeLedger node, long millis, Direction direction, long capacityWatts) {
+        return "%s has an %s of %d W at %s, above its capacity of %d W"
+                .formatted(
+                        node,
+                        direction,
+                        Math.abs(node.netImport.getWatts(millis)),
+                        Slots.formatTime(millis),
+                        capacityWatts);
+    }
+}

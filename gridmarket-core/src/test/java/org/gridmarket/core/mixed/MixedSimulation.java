@@ -1,0 +1,354 @@
+package org.gridmarket.core.mixed;
+
+import static org.gridmarket.core.fixture.TestGrid.toSlotMillis;
+
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.gridmarket.core.fixture.RecordedEvent;
+import org.gridmarket.core.fixture.TestGrid;
+import org.gridmarket.core.fixture.TestShard;
+import org.gridmarket.core.market.MarketShard;
+import org.gridmarket.core.network.Direction;
+import org.gridmarket.core.simulation.FaultInjector;
+import org.gridmarket.core.simulation.FaultInjector.Fault;
+import org.gridmarket.core.simulation.RandomChoices;
+import org.gridmarket.core.view.MarketDetail;
+
+/**
+ * One seed. Each phase sends random input under faults, heals the network, and then makes single changes to the idle network.
+ * At the end the clock passes every gate, and every slot is settled.
+ */
+final class MixedSimulation {
+    private static final int PHASE_COUNT = 2;
+    private static final int SINGLE_CHANGE_COUNT = 5;
+
+    /** The time without events after which a network that passes the checks counts as idle. */
+    private static final int IDLE_SECONDS = 4;
+
+    /** The time without events after which a failing check is a violation. */
+    private static final int STALL_TIMEOUT_SECONDS = 60;
+
+    private static final int TERMINATION_TIMEOUT_SECONDS = 300;
+
+    private final RandomChoices random;
+    private final Set<Feature> features = EnumSet.noneOf(Feature.class);
+    private final GridLedger ledger = new GridLedger();
+    private final Findings findings;
+    private MixedWorkload workload;
+    private TestGrid grid;
+    private CheckedGrid checkedGrid;
+    private long realMillis;
+
+    MixedSimulation(long seed, Set<Feature> disabledFeatures, boolean tracing) {
+        random = new RandomChoices(seed);
+        findings = new Findings(tracing);
+        Stream.of(Feature.values())
+                .filter(feature -> random.drawChance(feature.percent))
+                .forEach(features::add);
+        features.removeAll(disabledFeatures);
+    }
+
+    /** A violation of the grid's own invariants, or an exception of the engine, ends the run. */
+    Findings runPhases() {
+        try {
+            openGrid();
+            for (int phase = 0; phase < PHASE_COUNT; phase++) {
+                runFaults();
+                for (int index = 0; index < SINGLE_CHANGE_COUNT; index++) {
+                    runSingleChange();
+                }
+            }
+            closeSlots();
+        } catch (AssertionError violation) {
+            String kind = violation.getMessage().split(":", 2)[0];
+            addFailure(kind.matches("[A-Z_]+") ? kind : "ASSERTION", violation);
+        } catch (RuntimeException exception) {
+            addFailure("EXCEPTION", exception);
+        }
+        return findings;
+    }
+
+    private void addFailure(String kind, Throwable failure) {
+        findings.addViolation(kind, failure + " at " + failure.getStackTrace()[0]);
+        findings.trace(() -> List.of(failure.getStackTrace()).toString());
+        traceState();
+    }
+
+    private void openGrid() {
+        workload = new MixedWorkload(random, features, ledger);
+        grid = workload.buildGrid();
+        findings.setClock(() -> "%.2fs @%s".formatted(realMillis / 1000.0, Slots.formatTime(grid.getMarketMillis())));
+        findings.trace(() -> grid.getShards().size() + " shards, " + features);
+        for (NodeLedger node : ledger.nodes) {
+            findings.trace(() -> "%s on shard %d: ratings %d/%d W, own base load %d W"
+                    .formatted(
+                            node.path,
+                            grid.getShards().indexOf(grid.getShard(node.id)),
+                            node.getRatingWatts(Direction.IMPORT),
+                            node.getRatingWatts(Direction.EXPORT),
+                            node.getSettings().baseWatts().get(0)));
+        }
+        ledger.devicesById.values().forEach(device -> findings.trace(device::toString));
+        findings.addCount(
+                grid.getShards().size() == 1
+                        ? "seeds on one shard"
+                        : grid.getShards().size() == ledger.nodes.size()
+                                ? "seeds with a shard per market"
+                                : "other seeds");
+        checkedGrid = new CheckedGrid(
+                grid, ledger, findings, features.contains(Feature.RELIEF) ? MixedWorkload.MAX_PREMIUM : 0);
+        for (int slot = 0; slot < Slots.COUNT; slot++) {
+            checkedGrid.publishSupply(slot, workload.drawTranches(slot), /* isIdle= */ true);
+        }
+        grid.advanceClocks(workload.drawStartMillis() - grid.getMarketMillis(), 0);
+        awaitIdleNetwork();
+    }
+
+    // Random input under faults
+
+    private void runFaults() {
+        findings.trace(() -> "FAULTS BEGIN");
+        FaultInjector injector = new FaultInjector(random, grid);
+        List<Fault> faults = listFaults();
+        if (features.contains(Feature.MESSAGE_FAULTS)) {
+            grid.getNetwork().setPolicy(injector);
+        }
+        int maxGapMillis = random.chooseInt(100, 600, 600, 1500);
+        for (int count = random.drawInt(15, 70); count > 0; count--) {
+            int percentile = random.drawInt(0, 99);
+            if (percentile < 65) {
+                submitCommand();
+            } else if (percentile < 88) {
+                applyOperation();
+            } else if (percentile < 98) {
+                String description = injector.injectFault(faults);
+                findings.trace(() -> description);
+            } else if (features.contains(Feature.TIME_JUMPS)) {
+                jumpMarketClock();
+            }
+            runUnevenTicks(random.drawInt(0, maxGapMillis));
+        }
+        findings.trace(() -> "FAULTS END");
+        injector.healFaults();
+        awaitIdleNetwork();
+    }
+
+    private List<Fault> listFaults() {
+        return Stream.of(Fault.values())
+                .filter(fault -> features.contains(
+                        switch (fault) {
+                            case ONE_WAY_PARTITION, PARTITION -> Feature.MESSAGE_FAULTS;
+                            case CLOCK_SKEW -> Feature.CLOCK_SKEW;
+                            case LEADER_CHANGE, RESTART -> Feature.RESTARTS;
+                            case MOVE -> Feature.MOVES;
+                        }))
+                .toList();
+    }
+
+    /** Advances both clocks. Each shard ticks about every 250 ms, at times of its own. */
+    private void runUnevenTicks(int durationMillis) {
+        for (int remainingMillis = durationMillis; remainingMillis > 0; ) {
+            int elapsedMillis = Math.min(remainingMillis, random.drawInt(50, MarketShard.TICK_MILLIS));
+            remainingMillis -= elapsedMillis;
+            realMillis += elapsedMillis;
+            grid.advanceClocks(elapsedMillis, elapsedMillis);
+            grid.deliverMessages();
+            for (TestShard shard : grid.getShards()) {
+                if (random.drawInt(1, MarketShard.TICK_MILLIS) <= elapsedMillis) {
+                    grid.applyInput(shard, MarketShard::tick);
+                } else if (random.drawChance(30)) {
+                    grid.applyInput(shard, MarketShard::advancePriceRound);
+                }
+            }
+        }
+    }
+
+    /** Jumps to just before the next gate or the end of the slot, and leaves the last two slots for the later input. */
+    private void jumpMarketClock() {
+        int slot = Slots.toSlot(grid.getMarketMillis());
+        long targetMillis = toSlotMillis(slot + 1) - random.chooseInt(0, Slots.GATE_MILLIS) - random.drawInt(0, 4000);
+        if (slot < Slots.COUNT - 2 && targetMillis > grid.getMarketMillis()) {
+            grid.advanceClocks(targetMillis - grid.getMarketMillis(), 0);
+            findings.trace(() -> "the market clock jumps");
+        }
+    }
+
+    private List<OrderLedger> listChangeableOrders() {
+        return ledger.ordersById.values().stream()
+                .filter(order -> ledger.isLive(order) && order.terms.deadlineMillis() > grid.getMarketMillis())
+                .toList();
+    }
+
+    private void submitCommand() {
+        List<OrderLedger> orders = listChangeableOrders();
+        long nowMillis = grid.getLatestMarketMillis();
+        boolean namesQuote = random.drawChance(8);
+        if (orders.isEmpty() || random.drawChance(62)) {
+            String deviceId = random.chooseElement(List.copyOf(ledger.devicesById.keySet()));
+            checkedGrid.placeOrder(deviceId, workload.drawTerms(workload.drawSide(), nowMillis), namesQuote);
+            return;
+        }
+        OrderLedger order = random.chooseElement(orders);
+        if (features.contains(Feature.AMENDMENTS) && random.drawChance(55)) {
+            checkedGrid.amendOrder(order, workload.drawTerms(order.terms.side(), nowMillis), namesQuote);
+        } else {
+            checkedGrid.cancelOrder(order);
+        }
+    }
+
+    private void applyOperation() {
+        NodeLedger node = random.chooseElement(ledger.nodes);
+        int slot = workload.drawSlot(grid.getLatestMarketMillis());
+        int percentile = random.drawInt(0, 99);
+        if (percentile < 55 && hasLimitChanges()) {
+            int lastSlot = random.drawChance(70) ? slot : random.drawInt(slot, Slots.COUNT - 1);
+            checkedGrid.setLimit(node, workload.drawLimit(node, slot, lastSlot));
+        } else if (percentile >= 55 && percentile < 65 && features.contains(Feature.REPUBLICATIONS)) {
+            checkedGrid.publishSupply(slot, workload.drawTranches(slot), /* isIdle= */ false);
+        } else if (percentile >= 65 && percentile < 80 && features.contains(Feature.REMOVALS)) {
+            checkedGrid.toggleEnrolment(random.chooseElement(List.copyOf(ledger.devicesById.values())));
+        } else if (percentile >= 80 && percentile < 92 && features.contains(Feature.FORECASTS)) {
+            checkedGrid.setBaseLoad(node, slot, workload.drawBaseWatts());
+        } else if (percentile >= 92 && features.contains(Feature.MARGINS)) {
+            checkedGrid.setMargin(node, random.chooseInt(0, 300, 2000));
+        }
+    }
+
+    private boolean hasLimitChanges() {
+        return features.contains(Feature.DERATINGS) || features.contains(Feature.OUTAGES);
+    }
+
+    // The idle network
+
+    private void runSingleChange() {
+        int slot = workload.drawSlot(grid.getMarketMillis());
+        List<OrderLedger> orders = listChangeableOrders().stream()
+                .filter(order ->
+                        order.summarizePower(slot, checkedGrid.getNowMillis()).getMax() > 0)
+                .toList();
+        NodeLedger node =
+                random.chooseElement(orders.isEmpty() ? ledger.nodes : random.chooseElement(orders).feeder.path);
+        OrderingChecker ordering = new OrderingChecker(ledger, findings, checkedGrid.getNowMillis());
+        checkedGrid.setEventListener(ordering::acceptEvent);
+        findings.trace(() -> "SINGLE CHANGE");
+        int percentile = random.drawInt(0, 99);
+        if (percentile < 20 && features.contains(Feature.REPUBLICATIONS)) {
+            checkedGrid.publishSupply(slot, workload.drawTranches(slot), /* isIdle= */ true);
+            awaitIdleNetwork();
+        } else if (percentile < 50 && hasLimitChanges()) {
+            NodeLedger.Limit limit = workload.drawLimit(node, slot, slot);
+            List<OrderLedger> curtailableOrders = ordering.listCurtailableOrders(node, limit);
+            checkedGrid.setLimit(node, limit);
+            if (awaitIdleNetwork()
+                    && ledger.ordersById.values().stream()
+                            .noneMatch(order -> order.hasFilled[slot] && order.getDirection() == Direction.EXPORT)) {
+                ordering.checkCurtailments(curtailableOrders, slot);
+            }
+        } else {
+            if (percentile < 85 && !orders.isEmpty()) {
+                checkedGrid.cancelOrder(random.chooseElement(orders));
+            } else {
+                checkedGrid.setLimit(
+                        node,
+                        new NodeLedger.Limit(
+                                toSlotMillis(slot),
+                                toSlotMillis(slot + 1),
+                                node.getRatingWatts(Direction.IMPORT),
+                                node.getRatingWatts(Direction.EXPORT)));
+            }
+            if (awaitIdleNetwork()) {
+                ordering.checkLevelOrder(createIdleChecker());
+            }
+        }
+        checkedGrid.setEventListener((event, order) -> {});
+    }
+
+    private void closeSlots() {
+        for (int slot = Slots.toSlot(grid.getMarketMillis()) + 1; slot <= Slots.COUNT; slot++) {
+            long gateMillis = toSlotMillis(slot) - (slot < Slots.COUNT ? Slots.GATE_MILLIS - 1000 : 0);
+            grid.advanceClocks(Math.max(0, gateMillis - grid.getMarketMillis()), 0);
+            findings.trace(() -> "the market clock jumps");
+            awaitIdleNetwork();
+        }
+        for (int second = 0; second < STALL_TIMEOUT_SECONDS && !isSettlementFinal(); second++) {
+            runSecond();
+        }
+        findings.require(Check.TERMINATION, isSettlementFinal(), () -> "the last slot is not final at the root");
+        checkedGrid.checkFinalSettlement();
+        grid.finishAudit();
+    }
+
+    private boolean isSettlementFinal() {
+        return grid.getMarket(ledger.getRoot().id).finalBeforeMillis() >= Slots.END_MILLIS;
+    }
+
+    private void runSecond() {
+        for (int tick = 0; tick < 1000 / MarketShard.TICK_MILLIS; tick++) {
+            realMillis += MarketShard.TICK_MILLIS;
+            grid.runTicks(1);
+        }
+    }
+
+    private IdleChecker createIdleChecker() {
+        return new IdleChecker(ledger, features, grid.getShards().size(), checkedGrid.getNowMillis());
+    }
+
+    /**
+     * Ticks until the events have ended and the checks of an idle network hold, or a timeout has passed. Market time stands
+     * still, so that the end of a slot resolves nothing. Returns whether all checks have held in every call so far.
+     */
+    private boolean awaitIdleNetwork() {
+        List<IdleChecker.Result> results = new ArrayList<>();
+        int quietSeconds = 0;
+        int seconds = 0;
+        while (seconds++ < TERMINATION_TIMEOUT_SECONDS && quietSeconds < STALL_TIMEOUT_SECONDS) {
+            int oldEventCount = grid.getEvents().size();
+            runSecond();
+            quietSeconds = grid.getEvents().size() == oldEventCount ? quietSeconds + 1 : 0;
+            if (quietSeconds > 0 && quietSeconds % IDLE_SECONDS == 0) {
+                results = createIdleChecker().listResults();
+                if (results.stream().allMatch(result -> result.holds() || findings.hasFailed(result.check()))) {
+                    break;
+                }
+            }
+        }
+        if (quietSeconds < IDLE_SECONDS) {
+            RecordedEvent event = grid.getEvents().get(grid.getEvents().size() - 1);
+            throw new AssertionError(
+                    Check.TERMINATION + ": events continue, such as " + CheckedGrid.formatEvent(event));
+        }
+        int busySeconds = seconds - quietSeconds;
+        findings.addCount(
+                busySeconds < 10 ? "idle within 10 s" : busySeconds < 60 ? "idle within 60 s" : "idle after 60 s");
+        int oldViolationCount = findings.getViolationsByKind().size();
+        results.forEach(result -> findings.require(result.check(), result.holds(), result.description()));
+        checkedGrid.checkIdleSettlement(/* expectsBalancedRent= */ !findings.hasFailed(Check.DERATING));
+        if (findings.getViolationsByKind().size() > oldViolationCount) {
+            traceState();
+        }
+        findings.trace(() -> "IDLE");
+        return results.stream().noneMatch(result -> findings.hasFailed(result.check()));
+    }
+
+    /** Prints the orders, and the markets' own views, which no check reads. */
+    private void traceState() {
+        ledger.ordersById.values().forEach(order -> findings.trace(() -> "  " + order));
+        for (NodeLedger node : ledger.nodes) {
+            findings.trace(() -> {
+                MarketDetail market = grid.getMarket(node.id);
+                StringBuilder text =
+                        new StringBuilder("  " + node + " " + market.overview().changeStatus());
+                for (MarketDetail.Slot slot : market.slots()) {
+                    for (Direction direction : Direction.BOTH) {
+                        text.append("\n      slot %s %s %s"
+                                .formatted(Slots.formatTime(slot.startMillis()), direction, slot.getFlow(direction)));
+                    }
+                }
+                return text.toString();
+            });
+        }
+    }
+}

@@ -1,0 +1,162 @@
+package org.gridmarket.core.mixed;
+
+import static org.gridmarket.core.fixture.TestGrid.toSlotMillis;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+import java.util.stream.IntStream;
+import org.gridmarket.core.fixture.PowerProfile;
+import org.gridmarket.core.network.Direction;
+
+/** One node: the flow summed from events, and each version of its settings that may still be the effective one. */
+final class NodeLedger {
+    /** A limit that replaces earlier ones inside its period. */
+    record Limit(long startMillis, long endMillis, long importWatts, long exportWatts) {
+        long getWatts(Direction direction) {
+            return direction == Direction.IMPORT ? importWatts : exportWatts;
+        }
+    }
+
+    /** {@code baseWatts} is the node's own base load by slot. The first of {@code limits} is the rating. */
+    record Settings(List<Limit> limits, long marginWatts, List<Long> baseWatts) {
+        long getLimitWatts(long millis, Direction direction) {
+            int index = limits.size() - 1;
+            while (millis < limits.get(index).startMillis || millis >= limits.get(index).endMillis) {
+                index--;
+            }
+            return limits.get(index).getWatts(direction);
+        }
+
+        boolean isOutage(long millis) {
+            return getLimitWatts(millis, Direction.IMPORT) == 0 && getLimitWatts(millis, Direction.EXPORT) == 0;
+        }
+    }
+
+    private record Version(long number, Settings settings) {}
+
+    final String id;
+    final List<NodeLedger> children = new ArrayList<>();
+
+    /** This node and its ancestors, the root last. */
+    final List<NodeLedger> path = new ArrayList<>(List.of(this));
+
+    final PowerProfile netImport = new PowerProfile();
+
+    /** The power of all fills in both directions, without netting. */
+    final PowerProfile grossPower = new PowerProfile();
+
+    /** The times at which the capacity may change. */
+    final NavigableSet<Long> stepsMillis = new TreeSet<>();
+
+    /** The effective version first, and the latest last. */
+    private final List<Version> versions = new ArrayList<>();
+
+    NodeLedger(String id, NodeLedger parent) {
+        this.id = id;
+        if (parent != null) {
+            parent.children.add(this);
+            path.addAll(parent.path);
+        }
+        IntStream.range(0, Slots.COUNT).forEach(slot -> addStep(toSlotMillis(slot)));
+    }
+
+    private void addStep(long millis) {
+        stepsMillis.add(millis);
+        netImport.addStep(millis);
+        grossPower.addStep(millis);
+    }
+
+    boolean isFeeder() {
+        return children.isEmpty();
+    }
+
+    Settings getSettings() {
+        return versions.get(versions.size() - 1).settings;
+    }
+
+    long getRatingWatts(Direction direction) {
+        return getSettings().limits.get(0).getWatts(direction);
+    }
+
+    /** Adds settings whose version number is not known yet. */
+    void requestSettings(Settings settings) {
+        versions.add(new Version(Long.MAX_VALUE, settings));
+        Limit limit = settings.limits.get(settings.limits.size() - 1);
+        addStep(limit.startMillis);
+        addStep(limit.endMillis);
+    }
+
+    /** Takes the market's reported versions, and returns whether later settings have become effective. */
+    boolean updateVersions(long requestedVersion, long effectiveVersion) {
+        versions.replaceAll(version ->
+                version.number == Long.MAX_VALUE ? new Version(requestedVersion, version.settings) : version);
+        int oldCount = versions.size();
+        while (versions.size() > 1 && versions.get(1).number <= effectiveVersion) {
+            versions.remove(0);
+        }
+        return versions.size() < oldCount;
+    }
+
+    boolean isPending() {
+        return versions.size() > 1;
+    }
+
+    /** Returns whether the effective settings and all later ones have an outage at {@code millis}. */
+    boolean hasEffectiveOutage(long millis) {
+        return versions.stream().allMatch(version -> version.settings.isOutage(millis));
+    }
+
+    /** Returns the capacity under the loosest versions that are effective or pending. */
+    long computeLoosestCapacityWatts(long millis, Direction direction) {
+        long watts = Long.MIN_VALUE;
+        for (Version version : versions) {
+            watts = Math.max(watts, version.settings.getLimitWatts(millis, direction) - version.settings.marginWatts);
+        }
+        return watts - sumLoosestBaseWatts(Slots.toSlot(millis), direction);
+    }
+
+    private long sumLoosestBaseWatts(int slot, Direction direction) {
+        long watts = Long.MAX_VALUE;
+        for (Version version : versions) {
+            watts = Math.min(watts, direction.getSign() * version.settings.baseWatts.get(slot));
+        }
+        for (NodeLedger child : children) {
+            watts += child.sumLoosestBaseWatts(slot, direction);
+        }
+        return watts;
+    }
+
+    /** Returns the capacity under the latest settings. */
+    long computeCapacityWatts(long millis, Direction direction) {
+        return getSettings().getLimitWatts(millis, direction)
+                - getSettings().marginWatts
+                - direction.getSign() * sumBaseWatts(Slots.toSlot(millis));
+    }
+
+    long computeLowestCapacityWatts(int slot, Direction direction) {
+        return listStepsMillis(slot).stream()
+                .mapToLong(millis -> computeCapacityWatts(millis, direction))
+                .min()
+                .orElseThrow();
+    }
+
+    NavigableSet<Long> listStepsMillis(int slot) {
+        return stepsMillis.subSet(toSlotMillis(slot), true, toSlotMillis(slot + 1), false);
+    }
+
+    /** Returns the latest forecast of the subtree's base import. */
+    long sumBaseWatts(int slot) {
+        long watts = getSettings().baseWatts.get(slot);
+        for (NodeLedger child : children) {
+            watts += child.sumBaseWatts(slot);
+        }
+        return watts;
+    }
+
+    @Override
+    public String toString() {
+        return id;
+    }
+}

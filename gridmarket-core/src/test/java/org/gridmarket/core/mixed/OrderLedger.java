@@ -1,0 +1,140 @@
+package org.gridmarket.core.mixed;
+
+import static org.gridmarket.core.fixture.TestGrid.toSlotMillis;
+
+import java.util.LongSummaryStatistics;
+import java.util.StringJoiner;
+import org.gridmarket.core.fixture.PowerProfile;
+import org.gridmarket.core.fixture.RecordedEvent;
+import org.gridmarket.core.network.Device;
+import org.gridmarket.core.network.Direction;
+import org.gridmarket.core.order.EventType;
+import org.gridmarket.core.order.FillKind;
+import org.gridmarket.core.order.OrderTerms;
+
+/** One order, rebuilt from its events. Arrays are indexed by slot, and power is positive in the order's direction. */
+final class OrderLedger {
+    final Device device;
+    final String id;
+    final NodeLedger feeder;
+    final PowerProfile power = new PowerProfile();
+    final long[] amounts = new long[Slots.COUNT];
+    final boolean[] hasFilled = new boolean[Slots.COUNT];
+
+    /** Whether a change has covered less than the rest of the slot, since the order last held nothing there. */
+    private final boolean[] hasPartSlotChange = new boolean[Slots.COUNT];
+
+    OrderTerms terms;
+    long filledWh;
+    long pendingReleaseWh;
+    boolean cancelled;
+    boolean expired;
+
+    /** Whether it was amended or cancelled, or has released anything. */
+    boolean changed;
+
+    OrderLedger(Device device, String id, NodeLedger feeder) {
+        this.device = device;
+        this.id = id;
+        this.feeder = feeder;
+    }
+
+    void applyEvent(RecordedEvent event, long feederMillis) {
+        if (event.command() != null && event.command().terms() != null) {
+            terms = event.command().terms();
+        }
+        cancelled |= event.type() == EventType.CANCELLED;
+        expired |= event.type() == EventType.EXPIRED;
+        changed |= cancelled || event.type() == EventType.AMENDED;
+        pendingReleaseWh = event.pendingReleaseWh();
+        int sign = getDirection().getSign();
+        for (RecordedEvent.Change change : event.changes()) {
+            int slot = Slots.toSlot(change.startMillis());
+            power.add(change.startMillis(), change.endMillis(), sign * change.watts());
+            filledWh += sign * change.energyWh();
+            amounts[slot] += change.amount();
+            hasPartSlotChange[slot] |= change.startMillis() > Math.max(toSlotMillis(slot), feederMillis)
+                    || change.endMillis() < toSlotMillis(slot + 1);
+            hasPartSlotChange[slot] &= summarizePower(slot, 0).getMax() > 0;
+            hasFilled[slot] |= change.kind() == FillKind.FILL;
+            changed |= change.kind() == FillKind.RELEASE;
+            for (NodeLedger node : feeder.path) {
+                node.netImport.add(change.startMillis(), change.endMillis(), change.watts());
+                node.grossPower.add(change.startMillis(), change.endMillis(), sign * change.watts());
+            }
+        }
+    }
+
+    Direction getDirection() {
+        return terms.side().getDirection();
+    }
+
+    long getRatingWatts() {
+        return getDirection() == Direction.IMPORT ? device.maxImportWatts() : device.maxExportWatts();
+    }
+
+    long getMinWatts() {
+        return terms.hasMinPower()
+                ? terms.minPowerWatts()
+                : Math.min(device.minPowerWatts(), Math.min(terms.maxPowerWatts(), getRatingWatts()));
+    }
+
+    /** Returns the power that certainly frees opposite headroom in {@code slot}. */
+    long computeWholeSlotWatts(int slot, long nowMillis) {
+        return hasPartSlotChange[slot] ? 0 : summarizePower(slot, nowMillis).getMin();
+    }
+
+    /** Returns the lowest and highest power in what remains of {@code slot} from {@code nowMillis}. */
+    LongSummaryStatistics summarizePower(int slot, long nowMillis) {
+        return summarizePeriod(Math.max(toSlotMillis(slot), nowMillis), toSlotMillis(slot + 1));
+    }
+
+    LongSummaryStatistics summarizePeriod(long startMillis, long endMillis) {
+        LongSummaryStatistics statistics = new LongSummaryStatistics();
+        if (startMillis < endMillis) {
+            power.forEachStep(startMillis, endMillis, (millis, watts) -> statistics.accept(watts));
+        } else {
+            statistics.accept(0);
+        }
+        return statistics;
+    }
+
+    /** Returns the seconds of {@code slot} from {@code nowMillis} that lie in the window. */
+    long countWindowSeconds(int slot, long nowMillis) {
+        long startMillis = Math.max(Math.max(toSlotMillis(slot), nowMillis), terms.earliestStartMillis());
+        return Math.max(0, Math.min(toSlotMillis(slot + 1), terms.deadlineMillis()) - startMillis) / 1000;
+    }
+
+    static String formatTerms(OrderTerms terms) {
+        return "%s %s %d Wh in %s at %d W%s%s"
+                .formatted(
+                        terms.serviceLevel(),
+                        terms.side(),
+                        terms.energyWh(),
+                        Slots.formatPeriod(terms.earliestStartMillis(), terms.deadlineMillis()),
+                        terms.maxPowerWatts(),
+                        terms.hasMinPower() ? " min " + terms.minPowerWatts() : "",
+                        terms.hasLimitPrice() ? " limit " + terms.limitPrice() : "");
+    }
+
+    @Override
+    public String toString() {
+        StringJoiner steps = new StringJoiner(" ");
+        long[] previousWatts = {0};
+        power.forEachStep(0, Long.MAX_VALUE, (millis, watts) -> {
+            if (watts != previousWatts[0]) {
+                steps.add(Slots.formatTime(millis) + ":" + watts);
+            }
+            previousWatts[0] = watts;
+        });
+        return "%s/%s (%s%s, min %d W, filled %d Wh, power %s)"
+                .formatted(
+                        device.id(),
+                        id,
+                        cancelled ? "cancelled " : "",
+                        formatTerms(terms),
+                        getMinWatts(),
+                        filledWh,
+                        steps);
+    }
+}

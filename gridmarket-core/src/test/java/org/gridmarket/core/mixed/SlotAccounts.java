@@ -1,0 +1,86 @@
+package org.gridmarket.core.mixed;
+
+import java.util.HashMap;
+import java.util.IntSummaryStatistics;
+import java.util.List;
+import java.util.Map;
+import org.gridmarket.core.pricing.Tranche;
+import org.gridmarket.core.settlement.Money;
+
+/**
+ * The supply of one slot, and its energy and money summed from events. A <em>period</em> lasts from one change of supply or
+ * base load to the next. It is exact if it began with a publication on an idle network, so that each trade has a known curve.
+ */
+final class SlotAccounts {
+    /** Signed import, and the amount paid for it. */
+    record Total(long energyWh, long amount) {
+        Total plus(Total other) {
+            return new Total(energyWh + other.energyWh, amount + other.amount);
+        }
+    }
+
+    final IntSummaryStatistics publishedPrices = new IntSummaryStatistics();
+    final Map<String, Total> totalsByHomeId = new HashMap<>();
+    Total total = new Total(0, 0);
+    Money settlement = Money.ZERO;
+    int changeCount;
+    int periodCount;
+    boolean isPeriodExact;
+    boolean areAllPeriodsExact = true;
+
+    /** Whether a capacity may have fallen or a device was removed. */
+    boolean isDerated;
+
+    boolean hasCurtailment;
+
+    private List<Tranche> tranches = List.of();
+    private long baseWatts;
+    private long periodStartWh;
+    private long earlierCost;
+    private Money periodStartSettlement = Money.ZERO;
+
+    void beginPeriod(List<Tranche> newTranches, long newBaseWatts, boolean exact) {
+        earlierCost += computePeriodCost();
+        tranches = newTranches;
+        baseWatts = newBaseWatts;
+        periodStartWh = total.energyWh;
+        periodStartSettlement = settlement;
+        periodCount++;
+        isPeriodExact = exact;
+        areAllPeriodsExact &= exact;
+        tranches.forEach(tranche -> publishedPrices.accept(tranche.price()));
+    }
+
+    List<Tranche> getTranches() {
+        return tranches;
+    }
+
+    Money computePeriodSettlement() {
+        return settlement.plus(periodStartSettlement.negate());
+    }
+
+    long computePeriodCost() {
+        return computeCost(total.energyWh) - computeCost(periodStartWh);
+    }
+
+    long computeTotalCost() {
+        return earlierCost + computePeriodCost();
+    }
+
+    /** Returns the price of the Wh that follows a flexible import of {@code importWh}. */
+    long findPrice(long importWh) {
+        return computeCost(importWh + 1) - computeCost(importWh);
+    }
+
+    /** Net export earns the cheapest tranche's price. A half hour at 2 W is 1 Wh. */
+    private long computeCost(long importWh) {
+        long remainingWatts = baseWatts + 2 * importWh;
+        long doubledCost = 0;
+        for (Tranche tranche : tranches) {
+            long watts = Math.min(remainingWatts, tranche.quantityWatts());
+            doubledCost += watts * tranche.price();
+            remainingWatts -= watts;
+        }
+        return doubledCost / 2;
+    }
+}
