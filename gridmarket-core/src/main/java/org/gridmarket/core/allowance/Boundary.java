@@ -138,11 +138,6 @@ public final class Boundary {
         return Math.min(getTarget(row), capacity.getWatts(row));
     }
 
-    /** Returns whether curtailments wait for each other at an ancestor, and so need all the headroom of {@code row}. */
-    public boolean isAncestorDeadlocked(int row) {
-        return (rows.get(row, Row.TERMS) & Signal.DEADLOCKED) != 0;
-    }
-
     /** Returns whether relief does not cover an ancestor's negative capacity in {@code row}. */
     public boolean isAncestorOverloaded(int row) {
         return (rows.get(row, Row.TERMS) & Signal.OVERLOADED) != 0;
@@ -203,7 +198,7 @@ public final class Boundary {
         int terms = rows.get(row, Row.TERMS) | rows.get(oppositeRow, Row.TERMS);
         return isOpen(row)
                 && isOpen(oppositeRow)
-                && (terms & (Signal.MANDATORY | Signal.DEADLOCKED)) == 0
+                && (terms & Signal.MANDATORY) == 0
                 && recoveryPhase == RecoveryPhase.NONE;
     }
 
@@ -223,17 +218,12 @@ public final class Boundary {
         return capByAllowance(row, capacity.getWatts(row));
     }
 
-    /** Returns the exposure up to which a curtailment in the other direction may remove relief. */
-    public long getTurnLimit(int row, boolean drained) {
-        return capByAllowance(row, capacity.getTurnWatts(row, drained));
-    }
-
-    /** Returns the turn limit with the {@linkplain Capacity#getRetainedWatts retained capacity}, for a deadlocked slot. */
-    public long getDeadlockLimit(int row, boolean drained, long reliefWatts) {
-        long turnLimit = getTurnLimit(row, drained);
-        return recoveryPhase == RecoveryPhase.NONE
-                ? Math.max(turnLimit, capByAllowance(row, capacity.getRetainedWatts(row, reliefWatts)))
-                : turnLimit;
+    /**
+     * Returns the exposure up to which a curtailment in the other direction may remove relief. Relief must cover a negative capacity
+     * unless the row is {@linkplain Allocator#isDrained drained}.
+     */
+    public long getUnwindLimit(int row, boolean drained) {
+        return capByAllowance(row, drained ? Math.max(0, capacity.getWatts(row)) : capacity.getWatts(row));
     }
 
     private long capByAllowance(int row, long watts) {
@@ -242,8 +232,12 @@ public final class Boundary {
                 : Math.min(getAllowance(row), watts);
     }
 
-    /** Returns the flow above which the market must curtail now. A negative one applies until the row has no fill. */
-    public long getCurtailmentLimit(int row) {
+    /**
+     * Returns the flow above which the market must curtail now. A negative one applies until the row has no fill.
+     *
+     * @param lowestFloor the {@link Summary#LOWEST_FLOOR}, at which a mandatory target below zero stops
+     */
+    public long getCurtailmentLimit(int row, long lowestFloor) {
         if (recoveryPhase == RecoveryPhase.SYNCHRONIZING) {
             return Long.MAX_VALUE;
         }
@@ -254,8 +248,7 @@ public final class Boundary {
         if (!isTargetMandatory(row)) {
             return ownLimit;
         }
-        int target = getTarget(row);
-        return Math.min(ownLimit, Math.max(target, mustCurtailBelowZero(row) ? capLowestFloor(row, target) : 0));
+        return Math.min(ownLimit, Math.max(getTarget(row), mustCurtailBelowZero(row) ? lowestFloor : 0));
     }
 
     public boolean isTargetMandatory(int row) {
@@ -264,22 +257,6 @@ public final class Boundary {
 
     public boolean mustCurtailBelowZero(int row) {
         return (rows.get(row, Row.TERMS) & Signal.BELOW_ZERO) != 0;
-    }
-
-    /**
-     * Limits a {@link Summary#LOWEST_FLOOR} of {@code row} to the flow that the opposite capacity can carry. A recovering
-     * market cannot request the allowance for any.
-     */
-    long capLowestFloor(int row, long watts) {
-        if (recoveryPhase != RecoveryPhase.NONE) {
-            return 0;
-        }
-        return Math.min(0, Math.max(watts, -capacity.getWatts(Horizon.toOppositeRow(row))));
-    }
-
-    /** Reports the {@link Summary#LOWEST_FLOOR} of a feeder whose opposite fills give {@code reliefWatts}. */
-    public void reportLowestFloor(int row, long reliefWatts) {
-        link.setOutgoing(row, Summary.LOWEST_FLOOR, IntegerMath.saturate(capLowestFloor(row, -reliefWatts)));
     }
 
     /** Returns the demand above which this market, and not an ancestor, is the constraint. */
@@ -311,8 +288,8 @@ public final class Boundary {
             // A curtailment waits for a grant, and a recovering parent grants only up to the floor.
             return true;
         }
-        if (column == Summary.POSITION && link.getOutgoing(row, Summary.FLOOR) > reportedWatts) {
-            // The parent reads the difference as a curtailment still to come, and would order it a second time.
+        if (link.getOutgoing(row, Summary.REQUIRED) > 0) {
+            // The parent counts on a curtailment still to come, and would order it a second time.
             return true;
         }
         if (watts <= 0 && reportedWatts <= 0 && target > 0 && getRentLevel(row) == 0) {
@@ -325,14 +302,9 @@ public final class Boundary {
                 || (watts > target && reportedWatts <= target);
     }
 
-    /** Returns the power above which unused allowance goes back. A deadlock recalls all, or a curtailed fill would return. */
-    public long getRecallLimit(int row) {
-        return isAncestorDeadlocked(row) ? -Limits.MAX_FLEXIBLE_WATTS : getTarget(row);
-    }
-
-    /** Returns the allowance above both the recall limit and {@code exposure} to the parent. */
+    /** Returns the allowance above both the target and {@code exposure} to the parent. */
     public void releaseUnused(int row, long exposure) {
-        releaseDownTo(row, Math.max(getRecallLimit(row), exposure));
+        releaseDownTo(row, Math.max(getTarget(row), exposure));
     }
 
     /** Returns the allowance above {@code keptWatts}, which must cover the exposure, to the parent. */
@@ -363,9 +335,7 @@ public final class Boundary {
 
     /** Returns whether {@code signal} orders a curtailment or stops the sales in {@code row}. */
     public boolean isRestrictedBy(Update signal, int row) {
-        return (link.peekIncoming(signal, row, Signal.TERMS)
-                        & (Signal.MANDATORY | Signal.DEADLOCKED | Signal.OVERLOADED))
-                != 0;
+        return (link.peekIncoming(signal, row, Signal.TERMS) & (Signal.MANDATORY | Signal.OVERLOADED)) != 0;
     }
 
     /** Returns whether {@link #clearMinTarget} will lower the target of {@code row} below {@code watts}. */
@@ -429,8 +399,7 @@ public final class Boundary {
         rows.set(row, Row.TARGET, Math.max(minTarget, link.getIncoming(row, Signal.TARGET)));
 
         rows.set(row, Row.TERMS, link.getIncoming(row, Signal.TERMS));
-        boolean suspended =
-                recoveryPhase != RecoveryPhase.NONE || isAncestorDeadlocked(row) || isAncestorOverloaded(row);
+        boolean suspended = recoveryPhase != RecoveryPhase.NONE || isAncestorOverloaded(row);
         rows.set(
                 row,
                 Row.GRANTED_LIMIT,

@@ -6,6 +6,7 @@ import java.util.function.IntToLongFunction;
 import org.gridmarket.core.IntegerMath;
 import org.gridmarket.core.Limits;
 import org.gridmarket.core.config.Parameter;
+import org.gridmarket.core.migration.DiscardedTurns;
 import org.gridmarket.core.network.BaseLoad;
 import org.gridmarket.core.network.Direction;
 import org.gridmarket.core.network.NetworkNode;
@@ -22,36 +23,23 @@ import org.gridmarket.core.time.Horizon;
  * in summaries and comes back in a signal once it is reserved.
  */
 public final class Capacity {
-    /** The headroom, in both directions together, with which netted flows are curtailed in turns at a useful rate. */
-    public static final int CURTAILMENT_STEP_WATTS = 1000;
+
+    /** The highest capacity in an outage. No fill fits a capacity that is negative in both directions. */
+    private static final int OUTAGE_WATTS = -1;
 
     private static final long NO_EXCESS = Long.MAX_VALUE;
     private static final int SOLAR_DAY_HOURS = 8;
 
-    /** How long a market keeps a reservation that it cannot use. An ordinary curtailment ends sooner. */
-    private static final int RESERVATION_TIMEOUT_MILLIS = 5000;
-
+    private final NetworkNode node;
     private final Horizon horizon;
     private final LimitSchedule limits;
     private final Table rows;
 
-    /** The limits without the pending changes. The current slot's minimum rises when a derating inside it ends. */
-    private final LimitSchedule effectiveLimits;
-
-    /** By row, the highest limit since the last change became effective, as a long. */
-    private final Table confirmedLimits;
-
-    /** The rows from this one on have no value in {@link #confirmedLimits} yet. */
-    private int confirmedRowCount;
-
-    /** Whether any row has retained capacity. A grant from it is an excess, although no capacity has fallen. */
-    private boolean retaining;
+    /** The rows from this one on have no capacity yet. */
+    private int knownRowCount;
 
     private long[] dailyWh = new long[2];
     private long marginWatts;
-
-    /** The lowest margin since the last change became effective. */
-    private long confirmedMarginWatts;
 
     private PublishedLoads publishedLoads = PublishedLoads.NONE;
 
@@ -66,24 +54,16 @@ public final class Capacity {
     private long ownForecastVersion;
     private long reservedForecastVersion;
 
-    /** The reservations of all earlier forecast versions have been used or returned. */
-    private long minUsableVersion;
-
-    /** The real time at which the unused reservation is returned. */
-    private long reservationExpiryMillis = Long.MAX_VALUE;
-
     private long excessSinceMillis = NO_EXCESS;
 
     /** Whether a capacity has fallen since everything last fitted. */
     private boolean checkDue;
 
     public Capacity(NetworkNode node, Horizon horizon, Table rows) {
+        this.node = node;
         this.rows = rows;
         this.horizon = horizon;
         limits = new LimitSchedule(node);
-
-        effectiveLimits = new LimitSchedule(node);
-        confirmedLimits = new Table(horizon.getRowCount(), 2);
     }
 
     /** Returns the capacity of {@code row}, which is negative where base load alone exceeds the limit. */
@@ -91,43 +71,9 @@ public final class Capacity {
         return rows.get(row, Row.CAPACITY);
     }
 
-    /**
-     * Returns the capacity for a curtailment that removes relief from {@code row}. Relief must cover a confirmed negative capacity
-     * unless the row is {@linkplain Allocator#isDrained drained}.
-     */
-    public long getTurnWatts(int row, boolean drained) {
-        long watts = getWatts(row);
-        if (watts >= 0) {
-            return watts;
-        }
-        return drained ? 0 : IntegerMath.clamp(getConfirmedWatts(row), watts, 0);
-    }
-
-    /**
-     * Returns up to one curtailment step of the capacity that {@code row} has without the changes that this market has yet
-     * to confirm. Otherwise a change could remove the headroom that its own curtailments need.
-     *
-     * @param reliefWatts the flow in {@code row} that negative capacities in the opposite row need, on top of that step
-     */
-    public long getRetainedWatts(int row, long reliefWatts) {
-        return Math.min(getConfirmedWatts(row), CURTAILMENT_STEP_WATTS + reliefWatts);
-    }
-
     /** Returns whether {@code row} has a capacity. A slot that enters the horizon has none until the next review. */
     boolean isKnown(int row) {
-        return row < confirmedRowCount;
-    }
-
-    /** Returns the capacity that {@code row} has without the changes that this market has yet to confirm. */
-    public int getConfirmedWatts(int row) {
-        long millis = horizon.getStartMillis(Horizon.toSlot(row));
-        Direction direction = Horizon.toDirection(row);
-        long watts = confirmedLimits.getLong(row, 0)
-                - confirmedMarginWatts
-                - getBaseWatts(row)
-                + ownForecast.getPendingWatts(millis, direction)
-                + childrenForecast.getPendingWatts(millis, direction);
-        return isKnown(row) ? clampCapacity(watts) : 0;
+        return row < knownRowCount;
     }
 
     /** The lower bound is one that no relief reaches, so a clamped capacity never counts as covered. */
@@ -135,17 +81,24 @@ public final class Capacity {
         return (int) IntegerMath.clamp(watts, -Limits.MAX_FLEXIBLE_WATTS - 1L, Limits.MAX_FLEXIBLE_WATTS);
     }
 
-    /** Returns the lowest limit over what remains of the row's slot. */
-    public long getLimitWatts(int row) {
-        return findMinimumWatts(limits, row);
+    /** Returns {@code limit - base load - margin}, which is the capacity except in an outage. */
+    private long getNominalWatts(int row) {
+        return getLimitWatts(row) - marginWatts - getBaseWatts(row);
     }
 
-    private long findMinimumWatts(LimitSchedule schedule, int row) {
+    /** Returns whether both limits of the slot of {@code row} are 0, so that no fill at or below this node is firm. */
+    public boolean isOutage(int row) {
+        return getLimitWatts(row) == 0 && getLimitWatts(Horizon.toOppositeRow(row)) == 0;
+    }
+
+    /** Returns the lowest limit over what remains of the row's slot. */
+    public long getLimitWatts(int row) {
+
         int slot = Horizon.toSlot(row);
         long endMillis = horizon.getStartMillis(slot + 1);
         long startMillis =
                 IntegerMath.clamp(horizon.getClock().getMarketMillis(), horizon.getStartMillis(slot), endMillis - 1);
-        return schedule.getMinimumWatts(startMillis, endMillis, Horizon.toDirection(row));
+        return limits.getMinimumWatts(startMillis, endMillis, Horizon.toDirection(row));
     }
 
     /** Returns the subtree's base flow in the row's direction. */
@@ -161,9 +114,7 @@ public final class Capacity {
     }
 
     public Forecast getSubtreeForecast() {
-        return ownForecast
-                .plus(childrenForecast)
-                .withUsedVersion(Math.max(reservedForecastVersion, minUsableVersion - 1));
+        return ownForecast.plus(childrenForecast);
     }
 
     public long getRequestedVersion() {
@@ -194,7 +145,7 @@ public final class Capacity {
 
     public void setMargin(long newMarginWatts) {
         marginWatts = newMarginWatts;
-        confirmedMarginWatts = Math.min(confirmedMarginWatts, newMarginWatts);
+
         requestedVersion++;
     }
 
@@ -202,7 +153,7 @@ public final class Capacity {
     public void setBaseLoad(List<BaseLoad> loads, boolean trading) {
         publishedLoads = publishedLoads.withLoads(loads, horizon.getClock().getMarketMillis());
         LoadRange requestedForecast = computeRequestedRange();
-        ownForecast = trading ? ownForecast.widenTo(requestedForecast) : Forecast.createFirst(requestedForecast);
+        ownForecast = trading ? ownForecast.widenTo(requestedForecast) : new Forecast(requestedForecast);
         ownForecastVersion = ++forecastVersion;
         requestedVersion++;
     }
@@ -229,7 +180,7 @@ public final class Capacity {
 
     /** Adds the load of missing half hours, which state of format version 1 lacks. Returns whether the node has any. */
     public boolean assumeMissingLoads() {
-        ownForecast = ownForecast.widenEffectiveTo(computeRequestedRange());
+        ownForecast = ownForecast.widenTo(computeRequestedRange());
         return !publishedLoads.isEmpty();
     }
 
@@ -256,32 +207,16 @@ public final class Capacity {
     public void recompute(IntConsumer onChange) {
         limits.discardBefore(horizon.getClock().getMarketMillis());
         for (int row = 0; row < horizon.getRowCount(); row++) {
-            long limitWatts = getLimitWatts(row);
-            long highestWatts = effectiveVersion == requestedVersion
-                    ? limitWatts
-                    : Math.max(limitWatts, findMinimumWatts(effectiveLimits, row));
-            if (row >= confirmedRowCount || highestWatts > confirmedLimits.getLong(row, 0)) {
-                confirmedLimits.setLong(row, 0, highestWatts);
-            }
-            int newWatts = clampCapacity(limitWatts - marginWatts - getBaseWatts(row));
+            int newWatts = clampCapacity(Math.min(getNominalWatts(row), isOutage(row) ? OUTAGE_WATTS : Long.MAX_VALUE));
             if (newWatts != getWatts(row)) {
                 checkDue |= newWatts < getWatts(row);
                 rows.set(row, Row.CAPACITY, newWatts);
                 onChange.accept(row);
             }
         }
-        confirmedRowCount = horizon.getRowCount();
-        updateRetaining();
-        computeDailyWh();
-    }
+        knownRowCount = horizon.getRowCount();
 
-    private void updateRetaining() {
-        retaining = false;
-        for (int row = 0; row < horizon.getRowCount() && !retaining; row++) {
-            long reliefWatts = Math.max(0, -getWatts(Horizon.toOppositeRow(row)));
-            retaining = getWatts(row) < CURTAILMENT_STEP_WATTS + reliefWatts
-                    && getRetainedWatts(row, reliefWatts) > getWatts(row);
-        }
+        computeDailyWh();
     }
 
     private void computeDailyWh() {
@@ -311,7 +246,7 @@ public final class Capacity {
     /** Returns the highest {@code rowExcess} of the rows that can still change, or 0. */
     public long computeExcessWatts(IntToLongFunction rowExcess) {
         long excessWatts = 0;
-        for (int row = horizon.getFirstTradingRow(); (checkDue || retaining) && row < horizon.getRowCount(); row++) {
+        for (int row = horizon.getFirstTradingRow(); checkDue && row < horizon.getRowCount(); row++) {
             excessWatts = Math.max(excessWatts, rowExcess.applyAsLong(row));
         }
         return excessWatts;
@@ -321,49 +256,23 @@ public final class Capacity {
      * Confirms pending changes where it can, and returns whether the capacity or the subtree's forecast needs an update.
      *
      * @param ancestorsReservedVersion the latest forecast version that all ancestors have reserved
-     * @param hasExcessBelow whether a descendant still has to curtail, for which it may need the retained capacity
      */
-    public boolean confirmChanges(IntToLongFunction rowExcess, long ancestorsReservedVersion, boolean hasExcessBelow) {
+    public boolean confirmChanges(IntToLongFunction rowExcess, long ancestorsReservedVersion) {
         boolean exceeded = computeExcessWatts(rowExcess) > 0;
         checkDue &= exceeded;
         long nowMillis = horizon.getClock().getRealMillis();
         excessSinceMillis = exceeded ? Math.min(excessSinceMillis, nowMillis) : NO_EXCESS;
-        long usableVersion =
-                ancestorsReservedVersion >= minUsableVersion ? ancestorsReservedVersion : reservedForecastVersion;
-        boolean hasNewReservation = usableVersion != reservedForecastVersion;
-        if (exceeded || (retaining && hasExcessBelow)) {
-            return hasNewReservation && expireReservation(nowMillis);
+        if (exceeded) {
+            return false;
         }
-        reservedForecastVersion = usableVersion;
-        reservationExpiryMillis = Long.MAX_VALUE;
-        if (effectiveVersion == requestedVersion || usableVersion < ownForecastVersion) {
+        boolean hasNewReservation = ancestorsReservedVersion != reservedForecastVersion;
+        reservedForecastVersion = ancestorsReservedVersion;
+        if (effectiveVersion == requestedVersion || ancestorsReservedVersion < ownForecastVersion) {
             return hasNewReservation;
         }
         effectiveVersion = requestedVersion;
-        effectiveLimits.copyFrom(limits);
-        confirmedMarginWatts = marginWatts;
-        ownForecast = Forecast.createEffective(computeRequestedRange());
-        confirmedRowCount = 0;
+        ownForecast = new Forecast(computeRequestedRange());
         return true;
-    }
-
-    /**
-     * Returns an unused reservation after its timeout, so that the ancestors can lend its capacity to the curtailment that
-     * delays it. The result tells whether it was returned.
-     */
-    private boolean expireReservation(long nowMillis) {
-        reservationExpiryMillis = Math.min(reservationExpiryMillis, nowMillis + RESERVATION_TIMEOUT_MILLIS);
-        if (nowMillis < reservationExpiryMillis) {
-            return false;
-        }
-        reservationExpiryMillis = Long.MAX_VALUE;
-        minUsableVersion = ++forecastVersion;
-        return true;
-    }
-
-    /** Returns whether any row has {@linkplain #getRetainedWatts retained capacity} above its capacity. */
-    public boolean isRetaining() {
-        return retaining;
     }
 
     public boolean hasExcess() {
@@ -379,27 +288,22 @@ public final class Capacity {
 
     void closeSlot() {
         limits.removeEndedEntries(horizon.getStartMillis(0));
-        effectiveLimits.removeEndedEntries(horizon.getStartMillis(0));
 
-        confirmedLimits.shiftRows(Horizon.ROWS_PER_SLOT);
-        confirmedRowCount = Math.max(0, confirmedRowCount - Horizon.ROWS_PER_SLOT);
+        knownRowCount = Math.max(0, knownRowCount - Horizon.ROWS_PER_SLOT);
     }
 
     public void transfer(Codec codec) {
         limits.transfer(codec, horizon.getClock().getMarketMillis());
-        effectiveLimits.transfer(codec, horizon.getClock().getMarketMillis());
-
-        confirmedLimits.transfer(codec);
-        confirmedRowCount = codec.transfer(confirmedRowCount);
-        retaining = codec.transfer(retaining);
+        DiscardedTurns.skipConfirmedLimits(codec, horizon, () -> new LimitSchedule(node).transfer(codec, 0));
+        knownRowCount = codec.transfer(knownRowCount);
+        DiscardedTurns.skipNumbers(codec, 1);
         dailyWh = codec.transfer(dailyWh);
         marginWatts = codec.transfer(marginWatts);
-        confirmedMarginWatts = codec.transfer(confirmedMarginWatts);
+        DiscardedTurns.skipNumbers(codec, 1);
         publishedLoads = publishedLoads.transfer(codec);
         ownForecast = ownForecast.transfer(codec);
         childrenForecast = childrenForecast.transfer(codec);
-        minUsableVersion = codec.transfer(minUsableVersion);
-        reservationExpiryMillis = codec.transfer(reservationExpiryMillis);
+        DiscardedTurns.skipNumbers(codec, 2);
         requestedVersion = codec.transfer(requestedVersion);
         effectiveVersion = codec.transfer(effectiveVersion);
         forecastVersion = codec.transfer(forecastVersion);

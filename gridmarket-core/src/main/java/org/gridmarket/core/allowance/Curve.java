@@ -55,10 +55,7 @@ public final class Curve {
     /** Caps the curve at the market's capacity and writes it to the summary, if {@code exact} or past the deadband. */
     public void publish(Boundary boundary, int row, boolean exact) {
         columns[Summary.BAND_POINTS] = columns[Summary.FLOOR] + queue.getTotalWatts();
-        columns[Summary.LOWEST_FLOOR] = columns[Summary.POSITION];
-        for (int level = 0; level < Summary.SERVICE_LEVEL_COUNT; level++) {
-            columns[Summary.LOWEST_FLOOR] -= columns[Summary.SOLD + level];
-        }
+
         applyCapacity(boundary, row);
         // A waiting release is reported however small it is.
         if (exact || passesDeadband(boundary, row) || queue.hasRelease()) {
@@ -71,7 +68,7 @@ public final class Curve {
         long usableWatts = Math.min(boundary.getCapacity().getWatts(row), columns[Summary.CAPACITY]);
         long ceilingWatts = Math.max(usableWatts, columns[Summary.FLOOR]);
         columns[Summary.CAPACITY] = Math.max(0, ceilingWatts);
-        columns[Summary.LOWEST_FLOOR] = boundary.capLowestFloor(row, columns[Summary.LOWEST_FLOOR]);
+
         long cappedWatts = Math.max(0, columns[Summary.BAND_POINTS] - ceilingWatts);
         columns[Summary.OVERSIZED] = Math.max(0, columns[Summary.OVERSIZED] - cappedWatts);
         columns[Summary.UNSTARTED] = Math.max(0, columns[Summary.UNSTARTED] - cappedWatts);
@@ -88,6 +85,9 @@ public final class Curve {
 
     /** Returns whether the powers of a capped curve differ enough from the summary for the parent to need them. */
     public boolean passesDeadband(Boundary boundary, int row) {
+        if (columns[Summary.REQUIRED] != boundary.getLink().getOutgoing(row, Summary.REQUIRED)) {
+            return true;
+        }
         boolean fullySold = boundary.getTarget(row) <= columns[Summary.FLOOR];
         if (fullySold && columns[Summary.LOWEST_FLOOR] != boundary.getLink().getOutgoing(row, Summary.LOWEST_FLOOR)) {
             return true;

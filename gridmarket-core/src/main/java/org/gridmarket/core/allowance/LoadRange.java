@@ -6,8 +6,8 @@ import org.gridmarket.core.network.Direction;
 import org.gridmarket.core.state.Codec;
 
 /** The lowest and highest base load by half hour. It is immutable. */
-final class LoadRange {
-    static final LoadRange EMPTY = new LoadRange(HalfHourSeries.ZERO, HalfHourSeries.ZERO);
+public final class LoadRange {
+    public static final LoadRange EMPTY = new LoadRange(HalfHourSeries.ZERO, HalfHourSeries.ZERO);
 
     private final HalfHourSeries lowWatts;
     private final HalfHourSeries highWatts;
@@ -31,10 +31,6 @@ final class LoadRange {
         return other.getEndMillis() == 0 ? this : combine(other, Long::sum, Long::sum);
     }
 
-    LoadRange minus(LoadRange other) {
-        return combine(other, Math::subtractExact, Math::subtractExact);
-    }
-
     /** Returns the range that covers both this one and {@code other}. */
     LoadRange spanWith(LoadRange other) {
         return combine(other, Math::min, Math::max);
@@ -49,7 +45,7 @@ final class LoadRange {
         return lowWatts.getAllocatedBytesWith(highWatts);
     }
 
-    LoadRange transfer(Codec codec) {
+    public LoadRange transfer(Codec codec) {
         if (codec.getVersion() == 1) {
             long firstPeriod = codec.transfer(0L);
             return new LoadRange(

@@ -23,9 +23,6 @@ public final class Signal {
     /** The flag in {@link #TERMS} that orders the child to curtail down to its target. */
     public static final int MANDATORY = 2;
 
-    /** The flag in {@link #TERMS} that stops all sales and curtails part-slot fills, because an ancestor is deadlocked. */
-    public static final int DEADLOCKED = 4;
-
     /** The flag in {@link #TERMS} that stops all sales, because relief does not cover an ancestor's negative capacity. */
     public static final int OVERLOADED = 8;
 

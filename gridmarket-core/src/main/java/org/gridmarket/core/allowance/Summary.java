@@ -39,14 +39,11 @@ public final class Summary {
     /** The headroom that fills take. */
     public static final int POSITION = MEAN_WATTS + 1;
 
-    /** The number of markets in the subtree at which the slot's curtailments wait for each other. */
-    public static final int DEADLOCK_COUNT = POSITION + 1;
+    /** The part of {@link #FLOOR} that waiting curtailments of opposite fills will take. */
+    public static final int REQUIRED = POSITION + 1;
 
-    /** The opposite flow that the subtree must keep for confirmed negative capacities of parents until the row is drained. */
-    public static final int REQUIRED_RELIEF = DEADLOCK_COUNT + 1;
-
-    /** The flow, at most 0, to which the subtree can curtail without cutting the opposite fills that give relief. */
-    public static final int LOWEST_FLOOR = REQUIRED_RELIEF + 1;
+    /** The flow, at most 0, to which the subtree can curtail inside its opposite allowances, without cutting an opposite fill. */
+    public static final int LOWEST_FLOOR = REQUIRED + 2;
 
     /** The least allowance above the floor that the queue can use, or 0. */
     public static final int MIN_STEP = LOWEST_FLOOR + 1;
@@ -66,7 +63,7 @@ public final class Summary {
     /** The {@link Signal#STOP_VERSION} under which the subtree was found to have no fill in the row and to sell none. */
     public static final int DRAINED_VERSION = RELEASED + 2;
 
-    static final int VERSION_2_RELEASED = DEADLOCK_COUNT + 1;
+    static final int VERSION_2_RELEASED = REQUIRED + 1;
     static final int VERSION_2_COLUMN_COUNT = VERSION_2_RELEASED + 2;
     static final int COLUMN_COUNT = DRAINED_VERSION + 1;
 

@@ -35,7 +35,7 @@ final class Book {
     final UnsettledOrderIds unsettledIds = new UnsettledOrderIds();
     final AllocationPolicy policy;
     final Positions positions;
-    final RecentCurtailments recentCurtailments = new RecentCurtailments();
+
     final Ledger ledger;
     final FeederSlices slices;
     final DepthWait depthWait = new DepthWait(this);
@@ -222,10 +222,18 @@ final class Book {
         return boundary.isOverloaded(row, positions.getWatts(row));
     }
 
+    long computeLowestFloor(int row) {
+        return positions.computeLowestFloor(row, boundary.getTradingLimit(Horizon.toOppositeRow(row)));
+    }
+
+    long getCurtailmentLimit(int row) {
+        return boundary.getCurtailmentLimit(row, boundary.mustCurtailBelowZero(row) ? computeLowestFloor(row) : 0);
+    }
+
     void markRowChanged(int row) {
         changedRows.set(row);
         curveTimer.request(ScanPriority.ROUTINE);
-        if (Math.max(boundary.getAllowance(row), positions.getFloor(row)) > boundary.getRecallLimit(row)
+        if (Math.max(boundary.getAllowance(row), positions.getFloor(row)) > boundary.getTarget(row)
                 || boundary.isAncestorOverloaded(row)) {
             urgentRows.set(row);
         }

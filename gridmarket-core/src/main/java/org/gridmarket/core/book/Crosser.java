@@ -294,7 +294,6 @@ final class Crosser {
         int row = Horizon.toRow(slot, orders.getDirection(order));
         if (!orders.isQueued(order)
                 || book.isOverloaded(row)
-                || book.recentCurtailments.hasSlot(slot)
                 || isCurtailing(row)
                 || isCurtailing(Horizon.toOppositeRow(row))
                 || book.reliefReservations.conflictsWithLock(order, slot)
@@ -312,8 +311,7 @@ final class Crosser {
     /** A curtailment can take opposite fills together. Crossing them again would undo it, and it would repeat without end. */
     private boolean isCurtailing(int row) {
         return book.boundary.isTargetMandatory(row)
-                || book.positions.getFloor(row)
-                        > Math.min(book.positions.getWatts(row), book.boundary.getCurtailmentLimit(row));
+                || book.positions.getFloor(row) > Math.min(book.positions.getWatts(row), book.getCurtailmentLimit(row));
     }
 
     private void execute(int order, int slot, long start, int importWatts) {

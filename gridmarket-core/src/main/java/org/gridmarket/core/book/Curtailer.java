@@ -5,6 +5,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.function.IntToLongFunction;
 import org.gridmarket.core.IntegerMath;
+import org.gridmarket.core.migration.DiscardedTurns;
 import org.gridmarket.core.order.EventType;
 import org.gridmarket.core.order.FillKind;
 import org.gridmarket.core.order.OrderTable;
@@ -17,13 +18,13 @@ import org.gridmarket.core.time.Horizon;
  * Takes fills back, lowest rank first, where the position exceeds a lowered limit or a mandatory target. The energy is
  * refunded and returns to the queue.
  *
- * <p>If flow elsewhere relies on the fills, the feeder raises its floor in the opposite direction instead. Its ancestors
- * then curtail that flow and grant the headroom, and a later tick finishes the curtailment here.
+ * <p>If the cut lacks headroom in the opposite direction, the feeder raises its floor there instead. Its parent returns a pledge, after
+ * curtailing the flow that relies on it. It grants more than that if it is unsold, and otherwise answers with a mandatory target.
  *
  * <p>A negative limit applies only while its row has fills. If the limits of a slot's two rows exclude each other, opposite
  * fills are curtailed together until the row with the lower limit can be emptied.
  *
- * <p>A turn can leave a fill below its order's minimum power. The device cannot follow that <i>remainder</i>, so it is curtailed too.
+ * <p>A cut that gets only part of that headroom can leave a fill below its order's minimum power. The device cannot follow that <i>remainder</i>, so it is curtailed too.
  */
 final class Curtailer {
     /** A limit that no position reaches, in either direction, and whose sum with another one cannot overflow. */
@@ -50,18 +51,15 @@ final class Curtailer {
         schedule = book.workspace.schedule;
     }
 
-    /** Returns whether a curtailment is due, waits for headroom or still blocks crossing and relief. */
+    /** Returns whether a curtailment is due or waits for headroom. */
     boolean isActive() {
-        return due || blocked || !book.recentCurtailments.isEmpty();
+        return due || blocked;
     }
 
     /** Curtails what is due if the shard's budget allows, and returns whether the parent needs a new summary at once. */
     boolean curtail() {
-        if (book.recentCurtailments.removeExpired(horizon.getClock().getRealMillis())
-                && (hasRemainder() || orders.getReleasePendingCount() > 0)) {
-            book.offers.markImproved(0, horizon.getSlotCount(), ScanPriority.PROMPT);
-        }
-        if (!(due || blocked) || book.workspace.curtailmentBudget.isExhausted()) {
+
+        if (!isActive() || book.workspace.curtailmentBudget.isExhausted()) {
             return false;
         }
         due = false;
@@ -143,10 +141,7 @@ final class Curtailer {
         return Horizon.toRow(horizon.getSlot(schedule.getStart(fill)), orders.getDirection(order));
     }
 
-    /**
-     * Curtails each remainder together with as much of the feeder's opposite fills: all of it where no turn is possible, and
-     * otherwise the part for which the feeder's capacity or mandatory target has no room.
-     */
+    /** Curtails the part of each remainder for which the feeder's capacity or mandatory target has no room, with as much of opposite fills. */
     private void crossRemainders() {
         for (Remainder remainder : listRemainders()) {
             int order = remainder.order();
@@ -155,13 +150,9 @@ final class Curtailer {
             // An earlier remainder may have crossed this one.
             long watts = book.readSchedule(order).getReliefWatts(getStartSecond(row));
             long oppositeWatts = book.positions.getReliefWatts(oppositeRow);
-            if (book.offers.findCrossingSlot(Horizon.toSlot(row)) != Horizon.toSlot(row)) {
-                long flowWatts = oppositeWatts - book.positions.getReliefWatts(row);
-                long limitWatts =
-                        Math.min(book.boundary.getCapacity().getWatts(oppositeRow), getLimitWatts(oppositeRow));
-                watts -= Math.max(0, limitWatts - flowWatts);
-            }
-            watts = Math.min(watts, oppositeWatts);
+            long flowWatts = oppositeWatts - book.positions.getReliefWatts(row);
+            long limitWatts = Math.min(book.boundary.getCapacity().getWatts(oppositeRow), getLimitWatts(oppositeRow));
+            watts = Math.min(watts - Math.max(0, limitWatts - flowWatts), oppositeWatts);
             if (watts > 0) {
                 curtailCrossed(order, row, watts);
                 curtailCrossed(oppositeRow, watts);
@@ -182,7 +173,7 @@ final class Curtailer {
 
     /** Checks {@code row} after its boundary changed, which is the only way that an excess arises. */
     void checkRow(int row) {
-        due |= getOwnExcessWatts(row) > 0 || book.boundary.isAncestorDeadlocked(row);
+        due |= getOwnExcessWatts(row) > 0;
     }
 
     private long getOwnExcessWatts(int row) {
@@ -197,48 +188,20 @@ final class Curtailer {
     private long getLimitWatts(int row) {
         return book.boundary.mustCurtailAll(row)
                 ? -UNREACHABLE_WATTS
-                : Math.min(book.boundary.getCurtailmentLimit(row), UNREACHABLE_WATTS / 2);
+                : Math.min(book.getCurtailmentLimit(row), UNREACHABLE_WATTS / 2);
     }
 
     /** Returns the power to curtail in both rows so that the opposite limit allows the removal of the rest of {@code row}. */
     private long computeCrossedWatts(int row) {
         int oppositeRow = Horizon.toOppositeRow(row);
         long oppositeLimit = getLimitWatts(oppositeRow);
-        if (book.boundary.mustCurtailAll(row) && book.boundary.isAncestorDeadlocked(row)) {
-            // The grant for the opposite row may never come.
-            oppositeLimit = Math.min(oppositeLimit, book.boundary.getAllowance(oppositeRow));
-        }
+
         if (getLimitWatts(row) > oppositeLimit || getLimitWatts(row) + oppositeLimit >= 0) {
             return 0;
         }
         return Math.min(
                 book.positions.getReliefWatts(row),
                 book.positions.getReliefWatts(oppositeRow) - Math.max(0, oppositeLimit));
-    }
-
-    /** Returns the power of the fills that give relief in {@code row} whose curtailment waits for headroom. */
-    int getWaitingWatts(int row) {
-        return due
-                ? 0
-                : (int) Math.min(getRequiredWatts(Horizon.toOppositeRow(row)), book.positions.getReliefWatts(row));
-    }
-
-    private int getRequiredWatts(int row) {
-        return (int) (book.positions.getFloor(row) - book.positions.getWatts(row));
-    }
-
-    /** Curtails exactly {@code watts} of that power, remainders first, against an equal curtailment on other feeders. */
-    void curtailWaiting(int row, int watts) {
-        long keptWatts = book.positions.getReliefWatts(row) - watts;
-        for (Remainder remainder : listRemainders()) {
-            if (remainder.row() == row && book.positions.getReliefWatts(row) > keptWatts) {
-                curtailCrossed(remainder.order(), row, book.positions.getReliefWatts(row) - keptWatts);
-            }
-        }
-        curtailCrossed(row, book.positions.getReliefWatts(row) - keptWatts);
-        int oppositeRow = Horizon.toOppositeRow(row);
-        book.positions.setRequiredWatts(oppositeRow, getRequiredWatts(oppositeRow) - watts);
-        book.offers.refresh(Horizon.toSlot(row));
     }
 
     /** Curtails exactly {@code watts} of the fills that give relief in {@code row}, whatever the headroom. */
@@ -270,7 +233,7 @@ final class Curtailer {
         if (row < horizon.getFirstTradingRow()) {
             return 0;
         }
-        if (isRemainder(order, fill) || (!schedule.givesRelief(fill) && book.boundary.isAncestorDeadlocked(row))) {
+        if (isRemainder(order, fill)) {
             return schedule.getWatts(fill);
         }
         if (schedule.givesRelief(fill)) {
@@ -306,8 +269,7 @@ final class Curtailer {
             long cutWatts = curtailFill.applyAsLong(fill);
             if (cutWatts > 0) {
                 curtailed = true;
-                book.recentCurtailments.addSlot(
-                        Horizon.toSlot(row), horizon.getClock().getRealMillis());
+
                 if (orders.isBelowMinimum(order, heldWatts - cutWatts)) {
                     remainderRows.set(row);
                 }
@@ -323,7 +285,6 @@ final class Curtailer {
 
     void closeSlot() {
         Bits.shiftDown(remainderRows, Horizon.ROWS_PER_SLOT);
-        book.recentCurtailments.closeSlot();
     }
 
     void transfer(Codec codec) {
@@ -331,7 +292,7 @@ final class Curtailer {
         blocked = codec.transfer(blocked);
         if (codec.getVersion() > 2) {
             codec.transferBits(remainderRows);
-            book.recentCurtailments.transfer(codec);
         }
+        DiscardedTurns.skipRecentCurtailments(codec);
     }
 }

@@ -34,7 +34,7 @@ final class CurveBuilder {
     private final Horizon horizon;
     private final Matcher matcher;
     private final ReliefQuoter reliefQuoter;
-    private final WaitingReductions reductions;
+    private final Releaser releaser;
     private final QueuedDemand demand;
     private final DeviceRequests deviceRequests;
     private final Curve curve;
@@ -47,8 +47,8 @@ final class CurveBuilder {
 
     private boolean reviewing;
 
-    CurveBuilder(Book book, Matcher matcher, ReliefQuoter reliefQuoter, WaitingReductions reductions) {
-        this.reductions = reductions;
+    CurveBuilder(Book book, Matcher matcher, ReliefQuoter reliefQuoter, Releaser releaser) {
+        this.releaser = releaser;
         this.book = book;
         this.matcher = matcher;
         this.reliefQuoter = reliefQuoter;
@@ -69,6 +69,12 @@ final class CurveBuilder {
     /** Reports the position of {@code row} without reading the queue. */
     void publishPosition(int row) {
         publishRecalledSales(row);
+        if (book.boundary.mustCurtailBelowZero(row)) {
+            // The order may rest on an outdated figure, and the parent must then cut elsewhere.
+            book.boundary
+                    .getLink()
+                    .setOutgoing(row, Summary.LOWEST_FLOOR, IntegerMath.saturate(book.computeLowestFloor(row)));
+        }
         if (!book.hasReportedQueue(row) && isOutdated(row)) {
             demand.clear(Horizon.toSlot(row) + 1);
             publishCurve(row);
@@ -86,6 +92,7 @@ final class CurveBuilder {
             link.setOutgoing(row, column, Math.max(floor, link.getOutgoing(row, column)));
         }
         link.setOutgoing(row, Summary.POSITION, book.positions.getWatts(row));
+        link.setOutgoing(row, Summary.REQUIRED, book.positions.getRequiredWatts(row));
         for (int level = 0; level < Summary.SERVICE_LEVEL_COUNT; level++) {
             link.setOutgoing(row, Summary.SOLD + level, IntegerMath.saturate(book.positions.getSoldWatts(row, level)));
         }
@@ -146,7 +153,8 @@ final class CurveBuilder {
     }
 
     private boolean hasUnreportedSales(int row) {
-        boolean differs = false;
+        boolean differs =
+                book.boundary.getLink().getOutgoing(row, Summary.LOWEST_FLOOR) != book.computeLowestFloor(row);
         for (int level = 0; level < Summary.SERVICE_LEVEL_COUNT; level++) {
             differs |= book.boundary.getLink().getOutgoing(row, Summary.SOLD + level)
                     != book.positions.getSoldWatts(row, level);
@@ -420,7 +428,7 @@ final class CurveBuilder {
 
     /** Releases that the {@link Crosser} can pair with opposite ones need headroom only for the difference. */
     private void addCrossingSteps(int slot, Direction direction) {
-        List<Reduction> releases = reductions.listReleases(slot);
+        List<Reduction> releases = releaser.listReleases(slot);
         List<Reduction> oppositeReleases = releases.stream()
                 .filter(release -> release.direction() == direction)
                 .toList();
@@ -437,6 +445,8 @@ final class CurveBuilder {
         curve.add(Summary.CAPACITY, Limits.MAX_FLEXIBLE_WATTS);
         curve.add(Summary.FLOOR, book.positions.getFloor(row));
         curve.add(Summary.POSITION, book.positions.getWatts(row));
+        curve.add(Summary.REQUIRED, book.positions.getRequiredWatts(row));
+        curve.add(Summary.LOWEST_FLOOR, book.computeLowestFloor(row));
         curve.add(Summary.MIN_STEP, demand.getMinStepWatts(slot));
         curve.add(Summary.GOLD_STEP, demand.getGoldStepWatts(slot));
         curve.add(Summary.MEAN_WATTS, book.maker.getMeanWatts(row));

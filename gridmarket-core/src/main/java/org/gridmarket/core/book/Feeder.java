@@ -37,7 +37,7 @@ public final class Feeder implements Allocator {
     private final ReliefQuoter reliefQuoter;
     private final ReliefTrader reliefTrader;
     private final Curtailer curtailer;
-    private final WaitingReductions reductions;
+
     private final CurveBuilder curveBuilder;
     private final Enrolment enrolment;
     private final BookQueries queries;
@@ -74,8 +74,8 @@ public final class Feeder implements Allocator {
         curtailer = new Curtailer(book, trader);
         reliefQuoter = new ReliefQuoter(book, matcher);
         reliefTrader = new ReliefTrader(book, this, trader, matcher, reliefQuoter, this::requestCurvesNow);
-        reductions = new WaitingReductions(book, trader, releaser, curtailer);
-        curveBuilder = new CurveBuilder(book, matcher, reliefQuoter, reductions);
+
+        curveBuilder = new CurveBuilder(book, matcher, reliefQuoter, releaser);
         enrolment = new Enrolment(book);
         queries = new BookQueries(book, pathIds);
         periodReporter = new PeriodReporter(boundary, book.ledger, book.slices);
@@ -108,10 +108,6 @@ public final class Feeder implements Allocator {
 
     public ReliefExecutor getReliefExecutor() {
         return reliefTrader;
-    }
-
-    public WaitingReductions getReductions() {
-        return reductions;
     }
 
     public BookQueries getQueries() {
@@ -177,6 +173,12 @@ public final class Feeder implements Allocator {
             queueTimer.request(book.boundary.isAncestorBinding(row) ? ScanPriority.ELEVATED : ScanPriority.PROMPT);
         }
         curtailer.checkRow(row);
+        int oppositeRow = Horizon.toOppositeRow(row);
+        if (!book.positions.isEmpty(row) && !book.positions.isEmpty(oppositeRow)) {
+            // The headroom of this row bounds a cut below zero in the opposite one.
+            curtailer.checkRow(oppositeRow);
+            book.markRowChanged(oppositeRow);
+        }
         crosser.recordChange();
 
         book.markRowChanged(row);
@@ -252,10 +254,7 @@ public final class Feeder implements Allocator {
         for (int row = book.urgentRows.nextSetBit(0); row >= 0; row = book.urgentRows.nextSetBit(row + 1)) {
             book.boundary.releaseUnused(row, book.positions.getFloor(row));
             curveBuilder.publishPosition(row);
-            if (book.boundary.mustCurtailBelowZero(row)) {
-                // The order may rest on an outdated figure, and the parent must then cut elsewhere.
-                book.boundary.reportLowestFloor(row, book.positions.getReliefWatts(Horizon.toOppositeRow(row)));
-            }
+
             if (book.boundary.isAncestorOverloaded(row)) {
                 book.boundary.reportDrained(row, isDrained(row));
             }

@@ -56,6 +56,24 @@ final class Positions {
         return (long) getWatts(row) + rows.get(row, Row.REQUIRED_WATTS);
     }
 
+    /** Returns the headroom in {@code row} that a curtailment of opposite fills waits for. */
+    int getRequiredWatts(int row) {
+        return rows.get(row, Row.REQUIRED_WATTS);
+    }
+
+    boolean hasWaitingCurtailment(int slot) {
+        int row = slot * Horizon.ROWS_PER_SLOT;
+        return getRequiredWatts(row) > 0 || getRequiredWatts(Horizon.toOppositeRow(row)) > 0;
+    }
+
+    /** Returns the {@link Summary#LOWEST_FLOOR} of {@code row}, if the opposite position may rise to {@code oppositeLimit}. */
+    long computeLowestFloor(int row, long oppositeLimit) {
+        int oppositeRow = Horizon.toOppositeRow(row);
+        long freeWatts = Math.max(0, oppositeLimit - getWatts(oppositeRow));
+        long keptReliefWatts = Math.max(0, getReliefWatts(row) - freeWatts);
+        return Math.min(0, keptReliefWatts - getReliefWatts(oppositeRow));
+    }
+
     /** Sets the headroom that a curtailment waits for, and returns whether it changed. */
     boolean setRequiredWatts(int row, int watts) {
         boolean changed = rows.get(row, Row.REQUIRED_WATTS) != watts;

@@ -4,16 +4,16 @@ import java.util.List;
 import org.gridmarket.core.network.Direction;
 
 /**
- * A release or a curtailment of {@code watts} over the rest of a slot, which waits for headroom.
+ * A release of {@code watts} over the rest of a slot, which waits for headroom.
  *
- * @param order the row of the releasing order, which only its feeder can interpret
+ * @param order the row of the releasing order
  * @param direction the direction of the fills
  * @param heldWatts the power of the fills before the reduction
  * @param minWatts the least power above 0 that they may keep
  */
-public record Reduction(int order, Direction direction, int watts, int heldWatts, int minWatts) {
+record Reduction(int order, Direction direction, int watts, int heldWatts, int minWatts) {
     /** Returns the largest part of this reduction that is at most {@code maxWatts} and respects the minimum power. */
-    public int limitWatts(long maxWatts) {
+    int limitWatts(long maxWatts) {
         int partWatts = (int) Math.max(0, Math.min(watts, maxWatts));
         int keptWatts = heldWatts - partWatts;
         return keptWatts > 0 && keptWatts < minWatts ? Math.max(0, heldWatts - minWatts) : partWatts;

@@ -1,5 +1,6 @@
 package org.gridmarket.core.book;
 
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import org.gridmarket.core.Units;
@@ -179,6 +180,16 @@ final class Releaser {
                     schedule.getReliefWatts(startSecond),
                     orders.getMinWatts(order)));
         }
+    }
+
+    /** Returns the releases that wait for headroom over the rest of {@code slot}. */
+    List<Reduction> listReleases(int slot) {
+        long startSecond = Math.max(book.horizon.getStartSecond(slot), book.horizon.getTradingSecond());
+        List<Reduction> releases = new ArrayList<>();
+        for (int order = 0; order < orders.getRowCount() && orders.getReleasePendingCount() > 0; order++) {
+            collectRelease(order, startSecond, releases);
+        }
+        return releases;
     }
 
     boolean isRetryDue() {

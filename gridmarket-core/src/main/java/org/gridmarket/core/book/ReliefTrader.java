@@ -231,7 +231,7 @@ final class ReliefTrader implements ReliefExecutor {
             }
             int slot = Horizon.toSlot(congestedRow);
             if (request.step().isReserving()
-                    && (book.slices.isSuspended(slot) || book.recentCurtailments.hasSlot(slot))) {
+                    && (book.slices.isSuspended(slot) || book.positions.hasWaitingCurtailment(slot))) {
                 return 0;
             }
             boolean opposite = selling || request.step() == ReliefStep.RECALL;

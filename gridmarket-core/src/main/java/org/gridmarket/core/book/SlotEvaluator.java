@@ -65,7 +65,7 @@ final class SlotEvaluator {
     /** Returns what would keep the order from booking {@code slot} if the row had enough headroom. */
     Constraint evaluateWithHeadroom(int slot, boolean deferred) {
         int row = Horizon.toRow(slot, direction);
-        if (book.reliefReservations.conflictsWithLock(order, slot) || holdsRecentRemainder(slot)) {
+        if (book.reliefReservations.conflictsWithLock(order, slot) || holdsRemainder(slot)) {
             return Constraint.NO_HEADROOM;
         }
         cost = computeCost(slot);
@@ -102,11 +102,11 @@ final class SlotEvaluator {
         return !namesQuote() && book.lacksFillMemory(order, slot);
     }
 
-    /** The cuts that a fill below the minimum power has requested may still arrive, and would take their headroom from a refill. */
-    private boolean holdsRecentRemainder(int slot) {
+    /** Other fills are being cut so that a fill below the minimum power can go, and a refill would waste those cuts. */
+    private boolean holdsRemainder(int slot) {
         return book.workspace.schedule.size() > 0
                 && orders.getMinWatts(order) > 0
-                && book.recentCurtailments.hasSlot(slot)
+                && book.positions.hasWaitingCurtailment(slot)
                 && orders.isBelowMinimum(order, getHeldWatts(slot));
     }
 

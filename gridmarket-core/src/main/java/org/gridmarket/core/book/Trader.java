@@ -199,29 +199,6 @@ final class Trader {
         }
     }
 
-    /**
-     * Releases {@code watts} of a fill at {@code price} against equal releases on other feeders, and {@code surplusWatts} more on the
-     * slice. The caller moves the allowances.
-     */
-    void releaseJointly(int order, int fill, int watts, int surplusWatts, int price) {
-        int slot = horizon.getSlot(schedule.getStart(fill));
-        int sign = orders.getDirection(order).getSign();
-        int newWatts = schedule.getWatts(fill) - watts - surplusWatts;
-        int energyWh = computeChangeWh(fill, newWatts);
-        int crossedImportWh = sign * computeChangeWh(fill, newWatts + surplusWatts);
-        long minAmount = -removePaidEnergy(order, fill, -energyWh);
-        long[] oldAccounts = book.beginPosting(slot);
-        long crossedValue = (long) crossedImportWh * price;
-        long value = crossedValue + book.maker.trade(slot, sign * energyWh - crossedImportWh, false);
-        book.ledger.postSupplySpread(slot, crossedValue - book.maker.tradeEnergy(slot, crossedImportWh));
-        long amount = Math.max(value, minAmount);
-        book.ledger.postDevice(slot, orders.getDirection(order), amount);
-        book.ledger.postReleaseMargin(slot, amount - value);
-        book.emitPosting(slot, oldAccounts, sign * energyWh);
-        book.releaseCredits.addMargin(order, horizon.toEpochSlot(slot), amount - value);
-        updateFill(order, slot, fill, newWatts, FillKind.RELEASE, amount, amount - value, minAmount);
-    }
-
     /** Curtails {@code watts} of a fill against an equal curtailment of opposite fills, so that it needs no headroom. */
     void curtailCrossed(int order, int fill, int watts) {
         change(
@@ -241,7 +218,7 @@ final class Trader {
                 horizon.getSlot(schedule.getStart(fill)),
                 orders.getDirection(order).getOpposite());
         long limit = kind == FillKind.CURTAILMENT
-                ? book.boundary.getTurnLimit(row, book.positions.isEmpty(row))
+                ? book.boundary.getUnwindLimit(row, book.positions.isEmpty(row))
                 : book.boundary.getTradingLimit(row);
         return Math.max(0, limit - book.positions.getWatts(row));
     }
@@ -292,9 +269,7 @@ final class Trader {
      */
     private long reverseSpread(int order, int slot, int energyWh) {
         int row = Horizon.toRow(slot, orders.getDirection(order));
-        boolean ordered = book.boundary.isTargetMandatory(row)
-                || book.boundary.mustCurtailAll(row)
-                || book.boundary.isAncestorDeadlocked(row);
+        boolean ordered = book.boundary.isTargetMandatory(row) || book.boundary.mustCurtailAll(row);
         long spread = book.maker.computeSpread(Horizon.toOppositeRow(row), energyWh);
         if (spread == 0 || (ordered && !(spread < 0 && book.slices.awaitsLevel(slot)))) {
             return 0;

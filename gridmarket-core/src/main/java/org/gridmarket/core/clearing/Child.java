@@ -1,5 +1,6 @@
 package org.gridmarket.core.clearing;
 
+import java.util.BitSet;
 import org.gridmarket.core.allowance.Capacity;
 import org.gridmarket.core.allowance.Forecast;
 import org.gridmarket.core.allowance.Link;
@@ -12,6 +13,7 @@ import org.gridmarket.core.time.Horizon;
 /** A parent's view of one child: its last summary, and the signal for it. */
 final class Child {
     private final Link link;
+    private final BitSet grossRows;
 
     /** The child's latest forecast version, and the parent's own version that covers it. */
     private long forecastVersion;
@@ -20,7 +22,9 @@ final class Child {
 
     private boolean grantsDeferred;
 
-    Child(String id, Horizon horizon) {
+    /** @param grossRows the rows in which the parent accepts no {@linkplain Pledges pledge} */
+    Child(String id, Horizon horizon, BitSet grossRows) {
+        this.grossRows = grossRows;
         link = Link.createToChild(id, horizon);
     }
 
@@ -28,8 +32,18 @@ final class Child {
         return link;
     }
 
+    /** In a gross row, the headroom that opposite fills free is the child's alone, so its curve starts at 0 or above. */
     long getSummary(int row, int column) {
-        return link.getIncoming(row, column);
+        long value = link.getIncoming(row, column);
+        if (!grossRows.get(row)) {
+            return value;
+        }
+        return switch (column) {
+            case Summary.MIN_STEP, Summary.GOLD_STEP ->
+                Math.max(0, value + Math.min(0, link.getIncoming(row, Summary.FLOOR)));
+            case Summary.OVERSIZED, Summary.UNSTARTED -> Math.min(value, getSummary(row, Summary.BAND_POINTS));
+            default -> column <= Summary.FLOOR || column == Summary.LOWEST_FLOOR ? Math.max(0, value) : value;
+        };
     }
 
     /** Returns granted minus the releases that have arrived, which is never below what the child believes it holds. */
@@ -94,11 +108,6 @@ final class Child {
         return getSummary(row, Summary.TOP_BAND_RANK) == RankHistogram.RELEASE_RANK;
     }
 
-    /** Returns whether the target leaves a pending release without headroom. */
-    boolean hasDeniedRelease(int row) {
-        return hasPendingRelease(row) && getDemandAtRank(row, RankHistogram.RELEASE_RANK) > getTarget(row);
-    }
-
     /** Returns whether the target is below the demand at the highest rent, or too low for the queue to start. */
     boolean hasUnmetDemand(int row) {
         return Math.max(getSummary(row, Summary.BAND_POINTS), getStartingAllowance(row, Summary.MIN_STEP))
@@ -118,18 +127,15 @@ final class Child {
         return isTargetMandatory(row) || hasWaitingCurtailment(row);
     }
 
+    /** Returns the floor, without the part above zero that a mandatory target has denied. A pledge is always returned. */
+    long getGrantableFloor(int row) {
+        long floor = getSummary(row, Summary.FLOOR);
+        return isTargetMandatory(row) ? Math.min(floor, Math.max(0, getTarget(row))) : floor;
+    }
+
     /** Returns whether a curtailment in the opposite direction waits for a grant in {@code row}. */
     boolean hasWaitingCurtailment(int row) {
         return getSummary(row, Summary.FLOOR) > getAllowance(row);
-    }
-
-    /** Returns the headroom in {@code row} that curtailments in the opposite direction will take. */
-    long getRequiredWatts(int row) {
-        return Math.max(0, getSummary(row, Summary.FLOOR) - getSummary(row, Summary.POSITION));
-    }
-
-    boolean isDeadlocked(int row) {
-        return getSummary(row, Summary.DEADLOCK_COUNT) > 0;
     }
 
     void addQueueTo(RankHistogram histogram, int row) {
@@ -152,8 +158,7 @@ final class Child {
     }
 
     Forecast getForecast() {
-        return link.getIncomingForecast()
-                .applyReservation(link.getOutgoingHeader(Signal.Header.RESERVED_FORECAST_VERSION));
+        return link.getIncomingForecast();
     }
 
     /** Tracks a new forecast version of the child, and confirms it once {@code capacity} has reserved it. */

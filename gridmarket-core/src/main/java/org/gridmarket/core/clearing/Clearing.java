@@ -7,7 +7,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.BiConsumer;
-import java.util.function.Predicate;
 import org.gridmarket.core.allowance.Allocator;
 import org.gridmarket.core.allowance.Boundary;
 import org.gridmarket.core.allowance.Curve;
@@ -18,6 +17,7 @@ import org.gridmarket.core.allowance.ReliefQuote;
 import org.gridmarket.core.allowance.Signal;
 import org.gridmarket.core.allowance.Summary;
 import org.gridmarket.core.allowance.Update;
+import org.gridmarket.core.migration.DiscardedTurns;
 import org.gridmarket.core.network.Direction;
 import org.gridmarket.core.policy.ColdStart;
 import org.gridmarket.core.pricing.QuoteHistory;
@@ -40,17 +40,18 @@ public final class Clearing implements Allocator {
     private final CurveSums sums;
     private final ReliefRouter relief;
     private final SliceBalancer slices;
-    private final DeadlockTimer deadlockTimer;
+
     private final Curve sum = new Curve();
     private final Map<String, Child> childrenById = new LinkedHashMap<>();
 
     // These are sized for the children, and are replaced when one is added.
     private Child[] children;
     private Escrow escrow;
-    private DeadlockDetector deadlocks;
+    private Pledges pledges;
     private SummaryWriter summaries;
     private SignalWriter signals;
 
+    private final BitSet grossRows = new BitSet();
     private final BitSet rowsToReport = new BitSet();
     private final RowSchedule schedule;
     private boolean headerChanged = true;
@@ -69,7 +70,7 @@ public final class Clearing implements Allocator {
         sums = new CurveSums(horizon.getRowCount());
         schedule = new RowSchedule(horizon.getRowCount());
         slices = new SliceBalancer(boundary);
-        deadlockTimer = new DeadlockTimer(horizon);
+
         relief = new ReliefRouter(boundary, this, sums, network);
         linkChildren(List.of());
     }
@@ -86,14 +87,14 @@ public final class Clearing implements Allocator {
     }
 
     private void linkChildren(List<String> childIds) {
-        childIds.forEach(childId -> childrenById.computeIfAbsent(childId, id -> new Child(id, horizon)));
+        childIds.forEach(childId -> childrenById.computeIfAbsent(childId, id -> new Child(id, horizon, grossRows)));
         children = childrenById.values().toArray(Child[]::new);
         slices.setChildren(Arrays.stream(children).map(Child::getLink).toArray(Link[]::new));
         periodReportsChanged = true;
         escrow = new Escrow(boundary, children, sums, relief);
-        deadlocks = new DeadlockDetector(boundary, children, sums, escrow);
-        summaries = new SummaryWriter(boundary, children, sums, escrow, deadlocks);
-        signals = new SignalWriter(boundary, quotes, children, sums, escrow, deadlocks);
+        pledges = new Pledges(children, sums, grossRows, this::invalidate);
+        summaries = new SummaryWriter(boundary, children, sums, escrow);
+        signals = new SignalWriter(boundary, quotes, children, sums, escrow);
     }
 
     Child[] getChildren() {
@@ -106,6 +107,10 @@ public final class Clearing implements Allocator {
 
     Escrow getEscrow() {
         return escrow;
+    }
+
+    Pledges getPledges() {
+        return pledges;
     }
 
     public ReliefExecutor getReliefExecutor() {
@@ -141,54 +146,8 @@ public final class Clearing implements Allocator {
 
     /** Returns whether any descendant has promised more than its capacity. */
     public boolean hasExcessBelow() {
-        return signals.hasExcessBelow();
-    }
-
-    /** Returns whether releases below this market wait for headroom in both directions of {@code slot}. */
-    public boolean hasOppositeReleases(int slot) {
-        int row = Horizon.toRow(slot, Direction.IMPORT);
-        return hasDeniedRelease(row) && hasDeniedRelease(Horizon.toOppositeRow(row));
-    }
-
-    /** Returns whether curtailments below this market wait for each other in {@code slot}. */
-    public boolean hasOppositeCurtailments(int slot) {
-        return boundary.getLink().getOutgoing(Horizon.toRow(slot, Direction.IMPORT), Summary.DEADLOCK_COUNT) > 0;
-    }
-
-    /** Returns the reachable children with a release that waits for headroom in {@code row}. */
-    public List<String> listReleasingChildIds(int row) {
-        return listReachableChildIds(child -> child.hasDeniedRelease(row));
-    }
-
-    /** Returns the reachable children with a curtailment that waits for headroom in {@code row}. */
-    public List<String> listCurtailingChildIds(int row) {
-        return listReachableChildIds(child -> child.hasWaitingCurtailment(row));
-    }
-
-    private List<String> listReachableChildIds(Predicate<Child> filter) {
         return Arrays.stream(children)
-                .filter(filter)
-                .map(Child::getLink)
-                .filter(Link::isFresh)
-                .map(Link::getPeerId)
-                .toList();
-    }
-
-    private boolean hasDeniedRelease(int row) {
-        return sums.hasPendingRelease(row) && Arrays.stream(children).anyMatch(child -> child.hasDeniedRelease(row));
-    }
-
-    /** Returns whether the capacity is known, and no relief round needs the allowances of {@code slot}. */
-    public boolean canMoveAllowances(int slot) {
-        return hasAllForecasts() && !relief.isLocked(Horizon.toRow(slot, Direction.IMPORT));
-    }
-
-    /** Grants {@code wattsByChildId} whatever the targets. The caller must give this market an allowance of {@code totalWatts}. */
-    public void grantWatts(int row, Map<String, Long> wattsByChildId, long totalWatts) {
-        Map<Child, Long> wattsByChild = new LinkedHashMap<>();
-        wattsByChildId.forEach((childId, watts) -> wattsByChild.put(getChild(childId), watts));
-        escrow.grantWatts(row, wattsByChild, totalWatts);
-        wattsByChild.keySet().forEach(child -> child.getLink().flush(network));
+                .anyMatch(child -> child.getLink().getIncomingHeader(Summary.Header.HAS_EXCESS) != 0);
     }
 
     public void receiveSummary(Link link, Update update) {
@@ -237,6 +196,7 @@ public final class Clearing implements Allocator {
                 schedule.markDrifted(row);
             }
             if (child.getAllowance(row) != oldAllowance) {
+                pledges.receiveRelease(child, row);
                 schedule.requestGrants(row);
             }
         }
@@ -296,6 +256,7 @@ public final class Clearing implements Allocator {
     public void closeSlot() {
         sums.closeSlot();
         schedule.closeSlot();
+        Bits.shiftDown(grossRows, Horizon.ROWS_PER_SLOT);
         Bits.shiftDown(rowsToReport, Horizon.ROWS_PER_SLOT);
         for (Child child : children) {
             child.getLink().closeSlot();
@@ -305,18 +266,13 @@ public final class Clearing implements Allocator {
     @Override
     public void report() {
         slices.report();
-        for (int row = rowsToReport.nextSetBit(0); row >= 0; row = rowsToReport.nextSetBit(row + 1)) {
-            if (deadlocks.affectsOppositeRow(row)) {
-                invalidate(row);
-                invalidate(Horizon.toOppositeRow(row));
-            }
-        }
+
         for (int row = rowsToReport.nextSetBit(0); row >= 0; row = rowsToReport.nextSetBit(row + 1)) {
             reportRow(row);
             // A curtailment's targets depend on which children are cut off, and no row's input shows when that changes.
             rowsToReport.set(row, boundary.isOpen(row) && signals.exceedsCurtailmentLimit(row));
         }
-        deadlockTimer.setWaitingRows(rowsToReport.stream().filter(row -> sums.get(row, Summary.DEADLOCK_COUNT) > 0));
+
         schedule.promoteDriftedRows();
         reviewing = false;
         if (headerChanged) {
@@ -351,12 +307,15 @@ public final class Clearing implements Allocator {
     }
 
     private void clearRow(int row) {
-        signals.clearRow(row, schedule.needsGrants(row) && !relief.blocksGrants(row), deadlockTimer.hasExpired(row));
+        signals.clearRow(row, schedule.needsGrants(row) && !relief.blocksGrants(row));
     }
 
     private void grantRow(int row) {
         if (!relief.blocksGrants(row)) {
             signals.grantRow(row);
+        }
+        if (!relief.hasOpenRound(row)) {
+            pledges.deselectIfUnused(row);
         }
     }
 
@@ -417,6 +376,9 @@ public final class Clearing implements Allocator {
         if (codec.isReading()) {
             linkChildren(childIds);
         }
+        if (codec.getVersion() > 3) {
+            codec.transferBits(grossRows);
+        }
         for (Child child : children) {
             child.transfer(codec);
             for (int row = 0; codec.isReading() && row < horizon.getRowCount(); row++) {
@@ -437,6 +399,6 @@ public final class Clearing implements Allocator {
         if (codec.getVersion() > 1) {
             relief.transfer(codec);
         }
-        deadlockTimer.transfer(codec);
+        DiscardedTurns.skipDeadlockTimers(codec);
     }
 }

@@ -32,6 +32,14 @@ final class CurveSums {
         accumulate(child, row, -1);
     }
 
+    void rebuildRow(Child[] children, int row) {
+        Arrays.fill(sums[row], 0);
+        pendingReleaseCounts[row] = 0;
+        for (Child child : children) {
+            addCurve(child, row);
+        }
+    }
+
     private void accumulate(Child child, int row, int sign) {
         long[] columns = sums[row];
         for (int column = 0; column < columns.length; column++) {

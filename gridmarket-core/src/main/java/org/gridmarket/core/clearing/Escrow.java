@@ -4,10 +4,8 @@ import java.util.Arrays;
 import java.util.Map;
 import org.gridmarket.core.Apportionment;
 import org.gridmarket.core.allowance.Boundary;
-import org.gridmarket.core.allowance.Capacity;
 import org.gridmarket.core.allowance.Signal;
 import org.gridmarket.core.allowance.Summary;
-import org.gridmarket.core.time.Horizon;
 
 /**
  * The only writer of {@code granted}. It grants nothing but headroom that no child can hold, judged by the releases that
@@ -52,29 +50,15 @@ final class Escrow {
         return isOverloaded(row) && Arrays.stream(children).allMatch(child -> child.isDrained(row));
     }
 
-    /** Returns the {@link Summary#REQUIRED_RELIEF} of this market, for its own capacity, an ancestor's or its descendants'. */
-    long computeRequiredRelief(int row) {
-        Capacity capacity = boundary.getCapacity();
-        long ownWatts = capacity.getWatts(row) >= 0 || isDrained(row) ? 0 : -capacity.getConfirmedWatts(row);
-        long obligedWatts = boundary.isAncestorOverloaded(row) ? -boundary.getAllowance(row) : 0;
-        return Math.max(Math.max(ownWatts, obligedWatts), sums.get(row, Summary.REQUIRED_RELIEF));
-    }
-
     /** Returns the flow above which the children must curtail. Base load alone leaves them nothing to cut. */
     long getCurtailmentLimit(int row) {
-        long limit = boundary.getCurtailmentLimit(row);
+        long limit = boundary.getCurtailmentLimit(row, Long.MIN_VALUE);
         return limit < 0 && isDrained(row) ? 0 : limit;
     }
 
-    /**
-     * Grants toward the children's targets. A floor above an allowance, which a curtailment waits for, goes first, even
-     * above a mandatory target: the cut to that target may itself wait for this curtailment.
-     */
-    void grant(int row, boolean deadlocked) {
-        boolean drained = isDrained(row);
-        long safeLimit = deadlocked
-                ? boundary.getDeadlockLimit(row, drained, computeRequiredRelief(Horizon.toOppositeRow(row)))
-                : boundary.getTurnLimit(row, drained);
+    /** Grants toward the children's targets. A floor above an allowance, which a curtailment waits for, goes first. */
+    void grant(int row) {
+        long safeLimit = boundary.getUnwindLimit(row, isDrained(row));
         if (grantUpTo(row, true, safeLimit, safeLimit)) {
             grantUpTo(row, false, relief.limitGrants(row, boundary.getTradingLimit(row)), safeLimit);
         }
@@ -92,7 +76,7 @@ final class Escrow {
             if (!floorsOnly && relief.hasReservation(child, row)) {
                 continue;
             }
-            long goal = floorsOnly ? child.getSummary(row, Summary.FLOOR) : child.getTarget(row);
+            long goal = floorsOnly ? child.getGrantableFloor(row) : child.getTarget(row);
             if (goal > allowances[index] && child.getLink().isFresh()) {
                 requests[index] = goal;
                 requested = true;
@@ -109,15 +93,11 @@ final class Escrow {
 
     /** Grants {@code wattsByChild} whatever the targets. The total must be free within the safe limit. */
     void grantWatts(int row, Map<Child, Long> wattsByChild) {
-        grantWatts(row, wattsByChild, boundary.getSafeLimit(row));
-    }
 
-    /** @param maxTotalWatts the highest sum of the children's allowances that is safe */
-    void grantWatts(int row, Map<Child, Long> wattsByChild, long maxTotalWatts) {
         Arrays.setAll(
                 allowances,
                 index -> children[index].getAllowance(row) + wattsByChild.getOrDefault(children[index], 0L));
-        commitGrants(row, maxTotalWatts);
+        commitGrants(row, boundary.getSafeLimit(row));
     }
 
     private void commitGrants(int row, long safeLimit) {
@@ -131,11 +111,7 @@ final class Escrow {
             }
             totalWatts += children[index].getAllowance(row);
         }
-        Capacity capacity = boundary.getCapacity();
-        if (granted && totalWatts > Math.max(0, capacity.getWatts(row)) && !capacity.isRetaining()) {
-            // A loan for a descendant's relief is an excess, although the capacity has not fallen since it last fitted.
-            capacity.requestCheck();
-        }
+
         if (granted && totalWatts > safeLimit) {
             throw new IllegalStateException("grants in row " + row + " total " + totalWatts
                     + " W, above the safe limit of " + safeLimit + " W");

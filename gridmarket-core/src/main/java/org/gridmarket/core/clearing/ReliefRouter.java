@@ -71,6 +71,11 @@ final class ReliefRouter implements ReliefExecutor {
                 && boundary.allowsRelief(row, clearing);
     }
 
+    /** Returns whether sellers may still pledge in the congested {@code row}. */
+    boolean hasOpenRound(int row) {
+        return isLocked(row) && lockedRowIds.contains(horizon.toRowId(row));
+    }
+
     boolean blocksGrants(int row) {
         return isLocked(row) && (!isOverdue() || hasUnforwardedTrade());
     }
@@ -220,6 +225,10 @@ final class ReliefRouter implements ReliefExecutor {
             if (!lockedRowIds.contains(lot.rowId())) {
                 lockedRowIds.add(lot.rowId());
             }
+            int row = horizon.findTradingRow(lot.rowId());
+            if (row >= 0 && request.step().isSellerStep()) {
+                clearing.getPledges().selectRow(row);
+            }
         }
         recalling = request.step() == ReliefStep.LOCK_ASK;
         if (recalling || request.step() == ReliefStep.RECALL) {
@@ -298,6 +307,9 @@ final class ReliefRouter implements ReliefExecutor {
 
     /** Returns the part of {@code lot} that this market can carry in the step of {@code request}. */
     private long computeMaxWatts(ReliefCall request, ReliefLot lot, int row) {
+        if (request.step().isSellerStep() && !clearing.getPledges().canNet(row)) {
+            return 0;
+        }
         int oppositeRow = Horizon.toOppositeRow(row);
         // In its own round, the market's sellers and buyers make room for each other.
         boolean ownRound = request.depth() == boundary.getDepth();
@@ -312,7 +324,7 @@ final class ReliefRouter implements ReliefExecutor {
                         yield ownRound
                                 ? lot.watts()
                                 : (long) boundary.getCapacity().getWatts(oppositeRow)
-                                        - clearing.getPosition(oppositeRow);
+                                        - sums.get(oppositeRow, Summary.FLOOR);
                     }
                     case BID, LOCK_BID -> ownRound ? lot.watts() : getGrantableWatts(request, row);
                     case LOCK_ASK -> getGrantableWatts(request, oppositeRow);

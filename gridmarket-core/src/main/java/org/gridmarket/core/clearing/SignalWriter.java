@@ -1,8 +1,8 @@
 package org.gridmarket.core.clearing;
 
+import java.util.Arrays;
 import org.gridmarket.core.allowance.Boundary;
 import org.gridmarket.core.allowance.Curve;
-import org.gridmarket.core.allowance.RecoveryPhase;
 import org.gridmarket.core.allowance.Signal;
 import org.gridmarket.core.allowance.Summary;
 import org.gridmarket.core.config.Parameter;
@@ -14,8 +14,8 @@ import org.gridmarket.core.time.Horizon;
 /** Turns a parent's summed curves into its children's targets, terms and grants. It holds scratch space only. */
 final class SignalWriter {
     private final TargetPlanner planner;
+    private final CurtailmentPlanner curtailmentPlanner;
     private final Escrow escrow;
-    private final DeadlockDetector deadlocks;
 
     private final Boundary boundary;
     private final Horizon horizon;
@@ -24,21 +24,16 @@ final class SignalWriter {
     private final CurveSums sums;
     private final Curve scratchCurve = new Curve();
 
-    SignalWriter(
-            Boundary boundary,
-            QuoteHistory quotes,
-            Child[] children,
-            CurveSums sums,
-            Escrow escrow,
-            DeadlockDetector deadlocks) {
+    SignalWriter(Boundary boundary, QuoteHistory quotes, Child[] children, CurveSums sums, Escrow escrow) {
         this.boundary = boundary;
         this.quotes = quotes;
         this.children = children;
         this.sums = sums;
         this.escrow = escrow;
-        this.deadlocks = deadlocks;
+
         horizon = boundary.getHorizon();
         planner = new TargetPlanner(children);
+        curtailmentPlanner = new CurtailmentPlanner(children);
     }
 
     /** Returns whether the summed curve calls for another rent, holdback or curtailment than the children have. */
@@ -56,9 +51,8 @@ final class SignalWriter {
      * Sets the children's targets and terms.
      *
      * @param hasReleases whether allowance has returned since the last grants
-     * @param deadlockTimedOut whether the {@link DeadlockTimer} has expired
      */
-    void clearRow(int row, boolean hasReleases, boolean deadlockTimedOut) {
+    void clearRow(int row, boolean hasReleases) {
         if (!boundary.isOpen(row)) {
             return;
         }
@@ -67,9 +61,8 @@ final class SignalWriter {
         quotes.setRent(row, RentCurve.computeRent(boundary, row, findRentLevel(row, sum)));
         int terms = computeTerms(row, sum);
         long curtailmentLimit = escrow.getCurtailmentLimit(row);
-        boolean curtailing = (sum.get(Summary.FLOOR) > curtailmentLimit
-                        && (hasCurtailmentCause(row, curtailmentLimit) || isAwaitedByOverload(row)))
-                || isCurtailmentUnfinished(row, curtailmentLimit);
+        boolean curtailing =
+                sum.get(Summary.FLOOR) > curtailmentLimit || isCurtailmentUnfinished(row, curtailmentLimit);
         if (!curtailing && hasReleases && sum.get(Summary.RENT_POINTS) <= boundary.getBudget(row)) {
             // Releases go to the targets that recalled them. Shared with each new request, they would complete none.
             grantRow(row);
@@ -77,12 +70,12 @@ final class SignalWriter {
 
         // Unsold allowance goes to a waiting curtailment now. Counting on a later grant would let a sibling sell it
         // first.
-        long budget = deadlocks.hasWaitingCurtailment(row)
+        long budget = Arrays.stream(children).anyMatch(child -> child.hasWaitingCurtailment(row))
                 ? Math.min(boundary.getBudget(row), boundary.getAllowance(row))
                 : boundary.getBudget(row);
         boolean ranked = horizon.isRanked(Horizon.toSlot(row));
         long[] targets = curtailing
-                ? planner.planCurtailment(row, sum, curtailmentLimit, deadlockTimedOut)
+                ? curtailmentPlanner.planTargets(row, curtailmentLimit)
                 : planner.planTargets(row, sum, budget, ranked);
         if (!curtailing && !ranked) {
             planner.applyDeadband(row, sum, budget, horizon.getRules().get(Parameter.DEADBAND_PERMILLE));
@@ -103,32 +96,6 @@ final class SignalWriter {
                 : Signal.MANDATORY;
     }
 
-    /**
-     * Without an excess, a raised floor only answers an earlier request, and the two would alternate forever. This market's
-     * own excess in the opposite row is no cause: the headroom for that cut is free or held by part-slot fills.
-     */
-    private boolean hasCurtailmentCause(int row, long limit) {
-        int terms = boundary.getLink().getIncoming(row, Signal.TERMS)
-                | boundary.getLink().getIncoming(Horizon.toOppositeRow(row), Signal.TERMS);
-        return (terms & (Signal.MANDATORY | Signal.CURTAIL_ALL)) != 0
-                || boundary.getRecoveryPhase() != RecoveryPhase.NONE
-                || hasExcessBelow()
-                || escrow.sumAllowances(row) > limit;
-    }
-
-    /**
-     * Returns whether a cut for a negative capacity in the opposite row waits for headroom in {@code row}. An order lasts as long as
-     * that cut. Otherwise it could be lifted each time just before the child gets the grant that it needs.
-     */
-    private boolean isAwaitedByOverload(int row) {
-        int oppositeRow = Horizon.toOppositeRow(row);
-        long oppositeLimit = escrow.getCurtailmentLimit(oppositeRow);
-        return mustCurtailAll(oppositeRow)
-                || (oppositeLimit < 0
-                        && hasMandatoryTargets(row)
-                        && isCurtailmentUnfinished(oppositeRow, oppositeLimit));
-    }
-
     /** Floors lag, so only releases show that a cut is done. A target lifted sooner can start an endless cycle of refills. */
     private boolean isCurtailmentUnfinished(int row, long limit) {
         return hasMandatoryTargets(row) && escrow.sumAllowances(row) > limit;
@@ -145,7 +112,7 @@ final class SignalWriter {
 
     void grantRow(int row) {
         if (boundary.isOpen(row)) {
-            escrow.grant(row, deadlocks.isSubtreeDeadlocked(row));
+            escrow.grant(row);
         }
     }
 
@@ -178,7 +145,7 @@ final class SignalWriter {
         if (escrow.isOverloaded(row)) {
             terms |= mustCurtailAll(row) ? Signal.OVERLOADED | Signal.CURTAIL_ALL : Signal.OVERLOADED;
         }
-        return boundary.isAncestorDeadlocked(row) || deadlocks.isDeadlocked(row) ? terms | Signal.DEADLOCKED : terms;
+        return terms;
     }
 
     /** Returns whether the congested {@code row} fits this market's own limit without the demand in {@code column}. */
@@ -187,36 +154,18 @@ final class SignalWriter {
                 && sum.get(Summary.BAND_POINTS) - sum.get(column) <= boundary.getOwnLimit(row);
     }
 
-    /** Returns whether {@code row} may have fills, and no mandatory targets can make the flow fit a negative capacity. */
+    /** Returns whether the overloaded {@code row} may have fills, and no mandatory targets can make the flow fit a negative capacity. */
     private boolean mustCurtailAll(int row) {
         long capacityWatts = boundary.getCapacity().getWatts(row);
-        if (capacityWatts >= 0 || boundary.getCurtailmentLimit(row) > capacityWatts || boundary.mustCurtailAll(row)) {
-            return boundary.mustCurtailAll(row);
-        }
-        if (!escrow.isOverloaded(row) || escrow.isDrained(row)) {
-            return false;
-        }
-        int oppositeRow = Horizon.toOppositeRow(row);
-        long oppositeLimit = boundary.getCurtailmentLimit(oppositeRow);
-        // If the opposite row carries exactly the relief, no turn is possible until this row is drained.
-        boolean canCarryRelief =
-                oppositeLimit > -capacityWatts || (oppositeLimit == -capacityWatts && !deadlocks.isDeadlocked(row));
-        return !canCarryRelief
-                || (planner.sumLowestFloors(row) > capacityWatts && hasCurtailmentCause(row, capacityWatts));
+        return boundary.mustCurtailAll(row)
+                || (capacityWatts < 0
+                        && escrow.getCurtailmentLimit(row) <= capacityWatts
+                        && curtailmentPlanner.sumLowestFloors(row) > capacityWatts);
     }
 
     /** Feeders hold back part of their own allowances, but rebalancing would hand that part to siblings to sell. */
     private boolean isHeldBack(Curve sum, long ownLimit, int slot, int level) {
         long openWatts = Holdback.computeOpenWatts(horizon, ownLimit, slot, level);
         return openWatts < ownLimit && sum.get(Summary.POSITION) >= openWatts;
-    }
-
-    boolean hasExcessBelow() {
-        for (Child child : children) {
-            if (child.getLink().getIncomingHeader(Summary.Header.HAS_EXCESS) != 0) {
-                return true;
-            }
-        }
-        return false;
     }
 }

@@ -1,7 +1,6 @@
 package org.gridmarket.core.clearing;
 
 import org.gridmarket.core.allowance.Boundary;
-import org.gridmarket.core.allowance.Capacity;
 import org.gridmarket.core.allowance.Curve;
 import org.gridmarket.core.allowance.Summary;
 import org.gridmarket.core.time.Horizon;
@@ -16,24 +15,23 @@ final class SummaryWriter {
     private final Child[] children;
     private final CurveSums sums;
     private final Escrow escrow;
-    private final DeadlockDetector deadlocks;
 
-    SummaryWriter(Boundary boundary, Child[] children, CurveSums sums, Escrow escrow, DeadlockDetector deadlocks) {
+    SummaryWriter(Boundary boundary, Child[] children, CurveSums sums, Escrow escrow) {
         this.boundary = boundary;
         this.children = children;
         this.sums = sums;
         this.escrow = escrow;
-        this.deadlocks = deadlocks;
+
         horizon = boundary.getHorizon();
     }
 
     /** Caps {@code sum}, and writes it if {@code exact} or past the deadband. */
     void writeRow(int row, Curve sum, boolean exact) {
-        sum.add(Summary.DEADLOCK_COUNT, deadlocks.isDeadlocked(row) ? 1 : 0);
+
         if (boundary.isAncestorOverloaded(row)) {
             boundary.reportDrained(row, escrow.isDrained(row));
         }
-        sum.add(Summary.REQUIRED_RELIEF, escrow.computeRequiredRelief(row) - sum.get(Summary.REQUIRED_RELIEF));
+
         capFloor(row, sum);
         if (boundary.isTargetMandatory(row)) {
             excludeCutOffChildren(row, sum);
@@ -47,8 +45,6 @@ final class SummaryWriter {
         if (exact
                 || horizon.isRanked(Horizon.toSlot(row))
                 || sums.hasPendingRelease(row)
-                || sum.get(Summary.DEADLOCK_COUNT) != boundary.getLink().getOutgoing(row, Summary.DEADLOCK_COUNT)
-                || sum.get(Summary.REQUIRED_RELIEF) != boundary.getLink().getOutgoing(row, Summary.REQUIRED_RELIEF)
                 || sum.passesDeadband(boundary, row)) {
             if (boundary.isRoot() && children.length > MAX_BANDED_ROOT_CHILD_COUNT) {
                 sum.getQueue().add(0, sum.get(Summary.BAND_POINTS) - sum.get(Summary.FLOOR));
@@ -61,7 +57,7 @@ final class SummaryWriter {
 
     /** Releases the recalled allowance that no child holds. {@code sum} must be capped. */
     void releaseRecalled(int row, Curve sum) {
-        if (boundary.getAllowance(row) > boundary.getRecallLimit(row)) {
+        if (boundary.getAllowance(row) > boundary.getTarget(row)) {
             boundary.releaseUnused(row, Math.max(escrow.sumAllowances(row), sum.get(Summary.FLOOR)));
         }
     }
@@ -69,13 +65,7 @@ final class SummaryWriter {
     /** Allowance above this market's capacity can unblock no curtailment below it, and an ancestor may need it back. */
     private void capFloor(int row, Curve sum) {
         long floor = sum.get(Summary.FLOOR);
-        Capacity capacity = boundary.getCapacity();
-        long capacityWatts = Math.max(0, capacity.getWatts(row));
-        if (sum.get(Summary.DEADLOCK_COUNT) > 0) {
-            capacityWatts = Math.max(
-                    capacity.getTurnWatts(row, escrow.isDrained(row)),
-                    capacity.getRetainedWatts(row, escrow.computeRequiredRelief(Horizon.toOppositeRow(row))));
-        }
+        long capacityWatts = Math.max(0, boundary.getCapacity().getWatts(row));
         if (floor > capacityWatts) {
             long committedWatts = Math.max(escrow.sumAllowances(row), sum.get(Summary.POSITION));
             sum.add(Summary.FLOOR, Math.min(0, Math.max(capacityWatts, committedWatts) - floor));
@@ -86,7 +76,7 @@ final class SummaryWriter {
     private void excludeCutOffChildren(int row, Curve sum) {
         for (Child child : children) {
             if (!child.getLink().isFresh()) {
-                long watts = Math.min(0, child.getSummary(row, Summary.POSITION));
+                long watts = Math.min(0, child.getSummary(row, Summary.FLOOR));
                 sum.add(Summary.LOWEST_FLOOR, watts - child.getSummary(row, Summary.LOWEST_FLOOR));
             }
         }

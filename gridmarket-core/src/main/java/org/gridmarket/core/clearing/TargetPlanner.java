@@ -1,12 +1,9 @@
 package org.gridmarket.core.clearing;
 
-import java.util.Arrays;
-import java.util.function.ToLongFunction;
 import org.gridmarket.core.Apportionment;
 import org.gridmarket.core.IntegerMath;
 import org.gridmarket.core.allowance.Curve;
 import org.gridmarket.core.allowance.Summary;
-import org.gridmarket.core.time.Horizon;
 
 /** Divides one row of a parent's budget between its children, from their curves. It holds scratch space only. */
 final class TargetPlanner {
@@ -113,83 +110,5 @@ final class TargetPlanner {
         return from > 0
                 && to > from
                 && to - from <= Math.max(MIN_DEADBAND_WATTS, from * deadbandPermille / IntegerMath.PERMILLE);
-    }
-
-    /**
-     * Returns mandatory targets that cut the children's floors to {@code limit}: bronze first, then silver, then gold. A
-     * deadlocked child can cut nothing until it gets a grant, so its siblings make room for its whole floor.
-     *
-     * @param deadlockTimedOut whether they also make room for the flow that a deadlocked child's negative capacities require
-     */
-    long[] planCurtailment(int row, Curve sum, long limit, boolean deadlockTimedOut) {
-        cutFloors(row, limit, child -> Long.MIN_VALUE);
-        if (sum.get(Summary.DEADLOCK_COUNT) > 0) {
-            long[] rankedTargets = targets.clone();
-            cutFloors(row, limit, child -> computeDeadlockedFloor(child, row, deadlockTimedOut));
-            Arrays.setAll(targets, index -> Math.min(targets[index], rankedTargets[index]));
-        }
-        return targets;
-    }
-
-    /** Returns the flow that remains when mandatory targets have cut all that they can. */
-    long sumLowestFloors(int row) {
-        return Arrays.stream(children)
-                .mapToLong(child -> getLowestFloor(child, row))
-                .sum();
-    }
-
-    private void cutFloors(int row, long limit, ToLongFunction<Child> getMinTarget) {
-        for (int cutLevelCount = 1; cutLevelCount <= Summary.SERVICE_LEVEL_COUNT; cutLevelCount++) {
-            long totalWatts = 0;
-            for (int index = 0; index < children.length; index++) {
-                Child child = children[index];
-                long minTarget = getMinTarget.applyAsLong(child);
-                upperBounds[index] = Math.max(minTarget, computeCurtailedFloor(child, row, cutLevelCount - 1));
-                targets[index] = Math.max(minTarget, computeCurtailedFloor(child, row, cutLevelCount));
-                totalWatts += targets[index];
-            }
-            if (totalWatts <= limit) {
-                break;
-            }
-        }
-        Apportionment.interpolate(targets, upperBounds, limit);
-    }
-
-    /** Returns the flow that {@code child} may have to keep while it is deadlocked, or {@link Long#MIN_VALUE}. */
-    private static long computeDeadlockedFloor(Child child, int row, boolean timedOut) {
-        if (!child.isDeadlocked(row)) {
-            return Long.MIN_VALUE;
-        }
-        long floor = child.getSummary(row, Summary.FLOOR);
-        if (child.hasWaitingCurtailment(row)) {
-            return floor;
-        }
-        long reliefWatts = child.getSummary(Horizon.toOppositeRow(row), Summary.REQUIRED_RELIEF);
-        // The child keeps the allowance for its turns for as long as it needs that relief.
-        long turnWatts = reliefWatts > 0 ? child.getRequiredWatts(row) : 0;
-        return timedOut ? Math.min(floor, getLowestFloor(child, row) + reliefWatts + turnWatts) : Long.MIN_VALUE;
-    }
-
-    /** The relief that waiting curtailments will remove cannot offset a cut, and a cut-off child gets no grant for one. */
-    private static long getLowestFloor(Child child, int row) {
-        long watts = child.getLink().isFresh()
-                ? child.getSummary(row, Summary.LOWEST_FLOOR) + child.getRequiredWatts(row)
-                : 0;
-        return Math.min(child.getSummary(row, Summary.FLOOR), Math.min(0, watts));
-    }
-
-    private static long computeCurtailedFloor(Child child, int row, int cutLevelCount) {
-        long floor = child.getSummary(row, Summary.FLOOR);
-        long watts = cutLevelCount == Summary.SERVICE_LEVEL_COUNT ? getLowestFloor(child, row) : floor;
-        for (int level = Summary.SERVICE_LEVEL_COUNT - cutLevelCount; level < Summary.SERVICE_LEVEL_COUNT; level++) {
-            watts -= child.getSummary(row, Summary.SOLD + level);
-        }
-        // A child that has not yet reported an ordered cut is assumed to make it, or its siblings would be cut twice.
-        if (child.isTargetMandatory(row)) {
-            watts = Math.min(watts, child.getTarget(row));
-        }
-        // So is a cut that waits for headroom in the opposite direction.
-        watts = Math.min(watts, floor - child.getRequiredWatts(Horizon.toOppositeRow(row)));
-        return Math.max(watts, getLowestFloor(child, row));
     }
 }

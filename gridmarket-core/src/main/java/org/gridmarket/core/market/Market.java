@@ -244,12 +244,7 @@ final class Market {
     }
 
     void applyCapacityChange() {
-        boundary.getCapacity().recompute(row -> {
-            allocator.invalidate(row);
-            if (boundary.mustCurtailBelowZero(Horizon.toOppositeRow(row))) {
-                allocator.invalidate(Horizon.toOppositeRow(row));
-            }
-        });
+        boundary.getCapacity().recompute(allocator::invalidate);
     }
 
     /** Returns this market's end of the link to {@code peerId}, which is its parent or a child. */
@@ -344,7 +339,7 @@ final class Market {
                 : link.getIncomingHeader(Signal.Header.RESERVED_FORECAST_VERSION);
         boolean hadExcess = capacity.hasExcess();
         boolean hasExcessBelow = allocator instanceof Clearing clearing && clearing.hasExcessBelow();
-        if (capacity.confirmChanges(this::computeExcessWatts, reservedVersion, hasExcessBelow)) {
+        if (capacity.confirmChanges(this::computeExcessWatts, reservedVersion)) {
             if (allocator instanceof Clearing clearing) {
                 clearing.updateForecasts();
             }
@@ -356,9 +351,8 @@ final class Market {
         link.setOutgoingHeader(
                 Summary.Header.HAS_EXCESS,
                 hasExcessBelow || hasRemainder || capacity.hasExcess() || isRecovering() ? 1 : 0);
-        // No row's input shows when a curtailment is due, or when retained capacity may be lent to one.
-        boolean curtailing = hadExcess || (hasExcessBelow && capacity.isRetaining());
-        for (int row = 0; curtailing && row < horizon.getRowCount(); row++) {
+        // No row's input shows when a curtailment is due.
+        for (int row = 0; hadExcess && row < horizon.getRowCount(); row++) {
             allocator.invalidate(row);
         }
     }
@@ -396,15 +390,6 @@ final class Market {
                 }
             }
             nextHeartbeatMillis = link.getNextSendMillis();
-        }
-    }
-
-    /** Returns the allowance of {@code row} above {@code keptWatts} to the parent, without waiting for a tick. */
-    void returnAllowance(int row, long keptWatts) {
-        if (boundary.getAllowance(row) > keptWatts) {
-            boundary.releaseDownTo(row, keptWatts);
-            allocator.invalidate(row);
-            boundary.getLink().flush(network);
         }
     }
 

@@ -7,7 +7,6 @@ import java.util.stream.Stream;
 import org.gridmarket.core.allowance.Boundary;
 import org.gridmarket.core.allowance.Link;
 import org.gridmarket.core.allowance.RecoveryPhase;
-import org.gridmarket.core.allowance.Signal;
 import org.gridmarket.core.allowance.Summary;
 import org.gridmarket.core.time.Horizon;
 
@@ -88,29 +87,7 @@ final class MarketRecovery {
         return IntStream.range(horizon.getFirstTradingRow(), horizon.getRowCount())
                 .allMatch(row -> market.getAllocator().getExposure(row)
                                 <= market.getBoundary().getAllowance(row)
-                        && (market.computeExcessWatts(row) <= 0 || hasDeadlockedChange(market, row)));
-    }
-
-    /**
-     * Returns whether the curtailments in the slot of {@code row} wait for each other, and {@code row} exceeds only a pending capacity or
-     * allows no sale. Retained capacity and a {@link JointReduction} can end that deadlock, and a recovering market uses neither.
-     */
-    private static boolean hasDeadlockedChange(Market market, int row) {
-        Boundary boundary = market.getBoundary();
-        return (boundary.isAncestorDeadlocked(row) || boundary.getLink().getOutgoing(row, Summary.DEADLOCK_COUNT) > 0)
-                && (market.getAllocator().getExposure(row)
-                                <= boundary.getCapacity().getConfirmedWatts(row)
-                        || hasRestrictedSales(market, row));
-    }
-
-    /** Returns whether every child is told to curtail or to stop its sales in {@code row}, and resuming would not lift that order. */
-    private static boolean hasRestrictedSales(Market market, int row) {
-        return market.getBoundary().getCapacity().isCurtailmentDue()
-                && market.listChildIds().stream()
-                        .map(childId -> Objects.requireNonNull(market.findLink(childId)))
-                        .allMatch(link -> (link.getOutgoing(row, Signal.TERMS)
-                                        & (Signal.MANDATORY | Signal.DEADLOCKED | Signal.OVERLOADED))
-                                != 0);
+                        && market.computeExcessWatts(row) <= 0);
     }
 
     private static List<Link> listLinks(Market market) {

@@ -69,9 +69,7 @@ final class PriceRound {
                 market.allocate();
             }
         }
-        for (int index = markets.getParentCount() - 1; index >= 0; index--) {
-            JointReduction.resolveDeadlocks(parentsFirst[index], markets);
-        }
+
         finishedPhaseCount = 0;
     }
 

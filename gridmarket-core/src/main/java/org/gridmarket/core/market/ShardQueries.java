@@ -59,11 +59,6 @@ public final class ShardQueries {
                 .toList();
     }
 
-    /** Returns the markets on other shards whose releases or curtailments wait for a sibling's, below a parent on this shard. */
-    public List<String> listDeadlockedRemoteIds() {
-        return RemoteDeadlocks.listMarketIds(markets);
-    }
-
     public List<String> listChildIds(String marketId) {
         return markets.get(marketId).listChildIds();
     }

@@ -16,14 +16,13 @@ class ForecastTest {
     }
 
     @Test
-    void pendingPartIsMeasuredFromTheEffectiveForecast() {
-        Forecast forecast = Forecast.createEffective(createRange(2000))
-                .widenTo(createRange(6000))
-                .widenTo(createRange(1500));
+    void pendingForecastsWidenTheEffectiveOne() {
+        Forecast forecast =
+                new Forecast(createRange(2000)).widenTo(createRange(6000)).widenTo(createRange(1500));
 
         assertThat(forecast.getFlowWatts(0, Direction.IMPORT)).isEqualTo(6000);
-        assertThat(forecast.getPendingWatts(0, Direction.IMPORT)).isEqualTo(4000);
-        assertThat(forecast.getPendingWatts(0, Direction.EXPORT)).isEqualTo(500);
+
+        assertThat(forecast.getFlowWatts(0, Direction.EXPORT)).isEqualTo(-1500);
     }
 
     @Test
@@ -60,15 +59,5 @@ class ForecastTest {
                 .toRange(0);
 
         assertThat(range.getFlowWatts(BaseLoad.PERIOD_MILLIS, Direction.IMPORT)).isEqualTo(6000);
-    }
-
-    @Test
-    void reservationInFlightLeavesNothingPending() {
-        Forecast forecast = Forecast.createFirst(createRange(3000)).withUsedVersion(4);
-
-        assertThat(forecast.applyReservation(4).getPendingWatts(0, Direction.IMPORT))
-                .isEqualTo(3000);
-        assertThat(forecast.applyReservation(5).getPendingWatts(0, Direction.IMPORT))
-                .isZero();
     }
 }

@@ -6,13 +6,10 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.LongSupplier;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.gridmarket.core.Units;
-import org.gridmarket.core.allowance.Capacity;
 import org.gridmarket.core.config.Parameter;
 import org.gridmarket.core.fixture.Invariant;
 import org.gridmarket.core.fixture.NodeModel;
@@ -35,11 +32,8 @@ import org.gridmarket.core.view.Quote;
 /**
  * The liveness invariants. They need a healthy network and equal market clocks.
  *
- * <p>Two markets cannot commit atomically. Flows that net against each other therefore change in turns, and no safe turn
- * is larger than the headroom above them in both directions together. Below {@link #MIN_STEP_WATTS}, the timeout is the
- * time for the largest limit to pass in such steps, provided that turns keep emitting events. With a step of 0 W,
- * any progress would break a limit, so none is due. {@link SafeTurns} gives the step of each due curtailment, and it applies
- * only to what waits for that curtailment.
+ * <p>Every curtailment must finish. A parent nets in one direction of a slot only, so in the other one its children's opposite
+ * flows free no headroom.
  */
 final class ProgressChecker {
     private static final int TIMEOUT_SECONDS = 60;
@@ -54,14 +48,6 @@ final class ProgressChecker {
 
     private static final long MIN_WINDOW_MILLIS = 38_000;
 
-    private static final long MIN_STEP_WATTS = SafeTurns.MAX_TURN_WATTS;
-
-    /** The time for both sides to rebuild a curve, release a step and use a grant. */
-    private static final long TURN_SECONDS = 2;
-
-    /** The time for the last turn to take effect in the whole tree. */
-    private static final long SETTLING_SECONDS = 10;
-
     private static final long MIN_DEADBAND_WATTS = 200;
 
     private final TestGrid grid;
@@ -70,16 +56,7 @@ final class ProgressChecker {
     /** The end of an overload takes a few ticks to reach the feeders. */
     private Map<String, MarketDetail> marketsOneSecondAgo = Map.of();
 
-    private record Violation(Invariant invariant, long stepWatts, Supplier<String> message) {
-        long computeTimeoutSeconds() {
-            return stepWatts == 0 || stepWatts >= MIN_STEP_WATTS
-                    ? TIMEOUT_SECONDS
-                    : TURN_SECONDS * RandomWorkload.MAX_LIMIT_WATTS / stepWatts;
-        }
-    }
-
-    /** A market's excess, or a feeder's fill below its minimum power. */
-    private record DueCurtailment(String marketId, int slot, Direction direction) {}
+    private record Violation(Invariant invariant, Supplier<String> message) {}
 
     ProgressChecker(TestGrid grid) {
         this.grid = grid;
@@ -87,7 +64,7 @@ final class ProgressChecker {
 
     /** Ticks until all liveness invariants have held for {@link #STABLE_SECONDS}, or throws when the timeout has passed. */
     void awaitProgress() {
-        long timeoutSeconds = TIMEOUT_SECONDS;
+
         long lastUnstableSecond = 0;
         for (long seconds = 1; seconds <= lastUnstableSecond + STABLE_SECONDS; seconds++) {
             marketsOneSecondAgo = grid.getMarkets();
@@ -96,20 +73,11 @@ final class ProgressChecker {
             checkChanges();
             checkCoveredOverloads();
             checkOrders();
-            events.forEach(event -> expectProgress(
-                    Invariant.CURTAILMENTS_END,
-                    event.type() != EventType.CURTAILED,
-                    () -> MIN_STEP_WATTS,
-                    event::toString));
-            if (!events.isEmpty()) {
-                for (Violation violation : violations) {
-                    timeoutSeconds = Math.max(
-                            timeoutSeconds, Math.min(seconds + SETTLING_SECONDS, violation.computeTimeoutSeconds()));
-                }
-            }
-            if (seconds >= timeoutSeconds) {
-                violations.forEach(
-                        violation -> violation.invariant().check(violation.stepWatts() == 0, violation.message()));
+            events.forEach(event ->
+                    expectProgress(Invariant.CURTAILMENTS_END, event.type() != EventType.CURTAILED, event::toString));
+
+            if (seconds >= TIMEOUT_SECONDS) {
+                violations.forEach(violation -> violation.invariant().check(false, violation.message()));
             } else if (!violations.isEmpty()) {
                 lastUnstableSecond = seconds;
             }
@@ -147,10 +115,9 @@ final class ProgressChecker {
         });
     }
 
-    private void expectProgress(
-            Invariant invariant, boolean condition, LongSupplier stepWatts, Supplier<String> message) {
+    private void expectProgress(Invariant invariant, boolean condition, Supplier<String> message) {
         if (!condition) {
-            violations.add(new Violation(invariant, stepWatts.getAsLong(), message));
+            violations.add(new Violation(invariant, message));
         }
     }
 
@@ -161,41 +128,10 @@ final class ProgressChecker {
             expectProgress(
                     Invariant.CHANGES_BECOME_EFFECTIVE,
                     status.unreachableChildIds().isEmpty(),
-                    () -> MIN_STEP_WATTS,
                     message);
             expectProgress(
-                    Invariant.CHANGES_BECOME_EFFECTIVE,
-                    !status.isPending() && status.excessWatts() == 0,
-                    () -> computeMinStepWatts(curtailment -> delaysChange(curtailment, marketId)),
-                    message);
-            if (status.excessWatts() != 0) {
-                streamExcesses(marketId)
-                        .forEach(excess -> violations.add(
-                                new Violation(Invariant.CHANGES_BECOME_EFFECTIVE, computeStepWatts(excess), message)));
-            }
+                    Invariant.CHANGES_BECOME_EFFECTIVE, !status.isPending() && status.excessWatts() == 0, message);
         }
-    }
-
-    /** A forecast needs the confirmation of every ancestor too. */
-    private boolean delaysChange(DueCurtailment curtailment, String marketId) {
-        NodeModel node = grid.getNode(marketId);
-        return (node.hasPendingForecast() ? node.listPath() : List.of(node))
-                .stream()
-                        .filter(grid.getNode(curtailment.marketId()).listPath()::contains)
-                        .anyMatch(confirming ->
-                                confirming.getId().equals(curtailment.marketId()) || mayLend(confirming.getId()));
-    }
-
-    /** A market with too little capacity for a turn confirms no change while a curtailment below it may need the old capacity. */
-    private boolean mayLend(String marketId) {
-        return grid.getMarket(marketId).slots().stream()
-                .anyMatch(slot -> Direction.BOTH.stream()
-                        .anyMatch(direction -> slot.getFlow(direction).capacityWatts()
-                                        + Math.min(
-                                                0,
-                                                slot.getFlow(direction.getOpposite())
-                                                        .capacityWatts())
-                                < Capacity.CURTAILMENT_STEP_WATTS));
     }
 
     /** A market stops all fills in a direction until its children's allowances, and not only their flow, fit a negative capacity. */
@@ -212,59 +148,11 @@ final class ProgressChecker {
                             flow.capacityWatts() >= Math.min(0, flow.exposureWatts())
                                     || sumPositionWatts(marketId, slot, direction) > flow.capacityWatts()
                                     || hasExcessInSubtree(RandomWorkload.ROOT_ID, slot),
-                            () -> MIN_STEP_WATTS,
                             () -> "relief covers the " + direction + " overload that '" + marketId + "' signals in "
                                     + detail);
                 }
             }
         });
-    }
-
-    /** The checker cannot tell whether an ancestor has confirmed a pending forecast. A step of 0 W needs both cases to allow none. */
-    private long computeStepWatts(DueCurtailment curtailment) {
-        long startMillis = getSlot(curtailment.marketId(), curtailment.slot()).startMillis();
-        NodeModel node = grid.getNode(curtailment.marketId());
-        long watts = new SafeTurns(grid, startMillis, true).computeTurnWatts(node, curtailment.direction());
-        return watts > 0
-                ? watts
-                : new SafeTurns(grid, startMillis, false).computeTurnWatts(node, curtailment.direction());
-    }
-
-    private long computeMinStepWatts(Predicate<DueCurtailment> filter) {
-        return Stream.concat(grid.listMarketIds().stream().flatMap(this::streamExcesses), listRemainders().stream())
-                .filter(filter)
-                .mapToLong(this::computeStepWatts)
-                .reduce(MIN_STEP_WATTS, Math::min);
-    }
-
-    private Stream<DueCurtailment> streamExcesses(String marketId) {
-        return IntStream.range(
-                        toSlot(grid.getMarketMillis() + 999),
-                        grid.getMarket(marketId).slots().size())
-                .boxed()
-                .flatMap(slot -> Direction.BOTH.stream()
-                        .filter(direction -> hasExcess(marketId, slot, direction))
-                        .map(direction -> new DueCurtailment(marketId, slot, direction)));
-    }
-
-    private List<DueCurtailment> listRemainders() {
-        List<DueCurtailment> remainders = new ArrayList<>();
-        for (String deviceId : grid.listDeviceIds()) {
-            DeviceDetail device = grid.getDevice(deviceId);
-            for (DeviceDetail.Order order : device.orders()) {
-                order.schedule().stream()
-                        .filter(fill -> isRemainder(device.device(), order, fill))
-                        .forEach(fill -> remainders.add(toCurtailment(device.device(), order, fill)));
-            }
-        }
-        return remainders;
-    }
-
-    private DueCurtailment toCurtailment(Device device, DeviceDetail.Order order, DeviceDetail.Fill fill) {
-        return new DueCurtailment(
-                device.feederId(),
-                toSlot(fill.startMillis()),
-                order.terms().side().getDirection());
     }
 
     private long getSoldWatts(String marketId, int slot, Direction direction) {
@@ -281,20 +169,6 @@ final class ProgressChecker {
         long positionWatts = sumPositionWatts(marketId, slot, direction);
         return positionWatts > getSlot(marketId, slot).getFlow(direction).capacityWatts()
                 && (positionWatts > 0 || getSoldWatts(marketId, slot, direction) > 0);
-    }
-
-    /**
-     * Returns the smallest turn of trades that idles usable headroom. Trades also wait for the slot's curtailments, which
-     * reserve headroom.
-     */
-    private long computeTradeStepWatts(int slot) {
-        return grid.listMarketIds().stream()
-                .filter(id -> grid.getMarket(id).childIds().size() > 1)
-                .mapToLong(id -> Direction.BOTH.stream()
-                        .mapToLong(direction -> Math.max(0, computePathHeadroomWatts(id, slot, direction)))
-                        .sum())
-                .filter(watts -> watts >= MIN_USABLE_WATTS)
-                .reduce(computeMinStepWatts(curtailment -> curtailment.slot() == slot), Math::min);
     }
 
     private void checkOrders() {
@@ -318,7 +192,6 @@ final class ProgressChecker {
             expectProgress(
                     Invariant.CURTAILMENTS_END,
                     !isRemainder(device, order, fill),
-                    () -> computeStepWatts(toCurtailment(device, order, fill)),
                     () -> "'" + device.id() + "' keeps " + fill + ", below the minimum power of " + order);
         }
     }
@@ -356,7 +229,6 @@ final class ProgressChecker {
                                     < MIN_USABLE_WATTS
                                             + getMinWatts(device, order.terms())
                                             + sumDeadbandWatts(slot, direction),
-                    () -> computeTradeStepWatts(slot),
                     () -> "'" + device.id() + "' keeps " + fill + " with " + headroomWatts + " W of headroom");
         }
     }
@@ -368,7 +240,6 @@ final class ProgressChecker {
                 Invariant.NO_IDLE_HEADROOM,
                 headroomWatts < MIN_USABLE_WATTS + getMinWatts(device.device(), order.terms())
                         || mayWait(device, order, slot),
-                () -> computeTradeStepWatts(slot),
                 () -> headroomWatts + " W idle in slot " + slot + " while '"
                         + device.device().id() + "' waits with " + order);
     }
@@ -526,9 +397,31 @@ final class ProgressChecker {
             MarketDetail.Flow flow = getSlot(node.getId(), slot).getFlow(direction);
             long capacityWatts =
                     node.getId().equals(RandomWorkload.ROOT_ID) ? flow.targetWatts() : flow.capacityWatts();
-            headroomWatts = Math.min(headroomWatts, capacityWatts - sumPositionWatts(node.getId(), slot, direction));
+            headroomWatts =
+                    Math.min(headroomWatts, capacityWatts - sumFloorWatts(node.getId(), feederId, slot, direction));
         }
         return headroomWatts;
+    }
+
+    /**
+     * Returns the headroom that the subtree takes from a trade at {@code feederId}. Below a parent that holds a pledge in the opposite
+     * direction, only the child with that feeder may count opposite flow.
+     */
+    private long sumFloorWatts(String marketId, String feederId, int slot, Direction direction) {
+        List<String> childIds = grid.getMarket(marketId).childIds();
+        if (childIds.isEmpty()) {
+            return getSlot(marketId, slot).getFlow(direction).positionWatts();
+        }
+        boolean gross = childIds.stream()
+                .anyMatch(
+                        id -> getSlot(id, slot).getFlow(direction.getOpposite()).allowanceWatts() < 0);
+        long watts = 0;
+        for (String childId : childIds) {
+            long childWatts = sumFloorWatts(childId, feederId, slot, direction);
+            boolean hasFeeder = grid.getNode(feederId).listPath().contains(grid.getNode(childId));
+            watts += gross && !hasFeeder ? Math.max(0, childWatts) : childWatts;
+        }
+        return watts;
     }
 
     /** Sums the feeders' own figures, because a parent knows only what they last reported. */

@@ -1,0 +1,70 @@
+package org.gridmarket.core.clearing;
+
+import java.util.Arrays;
+import org.gridmarket.core.Apportionment;
+import org.gridmarket.core.allowance.Summary;
+import org.gridmarket.core.time.Horizon;
+
+/**
+ * Divides an excess in one row between a parent's children. It holds scratch space only.
+ *
+ * <p>A child's curtailment can request headroom in the opposite row. The return of a {@linkplain Pledges pledge} is owed, and siblings
+ * are cut for it. A request above zero gets unsold headroom only, because the child can cut its own fills instead. Waits
+ * therefore form no cycle.
+ */
+final class CurtailmentPlanner {
+    private final Child[] children;
+    private final long[] targets;
+    private final long[] upperBounds;
+
+    CurtailmentPlanner(Child[] children) {
+        this.children = children;
+        targets = new long[children.length];
+        upperBounds = new long[children.length];
+    }
+
+    /** Returns mandatory targets that cut the floors to {@code limit}: first requests above zero, then bronze, silver and gold. */
+    long[] planTargets(int row, long limit) {
+        Arrays.setAll(targets, index -> computeCurtailedFloor(children[index], row, 0, Long.MAX_VALUE));
+        int cutLevelCount = 0;
+        do {
+            for (int index = 0; index < children.length; index++) {
+                Child child = children[index];
+                upperBounds[index] = targets[index];
+                targets[index] = computeCurtailedFloor(child, row, cutLevelCount, Math.max(0, child.getAllowance(row)));
+            }
+        } while (Arrays.stream(targets).sum() > limit && ++cutLevelCount <= Summary.SERVICE_LEVEL_COUNT);
+        Apportionment.interpolate(targets, upperBounds, limit);
+        return targets;
+    }
+
+    /** Returns the flow that remains when mandatory targets have cut all that they can. */
+    long sumLowestFloors(int row) {
+        return Arrays.stream(children)
+                .mapToLong(child -> getLowestFloor(child, row))
+                .sum();
+    }
+
+    /** The relief that waiting curtailments will remove cannot offset a cut, and a cut-off child makes none below zero. */
+    private static long getLowestFloor(Child child, int row) {
+        long watts = child.getLink().isFresh()
+                ? child.getSummary(row, Summary.LOWEST_FLOOR) + child.getSummary(row, Summary.REQUIRED)
+                : 0;
+        return Math.min(child.getSummary(row, Summary.FLOOR), Math.min(0, watts));
+    }
+
+    private static long computeCurtailedFloor(Child child, int row, int cutLevelCount, long maxWatts) {
+        long floor = child.getSummary(row, Summary.FLOOR);
+        long watts = cutLevelCount == Summary.SERVICE_LEVEL_COUNT ? Long.MIN_VALUE / 2 : floor;
+        for (int level = Summary.SERVICE_LEVEL_COUNT - cutLevelCount; level < Summary.SERVICE_LEVEL_COUNT; level++) {
+            watts -= child.getSummary(row, Summary.SOLD + level);
+        }
+        // A child that has not yet reported an ordered cut is assumed to make it, or its siblings would be cut twice.
+        if (child.isTargetMandatory(row)) {
+            watts = Math.min(watts, child.getTarget(row));
+        }
+        // So is a cut that waits for headroom in the opposite direction.
+        watts = Math.min(watts, floor - child.getSummary(Horizon.toOppositeRow(row), Summary.REQUIRED));
+        return Math.max(Math.min(watts, maxWatts), getLowestFloor(child, row));
+    }
+}

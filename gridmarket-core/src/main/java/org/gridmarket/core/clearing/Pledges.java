@@ -1,0 +1,67 @@
+package org.gridmarket.core.clearing;
+
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.function.IntConsumer;
+import org.gridmarket.core.allowance.Signal;
+import org.gridmarket.core.time.Horizon;
+
+/**
+ * Keeps a parent's pledges in one row of each slot. A <i>pledge</i> is a child's negative allowance: it guarantees opposite
+ * flow, on which siblings may rely.
+ *
+ * <p>The opposite row is then <i>gross</i>: every child holds at least 0 in it. So every fill that relies on a pledge can be
+ * removed without a grant, after which the pledge can be returned. No two markets ever need to commit together.
+ */
+final class Pledges {
+    private final Child[] children;
+    private final CurveSums sums;
+    private final BitSet grossRows;
+    private final IntConsumer onRowChanged;
+
+    /** @param grossRows the parent's state, by which each {@link Child} reads its summary */
+    Pledges(Child[] children, CurveSums sums, BitSet grossRows, IntConsumer onRowChanged) {
+        this.children = children;
+        this.sums = sums;
+        this.grossRows = grossRows;
+        this.onRowChanged = onRowChanged;
+    }
+
+    boolean canNet(int row) {
+        return !grossRows.get(row);
+    }
+
+    /** Makes {@code row} the slot's netting row, unless the opposite one is. */
+    void selectRow(int row) {
+        if (canNet(row)) {
+            setGross(Horizon.toOppositeRow(row), true);
+        }
+    }
+
+    /** Must follow each release by {@code child}. A pledge in a gross row is returned before anything can rely on it. */
+    void receiveRelease(Child child, int row) {
+        long pledgedWatts = -child.getAllowance(row);
+        if (pledgedWatts > 0 && canNet(row)) {
+            selectRow(row);
+        } else if (pledgedWatts > 0) {
+            child.getLink().addOutgoingLong(row, Signal.GRANTED, pledgedWatts);
+            onRowChanged.accept(row);
+        }
+    }
+
+    /** Lets the opposite row net again if {@code row} has no pledge left. */
+    void deselectIfUnused(int row) {
+        int oppositeRow = Horizon.toOppositeRow(row);
+        if (!canNet(oppositeRow) && Arrays.stream(children).allMatch(child -> child.getAllowance(row) >= 0)) {
+            setGross(oppositeRow, false);
+        }
+    }
+
+    private void setGross(int row, boolean gross) {
+        if (grossRows.get(row) != gross) {
+            grossRows.set(row, gross);
+            sums.rebuildRow(children, row);
+            onRowChanged.accept(row);
+        }
+    }
+}

@@ -1,0 +1,45 @@
+package org.gridmarket.core.migration;
+
+import java.util.TreeMap;
+import org.gridmarket.core.allowance.LoadRange;
+import org.gridmarket.core.state.Codec;
+import org.gridmarket.core.state.Table;
+import org.gridmarket.core.time.Horizon;
+
+/** Skips the state with which format versions up to 3 curtailed netted flows in turns. */
+public final class DiscardedTurns {
+    private DiscardedTurns() {}
+
+    public static void skipDeadlockTimers(Codec codec) {
+        if (codec.getVersion() == 3) {
+            codec.transferMap(new TreeMap<Long, Long>(), 0L, millis -> codec.transfer((long) millis));
+        }
+    }
+
+    public static void skipRecentCurtailments(Codec codec) {
+        if (codec.getVersion() == 3) {
+            codec.transfer(new long[0]);
+        }
+    }
+
+    public static void skipConfirmedLimits(Codec codec, Horizon horizon, Runnable skipSchedule) {
+        if (codec.getVersion() <= 3) {
+            skipSchedule.run();
+            new Table(horizon.getRowCount(), 2).transfer(codec);
+        }
+    }
+
+    /** Skips the pending part of a forecast, and the version at which it was last reserved. */
+    public static void skipPendingForecast(Codec codec) {
+        if (codec.getVersion() <= 3) {
+            LoadRange.EMPTY.transfer(codec);
+            codec.transfer(0L);
+        }
+    }
+
+    public static void skipNumbers(Codec codec, int count) {
+        for (int index = 0; index < count && codec.getVersion() <= 3; index++) {
+            codec.transfer(0L);
+        }
+    }
+}
