@@ -13,8 +13,8 @@ import org.gridmarket.core.state.Codec;
  * @param firstEpochSlot no feeder has discarded the accounts of this slot or of a later one
  * @param accounts ordered by slot and period. Those of a slot sum to all its trades before the current period
  */
-public record PeriodReport(long lastPeriodId, long firstEpochSlot, int feederCount, List<Account> accounts) {
-    static final PeriodReport NONE = new PeriodReport(CurvePeriods.NO_PERIOD, 0, 0, List.of());
+public record PeriodReport(long lastPeriodId, long firstEpochSlot, List<Account> accounts) {
+    static final PeriodReport NONE = new PeriodReport(CurvePeriods.NO_PERIOD, 0, List.of());
 
     private static final Comparator<Account> ORDER =
             Comparator.comparingLong(Account::epochSlot).thenComparingLong(Account::periodId);
@@ -41,15 +41,13 @@ public record PeriodReport(long lastPeriodId, long firstEpochSlot, int feederCou
     public static PeriodReport sumReports(List<PeriodReport> reports) {
         long lastPeriodId = Long.MAX_VALUE;
         long firstEpochSlot = 0;
-        int feederCount = 0;
         List<Account> sums = new ArrayList<>();
         for (PeriodReport report : reports) {
             lastPeriodId = Math.min(lastPeriodId, report.lastPeriodId);
             firstEpochSlot = Math.max(firstEpochSlot, report.firstEpochSlot);
-            feederCount += report.feederCount;
             addAccounts(sums, report.accounts);
         }
-        return new PeriodReport(lastPeriodId, firstEpochSlot, feederCount, List.copyOf(sums));
+        return new PeriodReport(lastPeriodId, firstEpochSlot, List.copyOf(sums));
     }
 
     /** Adds each of {@code accounts} to the element of {@code sums} with its slot and period. Both lists must be ordered. */
@@ -74,11 +72,14 @@ public record PeriodReport(long lastPeriodId, long firstEpochSlot, int feederCou
     }
 
     PeriodReport transfer(Codec codec) {
-        PeriodReport result = new PeriodReport(
-                codec.transfer(lastPeriodId),
-                codec.transfer(firstEpochSlot),
-                codec.transfer(feederCount),
-                codec.transferList(accounts, new Account(0, 0, 0, 0), account -> account.transfer(codec)));
-        return codec.isReading() ? result : this;
+        long newLastPeriodId = codec.transfer(lastPeriodId);
+        long newFirstEpochSlot = codec.transfer(firstEpochSlot);
+        if (codec.getVersion() == 3) {
+            // Skips the number of feeders.
+            codec.transfer(0);
+        }
+        List<Account> newAccounts =
+                codec.transferList(accounts, new Account(0, 0, 0, 0), account -> account.transfer(codec));
+        return codec.isReading() ? new PeriodReport(newLastPeriodId, newFirstEpochSlot, newAccounts) : this;
     }
 }

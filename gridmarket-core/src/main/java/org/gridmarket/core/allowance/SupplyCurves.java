@@ -19,8 +19,6 @@ public final class SupplyCurves {
     /** The outer edges of the first and the last tranche. No load reaches it, and a few such values can be summed. */
     public static final long UNBOUNDED_WH = 1L << 60;
 
-    /** A feeder requests a round at half of its distance to an edge, so a shift by this part of the distance passes no load. */
-    private static final int DISTANCE_PER_MINOR_SHIFT = 16;
 
     private final long firstEpochSlot;
 
@@ -124,23 +122,6 @@ public final class SupplyCurves {
                         prices, first, first + edgeCount + 1, other.prices, otherFirst, otherFirst + edgeCount + 1);
     }
 
-    /** Returns whether the slot has the prices of {@code other}, and each edge has moved little for its distance from {@code loadWh}. */
-    public boolean hasSimilarSteps(SupplyCurves other, long epochSlot, long loadWh) {
-        if (hasSameSteps(other, epochSlot)) {
-            return true;
-        }
-        int count = countTranches(epochSlot);
-        boolean similar = count == other.countTranches(epochSlot);
-        for (int index = 0; similar && index < count; index++) {
-            int tranche = getFirstTranche(epochSlot) + index;
-            int otherTranche = other.getFirstTranche(epochSlot) + index;
-            long edgeWh = getUpperEdgeWh(epochSlot, WHOLE_SHARE, tranche);
-            long shiftWh = edgeWh - other.getUpperEdgeWh(epochSlot, WHOLE_SHARE, otherTranche);
-            similar = prices[tranche] == other.prices[otherTranche]
-                    && Math.abs(shiftWh) * DISTANCE_PER_MINOR_SHIFT <= Math.abs(edgeWh - loadWh);
-        }
-        return similar;
-    }
 
     /** Returns curves that have only {@code epochSlot}, which must have supply. */
     public SupplyCurves copySlot(long epochSlot) {

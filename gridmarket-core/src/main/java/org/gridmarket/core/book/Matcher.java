@@ -12,7 +12,6 @@ import org.gridmarket.core.order.Command;
 import org.gridmarket.core.order.OrderTable;
 import org.gridmarket.core.order.Schedule;
 import org.gridmarket.core.order.ServiceLevel;
-import org.gridmarket.core.supply.MarginalCosts;
 import org.gridmarket.core.time.Horizon;
 import org.gridmarket.core.view.Explanation;
 
@@ -20,12 +19,6 @@ import org.gridmarket.core.view.Explanation;
 final class Matcher {
     /** In a shorter interval, a grant of 100 W gives no whole Wh, and would idle while other feeders queue. */
     static final int MIN_REQUEST_SECONDS = 36;
-
-    /** An order pays a supply spread of up to 4p per kWh to fill at its command, and in total between 25p and GBP 1. */
-    private static final long COMMAND_SPREAD_PER_WH = 4000;
-
-    private static final long MIN_COMMAND_SPREAD = 25_000_000;
-    private static final long MAX_COMMAND_SPREAD = 100_000_000;
 
     private static final long NOT_RESERVED = -1;
 
@@ -42,20 +35,12 @@ final class Matcher {
     private final HomeBookings homeBookings;
     private final SlotEvaluator evaluator;
 
-    /** The energy of the order being filled that waits for a balancing round. */
-    private long waitingWh;
 
-    /** The energy of that order that a relief round has locked. */
+    /** The energy of the order being filled that a relief round has locked. */
     private long lockedWh;
 
-    /** The energy of that order in the current slot that waits, or that its limit price has stopped. */
-    private long slotDemandWh;
 
-    /** The supply spread that an order at its command may still pay instead of waiting for depth, or -1. */
-    private long spreadBudget = -1;
 
-    /** The most that this order can lose by comparing its slots on the slice. Above the budget, it waits for depth in all. */
-    private long comparedSpread;
 
     /** The fills that {@link #fillAtQuote} executes, if whole seconds or tranche edges need a plan. */
     private final List<PlannedFill> plannedFills = new ArrayList<>();
@@ -83,19 +68,6 @@ final class Matcher {
         }
     }
 
-    /** Fills the order at its command. If its advance limit allows a whole fill, it pays a small spread rather than wait for depth. */
-    void fillAtCommand(int order) {
-        if (orders.getUnfilledWh(order) > 0) {
-            book.depthWait.resetTimeout(order);
-            long advanceLimitWh = book.policy.computeAdvanceLimitWh(order);
-            spreadBudget = advanceLimitWh >= orders.getEnergyWh(order)
-                    ? IntegerMath.clamp(
-                            COMMAND_SPREAD_PER_WH * orders.getUnfilledWh(order), MIN_COMMAND_SPREAD, MAX_COMMAND_SPREAD)
-                    : -1;
-            fillSegments(order, Command.NO_QUOTE, advanceLimitWh, false);
-            spreadBudget = -1;
-        }
-    }
 
     /** Fills the order at no worse than the prices of {@code quoteVersion}, with the advance limit for which it was checked. */
     void fillAtQuote(int order, long quoteVersion, long advanceLimitWh) {
@@ -143,9 +115,6 @@ final class Matcher {
     }
 
     private void fillSegments(int order, long quoteVersion, long advanceLimitWh, boolean othersWait) {
-        waitingWh = 0;
-        comparedSpread = 0;
-        book.depthWait.releaseHeadroom(order);
         lockedWh = book.reliefReservations.sumLockedWh(order);
         long advanceWh = advanceLimitWh - orders.getFilledWh(order);
         collectSlots(order, quoteVersion, advanceWh <= 0, othersWait);
@@ -168,14 +137,6 @@ final class Matcher {
             } else if (limited && advanceWh <= 0 && needsMore(order)) {
                 slots.retainSlots(other -> !isLimitedByAdvanceShare(order, other));
             }
-        }
-        if (waitingWh > 0) {
-            book.depthWait.limitTimeout(order, waitingWh);
-        }
-        if (waitingWh > 0) {
-            // The awaited slot may be full when the wait ends, so the next pass must consider the order's other slots
-            // too.
-            book.markWindowImproved(order, ScanPriority.NONE);
         }
         if (needsMore(order) && book.lacksFillMemory(order, book.getEndSlot(order) - 1)) {
             // No row changes when memory becomes free.
@@ -209,7 +170,7 @@ final class Matcher {
         }
     }
 
-    /** Returns the energy that is filled, waiting or reserved. An order that names a quote reserves only in its plan. */
+    /** Returns the energy that is filled or reserved. An order that names a quote reserves only in its plan. */
     private long servePolledSlot(int order, long advanceWh) {
         long reservedWh = segments.size() == 0 || evaluator.namesQuote()
                 ? NOT_RESERVED
@@ -229,33 +190,27 @@ final class Matcher {
         }
         // The segments of one slot share its headroom, so only the first is certain.
         long availableWh = computeAvailableWh(0, computeMaxWatts(order, 0), maxWh);
-        if (availableWh <= 0 || book.maker.isFlat(getSegmentRow(order), availableWh)) {
+        int row = getSegmentRow(order);
+        if (availableWh <= 0 || availableWh <= book.energy.findTrancheEndWh(row, 0)) {
             return NOT_RESERVED;
         }
-        if (spreadBudget >= 0 && !slots.wasReturned()) {
-            comparedSpread += Math.max(0, book.maker.computeSpread(getSegmentRow(order), availableWh));
-            spreadBudget = comparedSpread > spreadBudget ? -1 : spreadBudget;
-        }
-        boolean waits = waitsForDepth(order, 0, availableWh);
-        MarginalCosts costs = book.maker.getMarginalCosts(getSegmentRow(order), waits);
-        long energyWh = waits ? limitByCostAfterRound(order, availableWh) : limitByCost(order, availableWh);
+        long energyWh = limitByCost(order, availableWh);
         // Less energy would take the same headroom, so this part counts at its mean cost.
         long minWh = Math.min(energyWh, Math.max(1, computeMinWh(order, 0)));
-        if (!slots.wasReturned() && minWh > 0 && costs.computeSlippage(0, minWh) > 0) {
-            slots.returnPolledSlot(costs.computeSlippage(0, minWh), 0);
+        if (!slots.wasReturned() && minWh > 0 && book.energy.computeSlippage(row, 0, minWh) > 0) {
+            slots.returnPolledSlot(book.energy.computeSlippage(row, 0, minWh), 0);
             return 0;
         }
-        long cheapWh = Math.max(minWh, costs.findTrancheEndWh(slots.getPolledReservedWh()));
+        long cheapWh = Math.max(minWh, book.energy.findTrancheEndWh(row, slots.getPolledReservedWh()));
         if (cheapWh >= energyWh) {
             return NOT_RESERVED;
         }
-        slots.returnPolledSlot(costs.computeSlippage(cheapWh, cheapWh + 1), cheapWh);
+        slots.returnPolledSlot(book.energy.computeSlippage(row, cheapWh, cheapWh + 1), cheapWh);
         return cheapWh;
     }
 
-    /** Fills the collected segments, and returns the energy that was filled or waits for depth. */
+    /** Fills the collected segments, and returns the energy that was filled. */
     private long fillSlot(int order, long advanceWh) {
-        slotDemandWh = 0;
         long energyWh = 0;
         for (int segment = 0;
                 segment < segments.size()
@@ -277,62 +232,30 @@ final class Matcher {
     }
 
     private long computeUnreservedWh(int order) {
-        return orders.getUnfilledWh(order) - waitingWh - lockedWh - slots.getTotalReservedWh();
+        return orders.getUnfilledWh(order) - lockedWh - slots.getTotalReservedWh();
     }
 
     private boolean needsMore(int order) {
-        return orders.getUnfilledWh(order) > waitingWh + lockedWh && !schedule.isFull();
+        return orders.getUnfilledWh(order) > lockedWh && !schedule.isFull();
     }
 
     private boolean isLimitedByAdvanceShare(int order, int slot) {
         return book.offers.isLimitedByAdvanceShare(Horizon.toRow(slot, orders.getDirection(order)));
     }
 
-    /** Returns the energy that was filled or waits for depth. */
+    /** Returns the energy that was filled. */
     private long fillSegment(int order, int segment, long maxWh) {
         long maxWatts = computeMaxWatts(order, segment);
-        long availableWh = computeAvailableWh(segment, maxWatts, maxWh);
-        long energyWh = limitByCost(order, availableWh);
-        long deferredWh = deferExcess(order, segment, energyWh);
-        energyWh -= deferredWh;
-        if (energyWh + deferredWh < availableWh) {
-            deferredWh += deferBeyondLimitPrice(order, segment, energyWh + deferredWh, availableWh);
+        long energyWh = limitByCost(order, computeAvailableWh(segment, maxWatts, maxWh));
+        if (energyWh == 0) {
+            return 0;
         }
-        waitingWh += deferredWh;
-        if (deferredWh > 0 && segments.getSlot() == 0 && getSecondsAfterWait(segment) > 0) {
-            // The fill that waits is rounded apart from the one that executes now.
-            book.depthWait.reserveHeadroom(
-                    order, Units.computePowerWatts(deferredWh + 1, getSecondsAfterWait(segment)));
+        int watts = computeFillWatts(segment, energyWh, maxWatts);
+        if (orders.isBelowMinimum(order, watts)) {
+            return fillStartOfSegment(order, segment, energyWh, maxWatts);
         }
-        boolean lacksDepth = energyWh < availableWh;
-        if (lacksDepth) {
-            requestDepth(order, availableWh - energyWh, energyWh);
-        }
-        if (energyWh > 0) {
-            int seconds = segments.getSeconds(segment);
-            int watts = computeFillWatts(segment, energyWh, maxWatts);
-            if (orders.isBelowMinimum(order, watts)) {
-                long filledWh = fillStartOfSegment(order, segment, energyWh, maxWatts);
-                if (lacksDepth && filledWh < energyWh) {
-                    // A round would otherwise take away the depth that this fill has left unused.
-                    requestDepth(order, energyWh - filledWh, 0);
-                }
-                return filledWh + deferredWh;
-            }
-            trader.increase(order, segments.getSlot(), segments.getStart(segment), seconds, watts, false);
-        }
-        return energyWh + deferredWh;
-    }
-
-    /** Adds {@code missingWh} to the order's demand in the present slot, in which it is about to fill {@code fillingWh}. */
-    private void requestDepth(int order, long missingWh, long fillingWh) {
-        slotDemandWh += missingWh;
-        book.slices.requestFillDepth(
-                order,
-                getSegmentRow(order),
-                slotDemandWh + fillingWh,
-                fillingWh,
-                evaluator.getMaxCost(segments.getSlot()));
+        trader.increase(order, segments.getSlot(), segments.getStart(segment), segments.getSeconds(segment), watts, false);
+        return energyWh;
     }
 
     /** Returns the power at which the segment holds {@code energyWh} more. */
@@ -346,54 +269,10 @@ final class Matcher {
                         : Units.computePowerWatts(totalWh, seconds));
     }
 
-    /** Returns the part of {@code energyWh} that waits for depth: all of it, if the rest would be below the minimum power. */
-    private long deferExcess(int order, int segment, long energyWh) {
-        int row = getSegmentRow(order);
-        long spread = spreadBudget < 0 ? 0 : Math.max(0, book.maker.computeSpread(row, energyWh));
-        boolean paysSpread = spread <= spreadBudget;
-        spreadBudget -= paysSpread ? spread : 0;
-        long excessWh = book.depthWait.deferExcess(
-                order, row, energyWh, !paysSpread && !evaluator.namesQuote() && canWait(order, segment, energyWh));
-        return excessWh > 0 && energyWh - excessWh < computeMinWh(order, segment) ? energyWh : excessWh;
-    }
 
-    /** Returns the energy after {@code acceptedWh} that waits, instead of taking a dearer slot, because only the slice is too dear for it. */
-    private long deferBeyondLimitPrice(int order, int segment, long acceptedWh, long availableWh) {
-        if (!waitsForDepth(order, segment, availableWh)) {
-            return 0;
-        }
-        long energyWh = limitByCostAfterRound(order, availableWh);
-        return energyWh > acceptedWh && book.depthWait.deferExcess(order, getSegmentRow(order), energyWh, true) > 0
-                ? energyWh - acceptedWh
-                : 0;
-    }
 
-    /** Returns whether a fill of {@code energyWh} would wait for a round instead of paying a spread. */
-    private boolean waitsForDepth(int order, int segment, long energyWh) {
-        return !evaluator.namesQuote()
-                && book.depthWait.canAwaitRound(order)
-                && book.maker.computeSpread(getSegmentRow(order), energyWh) > spreadBudget
-                && canWait(order, segment, energyWh);
-    }
 
-    /** The running slot's energy perishes. A fill there waits only to avoid a large spread, and if more power can make up for the wait. */
-    private boolean canWait(int order, int segment, long energyWh) {
-        // Without a share, the slots' costs do not show which is cheapest.
-        if (segments.getSlot() > 0 || !book.slices.hasShare()) {
-            return true;
-        }
-        // A parent grants no margin for the timeout, and its recall of that margin does not end a wait.
-        int seconds =
-                book.depthWait.hasReservation(order) ? segments.getSeconds(segment) : getSecondsAfterWait(segment);
-        return book.maker.computeSpread(getSegmentRow(order), energyWh) > MIN_COMMAND_SPREAD
-                && energyWh
-                        <= Units.computeEnergyWh(
-                                computeMaxWatts(order, segment) - segments.getHeldWatts(segment), seconds);
-    }
 
-    private int getSecondsAfterWait(int segment) {
-        return segments.getSeconds(segment) - DepthWait.MARKET_TIMEOUT_MILLIS / 1000;
-    }
 
     /** Returns the energy below which a fill would be shorter than the segment, and still take its headroom. */
     private long computeMinWh(int order, int segment) {
@@ -422,11 +301,6 @@ final class Matcher {
         long unfilledWh = orders.getEnergyWh(order) - filledWh;
         if (unfilledWh <= 0) {
             return true;
-        }
-        for (int slot = book.getFirstSlot(order); slot < book.getEndSlot(order); slot++) {
-            if (book.slices.isSuspended(slot)) {
-                return false;
-            }
         }
         collectSlots(order, quoteVersion, advanceLimitWh <= filledWh, false);
         // Up to this power a second gives at most one Wh, so a shorter fill can deliver any remainder.
@@ -498,7 +372,7 @@ final class Matcher {
     private long computeMaxWatts(int order, int segment) {
         int row = getSegmentRow(order);
         long headroom = Math.max(
-                0, book.offers.getHeadroom(row, orders.getLevel(order)) - book.depthWait.sumReservedWatts(row, order));
+                0, book.offers.getHeadroom(row, orders.getLevel(order)));
         int unusedWatts = homeBookings.getMaxWatts(segments.getSlot()) - getPeakWatts(segment);
         int heldWatts = segments.getHeldWatts(segment);
         long maxWatts = heldWatts + Math.min(unusedWatts, headroom + getSharedWatts(segment));
@@ -529,10 +403,6 @@ final class Matcher {
                 : book.maker.limitByCost(getSegmentRow(order), energyWh, evaluator.getMaxCost(segments.getSlot()));
     }
 
-    private long limitByCostAfterRound(int order, long energyWh) {
-        return book.maker.limitByCostAfterRound(
-                getSegmentRow(order), energyWh, evaluator.getMaxCost(segments.getSlot()));
-    }
 
     private int getSegmentRow(int order) {
         return Horizon.toRow(segments.getSlot(), orders.getDirection(order));

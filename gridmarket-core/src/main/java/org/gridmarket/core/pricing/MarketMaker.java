@@ -11,8 +11,6 @@ import org.gridmarket.core.settlement.Ledger;
 import org.gridmarket.core.state.Codec;
 import org.gridmarket.core.state.Table;
 import org.gridmarket.core.supply.EnergyPricer;
-import org.gridmarket.core.supply.FeederSlices;
-import org.gridmarket.core.supply.MarginalCosts;
 import org.gridmarket.core.time.Horizon;
 
 /**
@@ -33,8 +31,8 @@ public final class MarketMaker {
     private final EnergyPricer energy;
     private final RentBalances rentBalances;
 
-    public MarketMaker(Boundary boundary, Ledger ledger, FeederSlices slices) {
-        energy = new EnergyPricer(boundary, ledger, slices);
+    public MarketMaker(Boundary boundary, Ledger ledger, EnergyPricer energy) {
+        this.energy = energy;
         this.boundary = boundary;
         this.ledger = ledger;
         horizon = boundary.getHorizon();
@@ -100,25 +98,9 @@ public final class MarketMaker {
                 + computeUnfundedRent(Horizon.toOppositeRow(row), oppositeRent);
     }
 
-    /** Returns by how much {@code energyWh} in {@code row} would cost a device more than it costs the supply point. */
-    public long computeSpread(int row, long energyWh) {
-        return energy.computeSpread(row, energyWh);
-    }
 
-    /** See {@link EnergyPricer#isFlat}. */
-    public boolean isFlat(int row, long energyWh) {
-        return energy.isFlat(row, energyWh);
-    }
 
-    /** See {@link EnergyPricer#getMarginalCosts}. */
-    public MarginalCosts getMarginalCosts(int row, boolean afterRound) {
-        return energy.getMarginalCosts(row, afterRound);
-    }
 
-    /** Returns the part of {@code energyWh} that {@code row} would trade in a worse tranche than that of the root's load. */
-    public long computeExcessWh(int row, long energyWh) {
-        return energy.computeExcessWh(row, energyWh);
-    }
 
     /** Returns the cost at a rent level of {@code row}, with no rent in the opposite direction. */
     public int computeCostAtLevel(int row, int level) {
@@ -166,15 +148,6 @@ public final class MarketMaker {
         return low;
     }
 
-    /** As {@link #limitByCost}, with the depth that a balancing round can add to the slice. */
-    public long limitByCostAfterRound(int row, long energyWh, int maxCost) {
-        long sliceWh = limitByCost(row, energyWh, maxCost);
-        if (sliceWh == energyWh || computeExcessWh(row, sliceWh + 1) == 0) {
-            return sliceWh;
-        }
-        return Math.max(
-                sliceWh, getMarginalCosts(row, true).limitBySlippage(energyWh, (long) maxCost - computeCost(row, 0)));
-    }
 
     /**
      * Moves the slot's net import by {@code importWh}, posts the energy and each rent to its account, and returns their
@@ -196,10 +169,6 @@ public final class MarketMaker {
         return rent + energy.trade(slot, importWh, crossed);
     }
 
-    /** Does what {@link #trade} does for one side of a relief trade, and charges no rent. */
-    public long tradeEnergy(int slot, int importWh) {
-        return energy.tradeRelief(slot, importWh);
-    }
 
     public void collectHotObjects(List<Object> objects) {
         Collections.addAll(objects, this, energy);

@@ -84,10 +84,10 @@ public final class Supply {
         return tranches.isEmpty() ? 0 : SLOT_BYTES + TRANCHE_BYTES * tranches.size();
     }
 
-    /** Opens and bounds every published slot, and sets the supply curves. */
-    public void updateBoundary(Allocator allocator, Boundary.PriceListener listener) {
+    /** Opens and bounds every published slot, and sets the supply curves. Returns whether they changed. */
+    public boolean updateBoundary(Allocator allocator, Boundary.PriceListener listener) {
         if (!boundary.isRoot()) {
-            return;
+            return false;
         }
         while (tranchesByStartMillis.lowerKey(horizon.getStartMillis(0)) != null) {
             allocatedBytes -=
@@ -117,11 +117,13 @@ public final class Supply {
         }
         SupplyCurves curves =
                 new SupplyCurves(horizon.toEpochSlot(0), firstTranches, prices.toIntArray(), upperEdgesWh.toIntArray());
-        if (!curves.isEqualTo(boundary.getLink().getCurves())) {
+        boolean curvesChanged = !curves.isEqualTo(boundary.getLink().getCurves());
+        if (curvesChanged) {
             boundary.getLink().setCurves(curves);
         }
         allocator.applySupply(listener);
         allocator.invalidateAll(changedRows);
+        return curvesChanged;
     }
 
     public void transfer(Codec codec) {

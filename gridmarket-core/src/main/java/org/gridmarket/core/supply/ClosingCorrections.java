@@ -1,12 +1,12 @@
 package org.gridmarket.core.supply;
 
+import org.gridmarket.core.migration.LegacySlices;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import org.gridmarket.core.allowance.BalancingRound;
 import org.gridmarket.core.allowance.Boundary;
 import org.gridmarket.core.allowance.CurvePeriods;
 import org.gridmarket.core.allowance.Link;
@@ -22,8 +22,8 @@ import org.gridmarket.core.state.Codec;
 import org.gridmarket.core.time.Horizon;
 
 /**
- * A root's postings between the supply spread and the supplier, for the trades that no balancing round has corrected before their
- * curve was replaced or their slot closed. No feeder can tell whether those have taken the tree across a tranche edge. The root
+ * A root's postings between the supplier and the supply spread. The feeders pay the supplier what their devices pay, which exceeds the
+ * merit-order cost where shards have traded in different tranches. The root
  * divides each slot into {@link CurvePeriods}, and settles each of them when the {@link PeriodReport} of every feeder has it.
  */
 public final class ClosingCorrections {
@@ -55,26 +55,28 @@ public final class ClosingCorrections {
         link = boundary.getLink();
     }
 
-    /** Must follow each change of the link's curves or round at a root that is no feeder. */
-    public void updatePeriods() {
-        SupplyCurves curves = link.getCurves();
-        BalancingRound round = link.getSliceSignal().round();
+    /** Must follow each update of the link's curves at a root that is no feeder. */
+    public void updatePeriods(boolean curvesChanged) {
         boolean skippedIds = lastPeriodId != link.getPeriods().lastId();
-        long newId = lastPeriodId + 1;
+        if (!curvesChanged && !skippedIds) {
+            return;
+        }
+        SupplyCurves curves = link.getCurves();
+        lastPeriodId++;
         for (int slot = 0; slot < horizon.getSlotCount(); slot++) {
             long epochSlot = horizon.toEpochSlot(slot);
             if (curves.countTranches(epochSlot) > 1 || periodsByEpochSlot.containsKey(epochSlot)) {
                 List<CurvePeriod> periods = periodsByEpochSlot.computeIfAbsent(epochSlot, key -> new ArrayList<>());
-                if (skippedIds || periods.isEmpty() || getLast(periods).isEndedBy(curves, round)) {
-                    periods.add(new CurvePeriod(newId, epochSlot));
-                    lastPeriodId = newId;
+                if (skippedIds || periods.isEmpty() || !curves.hasSameSteps(getLast(periods).curves(), epochSlot)) {
+                    periods.add(new CurvePeriod(lastPeriodId, epochSlot, curves.copySlot(epochSlot), 0));
                 }
-                getLast(periods).applySignal(curves, round);
             }
         }
-        if (lastPeriodId != link.getPeriods().lastId()) {
-            publishPeriods();
-        }
+        link.setPeriods(new CurvePeriods(
+                lastPeriodId,
+                getFinalEpochSlot(),
+                collectIds(ClosingCorrections::getLast),
+                collectIds(periods -> periods.get(0))));
     }
 
     /** Ends the current periods with the next update, and skips the ids that lost entries may have used. */
@@ -88,13 +90,6 @@ public final class ClosingCorrections {
         return periods.get(periods.size() - 1);
     }
 
-    private void publishPeriods() {
-        link.setPeriods(new CurvePeriods(
-                lastPeriodId,
-                getFinalEpochSlot(),
-                collectIds(ClosingCorrections::getLast),
-                collectIds(periods -> periods.get(0))));
-    }
 
     private SlotValues collectIds(Function<List<CurvePeriod>, CurvePeriod> selectPeriod) {
         if (periodsByEpochSlot.isEmpty()) {
@@ -103,7 +98,7 @@ public final class ClosingCorrections {
         long firstEpochSlot = periodsByEpochSlot.firstKey();
         long[] ids = new long[(int) (periodsByEpochSlot.lastKey() - firstEpochSlot + 1)];
         periodsByEpochSlot.forEach((epochSlot, periods) -> ids[(int) (epochSlot - firstEpochSlot)] =
-                selectPeriod.apply(periods).getId());
+                selectPeriod.apply(periods).id());
         return SlotValues.copyOf(firstEpochSlot, ids);
     }
 
@@ -132,7 +127,7 @@ public final class ClosingCorrections {
         PeriodReport report = link.getPeriodReport();
         periodsByEpochSlot.forEach((epochSlot, periods) -> {
             while (hasFirstPeriodEnded(epochSlot, periods)) {
-                long amount = periods.remove(0).computeCorrection(report.listAccounts(epochSlot), report.feederCount());
+                long amount = periods.remove(0).computeCorrection(report.listAccounts(epochSlot));
                 // Only a root that has lost entries can have a slot whose accounts are discarded.
                 if (amount != 0 && epochSlot >= report.firstEpochSlot()) {
                     postCorrection(epochSlot * horizon.getSlotSeconds(), amount);
@@ -146,7 +141,7 @@ public final class ClosingCorrections {
         return epochSlot < getFinalEpochSlot()
                 ? !periods.isEmpty()
                 : periods.size() > 1
-                        && periods.get(1).getId() <= link.getPeriodReport().lastPeriodId();
+                        && periods.get(1).id() <= link.getPeriodReport().lastPeriodId();
     }
 
     private void postCorrection(long startSecond, long amount) {
@@ -186,10 +181,16 @@ public final class ClosingCorrections {
             codec.transferMap(
                     periodsByEpochSlot,
                     List.of(),
-                    periods -> codec.transferList(periods, new CurvePeriod(0, 0), period -> period.transfer(codec)));
+                    periods -> codec.transferList(periods, CurvePeriod.BLANK, period -> period.transfer(codec)));
             lastPeriodId = codec.transfer(lastPeriodId);
             codec.transferMap(amountsBySlot, 0L, amount -> codec.transfer((long) amount));
             totalAmount = codec.transfer(totalAmount);
         }
+        if (codec.getVersion() == 2 && boundary.isRoot()) {
+            LegacySlices.listVersionTwoPeriods(boundary)
+                    .forEach(period -> periodsByEpochSlot.put(period.epochSlot(), new ArrayList<>(List.of(period))));
+        }
+        // Earlier versions changed the curves without a new id, so the next update starts new periods.
+        lastPeriodId += codec.getVersion() < 4 && boundary.isRoot() ? 1 : 0;
     }
 }

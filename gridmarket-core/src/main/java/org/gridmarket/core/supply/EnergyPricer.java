@@ -1,133 +1,102 @@
 package org.gridmarket.core.supply;
 
 import org.gridmarket.core.allowance.Boundary;
-import org.gridmarket.core.allowance.Row;
+import org.gridmarket.core.allowance.SupplyCurves;
 import org.gridmarket.core.network.Direction;
 import org.gridmarket.core.settlement.Ledger;
-import org.gridmarket.core.state.Table;
 import org.gridmarket.core.time.Horizon;
 
-/** Prices a feeder's trades on its slices. A trade within {@link Row#FLAT_LIMIT_WH} reads nothing but its rows. */
+/**
+ * Prices a feeder's trades on its shard's {@link SupplyPosition}, and pays the supplier. An open slot that the curves lack, as when the
+ * root has closed it first, keeps the price of its row.
+ */
 public final class EnergyPricer {
     private final Boundary boundary;
-    private final Table rows;
+    private final Horizon horizon;
     private final Ledger ledger;
-    private final FeederSlices slices;
+    private final FeederSupply supply;
 
-    public EnergyPricer(Boundary boundary, Ledger ledger, FeederSlices slices) {
+    /** The net import of the crossed trades since {@link #finishCrossing}. It outlives no input. */
+    private long crossedWh;
+
+    public EnergyPricer(Boundary boundary, Ledger ledger, FeederSupply supply) {
         this.boundary = boundary;
         this.ledger = ledger;
-        this.slices = slices;
-        rows = boundary.getRows();
+        this.supply = supply;
+        horizon = boundary.getHorizon();
+    }
+
+    private long toEpochSlot(int row) {
+        return horizon.toEpochSlot(Horizon.toSlot(row));
+    }
+
+    private boolean hasSupply(int row) {
+        return supply.getPosition().hasSupply(toEpochSlot(row));
     }
 
     /** Returns the price of one Wh in the row's direction after {@code tradedWh} more. */
     public int computePrice(int row, long tradedWh) {
-        int slot = Horizon.toSlot(row);
-        if (tradedWh == 0 || isFlat(row, tradedWh)) {
-            return boundary.getEnergyPrice(row);
-        }
-        Direction direction = Horizon.toDirection(row);
-        return slices.getEdges(slot, direction).findPrice(slices.getNetWh(slot) + direction.getSign() * tradedWh);
+        return tradedWh != 0 && hasSupply(row)
+                ? supply.getPosition().findPrice(toEpochSlot(row), Horizon.toDirection(row), tradedWh)
+                : boundary.getEnergyPrice(row);
     }
 
-    public int getCrossingPrice(int slot) {
-        return slices.getCrossingPrice(slot);
-    }
-
-    /** Returns the row's prices on the slice or, if {@code afterRound}, with the depth that a round can add. The slot must have edges. */
-    public MarginalCosts getMarginalCosts(int row, boolean afterRound) {
-        int slot = Horizon.toSlot(row);
-        Direction direction = Horizon.toDirection(row);
-        SliceEdges edges = slices.getEdges(slot, direction);
-        return new MarginalCosts(
-                afterRound ? edges.extendTo(slices.getPayment(slot), direction) : edges,
-                direction,
-                slices.getNetWh(slot),
-                boundary.getEnergyPrice(row));
+    /** Returns the energy in the row's direction at which the tranche of the Wh after {@code tradedWh} ends. */
+    public long findTrancheEndWh(int row, long tradedWh) {
+        return hasSupply(row)
+                ? supply.getPosition().findTrancheEndWh(toEpochSlot(row), Horizon.toDirection(row), tradedWh)
+                : SupplyCurves.UNBOUNDED_WH;
     }
 
     /** Returns what a device would pay for {@code energyWh} in the row's direction. */
     public long computeAmount(int row, long energyWh) {
-        int slot = Horizon.toSlot(row);
-        long importWh = Horizon.toDirection(row).getSign() * energyWh;
-        return isFlat(row, energyWh)
-                ? importWh * boundary.getEnergyPrice(row)
-                : slices.getEdges(slot, Horizon.toDirection(row)).computeAmount(slices.getNetWh(slot), energyWh);
+        return hasSupply(row)
+                ? supply.getPosition().computeAmount(toEpochSlot(row), Horizon.toDirection(row), energyWh)
+                : Horizon.toDirection(row).getSign() * energyWh * boundary.getEnergyPrice(row);
     }
 
-    public long computeSpread(int row, long energyWh) {
-        if (isFlat(row, energyWh)) {
-            return 0;
-        }
-        int slot = Horizon.toSlot(row);
-        long importWh = Horizon.toDirection(row).getSign() * energyWh;
-        return computeAmount(row, energyWh) - slices.getPayment(slot).computeAmount(slices.getNetWh(slot), importWh);
+    /** Returns by how much the mean cost of the energy from {@code startWh} to {@code endWh} exceeds that of the next Wh. */
+    public int computeSlippage(int row, long startWh, long endWh) {
+        return (int) ((computeAmount(row, endWh) - computeAmount(row, startWh)) / (endWh - startWh))
+                - Horizon.toDirection(row).getSign() * boundary.getEnergyPrice(row);
     }
 
-    public long computeExcessWh(int row, long energyWh) {
-        if (isFlat(row, energyWh) || boundary.isRoot()) {
-            return 0;
-        }
-        Direction direction = Horizon.toDirection(row);
-        int slot = Horizon.toSlot(row);
-        int sign = direction.getSign();
-        SupplySlice slice = slices.getSlice(slot);
-        SliceEdges edges = slices.getEdges(slot, direction);
-        SupplierPayment payment = slices.getPayment(slot);
-        long netWh = slices.getNetWh(slot);
-        // Opposite trades since the last round may have returned the tree to a better tranche than the level's.
-        long oppositeImportWh = sign * Math.min(0, sign * (netWh - payment.reportedWh()));
-        for (int tranche = slice.findTrancheAfter(oppositeImportWh); ; tranche += sign) {
-            long depthWh = Math.max(0, sign * (edges.getEndWh(tranche) - netWh));
-            long treeDepthWh = sign * (payment.getEndWh(tranche, direction) - netWh);
-            if (depthWh >= energyWh
-                    || treeDepthWh - depthWh > slice.signal().round().roundingWh()) {
-                return Math.max(0, energyWh - depthWh);
-            }
-        }
-    }
-
-    /** Returns true only if {@code energyWh} in {@code row} has one price, on the slice and at the supply point. */
-    public boolean isFlat(int row, long energyWh) {
-        return rows.get(row, Row.NET_WH) + energyWh < rows.get(row, Row.FLAT_LIMIT_WH)
-                || !slices.hasEdges(Horizon.toSlot(row));
+    /** Returns the price of opposite trades that cross. */
+    public int getCrossingPrice(int slot) {
+        return boundary.getEnergyPrice(Horizon.toRow(slot, Direction.IMPORT));
     }
 
     /**
-     * Moves the slot's net import by {@code importWh}, posts the energy, and returns its amount. A trade that is {@code
-     * crossed} with its opposite has the {@linkplain #getCrossingPrice crossing price} and does not move it.
+     * Moves the slot's net import by {@code importWh}, posts the energy, and returns its amount. A trade that is {@code crossed} with its
+     * opposite has the {@linkplain #getCrossingPrice crossing price} and does not move it.
      */
     public long trade(int slot, int importWh, boolean crossed) {
         int row = Horizon.toRow(slot, importWh >= 0 ? Direction.IMPORT : Direction.EXPORT);
-        if (crossed || isFlat(row, Math.abs(importWh))) {
-            long amount = (long) importWh * (crossed ? getCrossingPrice(slot) : boundary.getEnergyPrice(row));
-            ledger.postSupply(slot, amount);
-            addNetImport(slot, importWh);
-            return amount;
-        }
-        long amount = computeAmount(row, Math.abs(importWh));
-        long supplyAmount = slices.getPayment(slot).computeAmount(slices.getNetWh(slot), importWh);
-        ledger.postSupply(slot, supplyAmount);
-        ledger.postSupplySpread(slot, amount - supplyAmount);
-        addNetImport(slot, importWh);
-        slices.recordTrade(slot);
-        return amount;
-    }
-
-    /** Does what {@link #trade} does for one side of a relief trade. Its price is not the slice's, so it has no spread. */
-    public long tradeRelief(int slot, int importWh) {
-        long amount = slices.hasEdges(slot)
-                ? slices.getPayment(slot).computeAmount(slices.getNetWh(slot), importWh)
-                : (long) importWh * boundary.getEnergyPrice(Horizon.toRow(slot, Direction.IMPORT));
+        long amount = crossed ? (long) importWh * getCrossingPrice(slot) : computeAmount(row, Math.abs(importWh));
         ledger.postSupply(slot, amount);
-        addNetImport(slot, importWh);
-        slices.recordRelief(slot, importWh);
+        crossedWh += crossed ? importWh : 0;
+        supply.addTrade(slot, importWh, crossed ? 0 : importWh);
         return amount;
     }
 
-    private void addNetImport(int slot, int importWh) {
-        rows.add(Horizon.toRow(slot, Direction.IMPORT), Row.NET_WH, importWh);
-        rows.add(Horizon.toRow(slot, Direction.EXPORT), Row.NET_WH, -importWh);
+    /** Moves the load by what the crossed trades of {@code slot} left after rounding to whole Wh, and returns whether they left any. */
+    public boolean finishCrossing(int slot) {
+        if (crossedWh == 0) {
+            return false;
+        }
+        supply.addTrade(slot, 0, crossedWh);
+        crossedWh = 0;
+        return true;
+    }
+
+    /**
+     * Posts one side of a relief trade at {@code energyPrice}, and returns its amount. If the other side can be on another shard, it does
+     * not move the load: nobody would have paid for the cheap energy that the seller's shard gains.
+     */
+    public long tradeRelief(int slot, int importWh, int energyPrice) {
+        long amount = (long) importWh * energyPrice;
+        ledger.postSupply(slot, amount);
+        supply.addTrade(slot, importWh, supply.getPosition().getShare() == SupplyCurves.WHOLE_SHARE ? importWh : 0);
+        return amount;
     }
 }

@@ -2,94 +2,70 @@ package org.gridmarket.core.supply;
 
 import java.util.ArrayList;
 import java.util.List;
-import org.gridmarket.core.allowance.BalancingRound;
 import org.gridmarket.core.allowance.Boundary;
 import org.gridmarket.core.allowance.CurvePeriods;
 import org.gridmarket.core.allowance.Link;
 import org.gridmarket.core.allowance.PeriodReport;
 import org.gridmarket.core.allowance.PeriodReport.Account;
+import org.gridmarket.core.allowance.Row;
+import org.gridmarket.core.network.Direction;
 import org.gridmarket.core.settlement.Ledger;
-import org.gridmarket.core.state.Codec;
 import org.gridmarket.core.time.Horizon;
 
 /** Writes a feeder's {@link PeriodReport} for the root's {@link ClosingCorrections}. */
-public final class PeriodReporter {
+final class PeriodReporter {
     private final Boundary boundary;
     private final Horizon horizon;
     private final Link link;
     private final Ledger ledger;
-    private final FeederSlices slices;
-    private final UpgradeCorrections upgradeCorrections;
 
-    /** The link's periods and round as last applied. They differ from the link's only inside {@link #applySignal}. */
-    private CurvePeriods periods;
+    /** The periods of the curves on which the feeder trades. */
+    private CurvePeriods periods = CurvePeriods.NONE;
 
-    private BalancingRound round;
-
-    public PeriodReporter(Boundary boundary, Ledger ledger, FeederSlices slices) {
+    PeriodReporter(Boundary boundary, Ledger ledger) {
         this.boundary = boundary;
         this.ledger = ledger;
-        this.slices = slices;
         horizon = boundary.getHorizon();
         link = boundary.getLink();
-        upgradeCorrections = new UpgradeCorrections(boundary, ledger, slices);
-        copyFromLink();
     }
 
-    /** Must follow the transfer of the boundary, the ledger and the slices. */
-    public void transfer(Codec codec) {
-        copyFromLink();
-        upgradeCorrections.transfer(codec);
+    CurvePeriods getPeriods() {
+        return periods;
     }
 
-    private void copyFromLink() {
-        periods = link.getPeriods();
-        round = link.getSliceSignal().round();
+    /** Sets the periods that a snapshot has stored. */
+    void setPeriods(CurvePeriods storedPeriods) {
+        periods = storedPeriods;
     }
 
-    /** Ends the periods that the link's signal replaces. It must follow {@link FeederSlices#applySignal}. */
-    public void applySignal() {
+    /** Ends the periods that {@code newPeriods} replace, and returns whether they differ from the present ones. */
+    boolean adoptPeriods(CurvePeriods newPeriods) {
         CurvePeriods oldPeriods = periods;
-        BalancingRound oldRound = round;
-        copyFromLink();
-        upgradeCorrections.applySignal();
-        if (periods.lastId() == oldPeriods.lastId()) {
-            return;
+        periods = newPeriods;
+        if (newPeriods.equals(oldPeriods)) {
+            return false;
         }
         List<Account> accounts = new ArrayList<>();
         for (int slot = 0; slot < horizon.getSlotCount(); slot++) {
-            long epochSlot = horizon.toEpochSlot(slot);
-            long oldId = oldPeriods.currentIds().get(epochSlot);
-            if (periods.currentIds().get(epochSlot) != oldId) {
-                // Rounds correct the payment from the measured import on, so later trades belong to the new period.
-                boolean measured =
-                        oldRound.isRepublished(epochSlot) && !round.isRepublished(epochSlot) && slices.hasEdges(slot);
-                long endWh = measured ? slices.getPayment(slot).reportedWh() : slices.getNetWh(slot);
-                // The feeders correct the periods of an upgrade themselves.
-                boolean upgraded = upgradeCorrections.isPending(slot);
-                if (upgraded && measured) {
-                    upgradeCorrections.completePayment(slot);
-                }
-                accounts.add(createAccount(slot, upgraded ? CurvePeriods.NO_PERIOD : oldId, endWh));
+            long oldId = oldPeriods.currentIds().get(horizon.toEpochSlot(slot));
+            if (periods.currentIds().get(horizon.toEpochSlot(slot)) != oldId) {
+                accounts.add(createAccount(slot, oldId));
             }
         }
         sendReport(accounts);
+        return true;
     }
 
-    /** Must precede the closing of the slot in the ledger. */
-    public void closeSlot() {
+    void closeSlot() {
         if (!boundary.isRoot()) {
-            long periodId = periods.currentIds().get(horizon.toEpochSlot(0));
-            sendReport(List.of(createAccount(0, periodId, slices.getNetWh(0))));
+            sendReport(List.of(createAccount(0, periods.currentIds().get(horizon.toEpochSlot(0)))));
         }
     }
 
-    /** Returns the account of the trades from the slot's last reported period to a net import of {@code endWh}. */
-    private Account createAccount(int slot, long periodId, long endWh) {
-        long laterWh = slices.getNetWh(slot) - endWh;
-        long importWh = endWh;
-        long amount = ledger.getPaidToSupply(slot)
-                - (laterWh == 0 ? 0 : slices.getPayment(slot).computeAmount(endWh, laterWh));
+    /** Returns the account of the slot's trades since its last reported period. */
+    private Account createAccount(int slot, long periodId) {
+        long importWh = boundary.getNetImportWh(slot);
+        long amount = ledger.getPaidToSupply(slot);
         for (Account account : link.getPeriodReport().listAccounts(horizon.toEpochSlot(slot))) {
             importWh -= account.importWh();
             amount -= account.supplyAmount();
@@ -99,7 +75,8 @@ public final class PeriodReporter {
 
     private void sendReport(List<Account> newAccounts) {
         PeriodReport oldReport = link.getPeriodReport();
-        long firstEpochSlot = Math.max(oldReport.firstEpochSlot(), periods.firstEpochSlot());
+        long firstEpochSlot =
+                Math.max(oldReport.firstEpochSlot(), link.getPeriods().firstEpochSlot());
         List<Account> accounts = new ArrayList<>();
         PeriodReport.addAccounts(
                 accounts,
@@ -107,7 +84,7 @@ public final class PeriodReporter {
         PeriodReport.addAccounts(accounts, newAccounts);
         accounts.removeIf(account ->
                 account.epochSlot() < firstEpochSlot || (account.importWh() == 0 && account.supplyAmount() == 0));
-        link.setPeriodReport(new PeriodReport(periods.lastId(), firstEpochSlot, 1, List.copyOf(accounts)));
+        link.setPeriodReport(new PeriodReport(periods.lastId(), firstEpochSlot, List.copyOf(accounts)));
     }
 
     private Account clearSettledPeriod(Account account) {

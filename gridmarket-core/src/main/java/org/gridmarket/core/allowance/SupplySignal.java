@@ -1,0 +1,52 @@
+package org.gridmarket.core.allowance;
+
+import org.gridmarket.core.migration.LegacySlices;
+import org.gridmarket.core.state.Codec;
+
+/**
+ * What a parent tells a child about its part of the {@link SupplyCurves}.
+ *
+ * @param share the child's part of {@link SupplyCurves#WHOLE_SHARE}
+ * @param transferredWh the total load that has been moved from the child's subtree to the rest of the tree
+ * @param cutOff whether an ancestor cannot reach the root
+ */
+public record SupplySignal(int share, Round round, SlotValues transferredWh, boolean cutOff) {
+    public static final SupplySignal NONE = new SupplySignal(0, Round.NONE, SlotValues.ZEROS, false);
+
+    /** The signal that a root starts from. */
+    static final SupplySignal WHOLE = new SupplySignal(SupplyCurves.WHOLE_SHARE, Round.NONE, SlotValues.ZEROS, false);
+
+    /**
+     * A root's latest transfer of load between shards.
+     *
+     * @param open whether the feeders should make offers. Otherwise the round has been committed
+     * @param levelsWh the tree's reported net import when the round opened
+     */
+    public record Round(long id, boolean open, SlotValues levelsWh) {
+        static final Round NONE = new Round(0, false, SlotValues.ZEROS);
+
+        public boolean isOpen(long roundId) {
+            return open && id == roundId;
+        }
+
+        /** Returns {@code share} of the slot's level. */
+        public long computeTargetWh(long epochSlot, int share) {
+            return SupplyCurves.scale((int) levelsWh.get(epochSlot), share);
+        }
+    }
+
+    public SupplySignal withRound(Round newRound, boolean newCutOff) {
+        return new SupplySignal(share, newRound, transferredWh, newCutOff);
+    }
+
+    SupplySignal transfer(Codec codec) {
+        if (codec.getVersion() < 4) {
+            return LegacySlices.readSignal(codec);
+        }
+        return new SupplySignal(
+                codec.transfer(share),
+                new Round(codec.transfer(round.id), codec.transfer(round.open), round.levelsWh.transfer(codec)),
+                transferredWh.transfer(codec),
+                codec.transfer(cutOff));
+    }
+}

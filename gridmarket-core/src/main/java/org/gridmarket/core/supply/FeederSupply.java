@@ -1,0 +1,266 @@
+package org.gridmarket.core.supply;
+
+import org.jspecify.annotations.Nullable;
+import java.util.Arrays;
+import java.util.List;
+import org.gridmarket.core.IntegerMath;
+import org.gridmarket.core.allowance.Boundary;
+import org.gridmarket.core.allowance.CurvePeriods;
+import org.gridmarket.core.allowance.Link;
+import org.gridmarket.core.allowance.Row;
+import org.gridmarket.core.allowance.SlotValues;
+import org.gridmarket.core.allowance.SupplyCurves;
+import org.gridmarket.core.allowance.SupplyReport;
+import org.gridmarket.core.allowance.SupplySignal;
+import org.gridmarket.core.migration.LegacySlices;
+import org.gridmarket.core.network.Direction;
+import org.gridmarket.core.settlement.Ledger;
+import org.gridmarket.core.state.Codec;
+import org.gridmarket.core.time.Horizon;
+
+/**
+ * A feeder's part of its shard's {@link SupplyPosition}, and of the rounds. Its load in a slot is its net import, less what rounds have
+ * transferred and less its offset. It also copies the position's prices into the feeder's rows.
+ */
+public final class FeederSupply {
+    private static final long NO_VERSION = -1;
+
+    private final Boundary boundary;
+    private final Horizon horizon;
+    private final Link link;
+    private final Ledger ledger;
+    private final PeriodReporter periodReporter;
+
+    /** A feeder has one of its own until it {@linkplain #join joins} a shard. */
+    private SupplyPosition position;
+
+    /** The position's version that the rows reflect. An earlier one only causes work without effect, so no snapshot holds it. */
+    private long knownVersion = NO_VERSION;
+
+    /** The position's curves. They are newer than the link's if a sibling has received them first. */
+    private SupplyCurves curves = SupplyCurves.EMPTY;
+
+    /** The link's signal if it has been applied to all slots. Applying it again has no effect, so no snapshot holds it. */
+    private @Nullable SupplySignal appliedSignal;
+
+    private int share;
+
+    // By slot.
+    private long[] transferredWh;
+    /** Load that other feeders bear, after relief or a {@linkplain #equalizeLoads move}. It sums to zero over the tree. */
+    private long[] offsetsWh;
+    /** The offers to the open round, if the feeder has answered it. */
+    private long[] offeredWh;
+
+    /** Whether the load has changed since the last report. */
+    private boolean changed = true;
+
+    public FeederSupply(Boundary boundary, Ledger ledger) {
+        this.boundary = boundary;
+        this.ledger = ledger;
+        horizon = boundary.getHorizon();
+        link = boundary.getLink();
+        periodReporter = new PeriodReporter(boundary, ledger);
+        position = new SupplyPosition(horizon.getSlotCount());
+        transferredWh = new long[horizon.getSlotCount()];
+        offsetsWh = new long[horizon.getSlotCount()];
+        offeredWh = new long[horizon.getSlotCount()];
+    }
+
+    SupplyPosition getPosition() {
+        return position;
+    }
+
+    public void join(SupplyPosition shardPosition) {
+        position = shardPosition;
+        if (position.isOlderThan(curves, periodReporter.getPeriods())) {
+            position.setCurves(curves, periodReporter.getPeriods());
+        }
+        addToPosition(1);
+    }
+
+    public void leave() {
+        addToPosition(-1);
+    }
+
+    private void addToPosition(int sign) {
+        position.addShare(sign * share, sign);
+        for (int slot = 0; slot < horizon.getSlotCount(); slot++) {
+            addSlotToPosition(slot, sign);
+        }
+    }
+
+    private void addSlotToPosition(int slot, int sign) {
+        position.addLoad(horizon.toEpochSlot(slot), sign * getLoadWh(slot));
+        position.addOffer(horizon.toEpochSlot(slot), offeredWh[slot], sign);
+    }
+
+
+    private long getLoadWh(int slot) {
+        return boundary.getNetImportWh(slot) - transferredWh[slot] - offsetsWh[slot];
+    }
+
+    /**
+     * Divides the load of a position between all its {@code feeders} by share, which changes no price. Any of them can then leave, and
+     * both parts still have that price.
+     */
+    public static void equalizeLoads(List<FeederSupply> feeders) {
+        FeederSupply first = feeders.get(0);
+        for (int slot = 0; slot < first.horizon.getSlotCount(); slot++) {
+            long remainingWh = first.position.getLoadWh(first.horizon.toEpochSlot(slot));
+            long remainingShare =
+                    feeders.stream().mapToLong(feeder -> feeder.share).sum();
+            for (FeederSupply feeder : feeders) {
+                long loadWh = feeder.share == remainingShare
+                        ? remainingWh
+                        : IntegerMath.scale(remainingWh, feeder.share, remainingShare);
+                feeder.offsetsWh[slot] += feeder.getLoadWh(slot) - loadWh;
+                remainingWh -= loadWh;
+                remainingShare -= feeder.share;
+            }
+        }
+    }
+
+    /** Moves the slot's net import by {@code importWh}, and its load by {@code loadWh}. The caller refreshes what depends on the prices. */
+    void addTrade(int slot, int importWh, long loadWh) {
+        boundary.getRows().add(Horizon.toRow(slot, Direction.IMPORT), Row.NET_WH, importWh);
+        boundary.getRows().add(Horizon.toRow(slot, Direction.EXPORT), Row.NET_WH, -importWh);
+        if (loadWh != importWh) {
+            offsetsWh[slot] += importWh - loadWh;
+        }
+        position.addLoad(horizon.toEpochSlot(slot), loadWh);
+        changed = true;
+        updatePrices(slot, Boundary.PriceListener.NONE);
+    }
+
+    /** Returns whether {@link #refresh} may have an effect. */
+    public boolean isOutdated() {
+        return knownVersion != position.getVersion();
+    }
+
+    /** Adopts the position's curves and prices, and returns whether the feeder changed. It must precede its trades after any sibling's. */
+    public boolean refresh(Boundary.PriceListener listener) {
+        curves = position.getCurves();
+        boolean updated = periodReporter.adoptPeriods(position.getPeriods());
+        for (int slot = 0; slot < horizon.getSlotCount(); slot++) {
+            updated |= updatePrices(slot, listener);
+        }
+        knownVersion = position.getVersion();
+        return updated;
+    }
+
+    private boolean updatePrices(int slot, Boundary.PriceListener listener) {
+        long epochSlot = horizon.toEpochSlot(slot);
+        return position.hasNewPrice(epochSlot, knownVersion)
+                && position.hasSupply(epochSlot)
+                && boundary.setEnergyPrices(
+                        slot,
+                        position.findPrice(epochSlot, Direction.IMPORT, 0),
+                        position.findPrice(epochSlot, Direction.EXPORT, 0),
+                        listener);
+    }
+
+    /** Adopts the link's curves and signal. It must follow every change of either. */
+    public void applySignal(Boundary.PriceListener listener) {
+        SupplyCurves linkCurves = link.getCurves();
+        if (boundary.isRoot()
+                ? !linkCurves.isEqualTo(position.getCurves())
+                : position.isOlderThan(linkCurves, link.getPeriods())) {
+            position.setCurves(linkCurves, link.getPeriods());
+        }
+        if (link.getSupplySignal() != appliedSignal) {
+            applyTransfers(link.getSupplySignal());
+        }
+        if (isOutdated()) {
+            refresh(listener);
+        }
+    }
+
+    private void applyTransfers(SupplySignal signal) {
+        appliedSignal = signal;
+        if (signal.share() != share) {
+            position.addShare(signal.share() - share, 0);
+            share = signal.share();
+            changed = true;
+        }
+        boolean offering = signal.round().isOpen(link.getSupplyReport().roundId());
+        for (int slot = 0; slot < horizon.getSlotCount(); slot++) {
+            long epochSlot = horizon.toEpochSlot(slot);
+            long transferWh = signal.transferredWh().get(epochSlot) - transferredWh[slot];
+            transferredWh[slot] += transferWh;
+            position.addLoad(epochSlot, -transferWh);
+            changed |= transferWh != 0;
+            if (!offering) {
+                position.addOffer(epochSlot, offeredWh[slot], -1);
+                offeredWh[slot] = 0;
+            }
+        }
+    }
+
+    /** Returns whether a round waits for the feeder's answer, or the root has yet to learn that it needs one. */
+    public boolean isReportDue() {
+        return !boundary.isRoot() && (isAnswerDue() || (changed && !link.getSupplyReport().requestsRound()));
+    }
+
+    private boolean isAnswerDue() {
+        SupplySignal.Round round = link.getSupplySignal().round();
+        return round.open() && round.id() != link.getSupplyReport().roundId();
+    }
+
+    public void report() {
+        SupplySignal.Round round = link.getSupplySignal().round();
+        boolean answering = isAnswerDue();
+        if (!answering && !changed) {
+            return;
+        }
+        changed = false;
+        long firstEpochSlot = horizon.toEpochSlot(0);
+        long[] importsWh = new long[horizon.getSlotCount()];
+        Arrays.setAll(importsWh, boundary::getNetImportWh);
+        for (int slot = 0; answering && slot < horizon.getSlotCount(); slot++) {
+            long epochSlot = firstEpochSlot + slot;
+            offeredWh[slot] =
+                    position.computeOfferWh(epochSlot, round.computeTargetWh(epochSlot, position.getShare()), share);
+            position.addOffer(epochSlot, offeredWh[slot], 1);
+        }
+        link.setSupplyReport(new SupplyReport(
+                Math.max(1, boundary.getRatingWatts()),
+                SlotValues.copyOf(firstEpochSlot, importsWh),
+                answering ? round.id() : link.getSupplyReport().roundId(),
+                SlotValues.copyOf(firstEpochSlot, offeredWh),
+                !answering));
+    }
+
+    /** Must precede the closing of the slot in the ledger and the boundary. */
+    public void closeSlot() {
+        periodReporter.closeSlot();
+        addSlotToPosition(0, -1);
+        transferredWh = shiftSlots(transferredWh);
+        offsetsWh = shiftSlots(offsetsWh);
+        offeredWh = shiftSlots(offeredWh);
+        knownVersion = NO_VERSION;
+        appliedSignal = null;
+    }
+
+    private static long[] shiftSlots(long[] values) {
+        return Arrays.copyOfRange(values, 1, values.length + 1);
+    }
+
+    /** Must follow the transfer of the boundary and the ledger. */
+    public void transfer(Codec codec) {
+        if (codec.getVersion() < 4) {
+            curves = link.getCurves();
+            share = link.getSupplySignal().share();
+            link.getSupplySignal().transferredWh().addTo(transferredWh, horizon.toEpochSlot(0));
+            periodReporter.setPeriods(LegacySlices.readFeederSlices(codec, boundary, ledger));
+            return;
+        }
+        curves = curves.transfer(codec);
+        periodReporter.setPeriods(periodReporter.getPeriods().transfer(codec));
+        share = codec.transfer(share);
+        transferredWh = codec.transfer(transferredWh);
+        offsetsWh = codec.transfer(offsetsWh);
+        offeredWh = codec.transfer(offeredWh);
+        changed = codec.transfer(changed);
+    }
+}

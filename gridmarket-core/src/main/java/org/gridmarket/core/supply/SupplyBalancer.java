@@ -1,0 +1,237 @@
+package org.gridmarket.core.supply;
+
+import java.util.stream.IntStream;
+import static org.gridmarket.core.allowance.SupplyCurves.WHOLE_SHARE;
+
+import java.util.Arrays;
+import org.gridmarket.core.Apportionment;
+import org.gridmarket.core.IntegerMath;
+import org.gridmarket.core.allowance.Boundary;
+import org.gridmarket.core.allowance.Link;
+import org.gridmarket.core.allowance.SlotValues;
+import org.gridmarket.core.allowance.SupplyCurves;
+import org.gridmarket.core.allowance.SupplyReport;
+import org.gridmarket.core.allowance.SupplySignal;
+import org.gridmarket.core.allowance.SupplySignal.Round;
+import org.gridmarket.core.migration.LegacySlices;
+import org.gridmarket.core.state.Codec;
+import org.gridmarket.core.time.Horizon;
+
+/**
+ * A parent's part in the rounds: it sums its children's reports, and divides its share and its transfers between them. A root also opens
+ * and commits the rounds. No round waits for a child that is cut off.
+ */
+public final class SupplyBalancer {
+    /** The least time between the openings of two rounds. Each makes a tick visit every feeder. */
+    private static final int ROUND_INTERVAL_MILLIS = 500;
+
+    private final Boundary boundary;
+    private final Horizon horizon;
+    private final Link link;
+    private Link[] children = new Link[0];
+
+    /** The link's signal as last passed on to the children. */
+    private SupplySignal signal;
+
+    private boolean reportDue = true;
+
+    public SupplyBalancer(Boundary boundary) {
+        this.boundary = boundary;
+        horizon = boundary.getHorizon();
+        link = boundary.getLink();
+        signal = link.getSupplySignal();
+    }
+
+    /** Sets the links to the children. */
+    public void setChildren(Link[] children) {
+        this.children = children;
+        reportDue = true;
+    }
+
+    public void recordChildReport() {
+        reportDue = true;
+    }
+
+    public boolean isReportDue() {
+        return reportDue;
+    }
+
+    /** Adopts the link's curves and signal. It must follow every change of either. */
+    public void applySignal(Boundary.PriceListener priceListener) {
+        SupplySignal oldSignal = signal;
+        signal = link.getSupplySignal();
+        if (!signal.equals(oldSignal)) {
+            signalChildren(oldSignal.round(), divideShare());
+            reportDue = true;
+        }
+        SupplyCurves curves = link.getCurves();
+        for (int slot = 0; slot < horizon.getSlotCount(); slot++) {
+            long epochSlot = horizon.toEpochSlot(slot);
+            if (curves.countTranches(epochSlot) > 0) {
+                int price = curves.findPrice(
+                        epochSlot, WHOLE_SHARE, signal.round().levelsWh().get(epochSlot));
+                boundary.setEnergyPrices(slot, price, price, priceListener);
+            }
+        }
+    }
+
+    /** Returns the children's shares by weight. They sum exactly, so a tree on one shard trades on the whole curve. */
+    private int[] divideShare() {
+        long remainingWeight =
+                Arrays.stream(children).mapToLong(SupplyBalancer::getWeight).sum();
+        int remainingShare = signal.share();
+        int[] shares = new int[children.length];
+        for (int index = 0; remainingWeight > 0; index++) {
+            shares[index] = (int) IntegerMath.scale(remainingShare, getWeight(children[index]), remainingWeight);
+            remainingShare -= shares[index];
+            remainingWeight -= getWeight(children[index]);
+        }
+        return shares;
+    }
+
+    /** A child has no weight before its first summary, and no allowance either. */
+    private static long getWeight(Link child) {
+        return child.getSupplyReport().weight();
+    }
+
+    /** Passes the signal on with {@code shares}, and commits {@code oldRound} if it has ended. */
+    private void signalChildren(Round oldRound, int[] shares) {
+        boolean committing = oldRound.open() && !signal.round().isOpen(oldRound.id());
+        long firstEpochSlot = horizon.toEpochSlot(0);
+        long[][] transferredWh = new long[children.length][horizon.getSlotCount()];
+        long[] offersWh = new long[children.length];
+        int largestIndex = IntStream.range(0, children.length)
+                .reduce(0, (best, index) -> shares[index] > shares[best] ? index : best);
+        for (int slot = 0; slot < horizon.getSlotCount() && children.length > 0; slot++) {
+            long epochSlot = firstEpochSlot + slot;
+            long undividedWh = signal.transferredWh().get(epochSlot);
+            for (int index = 0; index < children.length; index++) {
+                SupplySignal sent = children[index].getSupplySignal();
+                SupplyReport report = children[index].getSupplyReport();
+                // A share moves with its part of the level, so that neither side's price changes.
+                transferredWh[index][slot] = sent.transferredWh().get(epochSlot)
+                        - signal.round().computeTargetWh(epochSlot, shares[index] - sent.share());
+                undividedWh -= transferredWh[index][slot];
+                offersWh[index] = committing && report.roundId() == oldRound.id()
+                        ? report.offeredWh().get(epochSlot)
+                        : 0;
+            }
+            // A remainder follows new shares, an upgrade or lost entries. The loads must still sum to the net import.
+            transferredWh[largestIndex][slot] += acceptOffers(offersWh, undividedWh);
+            for (int index = 0; index < children.length; index++) {
+                transferredWh[index][slot] += offersWh[index];
+            }
+        }
+        for (int index = 0; index < children.length; index++) {
+            children[index].setSupplySignal(new SupplySignal(
+                    shares[index],
+                    signal.round(),
+                    SlotValues.copyOf(firstEpochSlot, transferredWh[index]),
+                    !boundary.canReachRoot()));
+        }
+    }
+
+    /** Cuts {@code offersWh} to their largest parts that sum to {@code netWh}, and returns the remainder if none do. */
+    private static long acceptOffers(long[] offersWh, long netWh) {
+        long excessWh = Arrays.stream(offersWh).sum() - netWh;
+        if (excessWh == 0) {
+            return 0;
+        }
+        int sign = Long.signum(excessWh);
+        long[] cutsWh = new long[offersWh.length];
+        long[] maxCutsWh = new long[offersWh.length];
+        Arrays.setAll(maxCutsWh, index -> Math.max(0, sign * offersWh[index]));
+        Apportionment.interpolate(cutsWh, maxCutsWh, Math.abs(excessWh));
+        for (int index = 0; index < offersWh.length; index++) {
+            offersWh[index] -= sign * cutsWh[index];
+            excessWh -= sign * cutsWh[index];
+        }
+        return -excessWh;
+    }
+
+    /** The upward half of a tick. At a root it changes the link's signal. */
+    public void report() {
+        boolean cutOff = !boundary.canReachRoot();
+        for (Link child : children) {
+            if (child.getSupplySignal().cutOff() != cutOff) {
+                child.setSupplySignal(child.getSupplySignal().withRound(signal.round(), cutOff));
+            }
+        }
+        if (!reportDue) {
+            return;
+        }
+        int[] shares = divideShare();
+        boolean resharing = false;
+        boolean waiting = false;
+        for (int index = 0; index < children.length; index++) {
+            resharing |= shares[index] != children[index].getSupplySignal().share();
+            waiting |= signal.round().open() && children[index].isFresh() && hasMissedRound(children[index]);
+        }
+        if (resharing) {
+            signalChildren(signal.round(), shares);
+        }
+        // No input shows when a child that has not answered becomes unreachable.
+        reportDue = waiting;
+        if (!waiting) {
+            link.setSupplyReport(sumReports());
+            if (boundary.isRoot()) {
+                link.setSupplySignal(signal.withRound(planNextRound(), false));
+            }
+        }
+    }
+
+    private static boolean hasMissedRound(Link child) {
+        return child.getSupplySignal().round().id() != child.getSupplyReport().roundId() && getWeight(child) > 0;
+    }
+
+    private SupplyReport sumReports() {
+        long firstEpochSlot = horizon.toEpochSlot(0);
+        long[] importsWh = new long[horizon.getSlotCount()];
+        long[] offeredWh = new long[horizon.getSlotCount()];
+        long weight = 0;
+        boolean requestsRound = false;
+        for (Link child : children) {
+            SupplyReport report = child.getSupplyReport();
+            weight += report.weight();
+            report.importsWh().addTo(importsWh, firstEpochSlot);
+            requestsRound |= report.requestsRound() || hasMissedRound(child);
+            if (signal.round().isOpen(report.roundId())) {
+                report.offeredWh().addTo(offeredWh, firstEpochSlot);
+            }
+        }
+        return new SupplyReport(
+                weight,
+                SlotValues.copyOf(firstEpochSlot, importsWh),
+                signal.round().open() ? signal.round().id() : link.getSupplyReport().roundId(),
+                SlotValues.copyOf(firstEpochSlot, offeredWh),
+                requestsRound);
+    }
+
+    /** Returns the next round if one is needed and due, and otherwise the present one as committed. Its id is the time of its opening. */
+    private Round planNextRound() {
+        Round round = signal.round();
+        SupplyReport report = link.getSupplyReport();
+        long[] levelsWh = new long[horizon.getSlotCount()];
+        boolean needed = report.requestsRound();
+        for (int slot = 0; slot < levelsWh.length; slot++) {
+            long epochSlot = horizon.toEpochSlot(slot);
+            levelsWh[slot] = IntegerMath.saturate(report.importsWh().get(epochSlot));
+            needed |= levelsWh[slot] != round.levelsWh().get(epochSlot);
+        }
+        long nowMillis = horizon.getClock().getRealMillis();
+        reportDue = needed;
+        return needed && Math.abs(nowMillis - round.id()) >= ROUND_INTERVAL_MILLIS
+                ? new Round(nowMillis, true, SlotValues.copyOf(horizon.toEpochSlot(0), levelsWh))
+                : new Round(round.id(), false, round.levelsWh());
+    }
+
+    /** Must follow the transfer of the boundary. */
+    public void transfer(Codec codec) {
+        signal = link.getSupplySignal();
+        if (codec.getVersion() < 4) {
+            LegacySlices.skipBalancer(codec);
+        } else {
+            reportDue = codec.transfer(reportDue);
+        }
+    }
+}

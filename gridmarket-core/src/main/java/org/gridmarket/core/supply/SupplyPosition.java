@@ -1,0 +1,163 @@
+package org.gridmarket.core.supply;
+
+import java.util.Arrays;
+import org.gridmarket.core.IntegerMath;
+import org.gridmarket.core.allowance.CurvePeriods;
+import org.gridmarket.core.allowance.SupplyCurves;
+import org.gridmarket.core.network.Direction;
+
+/**
+ * The part of one root's supply curves on which the feeders of a shard trade. It holds only sums over their {@link FeederSupply} and the
+ * newest curves that any of them has, so no snapshot stores it. A method that prices a slot requires that the slot has supply.
+ */
+public final class SupplyPosition {
+    private final int indexMask;
+
+    // Rings by epoch slot.
+    private final long[] loadsWh;
+    /** The load that the open offers can add, and the load that they can remove. */
+    private final long[] offeredRisesWh;
+
+    private final long[] offeredFallsWh;
+    /** The {@link #version} at which a price of the slot last changed. */
+    private final long[] priceVersions;
+
+    private long version;
+    private long totalShare;
+    private int feederCount;
+    private SupplyCurves curves = SupplyCurves.EMPTY;
+    private CurvePeriods periods = CurvePeriods.NONE;
+
+    public SupplyPosition(int slotCount) {
+        int ringSize = 2 * Integer.highestOneBit(slotCount);
+        indexMask = ringSize - 1;
+        loadsWh = new long[ringSize];
+        offeredRisesWh = new long[ringSize];
+        offeredFallsWh = new long[ringSize];
+        priceVersions = new long[ringSize];
+    }
+
+    private int toIndex(long epochSlot) {
+        return (int) epochSlot & indexMask;
+    }
+
+    public boolean isEmpty() {
+        return feederCount == 0;
+    }
+
+    /** Returns a number that rises whenever a price may have changed. */
+    long getVersion() {
+        return version;
+    }
+
+    boolean hasNewPrice(long epochSlot, long knownVersion) {
+        return priceVersions[toIndex(epochSlot)] > knownVersion;
+    }
+
+    SupplyCurves getCurves() {
+        return curves;
+    }
+
+    CurvePeriods getPeriods() {
+        return periods;
+    }
+
+    /** Returns whether {@code otherCurves} replace the present ones. Those from before an upgrade can lack a period id. */
+    boolean isOlderThan(SupplyCurves otherCurves, CurvePeriods otherPeriods) {
+        return periods.lastId() == otherPeriods.lastId()
+                ? curves.getTrancheCount() == 0 && otherCurves.getTrancheCount() > 0
+                : periods.lastId() < otherPeriods.lastId();
+    }
+
+    void setCurves(SupplyCurves newCurves, CurvePeriods newPeriods) {
+        curves = newCurves;
+        periods = newPeriods;
+        Arrays.fill(priceVersions, ++version);
+    }
+
+    /** Returns the shard's share. While a new division arrives, the sum can exceed the whole. */
+    int getShare() {
+        return (int) Math.min(totalShare, SupplyCurves.WHOLE_SHARE);
+    }
+
+    void addShare(int share, int addedFeederCount) {
+        totalShare += share;
+        feederCount += addedFeederCount;
+        Arrays.fill(priceVersions, ++version);
+    }
+
+    long getLoadWh(long epochSlot) {
+        return loadsWh[toIndex(epochSlot)];
+    }
+
+    /** Returns the load after the result of the open offers that is worst for a trade in {@code direction}. */
+    private long getWorstLoadWh(long epochSlot, Direction direction) {
+        int index = toIndex(epochSlot);
+        return loadsWh[index] + (direction == Direction.IMPORT ? offeredRisesWh[index] : -offeredFallsWh[index]);
+    }
+
+    void addLoad(long epochSlot, long loadWh) {
+        addToSlot(loadsWh, epochSlot, loadWh);
+    }
+
+    /** Adds an offer to give away {@code offeredWh}, or removes it if {@code sign} is -1. */
+    void addOffer(long epochSlot, long offeredWh, int sign) {
+        addToSlot(offeredWh > 0 ? offeredFallsWh : offeredRisesWh, epochSlot, sign * Math.abs(offeredWh));
+    }
+
+    private void addToSlot(long[] sumsWh, long epochSlot, long energyWh) {
+        if (energyWh != 0) {
+            long oldTranches = packTranches(epochSlot);
+            sumsWh[toIndex(epochSlot)] += energyWh;
+            if (packTranches(epochSlot) != oldTranches) {
+                priceVersions[toIndex(epochSlot)] = ++version;
+            }
+        }
+    }
+
+    private long packTranches(long epochSlot) {
+        return curves.countTranches(epochSlot) < 2
+                ? 0
+                : (long) findTranche(epochSlot, Direction.IMPORT, 0) << Integer.SIZE
+                        | findTranche(epochSlot, Direction.EXPORT, 0);
+    }
+
+    /**
+     * Returns the load that a feeder with {@code share} offers to give away, or to take if negative. No result of the shard's open offers
+     * then passes {@code targetWh}, so none raises the cost of the tree.
+     */
+    long computeOfferWh(long epochSlot, long targetWh, int share) {
+        long excessWh = getLoadWh(epochSlot) - targetWh;
+        int sign = Long.signum(excessWh);
+        long unofferedWh = sign * (getWorstLoadWh(epochSlot, sign > 0 ? Direction.EXPORT : Direction.IMPORT) - targetWh);
+        long roundedUpWh = totalShare == 0 ? unofferedWh : -IntegerMath.scale(-Math.abs(excessWh), share, totalShare);
+        return sign * Math.max(0, Math.min(roundedUpWh, unofferedWh));
+    }
+
+    boolean hasSupply(long epochSlot) {
+        return curves.countTranches(epochSlot) > 0;
+    }
+
+    private int findTranche(long epochSlot, Direction direction, long tradedWh) {
+        long loadWh = getWorstLoadWh(epochSlot, direction);
+        return curves.findTranche(
+                epochSlot, getShare(), direction == Direction.IMPORT ? loadWh + tradedWh : loadWh - tradedWh - 1);
+    }
+
+    /** Returns the price of one Wh in {@code direction} after {@code tradedWh} more. */
+    int findPrice(long epochSlot, Direction direction, long tradedWh) {
+        return curves.getPrice(findTranche(epochSlot, direction, tradedWh));
+    }
+
+    /** Returns the energy in {@code direction} at which the tranche of the Wh after {@code tradedWh} ends. */
+    long findTrancheEndWh(long epochSlot, Direction direction, long tradedWh) {
+        long endWh = curves.getEndWh(epochSlot, getShare(), findTranche(epochSlot, direction, tradedWh), direction);
+        return direction.getSign() * (endWh - getWorstLoadWh(epochSlot, direction));
+    }
+
+    /** Returns what a device pays for {@code energyWh} in {@code direction}. */
+    long computeAmount(long epochSlot, Direction direction, long energyWh) {
+        long loadWh = getWorstLoadWh(epochSlot, direction);
+        return curves.computeCost(epochSlot, getShare(), loadWh, loadWh + direction.getSign() * energyWh);
+    }
+}
