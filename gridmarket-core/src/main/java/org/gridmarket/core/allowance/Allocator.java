@@ -14,7 +14,7 @@ public interface Allocator {
         }
     }
 
-    /** Adopts the supply curves and the slice signal of the boundary's link, and sets the energy prices. */
+    /** Adopts the supply curves and the supply signal of the boundary's link, and sets the energy prices. */
     void applySupply(Boundary.PriceListener listener);
 
     /** Reconsiders every row, because the lead times or the rules changed. */

@@ -1,11 +1,12 @@
 package org.gridmarket.core.allowance;
 
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Objects;
 import org.gridmarket.core.IntegerMath;
 import org.gridmarket.core.Limits;
 import org.gridmarket.core.config.Parameter;
+import org.gridmarket.core.migration.LegacySlices;
+import org.gridmarket.core.network.Direction;
 import org.gridmarket.core.network.NetworkNode;
 import org.gridmarket.core.state.Codec;
 import org.gridmarket.core.state.Table;
@@ -29,8 +30,6 @@ public final class Boundary {
     /** The {@link Summary#DRAINED_VERSION} of a row that may still have fills. */
     private static final int NOT_DRAINED = -1;
 
-    private static final int NO_MIN_TARGET = Integer.MIN_VALUE;
-
     private final Horizon horizon;
     private final Table rows;
     private final Capacity capacity;
@@ -38,9 +37,6 @@ public final class Boundary {
     private final int depth;
     private final long ratingWatts;
     private RecoveryPhase recoveryPhase = RecoveryPhase.NONE;
-
-    /** By row of the running slot, the target that applies while a feeder defers a lower one. */
-    private int[] minTargets = {NO_MIN_TARGET, NO_MIN_TARGET};
 
     public Boundary(NetworkNode node, int depth, Horizon horizon) {
         this.horizon = horizon;
@@ -50,7 +46,7 @@ public final class Boundary {
         link = Link.createToParent(Objects.requireNonNullElse(node.parentId(), ""), horizon);
         ratingWatts = Math.max(node.importLimitWatts(), node.exportLimitWatts());
         if (isRoot()) {
-            link.setSliceSignal(SliceSignal.WHOLE);
+            link.setSupplySignal(SupplySignal.WHOLE);
         }
     }
 
@@ -88,7 +84,7 @@ public final class Boundary {
 
     /** Returns whether every link up to the root is fresh, as far as this market knows. */
     public boolean canReachRoot() {
-        return isRoot() || (link.isFresh() && !link.getSliceSignal().cutOff());
+        return isRoot() || (link.isFresh() && !link.getSupplySignal().cutOff());
     }
 
     public RecoveryPhase getRecoveryPhase() {
@@ -107,6 +103,11 @@ public final class Boundary {
     /** Returns the energy price of the next Wh in the direction of {@code row}. */
     public int getEnergyPrice(int row) {
         return rows.get(row, Row.ENERGY_PRICE);
+    }
+
+    /** Returns the net energy that a feeder's fills import in {@code slot}. */
+    public int getNetImportWh(int slot) {
+        return rows.get(Horizon.toRow(slot, Direction.IMPORT), Row.NET_WH);
     }
 
     public int getRentLevel(int row) {
@@ -327,36 +328,6 @@ public final class Boundary {
         return changed;
     }
 
-    /** Returns whether {@code signal} will lower the target of {@code row} below {@code watts}, without a curtailment or a stop of sales. */
-    public boolean isRecalledBy(Update signal, int row, long watts) {
-        return link.peekIncoming(signal, row, Signal.TARGET) < Math.min(watts, getTarget(row))
-                && !isRestrictedBy(signal, row);
-    }
-
-    /** Returns whether {@code signal} orders a curtailment or stops the sales in {@code row}. */
-    public boolean isRestrictedBy(Update signal, int row) {
-        return (link.peekIncoming(signal, row, Signal.TERMS) & (Signal.MANDATORY | Signal.OVERLOADED)) != 0;
-    }
-
-    /** Returns whether {@link #clearMinTarget} will lower the target of {@code row} below {@code watts}. */
-    public boolean isRecalled(int row, long watts) {
-        return link.getIncoming(row, Signal.TARGET) < Math.min(watts, getTarget(row));
-    }
-
-    /** Keeps the target of {@code row}, which is in the running slot, from falling below {@code watts} with the next signals. */
-    public void setMinTarget(int row, long watts) {
-        minTargets[row] = (int) watts;
-    }
-
-    public boolean hasMinTarget(int row) {
-        return minTargets[row] != NO_MIN_TARGET;
-    }
-
-    public void clearMinTarget(int row) {
-        minTargets[row] = NO_MIN_TARGET;
-        copyFromLink(row);
-    }
-
     /** Receives a signal, and returns the rows that it changes. */
     public BitSet receive(Update signal) {
         BitSet changedRows = new BitSet();
@@ -371,17 +342,19 @@ public final class Boundary {
         return changedRows;
     }
 
-    /** Sets the energy prices of the next Wh imported and exported in {@code slot}. */
-    public void setEnergyPrices(int slot, int importPrice, int exportPrice, PriceListener listener) {
+    /** Sets the energy prices of the next Wh imported and exported in {@code slot}, and returns whether they changed. */
+    public boolean setEnergyPrices(int slot, int importPrice, int exportPrice, PriceListener listener) {
         int importRow = slot * Horizon.ROWS_PER_SLOT;
         int exportRow = Horizon.toOppositeRow(importRow);
         int oldPrice = getEnergyPrice(importRow);
         int exportChange = exportPrice - getEnergyPrice(exportRow);
-        if (importPrice != oldPrice || exportChange != 0) {
+        boolean changed = importPrice != oldPrice || exportChange != 0;
+        if (changed) {
             rows.set(importRow, Row.ENERGY_PRICE, importPrice);
             rows.set(exportRow, Row.ENERGY_PRICE, exportPrice);
             listener.onPriceChange(slot, importPrice - oldPrice == exportChange ? oldPrice : NO_PRICE, importPrice);
         }
+        return changed;
     }
 
     private void copyAllFromLink() {
@@ -395,8 +368,7 @@ public final class Boundary {
                 row,
                 Row.ALLOWANCE,
                 link.getIncomingLong(row, Signal.GRANTED) - link.getOutgoingLong(row, Summary.RELEASED));
-        int minTarget = row < minTargets.length ? minTargets[row] : NO_MIN_TARGET;
-        rows.set(row, Row.TARGET, Math.max(minTarget, link.getIncoming(row, Signal.TARGET)));
+        rows.set(row, Row.TARGET, link.getIncoming(row, Signal.TARGET));
 
         rows.set(row, Row.TERMS, link.getIncoming(row, Signal.TERMS));
         boolean suspended = recoveryPhase != RecoveryPhase.NONE || isAncestorOverloaded(row);
@@ -410,7 +382,6 @@ public final class Boundary {
 
     public void closeSlot() {
         rows.shiftRows(Horizon.ROWS_PER_SLOT);
-        Arrays.fill(minTargets, NO_MIN_TARGET);
         capacity.closeSlot();
         link.closeSlot();
     }
@@ -421,12 +392,13 @@ public final class Boundary {
     }
 
     public void transfer(Codec codec) {
-        rows.transfer(codec, Row.VERSION_1_COLUMN_COUNT);
+        rows.transferColumns(codec, Row.COLUMN_COUNT + LegacySlices.countRowColumns(codec));
         capacity.transfer(codec);
         link.transfer(codec);
         recoveryPhase = recoveryPhase.transfer(codec);
-        if (codec.getVersion() > 2) {
-            minTargets = codec.transferDeltas(minTargets);
+        if (codec.getVersion() == 3) {
+            LegacySlices.skipDeferredRecalls(codec);
+            copyAllFromLink();
         }
     }
 }

@@ -8,6 +8,7 @@ import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import org.gridmarket.core.Hashing;
 import org.gridmarket.core.IntegerMath;
+import org.gridmarket.core.migration.LegacySlices;
 import org.gridmarket.core.state.Codec;
 import org.gridmarket.core.state.PackedTable;
 import org.gridmarket.core.state.RowStore;
@@ -55,18 +56,18 @@ public final class Link {
     /** The curves and the signal that a parent sends, or that a child has received. */
     private SupplyCurves curves = SupplyCurves.EMPTY;
 
-    private SliceSignal sliceSignal = SliceSignal.NONE;
+    private SupplySignal supplySignal = SupplySignal.NONE;
 
     /** The report that a child sends, or that a parent has received. */
-    private SliceReport sliceReport = SliceReport.NONE;
+    private SupplyReport supplyReport = SupplyReport.NONE;
 
-    /** As {@link #curves} and {@link #sliceReport}, these travel downward and upward. */
+    /** As {@link #curves} and {@link #supplyReport}, these travel downward and upward. */
     private CurvePeriods periods = CurvePeriods.NONE;
 
     private PeriodReport periodReport = PeriodReport.NONE;
     private long periodChangeVersion;
     private long curvesChangeVersion;
-    private long sliceChangeVersion;
+    private long supplyChangeVersion;
     private ReliefMessage outgoingRelief = ReliefMessage.EMPTY;
     private ReliefMessage incomingRelief = ReliefMessage.EMPTY;
     private long reliefChangeVersion;
@@ -217,25 +218,25 @@ public final class Link {
         curves = newCurves;
     }
 
-    public SliceSignal getSliceSignal() {
-        return sliceSignal;
+    public SupplySignal getSupplySignal() {
+        return supplySignal;
     }
 
-    public void setSliceSignal(SliceSignal signal) {
-        if (!sliceSignal.equals(signal)) {
-            sliceSignal = signal;
-            sliceChangeVersion = markChanged();
+    public void setSupplySignal(SupplySignal signal) {
+        if (!supplySignal.equals(signal)) {
+            supplySignal = signal;
+            supplyChangeVersion = markChanged();
         }
     }
 
-    public SliceReport getSliceReport() {
-        return sliceReport;
+    public SupplyReport getSupplyReport() {
+        return supplyReport;
     }
 
-    public void setSliceReport(SliceReport report) {
-        if (!sliceReport.equals(report)) {
-            sliceReport = report;
-            sliceChangeVersion = markChanged();
+    public void setSupplyReport(SupplyReport report) {
+        if (!supplyReport.equals(report)) {
+            supplyReport = report;
+            supplyChangeVersion = markChanged();
         }
     }
 
@@ -394,8 +395,8 @@ public final class Link {
         update.header = outgoingHeader.clone();
         update.forecast = forecastChangeVersion > acknowledgedVersion ? outgoingForecast : null;
         update.curves = curvesChangeVersion > acknowledgedVersion ? curves : null;
-        update.sliceSignal = sliceChangeVersion > acknowledgedVersion && !toParent ? sliceSignal : null;
-        update.sliceReport = sliceChangeVersion > acknowledgedVersion && toParent ? sliceReport : null;
+        update.supplySignal = supplyChangeVersion > acknowledgedVersion && !toParent ? supplySignal : null;
+        update.supplyReport = supplyChangeVersion > acknowledgedVersion && toParent ? supplyReport : null;
         update.periods = periodChangeVersion > acknowledgedVersion && !toParent ? periods : null;
         update.periodReport = periodChangeVersion > acknowledgedVersion && toParent ? periodReport : null;
         update.relief = reliefChangeVersion > acknowledgedVersion ? outgoingRelief : null;
@@ -440,8 +441,8 @@ public final class Link {
         heartbeatMillis = toParent ? Math.max(HEARTBEAT_MILLIS, update.heartbeatMillis) : heartbeatMillis;
         incomingForecast = Objects.requireNonNullElse(update.forecast, incomingForecast);
         curves = Objects.requireNonNullElse(update.curves, curves);
-        sliceSignal = Objects.requireNonNullElse(update.sliceSignal, sliceSignal);
-        sliceReport = Objects.requireNonNullElse(update.sliceReport, sliceReport);
+        supplySignal = Objects.requireNonNullElse(update.supplySignal, supplySignal);
+        supplyReport = Objects.requireNonNullElse(update.supplyReport, supplyReport);
         periods = Objects.requireNonNullElse(update.periods, periods);
         periodReport = Objects.requireNonNullElse(update.periodReport, periodReport);
         incomingRelief = Objects.requireNonNullElse(update.relief, incomingRelief);
@@ -457,7 +458,7 @@ public final class Link {
             reliefChangeVersion = reliefChangeVersion > 0 ? markChanged() : 0;
             curvesChangeVersion = curvesChangeVersion > 0 ? markChanged() : 0;
             periodChangeVersion = markChanged();
-            sliceChangeVersion = markChanged();
+            supplyChangeVersion = markChanged();
         }
 
         int rowShift = horizon.getSlot(update.startSecond) * Horizon.ROWS_PER_SLOT;
@@ -471,17 +472,6 @@ public final class Link {
                 onRow.accept(row);
             }
         }
-    }
-
-    /** Returns what {@link #getIncoming} would return after {@code update}. */
-    int peekIncoming(Update update, int row, int column) {
-        int senderRow = row - horizon.getSlot(update.startSecond) * Horizon.ROWS_PER_SLOT;
-        for (int offset = 0; offset < update.rows.length; offset += incoming.getColumnCount() + 1) {
-            if (update.rows[offset] == senderRow && update.version > receivedVersion) {
-                return update.rows[offset + 1 + column];
-            }
-        }
-        return getIncoming(row, column);
     }
 
     /** Resends the slots that have entered the peer's horizon: while its clock lagged, it dropped their rows. */
@@ -575,10 +565,13 @@ public final class Link {
         echoedMillis = codec.transfer(echoedMillis);
         peerStartSecond = codec.transfer(peerStartSecond);
         recovery.transfer(codec);
+        if (codec.getVersion() == 1 && !toParent) {
+            supplyReport = LegacySlices.VERSION_1_REPORT;
+        }
         if (codec.getVersion() > 1) {
-            sliceSignal = sliceSignal.transfer(codec);
-            sliceReport = sliceReport.transfer(codec);
-            sliceChangeVersion = codec.transfer(sliceChangeVersion);
+            supplySignal = supplySignal.transfer(codec);
+            supplyReport = supplyReport.transfer(codec);
+            supplyChangeVersion = codec.transfer(supplyChangeVersion);
             outgoingRelief = outgoingRelief.transfer(codec);
             incomingRelief = incomingRelief.transfer(codec);
             reliefChangeVersion = codec.transfer(reliefChangeVersion);

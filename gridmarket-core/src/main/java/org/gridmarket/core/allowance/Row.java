@@ -35,13 +35,7 @@ public final class Row {
     /** One long for each service level. */
     public static final int SOLD_WATTS = REQUIRED_WATTS + 1;
 
-    static final int VERSION_1_COLUMN_COUNT = SOLD_WATTS + 2 * Summary.SERVICE_LEVEL_COUNT;
-
-    // FeederSlices.
-    /** The net energy below which a trade changes no energy price and needs no balancing round. */
-    public static final int FLAT_LIMIT_WH = VERSION_1_COLUMN_COUNT;
-
-    static final int COLUMN_COUNT = FLAT_LIMIT_WH + 1;
+    static final int COLUMN_COUNT = SOLD_WATTS + 2 * Summary.SERVICE_LEVEL_COUNT;
 
     private Row() {}
 }

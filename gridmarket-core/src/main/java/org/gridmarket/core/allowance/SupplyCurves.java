@@ -1,7 +1,6 @@
 package org.gridmarket.core.allowance;
 
 import java.util.Arrays;
-import org.gridmarket.core.Hashing;
 import org.gridmarket.core.network.Direction;
 import org.gridmarket.core.state.Codec;
 
@@ -18,7 +17,6 @@ public final class SupplyCurves {
 
     /** The outer edges of the first and the last tranche. No load reaches it, and a few such values can be summed. */
     public static final long UNBOUNDED_WH = 1L << 60;
-
 
     private final long firstEpochSlot;
 
@@ -122,7 +120,6 @@ public final class SupplyCurves {
                         prices, first, first + edgeCount + 1, other.prices, otherFirst, otherFirst + edgeCount + 1);
     }
 
-
     /** Returns curves that have only {@code epochSlot}, which must have supply. */
     public SupplyCurves copySlot(long epochSlot) {
         int first = getFirstTranche(epochSlot);
@@ -132,17 +129,6 @@ public final class SupplyCurves {
                 new int[] {0, end - first},
                 Arrays.copyOfRange(prices, first, end),
                 Arrays.copyOfRange(upperEdgesWh, first, end));
-    }
-
-    /** Returns a hash of the slot, its prices and the edges between them. */
-    public long hashSlot(long epochSlot) {
-        long hash = Hashing.combine(0, epochSlot);
-        for (int index = 0; index < countTranches(epochSlot); index++) {
-            int tranche = getFirstTranche(epochSlot) + index;
-            hash = Hashing.combine(
-                    Hashing.combine(hash, prices[tranche]), getUpperEdgeWh(epochSlot, WHOLE_SHARE, tranche));
-        }
-        return hash;
     }
 
     /** Returns the tranches of all slots together. */

@@ -34,10 +34,10 @@ public final class Update {
     SupplyCurves curves;
 
     @Nullable
-    SliceSignal sliceSignal;
+    SupplySignal supplySignal;
 
     @Nullable
-    SliceReport sliceReport;
+    SupplyReport supplyReport;
 
     @Nullable
     CurvePeriods periods;
@@ -69,8 +69,8 @@ public final class Update {
         return writer.drainToArray();
     }
 
-    public boolean hasSliceReport() {
-        return sliceReport != null;
+    public boolean hasSupplyReport() {
+        return supplyReport != null;
     }
 
     public boolean hasPeriodReport() {
@@ -105,13 +105,13 @@ public final class Update {
         if (codec.transfer(curves != null)) {
             curves = Objects.requireNonNullElse(curves, SupplyCurves.EMPTY).transfer(codec);
         }
-        if (codec.getVersion() > 1 && codec.transfer(sliceSignal != null)) {
-            sliceSignal =
-                    Objects.requireNonNullElse(sliceSignal, SliceSignal.NONE).transfer(codec);
+        if (codec.getVersion() > 1 && codec.transfer(supplySignal != null)) {
+            supplySignal =
+                    Objects.requireNonNullElse(supplySignal, SupplySignal.NONE).transfer(codec);
         }
-        if (codec.getVersion() > 1 && codec.transfer(hasSliceReport())) {
-            sliceReport =
-                    Objects.requireNonNullElse(sliceReport, SliceReport.NONE).transfer(codec);
+        if (codec.getVersion() > 1 && codec.transfer(hasSupplyReport())) {
+            supplyReport =
+                    Objects.requireNonNullElse(supplyReport, SupplyReport.NONE).transfer(codec);
         }
         if (codec.getVersion() > 2 && codec.transfer(periods != null)) {
             periods = Objects.requireNonNullElse(periods, CurvePeriods.NONE).transfer(codec);

@@ -3,7 +3,6 @@ package org.gridmarket.core.book;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
-import org.gridmarket.core.RowMapping;
 import org.gridmarket.core.allowance.Boundary;
 import org.gridmarket.core.config.MemoryPressure;
 import org.gridmarket.core.order.DeviceTable;
@@ -18,7 +17,8 @@ import org.gridmarket.core.pricing.RentCurve;
 import org.gridmarket.core.settlement.Ledger;
 import org.gridmarket.core.state.Bits;
 import org.gridmarket.core.state.Codec;
-import org.gridmarket.core.supply.FeederSlices;
+import org.gridmarket.core.supply.EnergyPricer;
+import org.gridmarket.core.supply.FeederSupply;
 import org.gridmarket.core.time.Horizon;
 import org.jspecify.annotations.Nullable;
 
@@ -37,10 +37,8 @@ final class Book {
     final Positions positions;
 
     final Ledger ledger;
-    final FeederSlices slices;
-    final DepthWait depthWait = new DepthWait(this);
-    final DepthWait releaseWait = new DepthWait(this);
-    final ReleaseCredits releaseCredits = new ReleaseCredits();
+    final FeederSupply supply;
+    final EnergyPricer energy;
     final DeliveredFloors deliveredFloors = new DeliveredFloors();
     final TrimmedFills trimmedFills = new TrimmedFills();
     final ReliefReservations reliefReservations = new ReliefReservations(this);
@@ -80,17 +78,10 @@ final class Book {
         policy = policyFactory.createPolicy(boundary, devices, orders);
         positions = new Positions(boundary.getRows());
         ledger = new Ledger(horizon, pathIds);
-        slices = new FeederSlices(boundary, new BalancingHandler(this));
-        maker = new MarketMaker(boundary, ledger, slices);
+        supply = new FeederSupply(boundary, ledger);
+        energy = new EnergyPricer(boundary, ledger, supply);
+        maker = new MarketMaker(boundary, ledger, energy);
         offers = new Offers(boundary, maker, quotes, positions, orders, policy, queueTimer);
-        orders.setRowListener(this::updateOrderRows);
-    }
-
-    private void updateOrderRows(RowMapping mapping) {
-        releaseCredits.updateOrderRows(mapping);
-        depthWait.updateOrderRows(mapping);
-        releaseWait.updateOrderRows(mapping);
-        slices.updateOrderRows(mapping);
     }
 
     /** Returns the first second of the order's window that can still be traded. */
@@ -241,10 +232,6 @@ final class Book {
 
     void closeSlot() {
         fillCloser.closeSlot();
-        slices.closeSlot();
-        depthWait.closeSlot();
-        releaseWait.closeSlot();
-        releaseCredits.closeSlot(horizon.toEpochSlot(0));
         Bits.shiftDown(changedRows, Horizon.ROWS_PER_SLOT);
         Bits.shiftDown(urgentRows, Horizon.ROWS_PER_SLOT);
         for (QueueChanges changes : queueChanges) {
@@ -273,12 +260,7 @@ final class Book {
         unsettledIds.transfer(codec);
         policy.transfer(codec);
         ledger.transfer(codec);
-        slices.transfer(codec);
-        depthWait.transfer(codec);
-        if (codec.getVersion() > 2) {
-            releaseWait.transfer(codec);
-        }
-        releaseCredits.transfer(codec);
+        supply.transfer(codec);
         deliveredFloors.transfer(codec);
         trimmedFills.transfer(codec);
         maker.transfer(codec);
@@ -308,8 +290,7 @@ final class Book {
                 positions,
                 fillCloser,
                 reliefReservations,
-                slices,
-                depthWait,
+                supply,
                 changedRows,
                 urgentRows,
                 curveTimer,

@@ -4,8 +4,6 @@ import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.List;
-import org.gridmarket.core.Units;
-import org.gridmarket.core.allowance.Row;
 import org.gridmarket.core.network.Direction;
 import org.gridmarket.core.order.EventType;
 import org.gridmarket.core.order.OrderTable;
@@ -62,12 +60,9 @@ final class Crosser {
         nextSlot = findSlot(Math.max(nextSlot, Horizon.toSlot(horizon.getFirstTradingRow())));
         while (nextSlot >= 0 && !budget.isExhausted()) {
             stepTradeCount = 0;
-            int oldNetWh = getNetWh(nextSlot);
             crossSlot(nextSlot);
             budget.consume(orders.getRowCount() + stepTradeCount * TRADE_COST);
-            if (getNetWh(nextSlot) != oldNetWh) {
-                // Each side rounds to whole Wh, and the difference can pass a tranche edge.
-                book.slices.recordTrade(nextSlot);
+            if (book.energy.finishCrossing(nextSlot)) {
                 book.offers.refresh(nextSlot);
             }
             nextSlot = findSlot(isStepFull() ? nextSlot : nextSlot + 1);
@@ -79,10 +74,6 @@ final class Crosser {
 
     private boolean isStepFull() {
         return stepTradeCount >= MAX_TRADES_PER_STEP;
-    }
-
-    private int getNetWh(int slot) {
-        return book.boundary.getRows().get(Horizon.toRow(slot, Direction.IMPORT), Row.NET_WH);
     }
 
     private int findSlot(int firstSlot) {
@@ -186,11 +177,7 @@ final class Crosser {
         long sellWatts = Reduction.sumWatts(sells, Long.MAX_VALUE);
         for (int step = 0; step < MAX_RELEASE_SEARCH_STEPS && sellWatts > 0; step++) {
             long buyWatts = Reduction.sumWatts(buys, sellWatts + freeExportWatts);
-            if (sellWatts <= buyWatts + freeImportWatts
-                    && buyWatts > 0
-                    && awaitDepth(sells.get(0).order(), slot, start, sellWatts - buyWatts)) {
-                return;
-            } else if (sellWatts <= buyWatts) {
+            if (sellWatts <= buyWatts) {
                 releaseGroup(sells, start, sellWatts, sellWatts);
                 releaseGroup(buys, start, buyWatts, sellWatts);
                 return;
@@ -216,17 +203,6 @@ final class Crosser {
             groupWatts = Reduction.sumWatts(releases, oppositeWatts + minWatts - 1);
         }
         return minWatts;
-    }
-
-    /** Returns whether the groups wait, because their difference of {@code importWatts} trades on the slice. */
-    private boolean awaitDepth(int order, int slot, long start, long importWatts) {
-        int row = Horizon.toRow(slot, importWatts > 0 ? Direction.IMPORT : Direction.EXPORT);
-        long energyWh = Units.computeEnergyWh(Math.abs(importWatts), horizon.getEndSecond(slot) - start);
-        boolean waiting = energyWh > 0 && releaser.deferExcess(order, row, energyWh) > 0;
-        if (waiting) {
-            book.slices.requestReleaseDepth(order, row, energyWh);
-        }
-        return waiting;
     }
 
     /**

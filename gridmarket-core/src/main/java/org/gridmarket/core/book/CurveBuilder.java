@@ -348,9 +348,7 @@ final class CurveBuilder {
         boolean loaded = false;
         for (int slot = firstSlot; slot < endSlot; slot++) {
             int row = Horizon.toRow(slot, orders.getDirection(order));
-            if (slots.get(slot)
-                    && (book.maker.computeCostAtLevel(row, 0) <= orders.getMaxCost(order)
-                            || book.slices.hasFillDemand(order, row))) {
+            if (slots.get(slot) && book.maker.computeCostAtLevel(row, 0) <= orders.getMaxCost(order)) {
                 if (!loaded) {
                     loaded = true;
                     deviceRequests.loadOrder(book, order);
@@ -372,12 +370,6 @@ final class CurveBuilder {
     private void addRequest(AllocationPolicy.Ranker ranker, int order, int slot, long watts, int stepWatts) {
         int row = Horizon.toRow(slot, orders.getDirection(order));
         int rentLevel = book.maker.findHighestAcceptedLevel(row, orders.getMaxCost(order));
-        if (rentLevel < 0 && book.slices.hasFillDemand(order, row)) {
-            // The order uses up the slice after each round, and requests depth only for the headroom that it has.
-            int sliceSpread = book.maker.computeCostAtLevel(row, 0)
-                    - orders.getDirection(order).getSign() * book.slices.getCrossingPrice(slot);
-            rentLevel = Math.max(0, book.maker.findHighestAcceptedLevel(row, orders.getMaxCost(order) + sliceSpread));
-        }
         if (stepWatts == 0 || rentLevel < 0) {
             return;
         }

@@ -7,8 +7,8 @@ import org.gridmarket.core.allowance.Allocator;
 import org.gridmarket.core.allowance.Boundary;
 import org.gridmarket.core.allowance.Link;
 import org.gridmarket.core.allowance.Summary;
-import org.gridmarket.core.allowance.Update;
 import org.gridmarket.core.config.Parameter;
+import org.gridmarket.core.migration.LegacySlices;
 import org.gridmarket.core.network.Direction;
 import org.gridmarket.core.order.Command;
 import org.gridmarket.core.order.DeviceTable;
@@ -16,7 +16,7 @@ import org.gridmarket.core.policy.AllocationPolicy;
 import org.gridmarket.core.pricing.QuoteHistory;
 import org.gridmarket.core.relief.ReliefExecutor;
 import org.gridmarket.core.state.Codec;
-import org.gridmarket.core.supply.PeriodReporter;
+import org.gridmarket.core.supply.FeederSupply;
 import org.gridmarket.core.time.Horizon;
 import org.gridmarket.core.time.ShardClock;
 
@@ -32,7 +32,6 @@ public final class Feeder implements Allocator {
     private final OrderCloser closer;
     private final CommandHandler commandHandler;
     private final QueueServer queueServer;
-    private final RecallHandler recallHandler;
     private final Crosser crosser;
     private final ReliefQuoter reliefQuoter;
     private final ReliefTrader reliefTrader;
@@ -41,7 +40,6 @@ public final class Feeder implements Allocator {
     private final CurveBuilder curveBuilder;
     private final Enrolment enrolment;
     private final BookQueries queries;
-    private final PeriodReporter periodReporter;
 
     /** The objects that nearly every command reads, for the {@link CommandPrefetcher}. */
     final Object[] hotObjects;
@@ -69,7 +67,6 @@ public final class Feeder implements Allocator {
         closer = new OrderCloser(book, trader);
         commandHandler = new CommandHandler(book, trader, matcher, releaser, closer);
         queueServer = new QueueServer(book, trader, matcher, releaser, closer);
-        recallHandler = new RecallHandler(book, queueServer, this::invalidate);
         crosser = new Crosser(book, trader, matcher, releaser);
         curtailer = new Curtailer(book, trader);
         reliefQuoter = new ReliefQuoter(book, matcher);
@@ -78,7 +75,6 @@ public final class Feeder implements Allocator {
         curveBuilder = new CurveBuilder(book, matcher, reliefQuoter, releaser);
         enrolment = new Enrolment(book);
         queries = new BookQueries(book, pathIds);
-        periodReporter = new PeriodReporter(boundary, book.ledger, book.slices);
         List<Object> objects = new ArrayList<>(List.of(commandHandler, trader, releaser, closer, curtailer));
         matcher.collectHotObjects(objects);
         book.collectHotObjects(objects);
@@ -100,6 +96,10 @@ public final class Feeder implements Allocator {
 
     public DeviceTable getDevices() {
         return book.devices;
+    }
+
+    public FeederSupply getSupply() {
+        return book.supply;
     }
 
     public Enrolment getEnrolment() {
@@ -127,13 +127,6 @@ public final class Feeder implements Allocator {
         return mayUnblock || book.quotes.hasChanges() ? 0 : getIdleUntilMillis();
     }
 
-    /** Protects the headroom that waiting fills have reserved from a recall in {@code signal}. It must precede the signal's receipt. */
-    public void fillBeforeRecall(Update signal) {
-        if (book.depthWait.hasReservations() || recallHandler.isDeferring()) {
-            Direction.BOTH.forEach(direction -> recallHandler.previewSignal(signal, direction));
-        }
-    }
-
     @Override
     public void invalidate(int row) {
         book.offers.refresh(Horizon.toSlot(row));
@@ -154,8 +147,7 @@ public final class Feeder implements Allocator {
 
     @Override
     public void applySupply(Boundary.PriceListener listener) {
-        book.slices.applySignal(listener);
-        periodReporter.applySignal();
+        book.supply.applySignal(listener);
     }
 
     /** Notes that every price of {@code slot} has moved by {@code change}. */
@@ -203,7 +195,6 @@ public final class Feeder implements Allocator {
         }
         releaser.retryAll();
         curveBuilder.review();
-        book.slices.review();
 
         book.offers.markImproved(0, horizon.getSlotCount(), ScanPriority.IMMEDIATE);
         requestCurvesNow();
@@ -234,7 +225,7 @@ public final class Feeder implements Allocator {
         closer.expireOrders(endSecond);
         book.policy.closeSlot();
         hasClosedSlot = true;
-        periodReporter.closeSlot();
+        book.supply.closeSlot();
         book.ledger.closeSlot(book.workspace.output::onSettled);
 
         book.offers.closeSlot();
@@ -260,7 +251,7 @@ public final class Feeder implements Allocator {
             }
         }
         book.urgentRows.clear();
-        book.slices.report();
+        book.supply.report();
         if (canBuildCurves()) {
             curveTimer.start(book.orders.getQueuedCount());
             nextCurveMillis = clock.getRealMillis()
@@ -289,30 +280,21 @@ public final class Feeder implements Allocator {
         if (curtailer.curtail()) {
             requestCurvesNow();
         }
-        book.releaseWait.retryIfExpired();
         queueServer.servePendingReleases();
-        book.depthWait.retryIfExpired();
         if (canServeQueue()) {
             queueTimer.start(book.orders.getQueuedCount());
             queueServer.serveOrders();
-            book.slices.returnUnusedDepth();
-            book.depthWait.finishPass();
             if (curveBuilder.hasIdleHeadroom()) {
                 curveTimer.request(ScanPriority.PROMPT);
             }
         }
-        Direction.BOTH.forEach(recallHandler::endExpiredDeferral);
         crosser.crossQueues();
-        book.releaseWait.finishPass();
     }
 
     @Override
     public long getIdleUntilMillis() {
         boolean busy = curtailer.isActive()
-                || book.slices.isReportDue()
-                || book.depthWait.isWaiting()
-                || book.releaseWait.isWaiting()
-                || recallHandler.isDeferring()
+                || book.supply.isReportDue()
                 || releaser.isRetryDue()
                 || crosser.hasUnfinishedSweep()
                 || !book.urgentRows.isEmpty();
@@ -355,9 +337,9 @@ public final class Feeder implements Allocator {
     @Override
     public void transfer(Codec codec) {
         book.transfer(codec);
-        periodReporter.transfer(codec);
+        LegacySlices.skipUpgradeCorrections(codec);
         releaser.transfer(codec);
-        recallHandler.transfer(codec);
+        LegacySlices.skipDeferredRecalls(codec);
         closer.transfer(codec);
         curtailer.transfer(codec);
         crosser.transfer(codec);

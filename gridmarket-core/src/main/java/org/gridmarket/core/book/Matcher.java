@@ -35,12 +35,8 @@ final class Matcher {
     private final HomeBookings homeBookings;
     private final SlotEvaluator evaluator;
 
-
     /** The energy of the order being filled that a relief round has locked. */
     private long lockedWh;
-
-
-
 
     /** The fills that {@link #fillAtQuote} executes, if whole seconds or tranche edges need a plan. */
     private final List<PlannedFill> plannedFills = new ArrayList<>();
@@ -68,6 +64,9 @@ final class Matcher {
         }
     }
 
+    void fillAtCommand(int order) {
+        fill(order);
+    }
 
     /** Fills the order at no worse than the prices of {@code quoteVersion}, with the advance limit for which it was checked. */
     void fillAtQuote(int order, long quoteVersion, long advanceLimitWh) {
@@ -254,7 +253,8 @@ final class Matcher {
         if (orders.isBelowMinimum(order, watts)) {
             return fillStartOfSegment(order, segment, energyWh, maxWatts);
         }
-        trader.increase(order, segments.getSlot(), segments.getStart(segment), segments.getSeconds(segment), watts, false);
+        trader.increase(
+                order, segments.getSlot(), segments.getStart(segment), segments.getSeconds(segment), watts, false);
         return energyWh;
     }
 
@@ -268,11 +268,6 @@ final class Matcher {
                         ? maxWatts
                         : Units.computePowerWatts(totalWh, seconds));
     }
-
-
-
-
-
 
     /** Returns the energy below which a fill would be shorter than the segment, and still take its headroom. */
     private long computeMinWh(int order, int segment) {
@@ -371,8 +366,7 @@ final class Matcher {
 
     private long computeMaxWatts(int order, int segment) {
         int row = getSegmentRow(order);
-        long headroom = Math.max(
-                0, book.offers.getHeadroom(row, orders.getLevel(order)));
+        long headroom = Math.max(0, book.offers.getHeadroom(row, orders.getLevel(order)));
         int unusedWatts = homeBookings.getMaxWatts(segments.getSlot()) - getPeakWatts(segment);
         int heldWatts = segments.getHeldWatts(segment);
         long maxWatts = heldWatts + Math.min(unusedWatts, headroom + getSharedWatts(segment));
@@ -402,7 +396,6 @@ final class Matcher {
                 ? 0
                 : book.maker.limitByCost(getSegmentRow(order), energyWh, evaluator.getMaxCost(segments.getSlot()));
     }
-
 
     private int getSegmentRow(int order) {
         return Horizon.toRow(segments.getSlot(), orders.getDirection(order));

@@ -56,20 +56,7 @@ final class QueueServer {
         }
     }
 
-    /** Fills the orders that have reserved headroom, without a further wait for depth. */
-    void serveReservations(Direction direction) {
-        for (int order : book.depthWait.listReservingOrders(direction)) {
-            if (orders.isQueued(order)) {
-                book.depthWait.expireTimeout(order);
-                trader.begin(order);
-                matcher.fill(order);
-                trader.commitAndEmitChanges(order, EventType.FILLED);
-            }
-        }
-    }
-
     void serveOrders() {
-        book.slices.beginQueuePass();
         int[] openRows = book.offers.reopenImprovedRows();
         for (Direction direction : Direction.BOTH) {
             serveOrders(direction, filterRows(openRows, row -> Horizon.toDirection(row) == direction));

@@ -84,19 +84,6 @@ final class ReleasePlan {
         return fill + 1 == schedule.size() || schedule.getStart(fill + 1) >= schedule.getEnd(fill);
     }
 
-    /** Keeps {@code energyWh} more of a fill than planned, or all of it if the rest cannot be released by itself. */
-    void deferRelease(Schedule schedule, int fill, long energyWh, int minWatts) {
-        boolean partial = energyWh < getReleasedWh(schedule, fill)
-                && schedule.getWatts(fill) >= minWatts
-                && canShorten(schedule, fill);
-        if (partial) {
-            keepEnergy(schedule, fill, getKeptWh(fill) + energyWh, minWatts, schedule.getWatts(fill));
-        } else {
-            keptWatts[fill] = schedule.getWatts(fill);
-            keptSeconds[fill] = schedule.getSeconds(fill);
-        }
-    }
-
     private int findCostliestKeptFill(Schedule schedule, int minWatts) {
         int costliestFill = -1;
         long highestCost = Long.MIN_VALUE;

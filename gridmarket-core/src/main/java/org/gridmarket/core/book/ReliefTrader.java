@@ -119,9 +119,6 @@ final class ReliefTrader implements ReliefExecutor {
     @Override
     public List<ReliefLot> pollResult(ReliefCall request) {
         Execution execution = new Execution(request);
-        if (hasTraded && request.step() != ReliefStep.BUY && request.step() != ReliefStep.RECALL) {
-            book.slices.closeRelief();
-        }
         switch (request.step()) {
             case ASK -> execution.serveSellers();
             case BID -> execution.serveBuyers(true);
@@ -230,8 +227,7 @@ final class ReliefTrader implements ReliefExecutor {
                 return 0;
             }
             int slot = Horizon.toSlot(congestedRow);
-            if (request.step().isReserving()
-                    && (book.slices.isSuspended(slot) || book.positions.hasWaitingCurtailment(slot))) {
+            if (request.step().isReserving() && (book.positions.hasWaitingCurtailment(slot))) {
                 return 0;
             }
             boolean opposite = selling || request.step() == ReliefStep.RECALL;

@@ -161,10 +161,8 @@ final class Trader {
         int slot = horizon.getSlot(schedule.getStart(fill));
         int energyWh = (int) Units.computeEnergyWh(watts, seconds) - schedule.getEnergyWh(fill);
         long paidAmount = removePaidEnergy(order, fill, -energyWh);
-        long maxAmount = computeMaxReleaseAmount(order, slot, energyWh, -paidAmount);
-        long value = postTrade(order, slot, energyWh, -paidAmount, maxAmount, false, 0);
-        long amount = IntegerMath.clamp(value, -paidAmount, maxAmount);
-        book.releaseCredits.addMargin(order, horizon.toEpochSlot(slot), amount - value);
+        long value = postTrade(order, slot, energyWh, -paidAmount, Long.MAX_VALUE, false, 0);
+        long amount = Math.max(value, -paidAmount);
         int sign = orders.getDirection(order).getSign();
         event.addChange(
                 FillKind.RELEASE,
@@ -245,40 +243,14 @@ final class Trader {
         if (kind == FillKind.FILL && !crossed) {
             recordMarginalCosts(order, slot, fill, energyWh);
         }
-        long maxAmount = switch (kind) {
-            case FILL -> Long.MAX_VALUE;
-            case RELEASE -> crossed ? Long.MAX_VALUE : computeMaxReleaseAmount(order, slot, energyWh, minAmount);
-            case CURTAILMENT -> minAmount;
-        };
-        long unpaidSpread = kind == FillKind.CURTAILMENT ? reverseSpread(order, slot, -energyWh) : 0;
-        long value = postTrade(order, slot, energyWh, minAmount, maxAmount, crossed, surplusWh) - unpaidSpread;
+        long maxAmount = kind == FillKind.CURTAILMENT ? minAmount : Long.MAX_VALUE;
+        long value = postTrade(order, slot, energyWh, minAmount, maxAmount, crossed, surplusWh);
         long amount = IntegerMath.clamp(value, minAmount, maxAmount);
-        if (kind == FillKind.RELEASE) {
-            book.releaseCredits.addMargin(order, horizon.toEpochSlot(slot), amount - value);
-        }
         if (kind == FillKind.FILL && crossed) {
             recordUniformCost(order, fill, energyWh, amount);
         }
         updateFill(
                 order, slot, fill, newWatts, kind, amount, amount - value, kind == FillKind.FILL ? amount : minAmount);
-    }
-
-    /**
-     * Offsets and returns the spread that a curtailment of {@code energyWh} is about to post, because no device pays it. A cut that an
-     * ancestor orders keeps the spread of a valid slice: other feeders cut too, and the supplier's correction for that takes the spread.
-     */
-    private long reverseSpread(int order, int slot, int energyWh) {
-        int row = Horizon.toRow(slot, orders.getDirection(order));
-        boolean ordered = book.boundary.isTargetMandatory(row) || book.boundary.mustCurtailAll(row);
-        long spread = book.maker.computeSpread(Horizon.toOppositeRow(row), energyWh);
-        if (spread == 0 || (ordered && !(spread < 0 && book.slices.awaitsLevel(slot)))) {
-            return 0;
-        }
-        long[] oldAccounts = book.beginPosting(slot);
-        book.ledger.postSupplySpread(slot, -spread);
-        book.ledger.postReleaseMargin(slot, spread);
-        book.emitPosting(slot, oldAccounts, 0);
-        return spread;
     }
 
     /** Takes {@code energyWh} out of the fill's prices, and returns what the device paid for it. */
@@ -306,13 +278,6 @@ final class Trader {
         schedule.getPrices().addEnergy(fill, (int) (amount / Math.max(1, energyWh)), energyWh);
     }
 
-    /** Returns the amount of a release of {@code -energyWh} after the order's {@linkplain ReleaseCredits credit}, if it has one. */
-    private long computeMaxReleaseAmount(int order, int slot, int energyWh, long minAmount) {
-        long credit = book.releaseCredits.getCredit(order, horizon.toEpochSlot(slot));
-        int row = Horizon.toRow(slot, orders.getDirection(order).getOpposite());
-        return credit == 0 ? Long.MAX_VALUE : Math.max(minAmount, book.maker.computeValue(row, -energyWh) - credit);
-    }
-
     /** Trades {@code energyWh} more for the order, and returns its value. The device pays that, clamped to the two amounts. */
     private long postTrade(
             int order, int slot, int energyWh, long minAmount, long maxAmount, boolean crossed, int surplusWh) {
@@ -333,7 +298,7 @@ final class Trader {
 
     /**
      * Adds {@code watts} over the rest of the slot of {@code congestedRow} at the price of {@code lot}.
-     * The lot's other side may never trade, so the energy moves the slice. The caller checks the headroom.
+     * The caller checks the headroom.
      *
      * @param depth the depth of the market whose rent account pays the sellers and charges the buyers
      */
@@ -348,10 +313,7 @@ final class Trader {
         long amount = Math.max(value, (long) book.workspace.homeBookings.getCostFloor(slot) * energyWh);
         long[] oldAccounts = book.beginPosting(slot);
         book.ledger.postDevice(slot, orders.getDirection(order), amount);
-        // The supplier's amount is provisional until a round has seen both sides, and its correction goes to the
-        // spread.
-        long energyAmount = (long) importWh * lot.energyPrice();
-        book.ledger.postSupplySpread(slot, energyAmount - book.maker.tradeEnergy(slot, importWh));
+        long energyAmount = book.energy.tradeRelief(slot, importWh, lot.energyPrice());
         book.ledger.postRent(slot, depth, value - energyAmount);
         book.ledger.postReleaseMargin(slot, amount - value);
         book.emitPosting(slot, oldAccounts, importWh);

@@ -24,7 +24,7 @@ import org.gridmarket.core.pricing.QuoteHistory;
 import org.gridmarket.core.relief.ReliefExecutor;
 import org.gridmarket.core.state.Bits;
 import org.gridmarket.core.state.Codec;
-import org.gridmarket.core.supply.SliceBalancer;
+import org.gridmarket.core.supply.SupplyBalancer;
 import org.gridmarket.core.time.Horizon;
 import org.jspecify.annotations.Nullable;
 
@@ -39,7 +39,7 @@ public final class Clearing implements Allocator {
     private final BiConsumer<String, Update> network;
     private final CurveSums sums;
     private final ReliefRouter relief;
-    private final SliceBalancer slices;
+    private final SupplyBalancer balancer;
 
     private final Curve sum = new Curve();
     private final Map<String, Child> childrenById = new LinkedHashMap<>();
@@ -69,7 +69,7 @@ public final class Clearing implements Allocator {
         horizon = boundary.getHorizon();
         sums = new CurveSums(horizon.getRowCount());
         schedule = new RowSchedule(horizon.getRowCount());
-        slices = new SliceBalancer(boundary);
+        balancer = new SupplyBalancer(boundary);
 
         relief = new ReliefRouter(boundary, this, sums, network);
         linkChildren(List.of());
@@ -89,7 +89,7 @@ public final class Clearing implements Allocator {
     private void linkChildren(List<String> childIds) {
         childIds.forEach(childId -> childrenById.computeIfAbsent(childId, id -> new Child(id, horizon, grossRows)));
         children = childrenById.values().toArray(Child[]::new);
-        slices.setChildren(Arrays.stream(children).map(Child::getLink).toArray(Link[]::new));
+        balancer.setChildren(Arrays.stream(children).map(Child::getLink).toArray(Link[]::new));
         periodReportsChanged = true;
         escrow = new Escrow(boundary, children, sums, relief);
         pledges = new Pledges(children, sums, grossRows, this::invalidate);
@@ -162,8 +162,8 @@ public final class Clearing implements Allocator {
         headerChanged = true;
         forecastChanged |= update.hasForecast();
         periodReportsChanged |= update.hasPeriodReport();
-        if (update.hasSliceReport()) {
-            slices.recordChildReport();
+        if (update.hasSupplyReport()) {
+            balancer.recordChildReport();
         }
     }
 
@@ -232,15 +232,9 @@ public final class Clearing implements Allocator {
         schedule.requestClearing(row);
     }
 
-    /** Returns whether every child is reachable and no round is open in the current slot. */
-    public boolean canBalanceSlices() {
-        return listUnreachableChildIds().isEmpty()
-                && !boundary.getLink().getSliceSignal().round().isPreparing(horizon.toEpochSlot(0));
-    }
-
     @Override
     public void applySupply(Boundary.PriceListener listener) {
-        slices.applySignal(listener);
+        balancer.applySignal(listener);
     }
 
     @Override
@@ -265,7 +259,7 @@ public final class Clearing implements Allocator {
 
     @Override
     public void report() {
-        slices.report();
+        balancer.report();
 
         for (int row = rowsToReport.nextSetBit(0); row >= 0; row = rowsToReport.nextSetBit(row + 1)) {
             reportRow(row);
@@ -350,7 +344,7 @@ public final class Clearing implements Allocator {
                 return 0;
             }
         }
-        return rowsToReport.isEmpty() && schedule.isEmpty() && !headerChanged && !slices.isReportDue()
+        return rowsToReport.isEmpty() && schedule.isEmpty() && !headerChanged && !balancer.isReportDue()
                 ? Long.MAX_VALUE
                 : 0;
     }
@@ -390,7 +384,7 @@ public final class Clearing implements Allocator {
             codec.transfer(new long[0]);
         }
 
-        slices.transfer(codec);
+        balancer.transfer(codec);
         codec.transferBits(rowsToReport);
         schedule.transfer(codec);
         headerChanged = codec.transfer(headerChanged);

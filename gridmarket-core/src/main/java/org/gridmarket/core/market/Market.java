@@ -30,6 +30,7 @@ import org.gridmarket.core.relief.ReliefCoordinator;
 import org.gridmarket.core.settlement.Posting;
 import org.gridmarket.core.state.Codec;
 import org.gridmarket.core.supply.ClosingCorrections;
+import org.gridmarket.core.supply.FeederSupply;
 import org.gridmarket.core.time.Horizon;
 import org.jspecify.annotations.Nullable;
 
@@ -47,6 +48,7 @@ final class Market {
     private final ClosingCorrections corrections;
     private final QuoteHistory quotes;
     private final Allocator allocator;
+    private final @Nullable FeederSupply feederSupply;
     private final ReliefCoordinator relief;
     private final BiConsumer<String, Update> network;
 
@@ -85,6 +87,7 @@ final class Market {
         allocator = node.kind() == NodeKind.FEEDER
                 ? new Feeder(pathIds, boundary, quotes, context.workspace, FairSharePolicy::new)
                 : new Clearing(boundary, quotes, network);
+        feederSupply = allocator instanceof Feeder feeder ? feeder.getSupply() : null;
         relief = new ReliefCoordinator(
                 boundary,
                 allocator,
@@ -150,6 +153,7 @@ final class Market {
     /** Must precede every change: saves the market for a running snapshot, and makes the next tick visit it. */
     void prepareForChange() {
         saveForSnapshot();
+        refreshPrices();
         wake();
     }
 
@@ -166,6 +170,7 @@ final class Market {
     /** Decides a command at a feeder. Unlike other changes, most commands leave nothing for the next tick to do. */
     CommandOutcome decide(int device, Command command) {
         saveForSnapshot();
+        refreshPrices();
         Feeder feeder = (Feeder) allocator;
         if (feeder.getReliefExecutor().deferCommand(device, command)) {
             return CommandOutcome.DEFERRED;
@@ -184,7 +189,8 @@ final class Market {
         saveForSnapshot();
         nextHeartbeatMillis = 0;
         for (int count = 0; count < horizon.getSlotCount() && horizon.hasCurrentSlotEnded(); count++) {
-            if (allocator instanceof Clearing clearing && !clearing.canBalanceSlices()) {
+            if (allocator instanceof Clearing clearing
+                    && !clearing.listUnreachableChildIds().isEmpty()) {
                 context.output.onUnbalancedSlot(node.id(), horizon.getStartMillis(0));
             }
             allocator.closeSlot();
@@ -232,10 +238,24 @@ final class Market {
     }
 
     private void updateSupply() {
-        supply.updateBoundary(allocator, this::applyPriceChange);
+        boolean curvesChanged = supply.updateBoundary(allocator, this::applyPriceChange);
         if (boundary.isRoot() && !isFeeder()) {
-            corrections.updatePeriods();
+            corrections.updatePeriods(curvesChanged);
         }
+    }
+
+    /** Adopts the prices that other feeders of the shard have moved. It must precede anything that trades or quotes. */
+    void refreshPrices() {
+        if (feederSupply != null && feederSupply.isOutdated()) {
+            saveForSnapshot();
+            if (feederSupply.refresh(this::applyPriceChange)) {
+                wake();
+            }
+        }
+    }
+
+    String getRootId() {
+        return ancestorIds.isEmpty() ? node.id() : ancestorIds.get(0);
     }
 
     private void applyForecastChange() {
@@ -269,9 +289,6 @@ final class Market {
         if (link != boundary.getLink()) {
             ((Clearing) allocator).receiveSummary(link, update);
             return;
-        }
-        if (open && allocator instanceof Feeder feeder) {
-            feeder.fillBeforeRecall(update);
         }
         BitSet changedRows = boundary.receive(update);
         allocator.applySupply(this::applyPriceChange);
@@ -360,6 +377,7 @@ final class Market {
     /** The downward half of a tick. A parent on the same shard has already signalled. */
     void allocate() {
         saveForSnapshot();
+        refreshPrices();
         allocator.allocate();
         quotes.record();
         if (relief.startTick()) {
@@ -385,7 +403,8 @@ final class Market {
                     saveForSnapshot();
                     link.flush(network);
                 } else {
-                    // No input shows that the parent is unreachable, and the children's trades wait until they know.
+                    // No input shows that the parent is unreachable, and the children keep headroom for a grant until
+                    // they know.
                     report();
                 }
             }
@@ -396,6 +415,7 @@ final class Market {
     void advanceRelief() {
         nextHeartbeatMillis = 0;
         saveForSnapshot();
+        refreshPrices();
         if (relief.advanceRounds()) {
             wake();
         }
@@ -408,6 +428,7 @@ final class Market {
     void runScans() {
         prepareForChange();
         allocator.report();
+        refreshPrices();
         allocator.allocate();
     }
 
@@ -434,7 +455,10 @@ final class Market {
         if (reader.getVersion() < 3) {
             // Earlier rules allowed fills below a node that base load overloads.
             market.boundary.getCapacity().requestCheck();
-            // Their summaries have no minimum powers, which a review reports.
+        }
+        if (reader.getVersion() < 4) {
+            // A review reports the minimum powers that earlier summaries lack, and retries the trades that waited for
+            // supply.
             market.nextReviewMillis = Math.min(market.nextReviewMillis, context.clock.getMarketMillis());
             market.wake();
         }

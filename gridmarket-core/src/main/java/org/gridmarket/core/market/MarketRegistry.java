@@ -2,7 +2,9 @@ package org.gridmarket.core.market;
 
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -10,6 +12,8 @@ import org.gridmarket.core.InvalidInputException;
 import org.gridmarket.core.Limits;
 import org.gridmarket.core.allowance.Link;
 import org.gridmarket.core.book.Feeder;
+import org.gridmarket.core.supply.FeederSupply;
+import org.gridmarket.core.supply.SupplyPosition;
 import org.jspecify.annotations.Nullable;
 
 /** The markets of a shard and their devices. It connects a parent and a child in memory while both are here. */
@@ -17,6 +21,7 @@ final class MarketRegistry {
     private final NavigableMap<String, Market> marketsById = new TreeMap<>();
     private final DeviceIndex deviceIndex = new DeviceIndex();
     private final HomeIndex homeIndex = new HomeIndex();
+    private final Map<String, SupplyPosition> positionsByRootId = new HashMap<>();
     private Market @Nullable [] marketsByDepth;
     private int parentCount;
 
@@ -65,6 +70,9 @@ final class MarketRegistry {
         if (market.getAllocator() instanceof Feeder feeder) {
             deviceIndex.addDevices(market, feeder.getDevices(), 0);
             homeIndex.addHomes(market, 0);
+            int slotCount = market.getBoundary().getHorizon().getSlotCount();
+            feeder.getSupply()
+                    .join(positionsByRootId.computeIfAbsent(market.getRootId(), id -> new SupplyPosition(slotCount)));
         } else {
             parentCount++;
         }
@@ -77,10 +85,25 @@ final class MarketRegistry {
         if (market.getAllocator() instanceof Feeder feeder) {
             deviceIndex.removeDevices(market, feeder.getDevices());
             homeIndex.removeHomes(market);
+            feeder.getSupply().leave();
+            positionsByRootId.values().removeIf(SupplyPosition::isEmpty);
         } else {
             parentCount--;
         }
         updateLinks(market);
+    }
+
+    /** See {@link FeederSupply#equalizeLoads}. */
+    void equalizeLoads() {
+        Map<String, List<FeederSupply>> feedersByRootId = new HashMap<>();
+        for (Market market : listParentsFirst()) {
+            if (market.getAllocator() instanceof Feeder feeder) {
+                feedersByRootId
+                        .computeIfAbsent(market.getRootId(), id -> new ArrayList<>())
+                        .add(feeder.getSupply());
+            }
+        }
+        feedersByRootId.values().forEach(FeederSupply::equalizeLoads);
     }
 
     /** Connects {@code market} to its parent and children on this shard, or disconnects it if it has left. */

@@ -49,6 +49,9 @@ final class PriceRound {
         for (int index = 0; index < markets.getParentCount(); index++) {
             reviewIfDue(index);
         }
+        for (Market market : parentsFirst) {
+            market.refreshPrices();
+        }
         // The budget follows market time, so that a fast simulation allocates as well as a real-time market.
         startPhases(PHASE_COUNT, Math.max(elapsedMillis, ShardClock.TICK_MILLIS));
         for (int position = parentsFirst.length - 1; position >= 0; position--) {

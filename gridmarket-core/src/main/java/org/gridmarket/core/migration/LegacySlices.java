@@ -31,6 +31,11 @@ public final class LegacySlices {
 
     private LegacySlices() {}
 
+    /** Returns how many columns at the end of a market's own table belong to its slices. */
+    public static int countRowColumns(Codec codec) {
+        return codec.getVersion() == 2 || codec.getVersion() == 3 ? 1 : 0;
+    }
+
     public static SupplySignal readSignal(Codec reader) {
         int share = reader.transfer(0);
         skipNumbers(reader, 2);
@@ -40,7 +45,8 @@ public final class LegacySlices {
         skipNumbers(reader, reader.getVersion() > 2 ? 1 : 0);
         SlotValues transferredWh = SlotValues.ZEROS.transfer(reader);
         skipEdgeValues(reader);
-        return new SupplySignal(share, new SupplySignal.Round(0, false, levelsWh), transferredWh, reader.transfer(false));
+        return new SupplySignal(
+                share, new SupplySignal.Round(0, false, levelsWh), transferredWh, reader.transfer(false));
     }
 
     public static SupplyReport readReport(Codec reader) {

@@ -3,9 +3,7 @@ package org.gridmarket.core.order;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.function.Consumer;
 import org.gridmarket.core.IntegerMath;
-import org.gridmarket.core.RowMapping;
 import org.gridmarket.core.Units;
 import org.gridmarket.core.network.Direction;
 import org.gridmarket.core.state.ArrayColumn;
@@ -75,7 +73,6 @@ public final class OrderTable {
     private final TextColumn ids = new TextColumn(orders, ID, INLINE_ID_WORDS);
     private final ArrayColumn schedules = new ArrayColumn(orders, SCHEDULE);
     private final OrderIndex index = new OrderIndex();
-    private Consumer<RowMapping> rowListener = mapping -> {};
     private int firstFreeRow = NONE;
     private int liveCount;
 
@@ -91,11 +88,6 @@ public final class OrderTable {
 
     public OrderIndex getIndex() {
         return index;
-    }
-
-    /** Sets the owner of state that refers to orders by row. It is called whenever the rows move. */
-    public void setRowListener(Consumer<RowMapping> listener) {
-        rowListener = listener;
     }
 
     /** Adds an order with no terms yet. It may move the other orders to new rows. */
@@ -151,7 +143,6 @@ public final class OrderTable {
                 }
             }
         }
-        rowListener.accept(new RowMapping(oldRows, orders.getRowCount()));
         orders.selectRows(oldRows);
         for (int order = 0; order < liveCount; order++) {
             linkSiblings(order, orders.get(order, PREVIOUS) == NONE ? NONE : order - 1, order);

@@ -98,10 +98,6 @@ public final class MarketMaker {
                 + computeUnfundedRent(Horizon.toOppositeRow(row), oppositeRent);
     }
 
-
-
-
-
     /** Returns the cost at a rent level of {@code row}, with no rent in the opposite direction. */
     public int computeCostAtLevel(int row, int level) {
         return Horizon.toDirection(row).getSign() * boundary.getEnergyPrice(row) + computeRent(row, level);
@@ -148,7 +144,6 @@ public final class MarketMaker {
         return low;
     }
 
-
     /**
      * Moves the slot's net import by {@code importWh}, posts the energy and each rent to its account, and returns their
      * sum. A trade that is {@code crossed} with its opposite pays no rent to the feeder's own curve.
@@ -168,7 +163,6 @@ public final class MarketMaker {
         }
         return rent + energy.trade(slot, importWh, crossed);
     }
-
 
     public void collectHotObjects(List<Object> objects) {
         Collections.addAll(objects, this, energy);

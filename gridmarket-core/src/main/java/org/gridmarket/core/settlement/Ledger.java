@@ -86,11 +86,6 @@ public final class Ledger {
         post(slot, releaseMarginAccount, amount);
     }
 
-    public void postSupplySpread(int slot, long amount) {
-        postRent(slot, feederDepth, amount);
-        post(slot, supplySpreadAccount, amount);
-    }
-
     private void post(int slot, int account, long amount) {
         if (amount == 0) {
             return;

@@ -115,16 +115,26 @@ public final class Table implements RowStore {
 
     /** Transfers a table that had only the first {@code version1ColumnCount} columns in format version 1. */
     public void transfer(Codec codec, int version1ColumnCount) {
-        if (codec.getVersion() > 1) {
+        transferColumns(codec, codec.getVersion() == 1 ? version1ColumnCount : columnCount);
+    }
+
+    /** Transfers a table that an earlier format version may have stored with more or fewer columns at its end. */
+    public void transferColumns(Codec codec, int storedColumnCount) {
+        if (storedColumnCount == columnCount) {
             transfer(codec);
             return;
         }
-        Table stored = new Table(0, version1ColumnCount);
+        Table stored = new Table(0, storedColumnCount);
         stored.transfer(codec);
         rowCount = stored.rowCount;
         cells = new int[rowCount * columnCount];
         for (int row = 0; row < rowCount; row++) {
-            stored.copyRowTo(row, cells, row * columnCount);
+            System.arraycopy(
+                    stored.cells,
+                    row * storedColumnCount,
+                    cells,
+                    row * columnCount,
+                    Math.min(columnCount, storedColumnCount));
         }
     }
 

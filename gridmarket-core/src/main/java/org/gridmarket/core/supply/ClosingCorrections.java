@@ -1,6 +1,5 @@
 package org.gridmarket.core.supply;
 
-import org.gridmarket.core.migration.LegacySlices;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
@@ -15,6 +14,7 @@ import org.gridmarket.core.allowance.SlotValues;
 import org.gridmarket.core.allowance.Summary.Header;
 import org.gridmarket.core.allowance.SupplyCurves;
 import org.gridmarket.core.config.Parameter;
+import org.gridmarket.core.migration.LegacySlices;
 import org.gridmarket.core.settlement.Money;
 import org.gridmarket.core.settlement.Posting;
 import org.gridmarket.core.settlement.SettlementRow;
@@ -67,7 +67,9 @@ public final class ClosingCorrections {
             long epochSlot = horizon.toEpochSlot(slot);
             if (curves.countTranches(epochSlot) > 1 || periodsByEpochSlot.containsKey(epochSlot)) {
                 List<CurvePeriod> periods = periodsByEpochSlot.computeIfAbsent(epochSlot, key -> new ArrayList<>());
-                if (skippedIds || periods.isEmpty() || !curves.hasSameSteps(getLast(periods).curves(), epochSlot)) {
+                if (skippedIds
+                        || periods.isEmpty()
+                        || !curves.hasSameSteps(getLast(periods).curves(), epochSlot)) {
                     periods.add(new CurvePeriod(lastPeriodId, epochSlot, curves.copySlot(epochSlot), 0));
                 }
             }
@@ -89,7 +91,6 @@ public final class ClosingCorrections {
     private static CurvePeriod getLast(List<CurvePeriod> periods) {
         return periods.get(periods.size() - 1);
     }
-
 
     private SlotValues collectIds(Function<List<CurvePeriod>, CurvePeriod> selectPeriod) {
         if (periodsByEpochSlot.isEmpty()) {

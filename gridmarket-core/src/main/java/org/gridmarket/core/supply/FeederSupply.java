@@ -1,11 +1,9 @@
 package org.gridmarket.core.supply;
 
-import org.jspecify.annotations.Nullable;
 import java.util.Arrays;
 import java.util.List;
 import org.gridmarket.core.IntegerMath;
 import org.gridmarket.core.allowance.Boundary;
-import org.gridmarket.core.allowance.CurvePeriods;
 import org.gridmarket.core.allowance.Link;
 import org.gridmarket.core.allowance.Row;
 import org.gridmarket.core.allowance.SlotValues;
@@ -17,6 +15,7 @@ import org.gridmarket.core.network.Direction;
 import org.gridmarket.core.settlement.Ledger;
 import org.gridmarket.core.state.Codec;
 import org.gridmarket.core.time.Horizon;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A feeder's part of its shard's {@link SupplyPosition}, and of the rounds. Its load in a slot is its net import, less what rounds have
@@ -94,7 +93,6 @@ public final class FeederSupply {
         position.addLoad(horizon.toEpochSlot(slot), sign * getLoadWh(slot));
         position.addOffer(horizon.toEpochSlot(slot), offeredWh[slot], sign);
     }
-
 
     private long getLoadWh(int slot) {
         return boundary.getNetImportWh(slot) - transferredWh[slot] - offsetsWh[slot];
@@ -199,7 +197,8 @@ public final class FeederSupply {
 
     /** Returns whether a round waits for the feeder's answer, or the root has yet to learn that it needs one. */
     public boolean isReportDue() {
-        return !boundary.isRoot() && (isAnswerDue() || (changed && !link.getSupplyReport().requestsRound()));
+        return !boundary.isRoot()
+                && (isAnswerDue() || (changed && !link.getSupplyReport().requestsRound()));
     }
 
     private boolean isAnswerDue() {

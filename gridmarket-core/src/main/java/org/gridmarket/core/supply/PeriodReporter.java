@@ -7,8 +7,6 @@ import org.gridmarket.core.allowance.CurvePeriods;
 import org.gridmarket.core.allowance.Link;
 import org.gridmarket.core.allowance.PeriodReport;
 import org.gridmarket.core.allowance.PeriodReport.Account;
-import org.gridmarket.core.allowance.Row;
-import org.gridmarket.core.network.Direction;
 import org.gridmarket.core.settlement.Ledger;
 import org.gridmarket.core.time.Horizon;
 

@@ -1,9 +1,9 @@
 package org.gridmarket.core.supply;
 
-import java.util.stream.IntStream;
 import static org.gridmarket.core.allowance.SupplyCurves.WHOLE_SHARE;
 
 import java.util.Arrays;
+import java.util.stream.IntStream;
 import org.gridmarket.core.Apportionment;
 import org.gridmarket.core.IntegerMath;
 import org.gridmarket.core.allowance.Boundary;
@@ -202,7 +202,9 @@ public final class SupplyBalancer {
         return new SupplyReport(
                 weight,
                 SlotValues.copyOf(firstEpochSlot, importsWh),
-                signal.round().open() ? signal.round().id() : link.getSupplyReport().roundId(),
+                signal.round().open()
+                        ? signal.round().id()
+                        : link.getSupplyReport().roundId(),
                 SlotValues.copyOf(firstEpochSlot, offeredWh),
                 requestsRound);
     }

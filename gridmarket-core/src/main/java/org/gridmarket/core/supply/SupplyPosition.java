@@ -129,7 +129,8 @@ public final class SupplyPosition {
     long computeOfferWh(long epochSlot, long targetWh, int share) {
         long excessWh = getLoadWh(epochSlot) - targetWh;
         int sign = Long.signum(excessWh);
-        long unofferedWh = sign * (getWorstLoadWh(epochSlot, sign > 0 ? Direction.EXPORT : Direction.IMPORT) - targetWh);
+        long unofferedWh =
+                sign * (getWorstLoadWh(epochSlot, sign > 0 ? Direction.EXPORT : Direction.IMPORT) - targetWh);
         long roundedUpWh = totalShare == 0 ? unofferedWh : -IntegerMath.scale(-Math.abs(excessWh), share, totalShare);
         return sign * Math.max(0, Math.min(roundedUpWh, unofferedWh));
     }

@@ -17,7 +17,6 @@ import java.util.stream.Stream;
 import org.gridmarket.core.Limits;
 import org.gridmarket.core.Units;
 import org.gridmarket.core.config.Parameter;
-import org.gridmarket.core.fixture.ExpectedFailure;
 import org.gridmarket.core.fixture.RecordedEvent;
 import org.gridmarket.core.fixture.RecordingOutput;
 import org.gridmarket.core.fixture.ReleaseFixture;
@@ -162,7 +161,6 @@ class ReleasedStateTest {
 
     @ParameterizedTest
     @CsvSource({"1, 4263", "2, 3616", "4, 12641"})
-    @ExpectedFailure("a slot that closes before its first round after an upgrade keeps the old payment to the supplier")
     void supplierGetsTheCostOfASlotThatClosesDuringAnUpgrade(int shardCount, long importWh) throws IOException {
         restoreUnbalancedShards(shardCount);
 
@@ -172,8 +170,6 @@ class ReleasedStateTest {
     /** The new curve has the same cost for the import at the upgrade. */
     @ParameterizedTest
     @CsvSource({"1, 4263", "2, 3616", "4, 12641"})
-    @ExpectedFailure(
-            "a slot that is republished before its first round after an upgrade keeps the old payment to the supplier")
     void supplierGetsTheCostOfASlotThatIsRepublishedAfterAnUpgrade(int shardCount, long importWh) throws IOException {
         restoreUnbalancedShards(shardCount);
         List<Tranche> tranches =

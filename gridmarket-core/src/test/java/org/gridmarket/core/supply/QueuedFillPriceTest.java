@@ -91,7 +91,7 @@ class QueuedFillPriceTest {
         grid.place("b", buy(5500).withPower(11_000).withLimitPrice(10_000));
         grid.runTicks(20);
 
-        assertThat(grid.sumEnergyWh("b")).isBetween(2000L - 30 * SupplySlice.ROUNDING_WH, 2000L);
+        assertThat(grid.sumEnergyWh("b")).isBetween(2000L - 30 * 2, 2000L);
     }
 
     /** The parent grants gold all that it requests, which is less than it has reserved for the end of its timeout. */
@@ -303,7 +303,7 @@ class QueuedFillPriceTest {
         grid.runTicks(40);
 
         assertThat(grid.sumEnergyWh("a")).isEqualTo(30_000);
-        assertThat(sumAmounts("a")).isCloseTo(30_000L * 4000, within(3L * SupplySlice.ROUNDING_WH * (40_000 - 4000)));
+        assertThat(sumAmounts("a")).isCloseTo(30_000L * 4000, within(3L * 2 * (40_000 - 4000)));
     }
 
     private void buildCongestedSubstation(int shardCount, SupplyModel supply) {
