@@ -34,7 +34,7 @@ enum Check {
 
     /** On a healthy network every change becomes effective. */
     DERATING,
-    /** With no further input, the events end. */
+    /** With no further input, curtailments end and every slot becomes final. */
     TERMINATION,
     /** On an idle network, no child of an overloaded node has flow in that direction. */
     OVERLOAD,

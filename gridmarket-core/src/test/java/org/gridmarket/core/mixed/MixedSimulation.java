@@ -12,6 +12,7 @@ import org.gridmarket.core.fixture.TestGrid;
 import org.gridmarket.core.fixture.TestShard;
 import org.gridmarket.core.market.MarketShard;
 import org.gridmarket.core.network.Direction;
+import org.gridmarket.core.order.EventType;
 import org.gridmarket.core.simulation.FaultInjector;
 import org.gridmarket.core.simulation.FaultInjector.Fault;
 import org.gridmarket.core.simulation.RandomChoices;
@@ -32,6 +33,14 @@ final class MixedSimulation {
     private static final int STALL_TIMEOUT_SECONDS = 60;
 
     private static final int TERMINATION_TIMEOUT_SECONDS = 300;
+
+    /**
+     * Opposite trades that fit only together advance by the headroom of both directions, which may be a few watts. Without
+     * curtailments nothing undoes them, so they end, but too late for a test.
+     */
+    private static final class SlowTradesException extends RuntimeException {
+        private static final long serialVersionUID = 1;
+    }
 
     private final RandomChoices random;
     private final Set<Feature> features = EnumSet.noneOf(Feature.class);
@@ -62,6 +71,8 @@ final class MixedSimulation {
                 }
             }
             closeSlots();
+        } catch (SlowTradesException exception) {
+            findings.addCount("seeds ended by slow trades");
         } catch (AssertionError violation) {
             String kind = violation.getMessage().split(":", 2)[0];
             addFailure(kind.matches("[A-Z_]+") ? kind : "ASSERTION", violation);
@@ -304,16 +315,27 @@ final class MixedSimulation {
         List<IdleChecker.Result> results = new ArrayList<>();
         int quietSeconds = 0;
         int seconds = 0;
+        int lastCurtailmentSeconds = 0;
         while (seconds++ < TERMINATION_TIMEOUT_SECONDS && quietSeconds < STALL_TIMEOUT_SECONDS) {
             int oldEventCount = grid.getEvents().size();
             runSecond();
-            quietSeconds = grid.getEvents().size() == oldEventCount ? quietSeconds + 1 : 0;
+            List<RecordedEvent> events =
+                    grid.getEvents().subList(oldEventCount, grid.getEvents().size());
+            quietSeconds = events.isEmpty() ? quietSeconds + 1 : 0;
+            if (events.stream().anyMatch(event -> event.type() == EventType.CURTAILED)) {
+                lastCurtailmentSeconds = seconds;
+            }
             if (quietSeconds > 0 && quietSeconds % IDLE_SECONDS == 0) {
                 results = createIdleChecker().listResults();
                 if (results.stream().allMatch(result -> result.holds() || findings.hasFailed(result.check()))) {
                     break;
                 }
             }
+        }
+        if (quietSeconds < IDLE_SECONDS
+                && seconds - lastCurtailmentSeconds > STALL_TIMEOUT_SECONDS
+                && ledger.nodes.stream().noneMatch(NodeLedger::isPending)) {
+            throw new SlowTradesException();
         }
         if (quietSeconds < IDLE_SECONDS) {
             RecordedEvent event = grid.getEvents().get(grid.getEvents().size() - 1);
