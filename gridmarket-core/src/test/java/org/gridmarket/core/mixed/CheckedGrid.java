@@ -209,7 +209,7 @@ final class CheckedGrid {
         if (!events.isEmpty()) {
             limits.checkTrades(events, getNowMillis());
             if (areAllMarketsHosted()) {
-                money.checkSettlement(grid.listSettlement());
+                money.checkSettlement(grid.listSettlement(), /* isIdle= */ false);
             }
         }
     }
@@ -224,14 +224,14 @@ final class CheckedGrid {
     }
 
     void checkIdleSettlement(boolean expectsBalancedRent) {
-        money.checkSettlement(grid.listSettlement());
+        money.checkSettlement(grid.listSettlement(), /* isIdle= */ true);
         if (expectsBalancedRent) {
             money.checkRent(Slots.toSlot(getNowMillis()));
         }
     }
 
     void checkFinalSettlement() {
-        money.checkSettlement(grid.listSettlement());
+        money.checkSettlement(grid.listSettlement(), /* isIdle= */ true);
         money.checkFinalCosts();
     }
 

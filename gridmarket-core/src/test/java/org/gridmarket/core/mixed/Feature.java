@@ -27,7 +27,8 @@ enum Feature {
     CLOCK_SKEW(20),
     /** Changes of leader, and restarts from a snapshot. */
     RESTARTS(35),
-    MOVES(25);
+    MOVES(25),
+ RECOVERIES(20);
 
     final int percent;
 

@@ -43,19 +43,24 @@ final class MixedSimulation {
     }
 
     private final RandomChoices random;
-    private final Set<Feature> features = EnumSet.noneOf(Feature.class);
+    
+/** A sequence of its own, so that a seed without recoveries has the same other inputs. */
+private final RandomChoices recoveryRandom;
+
+private final Set<Feature> features = EnumSet.noneOf(Feature.class);
     private final GridLedger ledger = new GridLedger();
     private final Findings findings;
     private MixedWorkload workload;
     private TestGrid grid;
     private CheckedGrid checkedGrid;
+private RecoveryInjector recoveries;
     private long realMillis;
 
     MixedSimulation(long seed, Set<Feature> disabledFeatures, boolean tracing) {
         random = new RandomChoices(seed);
         findings = new Findings(tracing);
-        Stream.of(Feature.values())
-                .filter(feature -> random.drawChance(feature.percent))
+        recoveryRandom = new RandomChoices(-seed);
+Stream.of(Feature.values()) .filter(feature -> (feature == Feature.RECOVERIES ? recoveryRandom : random).drawChance(feature.percent))
                 .forEach(features::add);
         features.removeAll(disabledFeatures);
     }
@@ -111,8 +116,8 @@ final class MixedSimulation {
                                 : "other seeds");
         checkedGrid = new CheckedGrid(
                 grid, ledger, findings, features.contains(Feature.RELIEF) ? MixedWorkload.MAX_PREMIUM : 0);
-        for (int slot = 0; slot < Slots.COUNT; slot++) {
-            checkedGrid.publishSupply(slot, workload.drawTranches(slot), /* isIdle= */ true);
+        recoveries = new RecoveryInjector(recoveryRandom, grid, ledger, findings);
+for (int slot = 0; slot < Slots.COUNT; slot++) { checkedGrid.publishSupply(slot, workload.drawTranches(slot), /* isIdle= */ true);
         }
         grid.advanceClocks(workload.drawStartMillis() - grid.getMarketMillis(), 0);
         awaitIdleNetwork();
@@ -132,18 +137,20 @@ final class MixedSimulation {
             int percentile = random.drawInt(0, 99);
             if (percentile < 65) {
                 submitCommand();
-            } else if (percentile < 88) {
-                applyOperation();
+            } else if (percentile < 88) { applyOperation(); recoveries.discardSnapshots();
             } else if (percentile < 98) {
                 String description = injector.injectFault(faults);
-                findings.trace(() -> description);
+                findings.trace(() -> description); recoveries.discardSnapshots();
             } else if (features.contains(Feature.TIME_JUMPS)) {
                 jumpMarketClock();
             }
-            runUnevenTicks(random.drawInt(0, maxGapMillis));
+            if (features.contains(Feature.RECOVERIES)) { recoveries.runStep(); }
+runUnevenTicks(random.drawInt(0, maxGapMillis));
         }
         findings.trace(() -> "FAULTS END");
-        injector.healFaults();
+        recoveries.discardSnapshots();
+recoveries.confirmRecoveries();
+injector.healFaults();
         awaitIdleNetwork();
     }
 
