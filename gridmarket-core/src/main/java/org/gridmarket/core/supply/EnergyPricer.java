@@ -96,7 +96,16 @@ public final class EnergyPricer {
     public long tradeRelief(int slot, int importWh, int energyPrice) {
         long amount = (long) importWh * energyPrice;
         ledger.postSupply(slot, amount);
-        supply.addTrade(slot, importWh, supply.getPosition().getShare() == SupplyCurves.WHOLE_SHARE ? importWh : 0);
+        supply.addTrade(slot, importWh, supply.getPosition().isWhole() ? importWh : 0);
         return amount;
+    }
+
+    /**
+     * Reverses on the shard's curve one side of a relief trade that does not fill, although the other has. It posts the supplier's part.
+     *
+     * @return what the reversal loses against {@code energyPrice}, which the caller must charge. A gain is negative
+     */
+    public long unwindRelief(int slot, int importWh, int energyPrice) {
+        return tradeRelief(slot, importWh, energyPrice) + trade(slot, -importWh, false);
     }
 }

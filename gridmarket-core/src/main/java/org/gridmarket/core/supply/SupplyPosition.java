@@ -80,6 +80,11 @@ public final class SupplyPosition {
         return (int) Math.min(totalShare, SupplyCurves.WHOLE_SHARE);
     }
 
+    /** Returns whether the shard has all feeders of the tree. */
+    boolean isWhole() {
+        return totalShare >= SupplyCurves.WHOLE_SHARE;
+    }
+
     void addShare(int share, int addedFeederCount) {
         totalShare += share;
         feederCount += addedFeederCount;
@@ -127,7 +132,7 @@ public final class SupplyPosition {
      * then passes {@code targetWh}, so none raises the cost of the tree.
      */
     long computeOfferWh(long epochSlot, long targetWh, int share) {
-        long excessWh = getLoadWh(epochSlot) - targetWh;
+        long excessWh = isWhole() ? 0 : getLoadWh(epochSlot) - targetWh;
         int sign = Long.signum(excessWh);
         long unofferedWh =
                 sign * (getWorstLoadWh(epochSlot, sign > 0 ? Direction.EXPORT : Direction.IMPORT) - targetWh);
