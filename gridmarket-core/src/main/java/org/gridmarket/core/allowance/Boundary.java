@@ -36,6 +36,7 @@ public final class Boundary {
     private final Link link;
     private final int depth;
     private final long ratingWatts;
+    private int unconfirmedEpoch;
     private RecoveryPhase recoveryPhase = RecoveryPhase.NONE;
 
     public Boundary(NetworkNode node, int depth, Horizon horizon) {
@@ -94,6 +95,20 @@ public final class Boundary {
     public void setRecoveryPhase(RecoveryPhase recoveryPhase) {
         this.recoveryPhase = recoveryPhase;
         copyAllFromLink();
+    }
+
+    /** Returns the epoch of a recovery that may have lost a limit of this market, or 0 once an operator has confirmed the limits. */
+    public int getUnconfirmedEpoch() {
+        return unconfirmedEpoch;
+    }
+
+    public void setUnconfirmedEpoch(int epoch) {
+        unconfirmedEpoch = epoch;
+    }
+
+    /** Returns whether the market must neither fill nor grant for new fills. Releases and curtailments continue. */
+    public boolean isHeld() {
+        return unconfirmedEpoch != 0;
     }
 
     public boolean isOpen(int row) {
@@ -197,7 +212,8 @@ public final class Boundary {
     private boolean isSlotTradable(int row) {
         int oppositeRow = Horizon.toOppositeRow(row);
         int terms = rows.get(row, Row.TERMS) | rows.get(oppositeRow, Row.TERMS);
-        return isOpen(row)
+        return !isHeld()
+                && isOpen(row)
                 && isOpen(oppositeRow)
                 && (terms & Signal.MANDATORY) == 0
                 && recoveryPhase == RecoveryPhase.NONE;
@@ -399,6 +415,9 @@ public final class Boundary {
         if (codec.getVersion() == 3) {
             LegacySlices.skipDeferredRecalls(codec);
             copyAllFromLink();
+        }
+        if (codec.getVersion() > 3) {
+            unconfirmedEpoch = codec.transfer(unconfirmedEpoch);
         }
     }
 }
