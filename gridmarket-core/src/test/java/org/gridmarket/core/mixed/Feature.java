@@ -28,7 +28,7 @@ enum Feature {
     /** Changes of leader, and restarts from a snapshot. */
     RESTARTS(35),
     MOVES(25),
- RECOVERIES(20);
+    RECOVERIES(20);
 
     final int percent;
 

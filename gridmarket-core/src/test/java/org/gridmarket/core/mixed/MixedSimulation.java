@@ -43,24 +43,26 @@ final class MixedSimulation {
     }
 
     private final RandomChoices random;
-    
-/** A sequence of its own, so that a seed without recoveries has the same other inputs. */
-private final RandomChoices recoveryRandom;
 
-private final Set<Feature> features = EnumSet.noneOf(Feature.class);
+    /** A sequence of its own, so that a seed without recoveries has the same other inputs. */
+    private final RandomChoices recoveryRandom;
+
+    private final Set<Feature> features = EnumSet.noneOf(Feature.class);
     private final GridLedger ledger = new GridLedger();
     private final Findings findings;
     private MixedWorkload workload;
     private TestGrid grid;
     private CheckedGrid checkedGrid;
-private RecoveryInjector recoveries;
+    private RecoveryInjector recoveries;
     private long realMillis;
 
     MixedSimulation(long seed, Set<Feature> disabledFeatures, boolean tracing) {
         random = new RandomChoices(seed);
         findings = new Findings(tracing);
         recoveryRandom = new RandomChoices(-seed);
-Stream.of(Feature.values()) .filter(feature -> (feature == Feature.RECOVERIES ? recoveryRandom : random).drawChance(feature.percent))
+        Stream.of(Feature.values())
+                .filter(feature ->
+                        (feature == Feature.RECOVERIES ? recoveryRandom : random).drawChance(feature.percent))
                 .forEach(features::add);
         features.removeAll(disabledFeatures);
     }
@@ -117,7 +119,8 @@ Stream.of(Feature.values()) .filter(feature -> (feature == Feature.RECOVERIES ? 
         checkedGrid = new CheckedGrid(
                 grid, ledger, findings, features.contains(Feature.RELIEF) ? MixedWorkload.MAX_PREMIUM : 0);
         recoveries = new RecoveryInjector(recoveryRandom, grid, ledger, findings);
-for (int slot = 0; slot < Slots.COUNT; slot++) { checkedGrid.publishSupply(slot, workload.drawTranches(slot), /* isIdle= */ true);
+        for (int slot = 0; slot < Slots.COUNT; slot++) {
+            checkedGrid.publishSupply(slot, workload.drawTranches(slot), /* isIdle= */ true);
         }
         grid.advanceClocks(workload.drawStartMillis() - grid.getMarketMillis(), 0);
         awaitIdleNetwork();
@@ -137,20 +140,25 @@ for (int slot = 0; slot < Slots.COUNT; slot++) { checkedGrid.publishSupply(slot,
             int percentile = random.drawInt(0, 99);
             if (percentile < 65) {
                 submitCommand();
-            } else if (percentile < 88) { applyOperation(); recoveries.discardSnapshots();
+            } else if (percentile < 88) {
+                applyOperation();
+                recoveries.discardSnapshots();
             } else if (percentile < 98) {
                 String description = injector.injectFault(faults);
-                findings.trace(() -> description); recoveries.discardSnapshots();
+                findings.trace(() -> description);
+                recoveries.discardSnapshots();
             } else if (features.contains(Feature.TIME_JUMPS)) {
                 jumpMarketClock();
             }
-            if (features.contains(Feature.RECOVERIES)) { recoveries.runStep(); }
-runUnevenTicks(random.drawInt(0, maxGapMillis));
+            if (features.contains(Feature.RECOVERIES)) {
+                recoveries.runStep();
+            }
+            runUnevenTicks(random.drawInt(0, maxGapMillis));
         }
         findings.trace(() -> "FAULTS END");
         recoveries.discardSnapshots();
-recoveries.confirmRecoveries();
-injector.healFaults();
+        recoveries.confirmRecoveries();
+        injector.healFaults();
         awaitIdleNetwork();
     }
 

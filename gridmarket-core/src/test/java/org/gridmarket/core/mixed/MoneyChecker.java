@@ -89,7 +89,8 @@ final class MoneyChecker {
         }
     }
 
-    /** Checks what holds after every input. */ void checkSettlement(List<SettlementRow> rows, boolean isIdle) {
+    /** Checks what holds after every input. */
+    void checkSettlement(List<SettlementRow> rows, boolean isIdle) {
         Money[] totals = new Money[Slots.COUNT];
         Arrays.fill(totals, Money.ZERO);
         for (SettlementRow row : rows) {
@@ -109,7 +110,9 @@ final class MoneyChecker {
                 checkIdentity(slot, accounts);
                 checkMargin(slot, accounts, addedMargin);
                 // Between shards, a sale of relief precedes its purchase.
-if (isIdle || shardCount == 1 || maxPremium == 0) { checkCost(slot, accounts); }
+                if (isIdle || shardCount == 1 || maxPremium == 0) {
+                    checkCost(slot, accounts);
+                }
 
                 checkHomes(slot, accounts);
             }

@@ -7,6 +7,7 @@ import java.util.Map;
 import org.gridmarket.core.fixture.Snapshots;
 import org.gridmarket.core.fixture.TestGrid;
 import org.gridmarket.core.fixture.TestShard;
+import org.gridmarket.core.market.Operation;
 import org.gridmarket.core.simulation.RandomChoices;
 
 /**
@@ -50,7 +51,9 @@ final class RecoveryInjector {
         } else if (random.drawChance(30)) {
             confirmRecovery(shard);
         } else if (!snapshotsByShard.containsKey(shard)
-                && ledger.nodes.stream().noneMatch(node -> node.isFeeder() && grid.getShard(node.id).equals(shard))) {
+                && ledger.nodes.stream()
+                        .noneMatch(node ->
+                                node.isFeeder() && grid.getShard(node.id).equals(shard))) {
             findings.trace(() -> "SNAPSHOT of shard " + index);
             snapshotsByShard.put(shard, Snapshots.takeSnapshot(shard.getEngine()));
         }
@@ -60,7 +63,12 @@ final class RecoveryInjector {
         grid.getShards().forEach(this::confirmRecovery);
     }
 
+    /** Also tells each recovered parent that it knows all its children, as a node's census does. */
     private void confirmRecovery(TestShard shard) {
+        shard.getEngine()
+                .getQueries()
+                .listUnconfirmedParentIds()
+                .forEach(id -> grid.apply(new Operation.OpenMarket(id)));
         Map<String, Integer> epochsByMarketId = shard.getEngine().getQueries().getUnconfirmedEpochs();
         if (!epochsByMarketId.isEmpty()) {
             findings.trace(() -> "CONFIRM " + epochsByMarketId);
