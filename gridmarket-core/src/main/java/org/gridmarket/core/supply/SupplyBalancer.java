@@ -35,6 +35,9 @@ public final class SupplyBalancer {
 
     private boolean reportDue = true;
 
+    /** Whether a root has been asked for a round since it last opened one. A late answer withdraws the request, but not the need. */
+    private boolean roundDue;
+
     public SupplyBalancer(Boundary boundary) {
         this.boundary = boundary;
         horizon = boundary.getHorizon();
@@ -214,17 +217,19 @@ public final class SupplyBalancer {
         Round round = signal.round();
         SupplyReport report = link.getSupplyReport();
         long[] levelsWh = new long[horizon.getSlotCount()];
-        boolean needed = report.requestsRound();
+        roundDue |= report.requestsRound();
         for (int slot = 0; slot < levelsWh.length; slot++) {
             long epochSlot = horizon.toEpochSlot(slot);
             levelsWh[slot] = IntegerMath.saturate(report.importsWh().get(epochSlot));
-            needed |= levelsWh[slot] != round.levelsWh().get(epochSlot);
+            roundDue |= levelsWh[slot] != round.levelsWh().get(epochSlot);
         }
         long nowMillis = horizon.getClock().getRealMillis();
-        reportDue = needed;
-        return needed && Math.abs(nowMillis - round.id()) >= ROUND_INTERVAL_MILLIS
-                ? new Round(nowMillis, true, SlotValues.copyOf(horizon.toEpochSlot(0), levelsWh))
-                : new Round(round.id(), false, round.levelsWh());
+        if (roundDue && Math.abs(nowMillis - round.id()) >= ROUND_INTERVAL_MILLIS) {
+            roundDue = false;
+            return new Round(nowMillis, true, SlotValues.copyOf(horizon.toEpochSlot(0), levelsWh));
+        }
+        reportDue = roundDue;
+        return new Round(round.id(), false, round.levelsWh());
     }
 
     /** Must follow the transfer of the boundary. */
@@ -234,6 +239,7 @@ public final class SupplyBalancer {
             LegacySlices.skipBalancer(codec);
         } else {
             reportDue = codec.transfer(reportDue);
+            roundDue = codec.transfer(roundDue);
         }
     }
 }
