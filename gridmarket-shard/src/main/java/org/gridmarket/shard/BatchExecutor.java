@@ -89,8 +89,6 @@ final class BatchExecutor {
             repeats.add(new BatchOutcome.Repeat(index, command, repeated.lastPosition()));
         } else if (outcome instanceof CommandOutcome.Gap gap) {
             reject(index, UndecidedCommand.newBuilder().setExpectedSequence(gap.expectedSequence()));
-        } else if (outcome instanceof CommandOutcome.Deferred) {
-            reject(index, UndecidedCommand.newBuilder().setMoving(true).setDeviceLocked(true));
         } else if (outcome instanceof CommandOutcome.UnknownDevice && handoff.hasMovingMarkets()) {
             reject(index, UndecidedCommand.newBuilder().setMoving(true));
         } else if (outcome instanceof CommandOutcome.UnknownDevice) {

@@ -9,16 +9,23 @@ import org.gridmarket.core.state.Codec;
  * @param depth the depth of the market whose limit binds, which runs the round
  * @param lots the most to execute in a request, and what was executed in a response
  * @param exact whether the round searches its only row for orders whose powers match; see {@link ReliefSelection}
+ * @param unusableLots in a {@link ReliefStep#BUY} request, the sold relief that is below its buyers' minimum powers because offers
+ *     of the child's subtree were not sold
  */
-public record ReliefCall(long sequence, ReliefStep step, int depth, List<ReliefLot> lots, boolean exact) {
+public record ReliefCall(
+        long sequence, ReliefStep step, int depth, List<ReliefLot> lots, boolean exact, List<ReliefLot> unusableLots) {
     public static final ReliefCall NONE = new ReliefCall(0, ReliefStep.CLOSE, 0, List.of());
 
     public ReliefCall(long sequence, ReliefStep step, int depth, List<ReliefLot> lots) {
-        this(sequence, step, depth, lots, false);
+        this(sequence, step, depth, lots, false, List.of());
     }
 
     public ReliefCall withLots(ReliefStep newStep, List<ReliefLot> newLots) {
-        return new ReliefCall(sequence, newStep, depth, newLots, exact);
+        return new ReliefCall(sequence, newStep, depth, newLots, exact, List.of());
+    }
+
+    public ReliefCall withUnusableLots(List<ReliefLot> newUnusableLots) {
+        return new ReliefCall(sequence, step, depth, lots, exact, newUnusableLots);
     }
 
     /** Returns this request's lots with the totals of {@code responseLots}. */
@@ -32,6 +39,7 @@ public record ReliefCall(long sequence, ReliefStep step, int depth, List<ReliefL
                 ReliefStep.values()[codec.transfer(step.ordinal())],
                 codec.transfer(depth),
                 ReliefLot.transferLots(codec, lots),
-                codec.getVersion() > 2 && codec.transfer(exact));
+                codec.getVersion() > 2 && codec.transfer(exact),
+ codec.getVersion() > 3 ? ReliefLot.transferLots(codec, unusableLots) : List.of());
     }
 }

@@ -2,6 +2,7 @@ package org.gridmarket.core.allowance;
 
 import java.util.List;
 import java.util.function.ToLongFunction;
+import java.util.stream.LongStream;
 import org.gridmarket.core.Limits;
 import org.gridmarket.core.state.Codec;
 
@@ -58,6 +59,20 @@ public record ReliefLot(
     public ReliefLot createPart(int limitCost, long partWatts, int partPriority, int partMinWatts) {
         return new ReliefLot(
                 rowId, limitCost, energyPrice, partWatts, partPriority, partMinWatts, saleSecond, BidLimits.NONE);
+    }
+
+    /** Divides the power in proportion to {@code weights}. If they are all 0, so is each part. */
+    public long[] divideWatts(LongStream weights) {
+        long[] parts = weights.toArray();
+        long remainingWeight = LongStream.of(parts).sum();
+        long remainingWatts = watts;
+        for (int index = 0; remainingWeight > 0; index++) {
+            long weight = parts[index];
+            parts[index] = remainingWatts * weight / remainingWeight;
+            remainingWatts -= parts[index];
+            remainingWeight -= weight;
+        }
+        return parts;
     }
 
     /** Returns the total power of {@code rowId} in {@code lots}. */

@@ -26,7 +26,7 @@ public final class ReliefSelection {
         long[] watts = new long[parts.size()];
         int[] indexes = listCandidateIndexes(parts, totalWatts);
         List<ReliefLot> candidates = IntStream.of(indexes).mapToObj(parts::get).toList();
-        long[] candidateWatts = step.isLocking()
+        long[] candidateWatts = step.isCommitting()
                 ? allocateWatts(candidates, totalWatts)
                 : candidates.stream()
                         .mapToLong(part -> Math.min(part.watts(), totalWatts))

@@ -5,7 +5,7 @@ package org.gridmarket.core.allowance;
  * buy energy, and the orders that buy relief sell energy. Snapshots and messages store the ordinals.
  */
 public enum ReliefStep {
-    /** Lists what the offers would sell, cheapest first, with no order's energy counted in two rows. It locks nothing. */
+    /** Lists what the offers would sell, cheapest first, with no order's energy counted in two rows. It commits nothing. */
     ASK,
     /** Lists in the same way how much of that the queued orders would buy, highest rank first. */
     BID,
@@ -13,26 +13,26 @@ public enum ReliefStep {
     RECALL,
     /** Fills the reserved offers, and returns the allowance that they free. */
     SELL,
-    /** Fills the reserved bids from the allowance that comes with the request, and returns the rest. */
+    /** Fills the reserved bids from the allowance that comes with the request, returns the rest, and charges withdrawn orders. */
     BUY,
-    /** Ends the round and its locks. */
+    /** Ends the round and its reservations. */
     CLOSE,
-    /** Follows {@link #BID}. Recalls allowance for the sellers, and reserves and locks the offers that fit. */
-    LOCK_ASK,
-    /** Reserves and locks the bids that fit those offers. {@link #SELL} follows once both sides are equal. */
-    LOCK_BID;
+    /** Follows {@link #BID}. Recalls allowance for the sellers, and commits the offers that fit. */
+    COMMIT_ASK,
+    /** Commits the bids that fit those offers. {@link #SELL} follows once both sides are equal. */
+    COMMIT_BID;
 
     public boolean isSellerStep() {
-        return this == ASK || this == LOCK_ASK || this == SELL;
+        return this == ASK || this == COMMIT_ASK || this == SELL;
     }
 
     /** Returns whether the step only plans fills. Its response has one lot for each order and row. */
     public boolean isReserving() {
-        return this == ASK || this == BID || isLocking();
+        return this == ASK || this == BID || isCommitting();
     }
 
-    public boolean isLocking() {
-        return this == LOCK_ASK || this == LOCK_BID;
+    public boolean isCommitting() {
+        return this == COMMIT_ASK || this == COMMIT_BID;
     }
 
     public boolean isTrading() {

@@ -56,9 +56,8 @@ public final class Enrolment {
         return devices.addHome(homeId);
     }
 
-    /** Returns whether the removal of {@code device} must wait for a relief lock. */
     public boolean deferRemoval(int device) {
-        return book.reliefReservations.deferRemoval(device);
+        return false;
     }
 
     /** Removes a device, which takes its orders out of the queue, or restores it. */
@@ -72,6 +71,7 @@ public final class Enrolment {
         for (int order = book.orders.getFirstOfDevice(device);
                 order != OrderTable.NONE;
                 order = book.orders.getNextOfDevice(order)) {
+            book.reliefReservations.markChanged(order);
             trader.begin(order);
             trader.commit(order);
             book.markWindowImproved(order, ScanPriority.PROMPT);

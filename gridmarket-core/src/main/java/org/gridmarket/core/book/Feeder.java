@@ -70,7 +70,7 @@ public final class Feeder implements Allocator {
         crosser = new Crosser(book, trader, matcher, releaser);
         curtailer = new Curtailer(book, trader);
         reliefQuoter = new ReliefQuoter(book, matcher);
-        reliefTrader = new ReliefTrader(book, this, trader, matcher, reliefQuoter, this::requestCurvesNow);
+        reliefTrader = new ReliefTrader(book, this, trader, closer, matcher, reliefQuoter, this::requestCurvesNow);
 
         curveBuilder = new CurveBuilder(book, matcher, reliefQuoter, releaser);
         enrolment = new Enrolment(book);
@@ -221,6 +221,7 @@ public final class Feeder implements Allocator {
     @Override
     public void closeSlot() {
         long endSecond = horizon.getEndSecond(0);
+        reliefTrader.closeSlot();
         closer.accrueDenialsOfSlot();
         closer.expireOrders(endSecond);
         book.policy.closeSlot();

@@ -35,8 +35,8 @@ final class Matcher {
     private final HomeBookings homeBookings;
     private final SlotEvaluator evaluator;
 
-    /** The energy of the order being filled that a relief round has locked. */
-    private long lockedWh;
+    /** The energy of the order being filled that it has committed to a relief round. */
+    private long committedWh;
 
     /** The fills that {@link #fillAtQuote} executes, if whole seconds or tranche edges need a plan. */
     private final List<PlannedFill> plannedFills = new ArrayList<>();
@@ -114,7 +114,7 @@ final class Matcher {
     }
 
     private void fillSegments(int order, long quoteVersion, long advanceLimitWh, boolean othersWait) {
-        lockedWh = book.reliefReservations.sumLockedWh(order);
+        committedWh = book.reliefReservations.sumCommittedWh(order);
         long advanceWh = advanceLimitWh - orders.getFilledWh(order);
         collectSlots(order, quoteVersion, advanceWh <= 0, othersWait);
         while (!slots.isEmpty() && needsMore(order)) {
@@ -231,11 +231,11 @@ final class Matcher {
     }
 
     private long computeUnreservedWh(int order) {
-        return orders.getUnfilledWh(order) - lockedWh - slots.getTotalReservedWh();
+        return orders.getUnfilledWh(order) - committedWh - slots.getTotalReservedWh();
     }
 
     private boolean needsMore(int order) {
-        return orders.getUnfilledWh(order) > lockedWh && !schedule.isFull();
+        return orders.getUnfilledWh(order) > committedWh && !schedule.isFull();
     }
 
     private boolean isLimitedByAdvanceShare(int order, int slot) {

@@ -98,10 +98,14 @@ final class OrderCloser {
             if (orders.getDeadline(order) > second
                     || (book.workspace.expiryBudget.isExhausted() && orders.getUnfilledWh(order) > 0)) {
                 scheduleExpiry(orders.getDeadline(order));
-            } else if (!orders.isReleasePending(order)) {
+            } else if (canEnd(order)) {
                 expire(order);
             }
         }
+    }
+
+    private boolean canEnd(int order) {
+        return !orders.isReleasePending(order) && !book.reliefReservations.mayOwePremium(order);
     }
 
     private void expire(int order) {
@@ -117,7 +121,7 @@ final class OrderCloser {
 
     /** Ends the order if it is cancelled and holds no more fills; otherwise makes sure that it will expire. */
     void closeIfReleased(int order) {
-        if (orders.isCancelled(order) && !orders.isReleasePending(order)) {
+        if (orders.isCancelled(order) && canEnd(order)) {
             remove(order);
         } else {
             accrueDenialAhead(order);

@@ -2,45 +2,51 @@ package org.gridmarket.core.book;
 
 import java.util.BitSet;
 import java.util.List;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.gridmarket.core.Units;
-import org.gridmarket.core.order.Command;
+import org.gridmarket.core.migration.ReliefLocks;
 import org.gridmarket.core.state.Codec;
 import org.gridmarket.core.time.Horizon;
 
 /**
- * The offers and bids that the open relief round has counted at a feeder. Between shards the sellers fill before the buyers, so
- * an order that changed during the round would leave a seller's premium unpaid. These orders are therefore
- * <i>locked</i> until they have traded, the round has closed or the slot has ended: commands for them are deferred, and no other fill
- * may take what their reservations need.
+ * The offers and bids that the open relief round has counted at a feeder. Between shards the sellers fill before the buyers, so both
+ * sides first <i>commit</i>. Until it trades, a committed reservation counts as booked for its order, device and home. No command
+ * waits for it: an order that changes pays the premium that is then left without a buyer.
  */
 final class ReliefReservations {
-    /** How long no round counts a home after one has deferred its command, so that successive rounds cannot starve the retry. */
-    private static final int RETRY_WINDOW_MILLIS = 2000;
-
     /** A fill rounds both its old and its added energy down. */
     private static final int ROUNDING_WH = 2;
 
+    /** Snapshots store the ordinals. */
+    enum State {
+        LISTED,
+        COMMITTED,
+        /** The order was amended or cancelled after it had committed. It stays live until the reservation ends. */
+        CHANGED
+    }
+
     /** It names the order by its id, because a command for any home can move the orders to other rows. */
-    record Reservation(int device, String orderId, long rowId, long watts, boolean locked) {
-        boolean isOfOrder(int otherDevice, String otherOrderId) {
-            return device == otherDevice && orderId.equals(otherOrderId);
+    record Reservation(int device, String orderId, long rowId, long watts, State state) {
+        Reservation withWatts(long newWatts) {
+            return new Reservation(device, orderId, rowId, newWatts, state);
         }
 
-        Reservation withWatts(long newWatts) {
-            return new Reservation(device, orderId, rowId, newWatts, locked);
+        Reservation withState(State newState) {
+            return new Reservation(device, orderId, rowId, watts, newState);
+        }
+
+        boolean isChanged() {
+            return state == State.CHANGED;
         }
     }
 
     private final Book book;
-    /** The homes that have a lock, so that the others need no search. */
-    private final BitSet lockedHomes = new BitSet();
 
-    private final BitSet retryingHomes = new BitSet();
+    /** The homes that have committed or changed reservations, so that the others need no search. */
+    private final BitSet committedHomes = new BitSet();
+
     private List<Reservation> sales = List.of();
     private List<Reservation> purchases = List.of();
-    private long retryEndMillis;
 
     ReliefReservations(Book book) {
         this.book = book;
@@ -51,125 +57,111 @@ final class ReliefReservations {
     }
 
     void setReservations(boolean selling, List<Reservation> reservations) {
-        if (getReservations(selling).stream().anyMatch(Reservation::locked)) {
-            // A pass over the queue may have left energy unfilled for these locks.
+        if (getReservations(selling).stream().anyMatch(reservation -> reservation.state == State.COMMITTED)) {
+            // A pass over the queue may have left energy unfilled for these reservations.
             book.offers.markImproved(0, book.horizon.getSlotCount(), ScanPriority.PROMPT);
         }
         sales = selling ? reservations : sales;
         purchases = selling ? purchases : reservations;
-        updateLocks();
+        committedHomes.clear();
+        streamReservations()
+                .filter(reservation -> reservation.state != State.LISTED)
+                .forEach(reservation -> committedHomes.set(book.devices.getHome(reservation.device)));
     }
 
-    /** A pending release could leave the order needing more than its reservation to reach its minimum power. */
-    boolean canReserve(int order) {
-        return !book.orders.isReleasePending(order)
-                && (!retryingHomes.get(book.orders.getHome(order)) || getRealMillis() >= retryEndMillis);
-    }
-
-    /** Returns whether {@code command} conflicts with a lock, and if so keeps the home out of the next rounds. */
-    boolean deferCommand(int device, Command command) {
-        int home = book.devices.getHome(device);
-        return lockedHomes.get(home) && deferChange(home, lock -> lock.isOfOrder(device, command.orderId()));
-    }
-
-    /** Does the same for the removal of {@code device}, which withdraws all of its orders. */
-    boolean deferRemoval(int device) {
-        return deferChange(book.devices.getHome(device), lock -> lock.device == device);
-    }
-
-    private boolean deferChange(int home, Predicate<Reservation> conflicts) {
-        if (streamLocks().noneMatch(conflicts)) {
-            return false;
+    /** Must precede each amendment or cancel of {@code order}. */
+    void markChanged(int order) {
+        if (hasCommittedHome(order)) {
+            setReservations(true, markChanged(order, sales));
+            setReservations(false, markChanged(order, purchases));
         }
-        if (getRealMillis() >= retryEndMillis) {
-            retryingHomes.clear();
-        }
-        retryingHomes.set(home);
-        retryEndMillis = getRealMillis() + RETRY_WINDOW_MILLIS;
-        return true;
     }
 
-    /** Returns whether a fill of {@code order} in {@code slot} could take a locked order's rating, or raise its cost floor. */
-    boolean conflictsWithLock(int order, int slot) {
-        if (!lockedHomes.get(book.orders.getHome(order))) {
+    private List<Reservation> markChanged(int order, List<Reservation> reservations) {
+        return reservations.stream()
+                .map(reservation -> reservation.state == State.COMMITTED && isOfOrder(reservation, order)
+                        ? reservation.withState(State.CHANGED)
+                        : reservation)
+                .toList();
+    }
+
+    boolean mayOwePremium(int order) {
+        return hasCommittedHome(order)
+                && streamReservations().anyMatch(reservation -> reservation.isChanged() && isOfOrder(reservation, order));
+    }
+
+    /** Returns whether a fill of {@code order} in {@code slot} could take a committed order's rating, or raise its cost floor. */
+    boolean conflictsWithCommitment(int order, int slot) {
+        if (!hasCommittedHome(order)) {
             return false;
         }
         int row = Horizon.toRow(slot, book.orders.getDirection(order));
-        return streamLocks(row).anyMatch(lock -> lock.device == book.orders.getDevice(order))
-                || streamLocks(Horizon.toOppositeRow(row))
-                        .anyMatch(lock -> book.devices.getHome(lock.device) == book.orders.getHome(order));
+        return streamCommitted(row).anyMatch(reservation -> reservation.device == book.orders.getDevice(order))
+                || streamCommitted(Horizon.toOppositeRow(row))
+                        .anyMatch(reservation -> book.devices.getHome(reservation.device) == book.orders.getHome(order));
     }
 
-    /** Returns the energy that {@code order} must leave unfilled for its locks. */
-    long sumLockedWh(int order) {
-        if (!lockedHomes.get(book.orders.getHome(order))) {
+    /** Returns the energy that {@code order} must leave unfilled for its reservations. */
+    long sumCommittedWh(int order) {
+        if (!hasCommittedHome(order)) {
             return 0;
         }
-        return streamLocks()
-                .filter(lock -> lock.isOfOrder(book.orders.getDevice(order), book.orders.getId(order)))
-                .mapToLong(lock -> {
-                    int slot = Horizon.toSlot(book.horizon.findTradingRow(lock.rowId));
-                    return Units.computeEnergyWh(lock.watts, book.horizon.getRemainingSeconds(slot)) + ROUNDING_WH;
-                })
+        return streamReservations()
+                .filter(reservation -> reservation.state == State.COMMITTED && isOfOrder(reservation, order))
+                .mapToLong(this::computeEnergyWh)
                 .sum();
     }
 
-    /** Returns the locks whose fills would lie in {@code row}. */
-    private Stream<Reservation> streamLocks(int row) {
+    private long computeEnergyWh(Reservation reservation) {
+        int row = book.horizon.findTradingRow(reservation.rowId);
+        return row < 0
+                ? 0
+                : Units.computeEnergyWh(reservation.watts, book.horizon.getRemainingSeconds(Horizon.toSlot(row)))
+                        + ROUNDING_WH;
+    }
+
+    /** Returns the committed reservations whose fills would lie in {@code row}. */
+    private Stream<Reservation> streamCommitted(int row) {
         long rowId = book.horizon.toRowId(row);
         long oppositeRowId = book.horizon.toRowId(Horizon.toOppositeRow(row));
         return Stream.concat(
                         sales.stream().filter(sale -> sale.rowId == oppositeRowId),
                         purchases.stream().filter(purchase -> purchase.rowId == rowId))
-                .filter(Reservation::locked);
+                .filter(reservation -> reservation.state == State.COMMITTED);
     }
 
-    private Stream<Reservation> streamLocks() {
-        return Stream.concat(sales.stream(), purchases.stream())
-                .filter(reservation -> reservation.locked && book.horizon.findTradingRow(reservation.rowId) >= 0);
+    private Stream<Reservation> streamReservations() {
+        return Stream.concat(sales.stream(), purchases.stream());
     }
 
-    boolean hasLocks() {
-        return !lockedHomes.isEmpty();
+    private boolean isOfOrder(Reservation reservation, int order) {
+        return reservation.device == book.orders.getDevice(order) && reservation.orderId.equals(book.orders.getId(order));
     }
 
-    void expireLocks() {
-        if (hasLocks()) {
-            updateLocks();
-        }
+    private boolean hasCommittedHome(int order) {
+        return committedHomes.get(book.orders.getHome(order));
     }
 
-    void releaseAll() {
-        setReservations(true, List.of());
-        setReservations(false, List.of());
-    }
-
-    private void updateLocks() {
-        lockedHomes.clear();
-        streamLocks().forEach(lock -> lockedHomes.set(book.devices.getHome(lock.device)));
-    }
-
-    private long getRealMillis() {
-        return book.horizon.getClock().getRealMillis();
+    boolean hasCommitments() {
+        return !committedHomes.isEmpty();
     }
 
     void transfer(Codec codec) {
         sales = transferReservations(codec, sales);
         purchases = transferReservations(codec, purchases);
-        codec.transferBits(lockedHomes);
-        codec.transferBits(retryingHomes);
-        retryEndMillis = codec.transfer(retryEndMillis);
+        codec.transferBits(committedHomes);
+        ReliefLocks.skipRetries(codec);
     }
 
     private static List<Reservation> transferReservations(Codec codec, List<Reservation> reservations) {
         return codec.transferList(
                 reservations,
-                new Reservation(0, "", 0, 0, false),
+                new Reservation(0, "", 0, 0, State.LISTED),
                 reservation -> new Reservation(
                         codec.transfer(reservation.device),
                         codec.transfer(reservation.orderId),
                         codec.transfer(reservation.rowId),
                         codec.transfer(reservation.watts),
-                        codec.transfer(reservation.locked)));
+                        State.values()[codec.transfer(reservation.state.ordinal())]));
     }
 }

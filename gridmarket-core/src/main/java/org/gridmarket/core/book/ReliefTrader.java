@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
+import org.gridmarket.core.Units;
 import org.gridmarket.core.allowance.Allocator;
 import org.gridmarket.core.allowance.BidLimits;
 import org.gridmarket.core.allowance.Boundary;
@@ -21,7 +22,7 @@ import org.gridmarket.core.allowance.ReliefQuote;
 import org.gridmarket.core.allowance.ReliefSelection;
 import org.gridmarket.core.allowance.ReliefStep;
 import org.gridmarket.core.book.ReliefReservations.Reservation;
-import org.gridmarket.core.order.Command;
+import org.gridmarket.core.book.ReliefReservations.State;
 import org.gridmarket.core.order.EventType;
 import org.gridmarket.core.order.OrderTable;
 import org.gridmarket.core.order.Schedule;
@@ -41,6 +42,7 @@ final class ReliefTrader implements ReliefExecutor {
     private final Horizon horizon;
     private final Boundary boundary;
     private final Trader trader;
+    private final OrderCloser closer;
     private final Matcher matcher;
     private final ReliefQuoter quoter;
     private final ReliefReservations reservations;
@@ -53,9 +55,11 @@ final class ReliefTrader implements ReliefExecutor {
             Book book,
             Allocator allocator,
             Trader trader,
+            OrderCloser closer,
             Matcher matcher,
             ReliefQuoter quoter,
             Runnable requestCurves) {
+        this.closer = closer;
         this.matcher = matcher;
         this.book = book;
         this.allocator = allocator;
@@ -102,35 +106,31 @@ final class ReliefTrader implements ReliefExecutor {
     public void startStep(ReliefCall request) {}
 
     @Override
-    public boolean deferCommand(int device, Command command) {
-        return reservations.deferCommand(device, command);
-    }
-
-    @Override
-    public boolean hasLocks() {
-        return reservations.hasLocks();
-    }
-
-    @Override
-    public void expireLocks() {
-        reservations.expireLocks();
+    public boolean hasCommitments() {
+        return reservations.hasCommitments();
     }
 
     @Override
     public List<ReliefLot> pollResult(ReliefCall request) {
-        Execution execution = new Execution(request);
+        List<Reservation> withdrawnOffers = listWithdrawnOffers(request);
+        // A part of the sale could be below a buyer's minimum power, so a row with a withdrawn offer sells nothing.
+        Execution execution = new Execution(request.withLots(
+                request.step(),
+                ReliefLot.mapWatts(request.lots(), lot -> filterRow(withdrawnOffers, lot).isEmpty() ? lot.watts() : 0)));
         switch (request.step()) {
             case ASK -> execution.serveSellers();
-            case BID -> execution.serveBuyers(true);
+            case BID -> execution.serveBuyers();
             case RECALL -> Arrays.fill(execution.remainingWatts, 0);
-            case LOCK_ASK, LOCK_BID, SELL -> execution.serveReservations();
+            case COMMIT_ASK, COMMIT_BID, SELL -> execution.serveReservations();
             case BUY -> {
                 execution.serveReservations();
-                // After a curtailment or a device's removal, any queued order is better than unsold relief.
-                execution.serveBuyers(false);
+                execution.serveBuyers();
+                execution.chargeWithdrawnBids();
+                request.unusableLots().forEach(lot -> chargeWithdrawnOffers(lot, request.depth()));
             }
             case CLOSE -> {
-                reservations.releaseAll();
+                replaceReservations(true, List.of());
+ replaceReservations(false, List.of());
                 if (hasTraded) {
                     quoter.discardQuotes();
                 }
@@ -141,9 +141,82 @@ final class ReliefTrader implements ReliefExecutor {
             execution.selectCandidates();
         }
         if (request.step().isReserving() || request.step().isTrading()) {
-            reservations.setReservations(execution.selling, execution.newReservations);
+            replaceReservations(execution.selling, request.step().isReserving() ? execution.newReservations : withdrawnOffers);
         }
         return request.step().isReserving() ? List.copyOf(execution.reservedLots) : execution.listExecutedLots();
+    }
+
+    /** Returns the changed offers that can no longer fill, if {@code request} is a sale. */
+    private List<Reservation> listWithdrawnOffers(ReliefCall request) {
+        List<Reservation> offers = reservations.getReservations(true);
+        if (request.step() != ReliefStep.SELL || offers.stream().noneMatch(Reservation::isChanged)) {
+            return List.of();
+        }
+        Execution trial = new Execution(request.withLots(ReliefStep.COMMIT_ASK, request.lots()));
+        trial.serveReservations();
+        return offers.stream()
+                .filter(offer -> offer.isChanged() && !trial.newReservations.contains(offer.withState(State.COMMITTED)))
+                .toList();
+    }
+
+    private static List<Reservation> filterRow(List<Reservation> candidates, ReliefLot lot) {
+        return candidates.stream().filter(reservation -> reservation.rowId() == lot.rowId()).toList();
+    }
+
+    private void chargeWithdrawnOffers(ReliefLot unusableLot, int depth) {
+        List<Reservation> offers = filterRow(reservations.getReservations(true), unusableLot);
+        long[] watts = unusableLot.divideWatts(offers.stream().mapToLong(Reservation::watts));
+        for (int index = 0; index < watts.length; index++) {
+            chargePremium(offers.get(index), unusableLot.withWatts(watts[index]), depth);
+        }
+    }
+
+    /** Charges the order of {@code reservation} what the sellers of {@code lot} have received above the energy price. */
+    private void chargePremium(Reservation reservation, ReliefLot lot, int depth) {
+        int row = horizon.findTradingRow(lot.rowId());
+        if (row < 0) {
+            return;
+        }
+        long seconds = Math.max(quoter.getRemainingSeconds(row), horizon.getEndSecond(Horizon.toSlot(row)) - lot.saleSecond());
+        long amount = computePremium(lot, row) * Units.computeEnergyWh(lot.watts(), seconds);
+        if (amount > 0) {
+            int order = findOrder(reservation);
+            trader.begin(order);
+            trader.chargePremium(order, Horizon.toSlot(row), amount, depth);
+            trader.commitAndEmitChanges(order, EventType.RELEASED);
+        }
+    }
+
+    /** Returns the amount by which one Wh of {@code lot} in the congested {@code row} differs from the energy price. */
+    private static long computePremium(ReliefLot lot, int row) {
+        return Math.max(0, lot.cost() - (long) Horizon.toDirection(row).getSign() * lot.energyPrice());
+    }
+
+    private int findOrder(Reservation reservation) {
+        return orders.find(reservation.device(), reservation.orderId());
+    }
+
+    /** Also ends the orders that were live only for a premium. */
+    private void replaceReservations(boolean selling, List<Reservation> newReservations) {
+        List<Reservation> oldReservations = reservations.getReservations(selling);
+        reservations.setReservations(selling, newReservations);
+        oldReservations.stream()
+                .filter(Reservation::isChanged)
+                .mapToInt(this::findOrder)
+                .filter(order -> order != OrderTable.NONE)
+                .forEach(closer::closeIfReleased);
+    }
+
+    /** Ends the reservations of the slot that closes. */
+    void closeSlot() {
+        long firstRowId = horizon.toRowId(Horizon.ROWS_PER_SLOT);
+        for (boolean selling : new boolean[] {true, false}) {
+            List<Reservation> all = reservations.getReservations(selling);
+            if (all.stream().anyMatch(reservation -> reservation.rowId() < firstRowId)) {
+                replaceReservations(
+                        selling, all.stream().filter(reservation -> reservation.rowId() >= firstRowId).toList());
+            }
+        }
     }
 
     /** One step's progress through its lots. */
@@ -158,6 +231,7 @@ final class ReliefTrader implements ReliefExecutor {
         /** A step that reserves takes one order of each device, because they share its rating. */
         private final IntOpenHashSet countedDevices = new IntOpenHashSet();
 
+        /** What the step has reserved or filled. */
         private final List<Reservation> newReservations = new ArrayList<>();
         private final List<ReliefLot> reservedLots = new ArrayList<>();
         private final AllocationPolicy.Ranker ranker = book.policy.createRanker();
@@ -194,8 +268,7 @@ final class ReliefTrader implements ReliefExecutor {
 
         /** Returns the cost at which a buyer also funds the sellers' premium for the seconds by which its fill starts later. */
         private long computeFundingCost(ReliefLot lot) {
-            long premium = lot.cost() - (long) Horizon.toDirection(getRow(lot)).getSign() * lot.energyPrice();
-            long missedPremium = Math.max(0, premium) * computeMissedSeconds(lot);
+            long missedPremium = computePremium(lot, getRow(lot)) * computeMissedSeconds(lot);
             return lot.cost() - Math.floorDiv(-missedPremium, quoter.getRemainingSeconds(getRow(lot)));
         }
 
@@ -264,7 +337,7 @@ final class ReliefTrader implements ReliefExecutor {
             }
         }
 
-        void serveBuyers(boolean neededOnly) {
+        void serveBuyers() {
             if (isComplete()) {
                 return;
             }
@@ -276,7 +349,7 @@ final class ReliefTrader implements ReliefExecutor {
                     quoter.loadOrder(order);
                     serveOrder(
                             order,
-                            neededOnly ? quoter.computeNeededWh(order, rows) : orders.getUnfilledWh(order),
+                            quoter.computeNeededWh(order, rows),
                             ReliefLot::watts);
                 }
             }
@@ -288,7 +361,7 @@ final class ReliefTrader implements ReliefExecutor {
             for (Reservation reservation : reservations.getReservations(selling)) {
                 wattsByOrder
                         .computeIfAbsent(
-                                orders.find(reservation.device(), reservation.orderId()), order -> new HashMap<>())
+                                findOrder(reservation), order -> new HashMap<>())
                         .put(reservation.rowId(), reservation.watts());
             }
             wattsByOrder.forEach((order, wattsByRowId) -> {
@@ -299,9 +372,10 @@ final class ReliefTrader implements ReliefExecutor {
             });
         }
 
+        /** A pending release could leave the order needing more than its reservation to reach its minimum power. */
         private boolean isEligible(int order) {
             return !request.step().isReserving()
-                    || (!countedDevices.contains(orders.getDevice(order)) && reservations.canReserve(order));
+                    || (!countedDevices.contains(orders.getDevice(order)) && !orders.isReleasePending(order));
         }
 
         /** Gives the loaded order up to {@code maxWh} of the lots, and up to {@code maxWatts} of each. */
@@ -337,6 +411,12 @@ final class ReliefTrader implements ReliefExecutor {
                     } else {
                         reserveOrder(order, lot, watts, minWatts);
                     }
+                    newReservations.add(new Reservation(
+                            orders.getDevice(order),
+                            orders.getId(order),
+                            lot.rowId(),
+                            watts,
+                            request.step().isCommitting() ? State.COMMITTED : State.LISTED));
                 }
             }
             if (trading) {
@@ -354,15 +434,30 @@ final class ReliefTrader implements ReliefExecutor {
 
         private void reserveOrder(int order, ReliefLot lot, long watts, int minWatts) {
             countedDevices.add(orders.getDevice(order));
-            newReservations.add(new Reservation(
-                    orders.getDevice(order),
-                    orders.getId(order),
-                    lot.rowId(),
-                    watts,
-                    request.step().isLocking()));
             int limitCost = selling ? quoter.getAskCost(order, getRow(lot)) : orders.getMaxCost(order);
             reservedLots.add(
                     lot.createPart(limitCost, watts, selling ? -limitCost : ranker.computeRank(order), minWatts));
+        }
+
+        /** Charges the changed bids for the relief that was sold for them, and that no order has bought. */
+        void chargeWithdrawnBids() {
+            for (int index = 0; index < lots.size(); index++) {
+                long unboughtWatts = remainingWatts[index];
+                for (Reservation bid : filterRow(reservations.getReservations(false), lots.get(index))) {
+                    long watts = bid.isChanged() ? Math.min(unboughtWatts, bid.watts() - sumFilledWatts(bid)) : 0;
+                    if (watts > 0) {
+                        chargePremium(bid, lots.get(index).withWatts(watts), request.depth());
+                        unboughtWatts -= watts;
+                    }
+                }
+            }
+        }
+
+        private long sumFilledWatts(Reservation bid) {
+            return newReservations.stream()
+                    .filter(fill -> fill.withWatts(bid.watts()).withState(bid.state()).equals(bid))
+                    .mapToLong(Reservation::watts)
+                    .sum();
         }
 
         void selectCandidates() {

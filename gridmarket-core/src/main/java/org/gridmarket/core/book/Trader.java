@@ -322,6 +322,17 @@ final class Trader {
         orders.extendUnsettledUntil(order, horizon.getEndSecond(slot));
     }
 
+    /** Charges {@code amount} for relief in the rest of {@code slot}, as a release of no power, and pays it to the market at {@code depth}. */
+    void chargePremium(int order, int slot, long amount, int depth) {
+        long[] oldAccounts = book.beginPosting(slot);
+        book.ledger.postDevice(slot, Direction.IMPORT, amount);
+        book.ledger.postRent(slot, depth, amount);
+        book.emitPosting(slot, oldAccounts, 0);
+        long endSecond = horizon.getEndSecond(slot);
+        event.addChange(FillKind.RELEASE, endSecond - horizon.getRemainingSeconds(slot), endSecond, 0, 0, amount, 0);
+        orders.extendUnsettledUntil(order, endSecond);
+    }
+
     private int computeChangeWh(int fill, int newWatts) {
         return (int) Units.computeEnergyWh(newWatts, schedule.getSeconds(fill)) - schedule.getEnergyWh(fill);
     }

@@ -33,7 +33,7 @@ final class ReliefParticipant {
         long sequence = Math.max(getRequest().sequence(), getResponse().sequence()) + 1;
         link.setOutgoingRelief(link.getOutgoingRelief()
                 .withCall(new ReliefCall(
-                        sequence, request.step(), request.depth(), addLinkMargin(request), request.exact())));
+                        sequence, request.step(), request.depth(), addLinkMargin(request), request.exact(), request.unusableLots())));
         link.flushRelief(network);
         requested = true;
     }
@@ -96,12 +96,20 @@ final class ReliefParticipant {
                 : 0;
     }
 
+    /** Returns the committed offers that the child has not sold, until the next step. */
+    List<ReliefLot> listUnsoldLots() {
+        return getRequest().step() == ReliefStep.SELL && hasResponse()
+                ? ReliefLot.subtractLots(getRequest().lots(), getResponse().lots())
+                : List.of();
+    }
+
     int getRoundDepth() {
         return getRequest().depth();
     }
 
-    Stream<ReliefLot> streamReservedLots() {
-        return Stream.concat(askLots.stream(), bidLots.stream());
+    /** Returns the lots that can still trade, or for which an order can owe a premium. */
+    Stream<ReliefLot> streamOpenLots() {
+        return Stream.of(askLots, bidLots, listUnsoldLots()).flatMap(List::stream);
     }
 
     private ReliefCall getRequest() {

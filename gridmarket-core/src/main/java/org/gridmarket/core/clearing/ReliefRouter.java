@@ -44,7 +44,7 @@ final class ReliefRouter implements ReliefExecutor {
     private List<Long> lockedRowIds = new ArrayList<>();
     /** The round's rows in which an exact recall has returned too little, so that further offers must fit what it did return. */
     private List<Long> exhaustedRowIds = new ArrayList<>();
-    /** Whether the running {@link ReliefStep#LOCK_ASK} is still recalling the sellers' allowance. */
+    /** Whether the running {@link ReliefStep#COMMIT_ASK} is still recalling the sellers' allowance. */
     private boolean recalling;
 
     private long deadlineMillis;
@@ -123,7 +123,7 @@ final class ReliefRouter implements ReliefExecutor {
     }
 
     @Override
-    public void expireLocks() {
+    public void checkTimeout() {
         if (isOverdue()) {
             invalidateLockedRows();
         }
@@ -230,7 +230,7 @@ final class ReliefRouter implements ReliefExecutor {
                 clearing.getPledges().selectRow(row);
             }
         }
-        recalling = request.step() == ReliefStep.LOCK_ASK;
+        recalling = request.step() == ReliefStep.COMMIT_ASK;
         if (recalling || request.step() == ReliefStep.RECALL) {
             sendRequests(request.withLots(
                     ReliefStep.RECALL, ReliefLot.mapWatts(request.lots(), lot -> computeRecallWatts(request, lot))));
@@ -266,9 +266,41 @@ final class ReliefRouter implements ReliefExecutor {
                 divideLot(request, lot, row, lotsByChildId);
             }
         }
+        Map<String, List<ReliefLot>> unusableLotsByChildId = divideUnusableLots(request);
+        unusableLotsByChildId.keySet().forEach(childId -> lotsByChildId.putIfAbsent(childId, List.of()));
         deadlineMillis = horizon.getClock().getRealMillis() + STEP_TIMEOUT_MILLIS;
-        lotsByChildId.forEach((childId, lots) ->
-                addParticipant(childId).sendRequest(request.withLots(request.step(), lots), network));
+        lotsByChildId.forEach((childId, lots) -> addParticipant(childId)
+                .sendRequest(
+                        request.withLots(request.step(), lots)
+                                .withUnusableLots(unusableLotsByChildId.getOrDefault(childId, List.of())),
+                        network));
+    }
+
+    /** Divides the sold relief that no bid can use between the children, in proportion to the offers that they have not sold. */
+    private Map<String, List<ReliefLot>> divideUnusableLots(ReliefCall request) {
+        List<ReliefLot> lots = request.step() == ReliefStep.BUY && request.depth() == boundary.getDepth()
+                ? ReliefLot.mapWatts(request.lots(), lot -> lot.watts() - sumUsableWatts(request, lot))
+                : request.unusableLots();
+        Map<String, List<ReliefLot>> lotsByChildId = new LinkedHashMap<>();
+        for (ReliefLot lot : lots) {
+            List<String> childIds = List.copyOf(participantsById.keySet());
+            long[] watts = lot.divideWatts(participantsById.values().stream()
+                    .mapToLong(participant -> ReliefLot.findWatts(participant.listUnsoldLots(), lot.rowId())));
+            for (int index = 0; index < watts.length; index++) {
+                if (watts[index] > 0) {
+                    lotsByChildId
+                            .computeIfAbsent(childIds.get(index), id -> new ArrayList<>())
+                            .add(lot.withWatts(watts[index]));
+                }
+            }
+        }
+        return lotsByChildId;
+    }
+
+    private long sumUsableWatts(ReliefCall request, ReliefLot lot) {
+        return ReliefShare.selectShares(request, lot, listReservedShares(lot, ReliefStep.BUY)).stream()
+                .mapToLong(ReliefShare::maxWatts)
+                .sum();
     }
 
     private ReliefParticipant addParticipant(String childId) {
@@ -296,7 +328,7 @@ final class ReliefRouter implements ReliefExecutor {
                     .forEach(share -> wattsByChild.merge(share.child(), share.maxWatts(), Long::sum));
         }
         Map<Child, BidLimits> limitsByChild =
-                step == ReliefStep.LOCK_BID ? ReliefShare.divideLimits(lot.bidLimits(), shares) : Map.of();
+                step == ReliefStep.COMMIT_BID ? ReliefShare.divideLimits(lot.bidLimits(), shares) : Map.of();
         wattsByChild.forEach((child, watts) -> lotsByChildId
                 .computeIfAbsent(child.getLink().getPeerId(), id -> new ArrayList<>())
                 .add(lot.withWatts(watts).withBidLimits(limitsByChild.getOrDefault(child, lot.bidLimits()))));
@@ -326,8 +358,8 @@ final class ReliefRouter implements ReliefExecutor {
                                 : (long) boundary.getCapacity().getWatts(oppositeRow)
                                         - sums.get(oppositeRow, Summary.FLOOR);
                     }
-                    case BID, LOCK_BID -> ownRound ? lot.watts() : getGrantableWatts(request, row);
-                    case LOCK_ASK -> getGrantableWatts(request, oppositeRow);
+                    case BID, COMMIT_BID -> ownRound ? lot.watts() : getGrantableWatts(request, row);
+                    case COMMIT_ASK -> getGrantableWatts(request, oppositeRow);
                     case SELL -> getFreeWatts(oppositeRow);
                     case BUY, CLOSE -> getFreeWatts(row);
                 });
@@ -340,7 +372,7 @@ final class ReliefRouter implements ReliefExecutor {
             case RECALL ->
                 ReliefShare.sortShares(
                         Arrays.stream(clearing.getChildren()).map(child -> computeRecallShare(child, row)));
-            case LOCK_ASK, LOCK_BID, SELL, BUY -> listReservedShares(lot, step);
+            case COMMIT_ASK, COMMIT_BID, SELL, BUY -> listReservedShares(lot, step);
             case CLOSE -> List.of();
         };
     }
@@ -374,9 +406,9 @@ final class ReliefRouter implements ReliefExecutor {
     }
 
     @Override
-    public boolean hasLocks() {
+    public boolean hasCommitments() {
         return participantsById.values().stream()
-                .flatMap(ReliefParticipant::streamReservedLots)
+                .flatMap(ReliefParticipant::streamOpenLots)
                 .anyMatch(lot -> horizon.findTradingRow(lot.rowId()) >= 0);
     }
 

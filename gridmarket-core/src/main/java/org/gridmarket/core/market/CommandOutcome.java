@@ -3,14 +3,10 @@ package org.gridmarket.core.market;
 /** What a shard did with a command. Only {@link Decided} changes an order or a sequence. */
 public sealed interface CommandOutcome {
     CommandOutcome DECIDED = new Decided();
-    CommandOutcome DEFERRED = new Deferred();
     CommandOutcome UNKNOWN_DEVICE = new UnknownDevice();
 
     /** The market decided the command. Its decision was the only event that the call emitted. */
     record Decided() implements CommandOutcome {}
-
-    /** A relief round between shards has locked the device's home. The sender must repeat the command. */
-    record Deferred() implements CommandOutcome {}
 
     /** No market of this shard has the device. */
     record UnknownDevice() implements CommandOutcome {}

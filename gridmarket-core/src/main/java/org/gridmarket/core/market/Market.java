@@ -172,9 +172,6 @@ final class Market {
         saveForSnapshot();
         refreshPrices();
         Feeder feeder = (Feeder) allocator;
-        if (feeder.getReliefExecutor().deferCommand(device, command)) {
-            return CommandOutcome.DEFERRED;
-        }
         wakeMillis = Math.min(wakeMillis, feeder.decide(device, command));
         nextScanMillis = feeder.getNextScanMillis();
         return CommandOutcome.DECIDED;

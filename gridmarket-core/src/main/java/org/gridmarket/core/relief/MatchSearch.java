@@ -64,14 +64,14 @@ final class MatchSearch {
         return planListing(request);
     }
 
-    /** Follows a match that did not lock. A market that lacked the headroom for its offers now lists only those that fit. */
+    /** Follows a match that did not commit. A market that lacked the headroom for its offers now lists only those that fit. */
     ReliefCall planRetry(ReliefCall request) {
         return listingCount < MAX_LISTINGS_PER_ROW ? planListing(request) : planNextRow(request);
     }
 
     private ReliefCall planListing(ReliefCall request) {
         listingCount++;
-        return new ReliefCall(0, ReliefStep.ASK, request.depth(), List.of(remainingLots.get(0)), true);
+        return new ReliefCall(0, ReliefStep.ASK, request.depth(), List.of(remainingLots.get(0)), true, List.of());
     }
 
     /** Returns the step that lists the bids for the cheapest of {@code sortedOffers}. */
@@ -86,7 +86,7 @@ final class MatchSearch {
                 ReliefStep.BID, List.of(offered.withCost(offers.get(0).cost()).withWatts(watts)));
     }
 
-    ReliefCall planLock(ReliefCall request, List<ReliefLot> bids) {
+    ReliefCall planCommit(ReliefCall request, List<ReliefLot> bids) {
         ReliefLot lot = request.lots().get(0);
         for (int cost : offers.stream().mapToInt(ReliefLot::cost).distinct().toArray()) {
             List<ReliefLot> eligibleBids =
@@ -98,7 +98,7 @@ final class MatchSearch {
                     offers.stream().filter(offer -> offer.cost() <= cost).toList(), eligibleBids, lot.watts());
             if (watts > 0) {
                 return request.withLots(
-                        ReliefStep.LOCK_ASK, List.of(lot.withCost(cost).withWatts(watts)));
+                        ReliefStep.COMMIT_ASK, List.of(lot.withCost(cost).withWatts(watts)));
             }
         }
         return planNextRow(request);

@@ -25,8 +25,8 @@ import org.gridmarket.core.time.ShardClock;
  * <p>Both sides of a round trade the same power at the same price, so no other order's price moves.
  * Allowance moves as ordinary grants and releases, so no limit depends on a round's completion.
  *
- * <p>A round is a two-phase commit. A market with locked orders cannot tell whether a seller has filled, so it waits for the
- * outcome without a timeout.
+ * <p>A market with committed offers or bids cannot tell whether a seller has filled, so it waits for the outcome without a
+ * timeout. Its orders can change meanwhile.
  */
 public final class ReliefCoordinator {
     private static final int MAX_ROUNDS_PER_TICK = 16;
@@ -35,7 +35,7 @@ public final class ReliefCoordinator {
     /** The time for new curves to arrive after a {@link DemandShift}. */
     private static final int CURVE_DELAY_MILLIS = 1000;
 
-    /** How long a market without locks waits for its parent's next step before it leaves the round. */
+    /** How long a market without commitments waits for its parent's next step before it leaves the round. */
     private static final int ROUND_TIMEOUT_MILLIS = 10_000;
 
     private final Boundary boundary;
@@ -105,7 +105,7 @@ public final class ReliefCoordinator {
      * @return whether the next tick has work in this market
      */
     public boolean advanceRounds() {
-        executor.expireLocks();
+        executor.checkTimeout();
         boolean finishedStep = false;
         while (clock.isCurrentQuoteValid() && (running || startNextStep())) {
             List<ReliefLot> executedLots = executor.pollResult(request);
@@ -127,9 +127,9 @@ public final class ReliefCoordinator {
         return request.step() != ReliefStep.CLOSE;
     }
 
-    /** Returns whether the round's locks are complete here, so that a sale may rely on them. */
+    /** Returns whether the round's commitments are complete here, so that a sale may rely on them. */
     private boolean isPrepared() {
-        return (request.step().isLocking() || request.step() == ReliefStep.SELL) && executor.hasLocks();
+        return (request.step().isCommitting() || request.step() == ReliefStep.SELL) && executor.hasCommitments();
     }
 
     /** An end of the link that has lost entries may have lost the round, and would then never close it. */
@@ -258,7 +258,7 @@ public final class ReliefCoordinator {
 
     private void continueOwnRound(List<ReliefLot> executedLots) {
         switch (request.step()) {
-            case ASK, BID, LOCK_ASK, LOCK_BID -> startStep(planner.planNextStep(request, executedLots));
+            case ASK, BID, COMMIT_ASK, COMMIT_BID -> startStep(planner.planNextStep(request, executedLots));
             case SELL -> startStep(request.withLots(ReliefStep.BUY, executedLots));
             case BUY -> {
                 retryMillis = executedLots.isEmpty() ? clock.getRealMillis() + retryDelayMillis : 0;
@@ -273,7 +273,7 @@ public final class ReliefCoordinator {
         List<ReliefLot> releasedLots = switch (request.step()) {
             case RECALL, SELL -> executedLots;
             case BUY -> ReliefLot.subtractLots(request.lots(), executedLots);
-            case ASK, BID, LOCK_ASK, LOCK_BID, CLOSE -> List.of();
+            case ASK, BID, COMMIT_ASK, COMMIT_BID, CLOSE -> List.of();
         };
         for (ReliefLot lot : releasedLots) {
             int congestedRow = horizon.findTradingRow(lot.rowId());
@@ -287,7 +287,7 @@ public final class ReliefCoordinator {
                 allocator.invalidate(row);
             }
         }
-        if (request.step() == ReliefStep.LOCK_ASK) {
+        if (request.step() == ReliefStep.COMMIT_ASK) {
             reserveCapacity(ReliefLot.sumParts(request.lots(), executedLots));
         }
         Link link = boundary.getLink();
@@ -295,7 +295,7 @@ public final class ReliefCoordinator {
         dueMillis = clock.getRealMillis() + ROUND_TIMEOUT_MILLIS;
     }
 
-    /** Returns the allowance with which other orders could take the capacity that the locked {@code offers} need. */
+    /** Returns the allowance with which other orders could take the capacity that the committed {@code offers} need. */
     private void reserveCapacity(List<ReliefLot> offers) {
         for (ReliefLot offer : offers) {
             int row = Horizon.toOppositeRow(horizon.findTradingRow(offer.rowId()));

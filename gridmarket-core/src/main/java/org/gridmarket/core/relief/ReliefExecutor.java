@@ -5,7 +5,6 @@ import org.gridmarket.core.allowance.BidLimits;
 import org.gridmarket.core.allowance.ReliefCall;
 import org.gridmarket.core.allowance.ReliefLot;
 import org.gridmarket.core.allowance.ReliefQuote;
-import org.gridmarket.core.order.Command;
 import org.jspecify.annotations.Nullable;
 
 /** Executes the steps of relief rounds: on orders at a feeder, and through the children at any other node. */
@@ -28,16 +27,11 @@ public interface ReliefExecutor {
 
     void startStep(ReliefCall request);
 
-    /** Returns whether the open round has a lock with which {@code command} conflicts, so that it must wait. */
-    default boolean deferCommand(int device, Command command) {
-        return false;
-    }
+    /** Returns whether an order of the subtree has committed to the open round, in a slot that can still trade. */
+    boolean hasCommitments();
 
-    /** Returns whether an order of the subtree is locked for a slot that can still trade. */
-    boolean hasLocks();
-
-    /** Releases the locks whose slot has ended, and those of an overdue round that no reservation needs. */
-    default void expireLocks() {}
+    /** Lets other grants use the headroom of an overdue round that no reservation needs. */
+    default void checkTimeout() {}
 
     /** Returns what {@code request} executed, or null while it is running. */
     @Nullable

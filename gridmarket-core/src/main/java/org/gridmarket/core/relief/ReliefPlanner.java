@@ -9,13 +9,13 @@ import org.gridmarket.core.allowance.ReliefStep;
 import org.gridmarket.core.state.Codec;
 
 /**
- * Chooses the steps of a market's own round up to the sale. A row trades only if both sides have locked the same power. If minimum
+ * Chooses the steps of a market's own round up to the sale. A row trades only if both sides have committed the same power. If minimum
  * powers leave no such row, the round lists the offers again, for a lower power or with one more price band. If that fails
  * too, a {@link MatchSearch} follows.
  */
 final class ReliefPlanner {
     private static final int MAX_ASK_COUNT = 8;
-    private static final int MAX_LOCK_COUNT = 3;
+    private static final int MAX_COMMIT_COUNT = 3;
 
     // By row: the request of the latest ASK step, all that was offered, the part in the chosen bands, and what was bid
     // for that.
@@ -29,7 +29,7 @@ final class ReliefPlanner {
 
     private int askCount;
     private int bandCount;
-    private int lockCount;
+    private int commitCount;
 
     ReliefPlanner(Boundary boundary) {
         search = new MatchSearch(boundary);
@@ -52,17 +52,17 @@ final class ReliefPlanner {
     private ReliefCall createAsk(int depth, List<ReliefLot> lots) {
         askedLots = lots;
         askCount++;
-        lockCount = 0;
+        commitCount = 0;
         return new ReliefCall(0, ReliefStep.ASK, depth, lots);
     }
 
     /** Returns the step that follows the reserving step {@code request}, whose response is {@code reservedLots}. */
     ReliefCall planNextStep(ReliefCall request, List<ReliefLot> reservedLots) {
-        if (request.exact() && !request.step().isLocking()) {
-            lockCount = 0;
+        if (request.exact() && !request.step().isCommitting()) {
+            commitCount = 0;
             return request.step() == ReliefStep.ASK
                     ? search.planBid(request, reservedLots)
-                    : search.planLock(request, reservedLots);
+                    : search.planCommit(request, reservedLots);
         }
         List<ReliefLot> lots = request.sumResponses(reservedLots);
         return switch (request.step()) {
@@ -80,11 +80,11 @@ final class ReliefPlanner {
                 bidLots = shift.isListing() ? shift.finishListing(pricedLots, offeredLots, lots) : lots;
                 List<ReliefLot> listedLots = shift.startListing(bidLots);
                 yield listedLots.isEmpty()
-                        ? request.withLots(ReliefStep.LOCK_ASK, bidLots)
+                        ? request.withLots(ReliefStep.COMMIT_ASK, bidLots)
                         : request.withLots(ReliefStep.ASK, listedLots);
             }
-            case LOCK_ASK -> request.withLots(ReliefStep.LOCK_BID, lots);
-            case LOCK_BID -> planSale(request, lots);
+            case COMMIT_ASK -> request.withLots(ReliefStep.COMMIT_BID, lots);
+            case COMMIT_BID -> planSale(request, lots);
             case RECALL, SELL, BUY, CLOSE ->
                 throw new IllegalArgumentException("step " + request.step() + " reserves nothing");
         };
@@ -113,12 +113,12 @@ final class ReliefPlanner {
         return lot.withCost(Math.min(cost, lot.cost())).withWatts(watts);
     }
 
-    private ReliefCall planSale(ReliefCall request, List<ReliefLot> lockedLots) {
+    private ReliefCall planSale(ReliefCall request, List<ReliefLot> committedLots) {
         List<ReliefLot> matchedLots =
-                lockedLots.stream().filter(request.lots()::contains).toList();
-        lockCount++;
-        if (matchedLots.size() < lockedLots.size() && lockCount < MAX_LOCK_COUNT) {
-            return request.withLots(ReliefStep.LOCK_ASK, lockedLots);
+                committedLots.stream().filter(request.lots()::contains).toList();
+        commitCount++;
+        if (matchedLots.size() < committedLots.size() && commitCount < MAX_COMMIT_COUNT) {
+            return request.withLots(ReliefStep.COMMIT_ASK, committedLots);
         }
         if (!matchedLots.isEmpty()) {
             return request.withLots(ReliefStep.SELL, matchedLots);
@@ -156,7 +156,7 @@ final class ReliefPlanner {
         bidLots = ReliefLot.transferLots(codec, bidLots);
         askCount = codec.transfer(askCount);
         bandCount = codec.transfer(bandCount);
-        lockCount = codec.transfer(lockCount);
+        commitCount = codec.transfer(commitCount);
         search.transfer(codec);
         shift.transfer(codec);
     }

@@ -22,7 +22,7 @@ class ReliefSelectionTest {
             commonTotals.and(listTotals(bids));
 
             long totalWatts = ReliefSelection.findMatchingWatts(offers, bids, maxWatts);
-            long[] watts = ReliefSelection.selectWatts(ReliefStep.LOCK_ASK, offers, totalWatts);
+            long[] watts = ReliefSelection.selectWatts(ReliefStep.COMMIT_ASK, offers, totalWatts);
 
             assertThat(totalWatts)
                     .isEqualTo(commonTotals.previousSetBit(maxWatts))

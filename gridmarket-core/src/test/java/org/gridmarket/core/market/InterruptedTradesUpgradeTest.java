@@ -1,6 +1,7 @@
 package org.gridmarket.core.market;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 import static org.assertj.core.api.Assertions.within;
 import static org.gridmarket.core.fixture.TestGrid.ORDER_ID;
 import static org.gridmarket.core.fixture.TestGrid.toSlotMillis;
@@ -47,6 +48,20 @@ class InterruptedTradesUpgradeTest {
                 .containsExactly(10_000L, 10_000L, -10_000L);
         assertThat(shards.getDevice("b").orders().get(0).schedule().get(0).amount())
                 .isEqualTo(5000L * 50_000);
+        assertThat(sumNetworkRent(shards)).isZero();
+    }
+
+    @Test
+    void lockedBuyerCancelsAtOnceAndPaysThePremium() throws IOException {
+        ReleasedShards shards = ReleasedShards.readResource("relief-sold-format-3.bin.gz");
+
+        shards.execute("b", Action.CANCEL, ORDER_ID, null);
+        shards.runTicks(SETTLING_TICK_COUNT);
+
+        assertThat(shards.getEvents())
+                .filteredOn(event -> event.deviceId().equals("b"))
+                .extracting(RecordedEvent::sumEnergyWh, RecordedEvent::sumAmounts)
+                .containsExactly(tuple(0L, 0L), tuple(0L, 5000L * 40_000));
         assertThat(sumNetworkRent(shards)).isZero();
     }
 

@@ -45,13 +45,13 @@ class ReliefFundingPropertiesTest {
     }
 
     @Test
-    void operatorChangesLeaveNoPremiumUnpaidAndNoLock() {
+    void operatorChangesLeaveNoPremiumUnpaid() {
         checkSeeds(Long.getLong("firstSeed", 1), Long.getLong("seedCount", 30), true);
     }
 
-    /** In this seed, a lock step is still running when its round becomes overdue. */
+    /** In this seed, a committing step is still running when its round becomes overdue. */
     @Test
-    void overdueLockStepKeepsItsRecalledAllowance() {
+    void overdueCommittingStepKeepsItsRecalledAllowance() {
         checkSeeds(1664, 1, false);
     }
 
@@ -175,14 +175,10 @@ class ReliefFundingPropertiesTest {
             }
             grid.getNetwork().clearFaults();
             grid.runTicks(SETTLING_TICK_COUNT);
-            if (hasOperatorChanges) {
-                grid.listDeviceIds().forEach(this::removeDeviceWithRetries);
-            }
             grid.finishAudit();
             return grid;
         }
 
-        /** A deferred removal is dropped. */
         private void applyOperatorChange(int tick) {
             Device device =
                     grid.getDevice(choices.chooseElement(grid.listDeviceIds())).device();
@@ -220,16 +216,6 @@ class ReliefFundingPropertiesTest {
             grid.apply(new Operation.OpenMarket(feederId));
         }
 
-        private void removeDeviceWithRetries(String deviceId) {
-            for (int tickCount = 0; !grid.getDevice(deviceId).removed(); tickCount++) {
-                assertThat(tickCount).as("retries to remove '%s'", deviceId).isLessThan(SETTLING_TICK_COUNT);
-                grid.apply(new Operation.RemoveDevices(
-                        grid.getDevice(deviceId).device().feederId(), List.of(deviceId)));
-                grid.runTicks(1);
-            }
-        }
-
-        /** A deferred command is dropped. */
         private void executeCommand() {
             String deviceId = choices.chooseElement(grid.listDeviceIds());
             Action action = choices.chooseElement(List.of(Action.PLACE, Action.PLACE, Action.AMEND, Action.CANCEL));

@@ -1,11 +1,13 @@
 package org.gridmarket.core.simulation;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import org.gridmarket.core.Limits;
 import org.gridmarket.core.fixture.TestGrid;
 import org.gridmarket.core.fixture.TestOrder;
 import org.gridmarket.core.fixture.TestShard;
 import org.gridmarket.core.market.MarketShard;
-import org.gridmarket.core.order.Action;
+import org.gridmarket.core.order.OrderStatus;
 import org.gridmarket.core.order.Command;
 
 /** One deterministic run: a random tree on up to four shards under random input and faults, then healing. */
@@ -47,16 +49,17 @@ public final class FaultSimulation {
         faults.healFaults();
         ProgressChecker progress = new ProgressChecker(grid);
         progress.awaitProgress();
-        checkLocksHaveEnded();
+        checkReliefRoundsHaveEnded();
         progress.checkCutOffFeeders();
         grid.finishAudit();
     }
 
-    /** This amendment conflicts with every relief lock of the device's home, and is refused without one. */
-    private void checkLocksHaveEnded() {
+    /** A cancelled order stays live without a fill only while it may owe the premium of an open relief round. */
+    private void checkReliefRoundsHaveEnded() {
         for (String deviceId : grid.listDeviceIds()) {
-            TestOrder order = TestOrder.buy(1).withWindow(0, Limits.MAX_TIME_MILLIS);
-            grid.submit(deviceId, Action.AMEND, "absent", order, Command.NO_QUOTE);
+            assertThat(grid.getDevice(deviceId).orders())
+                    .as("orders of device '%s'", deviceId)
+                    .noneMatch(order -> order.status() == OrderStatus.CANCELLED && order.schedule().isEmpty());
         }
     }
 

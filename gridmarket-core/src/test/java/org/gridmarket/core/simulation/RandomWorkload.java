@@ -168,7 +168,7 @@ public final class RandomWorkload {
         }
     }
 
-    /** Submits a place, amendment or cancel. A few are meant to be refused. One that a relief lock defers is dropped. */
+    /** Submits a place, amendment or cancel. A few are meant to be refused. */
     public void submitCommand() {
         DeviceDetail device = grid.getDevice(random.chooseElement(grid.listDeviceIds()));
         long quoteVersion = random.drawChance(10)

@@ -6,20 +6,24 @@ import static org.gridmarket.core.fixture.TestGrid.toSlotMillis;
 import static org.gridmarket.core.fixture.TestOrder.buy;
 import static org.gridmarket.core.fixture.TestOrder.sell;
 
+import java.math.BigInteger;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.gridmarket.core.config.MarketParameters;
 import org.gridmarket.core.config.Parameter;
-import org.gridmarket.core.fixture.ExpectedFailure;
 import org.gridmarket.core.fixture.GridBuilder;
 import org.gridmarket.core.fixture.RecordedEvent;
 import org.gridmarket.core.fixture.TestGrid;
+import org.gridmarket.core.fixture.TestOrder;
 import org.gridmarket.core.network.Device;
 import org.gridmarket.core.network.DeviceKind;
 import org.gridmarket.core.order.Action;
 import org.gridmarket.core.order.Command;
+import org.gridmarket.core.order.EventType;
+import org.gridmarket.core.order.FillKind;
 import org.gridmarket.core.order.ServiceLevel;
 import org.gridmarket.core.pricing.Tranche;
 import org.junit.jupiter.api.Test;
@@ -28,7 +32,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Disturbs a relief round between shards at each of its ticks. "a" holds the substation's headroom, "buyer" queues and "c" sells. */
-class ReliefLockTest {
+class InterruptedReliefTest {
     private static final int PREMIUM_PRICE = 40_000;
     private static final int ROUND_TICK_COUNT = 22;
     private static final int TICKS_PER_MINUTE = 60_000 / MarketShard.TICK_MILLIS;
@@ -77,7 +81,7 @@ class ReliefLockTest {
             disturbRound.accept(grid);
             grid.runTicks(TICKS_PER_MINUTE);
 
-            assertThat(sumPremiums(grid, "a") + sumPremiums(grid, "buyer"))
+            assertThat(Stream.of("a", "b", "buyer").mapToLong(deviceId -> sumPremiums(grid, deviceId)).sum())
                     .as("tickCount %d", tickCount)
                     .isGreaterThanOrEqualTo(-sumPremiums(grid, "c"));
             saleCount += sumPremiums(grid, "c") < 0 ? 1 : 0;
@@ -86,25 +90,44 @@ class ReliefLockTest {
         assertThat(saleCount).as("timings with a sale").isPositive();
     }
 
-    private static CommandOutcome tryCancel(TestGrid grid, String deviceId) {
-        long sequence = grid.getDevice(deviceId).nextSequence();
-        return grid.execute(new Command(deviceId, sequence, Action.CANCEL, TestGrid.ORDER_ID, null, Command.NO_QUOTE));
+    /** Returns the number of timings in which the binding market's rent account paid, and checks that no other account did. */
+    private static int countRentPayments(Consumer<TestGrid> disturbRound) {
+        int paymentCount = 0;
+        for (int tickCount = 1; tickCount <= ROUND_TICK_COUNT; tickCount++) {
+            TestGrid grid = createCongestedTree();
+            offerRelief(grid, MarketShard.TICK_MILLIS);
+            grid.runTicks(tickCount);
+            disturbRound.accept(grid);
+            grid.runTicks(TICKS_PER_MINUTE);
+
+            long unpaidPremium = -sumPremiums(grid, "c") - sumPremiums(grid, "buyer");
+            assertThat(sumPremiums(grid, "a")).isZero();
+            assertThat(sumPremiums(grid, "buyer")).isBetween(0L, grid.sumEnergyWh("buyer") * PREMIUM_PRICE);
+            assertThat(grid.listSettlement()).allSatisfy(row -> assertThat(row.money().computeNetworkRent())
+                    .isEqualTo(row.nodeId().equals("substation") ? row.money().rent() : BigInteger.ZERO));
+            assertThat(grid.listSettlement().stream().mapToLong(row -> row.money().computeNetworkRent().longValueExact()).sum())
+                    .as("tickCount %d", tickCount)
+                    .isEqualTo(-unpaidPremium);
+            paymentCount += unpaidPremium > 0 ? 1 : 0;
+            grid.finishAudit();
+        }
+        return paymentCount;
     }
 
     @ParameterizedTest
     @ValueSource(strings = {"left", "right", "substation"})
     void cancelDuringAPartitionGainsNoMoney(String isolatedId) {
-        assertPremiumIsFunded(ReliefLockTest::createCongestedTree, grid -> {
+        assertPremiumIsFunded(InterruptedReliefTest::createCongestedTree, grid -> {
             grid.getNetwork().isolateMarket(isolatedId);
             grid.runTicks(TICKS_PER_MINUTE);
-            tryCancel(grid, "buyer");
+            grid.cancel("buyer");
             grid.getNetwork().clearFaults();
         });
     }
 
     /** The seller needs all export capacity of its feeder, and the buyer takes no less than all of the offer. */
     @Test
-    void neighbourCannotTakeTheCapacityOfALockedOffer() {
+    void neighbourCannotTakeTheCapacityOfACommittedOffer() {
         assertPremiumIsFunded(
                 () -> {
                     TestGrid grid = createCongestedTree();
@@ -117,7 +140,7 @@ class ReliefLockTest {
 
     /** The buyer's feeder has no headroom in slot 2, so only a crossing can fill there. */
     @Test
-    void crossingSkipsALockedBuyer() {
+    void crossingSkipsACommittedBuyer() {
         assertPremiumIsFunded(
                 () -> {
                     TestGrid grid = createCongestedTree(0);
@@ -132,8 +155,8 @@ class ReliefLockTest {
 
     /** So many orders of one device make the feeder regroup its rows, and one of them would take a part of the buyer's power. */
     @Test
-    void lockFollowsAnOrderToAnotherRow() {
-        assertPremiumIsFunded(ReliefLockTest::createCongestedTree, grid -> {
+    void reservationFollowsAnOrderToAnotherRow() {
+        assertPremiumIsFunded(InterruptedReliefTest::createCongestedTree, grid -> {
             for (int index = 0; index < 15; index++) {
                 grid.submit("a", Action.PLACE, "order-" + index, buy(50).withPower(100), Command.NO_QUOTE);
             }
@@ -144,9 +167,9 @@ class ReliefLockTest {
     @ValueSource(strings = {"left", "right", "substation"})
     void roundSurvivesALeaderChangeAStallAndAMove(String marketId) {
         assertPremiumIsFunded(
-                ReliefLockTest::createCongestedTree,
+                InterruptedReliefTest::createCongestedTree,
                 grid -> grid.getShard(marketId).changeLeader(0));
-        assertPremiumIsFunded(ReliefLockTest::createCongestedTree, grid -> {
+        assertPremiumIsFunded(InterruptedReliefTest::createCongestedTree, grid -> {
             grid.advanceClocks(0, 1500);
             grid.deliverMessages();
             grid.moveMarket(marketId, grid.getShard(marketId.equals("left") ? "substation" : "left"));
@@ -166,7 +189,7 @@ class ReliefLockTest {
 
     /** "b" frees allowance of the cut-off feeder in slot 2, which the buyer needs beside its relief in slot 1. */
     @Test
-    void lockedOrderFillsItsOtherSlotsDuringAPartition() {
+    void committedOrderFillsItsOtherSlotsDuringAPartition() {
         assertPremiumIsFunded(
                 () -> {
                     TestGrid grid = createCongestedTree(0);
@@ -186,10 +209,10 @@ class ReliefLockTest {
                 });
     }
 
-    /** The first order would take the locked device's rating, and the second would raise its cost floor above the ask. */
+    /** The first order would take the committed device's rating, and the second would raise its cost floor above the ask. */
     @Test
-    void lockedHomesPlaceOrdersDuringAPartition() {
-        assertPremiumIsFunded(ReliefLockTest::createCongestedTree, grid -> {
+    void committedHomesPlaceOrdersDuringAPartition() {
+        assertPremiumIsFunded(InterruptedReliefTest::createCongestedTree, grid -> {
             grid.getNetwork().isolateMarket("substation");
             grid.runPriceRounds();
             grid.amend("a", buy(4000));
@@ -274,21 +297,20 @@ class ReliefLockTest {
     })
     void deratingThatTheTradeFitsLeavesThePremiumFunded(String nodeId, int importWatts, int exportWatts) {
         assertPremiumIsFunded(
-                ReliefLockTest::createCongestedSupplyPoint,
+                InterruptedReliefTest::createCongestedSupplyPoint,
                 2 * ROUND_TICK_COUNT,
                 grid -> grid.setLimits(nodeId, importWatts, exportWatts));
     }
 
     @Test
-    @ExpectedFailure("the sale is firm, and no buyer fits the lower limit")
-    void deratingThatPreventsThePurchaseLeavesNoPremiumUnpaid() {
-        assertPremiumIsFunded(ReliefLockTest::createCongestedTree, grid -> grid.setLimits("left", 10_000, 20_000));
+    void rentAccountPaysIfADeratingPreventsThePurchase() {
+        assertThat(countRentPayments(grid -> grid.setLimits("left", 10_000, 20_000))).isPositive();
     }
 
     @ParameterizedTest
     @CsvSource({"MAX_RELIEF_RENT, 0", "PRICE_CAP, 20000", "GATE_SECONDS, 1800", "HOLDBACK_PERMILLE, 300"})
     void changedParameterLeavesThePremiumFunded(Parameter parameter, long value) {
-        assertPremiumIsFunded(ReliefLockTest::createCongestedTree, grid -> setParameter(grid, parameter, value));
+        assertPremiumIsFunded(InterruptedReliefTest::createCongestedTree, grid -> setParameter(grid, parameter, value));
     }
 
     private static void setParameter(TestGrid grid, Parameter parameter, long value) {
@@ -300,33 +322,141 @@ class ReliefLockTest {
     @CsvSource({"10000, 0", "20000, 400000"})
     void republishedSupplyLeavesThePremiumFunded(int price, int watts) {
         assertPremiumIsFunded(
-                ReliefLockTest::createCongestedTree,
+                InterruptedReliefTest::createCongestedTree,
                 grid -> grid.publishSupply("gsp", toSlotMillis(1), toSlotMillis(2), new Tranche(price, watts)));
     }
 
-    /** The operator's client repeats a deferred removal. */
     @Test
-    void removalOfALockedDeviceWaitsForItsTrade() {
-        assertPremiumIsFunded(ReliefLockTest::createCongestedTree, grid -> {
-            for (int tick = 0; !grid.getDevice("buyer").removed(); tick++) {
-                assertThat(tick).isLessThan(ROUND_TICK_COUNT);
-                grid.runTicks(1);
-                grid.apply(new Operation.RemoveDevices("left", List.of("buyer")));
-            }
-            long energyWh = grid.sumEnergyWh("buyer");
+    void removalIsImmediateAndStopsFills() {
+        String deviceId = "buyer";
+        assertPremiumIsFunded(InterruptedReliefTest::createCongestedTree, grid -> {
+            grid.apply(new Operation.RemoveDevices(grid.getDevice(deviceId).device().feederId(), List.of(deviceId)));
+            assertThat(grid.getDevice(deviceId).removed()).isTrue();
+            int eventCount = grid.listEvents(deviceId).size();
             grid.runTicks(ROUND_TICK_COUNT);
-            assertThat(grid.sumEnergyWh("buyer")).isEqualTo(energyWh);
+            assertThat(grid.listEvents(deviceId).stream().skip(eventCount))
+                    .noneMatch(event -> event.type() == EventType.FILLED);
         });
     }
 
     @Test
-    @ExpectedFailure("a feeder that is cut off cannot know whether the other side has traded, so its lock stays")
     void cancelIsDecidedWhileAPartitionInterruptsTheRound() {
         for (int tickCount = 1; tickCount <= ROUND_TICK_COUNT; tickCount++) {
-            assertThat(tryCancel(createInterruptedRound(tickCount), "buyer"))
+            TestGrid grid = createInterruptedRound(tickCount);
+            assertThat(List.of("buyer", "c"))
                     .as("tickCount %d", tickCount)
-                    .isEqualTo(CommandOutcome.DECIDED);
+                    .map(deviceId -> grid.cancel(deviceId).type())
+                    .containsOnly(EventType.CANCELLED);
         }
+    }
+
+    /** Returns the amounts of the device's releases of no power. */
+    private static List<Long> listCharges(TestGrid grid, String deviceId) {
+        return grid.listEvents(deviceId).stream()
+                .flatMap(event -> event.changes().stream())
+                .filter(change -> change.kind() == FillKind.RELEASE && change.watts() == 0)
+                .map(RecordedEvent.Change::amount)
+                .toList();
+    }
+
+    /** The order moves to a free slot, or to the last second of the running one, or is cancelled. */
+    @ParameterizedTest
+    @ValueSource(strings = {"move", "expire", "cancel"})
+    void withdrawnBidPaysOnlyThePremiumAndOnlyAfterASale(String change) {
+        int chargedCount = 0;
+        for (int tickCount = 1; tickCount <= ROUND_TICK_COUNT; tickCount++) {
+            TestGrid grid = createInterruptedRound(tickCount);
+            if (grid.sumEnergyWh("buyer") > 0) {
+                continue;
+            }
+            switch (change) {
+                case "move" -> grid.amend("buyer", buy(5000).withSlots(2, 2));
+                case "expire" -> grid.amend("buyer", buy(1).withLimitPrice(0).withWindow(0, grid.getMarketMillis() + 1000));
+                default -> grid.cancel("buyer");
+            }
+            grid.advanceTo(grid.getMarketMillis() + 5000);
+            grid.getNetwork().clearFaults();
+            grid.runTicks(TICKS_PER_MINUTE);
+
+            boolean hasSale = grid.sumEnergyWh("c") < 0;
+            assertThat(listCharges(grid, "buyer"))
+                    .as("tickCount %d", tickCount)
+                    .isEqualTo(hasSale ? List.of(5000L * PREMIUM_PRICE) : List.of());
+            assertThat(grid.getFlowWatts("left", 1)).isEqualTo(10_000);
+            assertThat(grid.getDevice("buyer").orders()).hasSize(change.equals("move") ? 1 : 0);
+            chargedCount += hasSale ? 1 : 0;
+            grid.finishAudit();
+        }
+        assertThat(chargedCount).as("timings with a charge").isPositive();
+    }
+
+    @Test
+    void amendmentsThatStillFitTradeAndPayNothingMore() {
+        for (int tickCount = 1; tickCount <= ROUND_TICK_COUNT; tickCount++) {
+            TestGrid grid = createInterruptedRound(tickCount);
+            grid.amend("buyer", buy(5000).withLevel(ServiceLevel.GOLD));
+            grid.amend("c", sell(6000).withLimitPrice(ENERGY_PRICE + PREMIUM_PRICE));
+            grid.getNetwork().clearFaults();
+            grid.runTicks(TICKS_PER_MINUTE);
+
+            assertThat(List.of(sumPremiums(grid, "buyer"), -sumPremiums(grid, "c")))
+                    .as("tickCount %d", tickCount)
+                    .containsOnly(5000L * PREMIUM_PRICE);
+            assertThat(grid.sumEnergyWh("buyer")).isEqualTo(5000);
+        }
+    }
+
+    @Test
+    void withdrawnBidPaysNothingIfAnotherOrderBuysTheRelief() {
+        for (int tickCount = 1; tickCount <= ROUND_TICK_COUNT; tickCount++) {
+            TestGrid grid = createInterruptedRound(tickCount);
+            if (grid.sumEnergyWh("buyer") == 0) {
+                grid.place("b", buy(5000));
+                grid.cancel("buyer");
+                grid.getNetwork().clearFaults();
+                grid.runTicks(TICKS_PER_MINUTE);
+
+                assertThat(listCharges(grid, "buyer")).as("tickCount %d", tickCount).isEmpty();
+                assertThat(sumPremiums(grid, "b")).isEqualTo(5000L * PREMIUM_PRICE);
+            }
+        }
+    }
+
+    /** The buyer takes no less than 10 kW, of which "c" offers 7 kW and "e" 3 kW, on the same feeder or another. */
+    @ParameterizedTest
+    @CsvSource({"right, false", "far, true"})
+    void withdrawnOfferPaysForTheSalesThatItLeavesBelowAMinimumPower(String feederId, boolean expectsCharge) {
+        int chargedCount = 0;
+        for (int tickCount = 1; tickCount <= 3 * ROUND_TICK_COUNT; tickCount++) {
+            TestGrid grid = GridBuilder.describeTree(10_000, 100_000, 100_000)
+                    .addNode("other", "gsp", 100_000)
+                    .addNode("far", "other", 100_000)
+                    .addDevices(feederId, "e")
+                    .set(Parameter.MAX_RELIEF_RENT, PREMIUM_PRICE)
+                    .assignShards(6)
+                    .build();
+            grid.enrolDevice(new Device("buyer", "home-buyer", "left", DeviceKind.BATTERY, 10_000, 10_000, 10_000));
+            for (String deviceId : List.of("a", "buyer")) {
+                grid.place(deviceId, buy(5000));
+                grid.runPriceRounds();
+            }
+            grid.getNetwork().setPolicy(message -> List.of(MarketShard.TICK_MILLIS));
+            TestOrder offer = sell(3500).withLimitPrice(ENERGY_PRICE + PREMIUM_PRICE);
+            grid.place("c", offer);
+            grid.place("e", offer.withEnergy(1500));
+            grid.runTicks(tickCount);
+            grid.cancel("e");
+            grid.runTicks(TICKS_PER_MINUTE);
+
+            boolean isStranded = grid.sumEnergyWh("c") < 0 && grid.sumEnergyWh("buyer") == 0;
+            assertThat(listCharges(grid, "e"))
+                    .as("tickCount %d", tickCount)
+                    .isEqualTo(isStranded ? List.of(3500L * PREMIUM_PRICE) : List.of());
+            assertThat(listCharges(grid, "buyer")).isEmpty();
+            chargedCount += isStranded ? 1 : 0;
+            grid.finishAudit();
+        }
+        assertThat(chargedCount > 0).isEqualTo(expectsCharge);
     }
 
     private static TestGrid createInterruptedRound(int tickCount) {
@@ -339,21 +469,21 @@ class ReliefLockTest {
     }
 
     @Test
-    void lockHoldsOnlyItsSlotAndEndsWithIt() {
-        int lockedCount = 0;
+    void cancelledBidStaysLiveOnlyUntilItsSlotEnds() {
+        int liveCount = 0;
         for (int tickCount = 1; tickCount <= ROUND_TICK_COUNT; tickCount++) {
             TestGrid grid = createInterruptedRound(tickCount);
-            lockedCount += tryCancel(grid, "buyer") instanceof CommandOutcome.Deferred ? 1 : 0;
+            grid.amend("buyer", buy(5000).withSlots(1, 3).withLimitPrice(0));
+            boolean hasFills = grid.cancel("buyer").filledWh() > 0;
+            liveCount += hasFills ? 0 : grid.getDevice("buyer").orders().size();
             assertThat(grid.submit("c", Action.PLACE, "later", sell(1000).withSlots(2, 2), Command.NO_QUOTE)
                             .filledWh())
                     .isEqualTo(1000);
             grid.advanceThroughGates(2);
 
-            for (String deviceId : List.of("buyer", "c")) {
-                assertThat(tryCancel(grid, deviceId)).isEqualTo(CommandOutcome.DECIDED);
-            }
+            assertThat(grid.getDevice("buyer").orders()).isEmpty();
         }
-        assertThat(lockedCount).as("timings with a locked buyer").isPositive();
+        assertThat(liveCount).as("timings with a committed bid").isPositive();
     }
 
     /** Market time advances by a second in each tick, so the purchase always starts after the sale. */
@@ -385,12 +515,12 @@ class ReliefLockTest {
                     setParameter(grid, Parameter.MAX_RELIEF_RENT, 2L * PREMIUM_PRICE);
                     return grid;
                 },
-                ReliefLockTest::isolateBuyerForHalfOfTheSlot);
+                InterruptedReliefTest::isolateBuyerForHalfOfTheSlot);
     }
 
     /** The derating makes the substation drop a purchase that arrives after the supply point has closed the round. */
     @Test
-    void lockEndsAtOnceIfALatePurchaseIsDropped() {
+    void reservationEndsAtOnceIfALatePurchaseIsDropped() {
         for (int tickCount = 1; tickCount <= 2 * ROUND_TICK_COUNT; tickCount++) {
             TestGrid grid = GridBuilder.describeTree(10_000, 100_000, 100_000)
                     .addNode("far", "gsp", 100_000)
@@ -412,14 +542,14 @@ class ReliefLockTest {
             grid.getNetwork().clearFaults();
             grid.runPriceRounds();
 
-            assertThat(tryCancel(grid, "b")).as("tickCount %d", tickCount).isEqualTo(CommandOutcome.DECIDED);
+            grid.cancel("b");
+            assertThat(grid.getDevice("b").orders()).as("tickCount %d", tickCount).isEmpty();
         }
     }
 
     @Test
-    @ExpectedFailure("a buyer that stays cut off until its slot has begun cannot fund an ask at the cap")
-    void partitionIntoTheSlotLeavesNoPremiumUnpaid() {
-        assertPremiumIsFunded(ReliefLockTest::createCongestedTree, ReliefLockTest::isolateBuyerForHalfOfTheSlot);
+    void rentAccountPaysForTheSecondsThatAPartitionTakesFromThePurchase() {
+        assertThat(countRentPayments(InterruptedReliefTest::isolateBuyerForHalfOfTheSlot)).isPositive();
     }
 
     private static void isolateBuyerForHalfOfTheSlot(TestGrid grid) {
