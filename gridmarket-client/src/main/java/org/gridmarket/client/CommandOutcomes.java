@@ -14,10 +14,6 @@ public final class CommandOutcomes {
     static final CommandResult MOVING = new CommandResult.Failed(
             new ClientException(ClientException.Kind.UNAVAILABLE, "the device's feeder is moving to another shard"));
 
-    /** The result of a command that a relief lock defers. A caller sees it only when the command times out. */
-    static final CommandResult LOCKED = new CommandResult.Failed(new ClientException(
-            ClientException.Kind.UNAVAILABLE, "an unfinished relief round has locked the device's home"));
-
     public static final CommandResult FORBIDDEN = new CommandResult.Failed(
             new ClientException(ClientException.Kind.PERMISSION_DENIED, "the token may not command this device"));
 
@@ -85,7 +81,7 @@ public final class CommandOutcomes {
             case PAYLOAD_CONFLICT -> new CommandResult.PayloadConflict();
             case EXPECTED_SEQUENCE -> new CommandResult.Gap(undecided.getExpectedSequence());
             case UNKNOWN_DEVICE -> new CommandResult.UnknownDevice();
-            case MOVING -> undecided.getDeviceLocked() ? LOCKED : MOVING;
+            case MOVING -> MOVING;
             case DECISION_EXPIRED ->
                 new CommandResult.Failed(new ClientException(
                         ClientException.Kind.EXPIRED,

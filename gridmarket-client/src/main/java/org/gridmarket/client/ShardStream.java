@@ -73,26 +73,23 @@ final class ShardStream {
         return isCurrent;
     }
 
-    /** Removes the unanswered commands of {@code movedFeederIds}, and of the feeders and devices with held commands. */
-    synchronized List<PendingCommand> removeCommands(Set<String> movedFeederIds, long nowNanos) {
+    /** Removes the unanswered commands of {@code movedFeederIds} and of the feeders with held commands. */
+    synchronized List<PendingCommand> removeCommands(Set<String> movedFeederIds) {
         if (movedFeederIds.isEmpty() && held.isEmpty()) {
             return List.of();
         }
         Predicate<PendingCommand> filter =
-                command -> movedFeederIds.contains(command.feederId()) || held.blocksCommand(command);
+                command -> movedFeederIds.contains(command.feederId()) || held.containsFeeder(command.feederId());
         if (queue.hasInFlight(filter)) {
             disconnect();
         }
         List<PendingCommand> commands = queue.removeUnsent(filter);
-        for (PendingCommand command : held.expireLocked(nowNanos)) {
-            connections.runCallback(() -> command.callback().accept(CommandOutcomes.LOCKED));
-        }
         commands.addAll(held.removeAll());
         return List.copyOf(commands);
     }
 
     synchronized void enqueue(PendingCommand command) {
-        if (held.blocksCommand(command)) {
+        if (held.containsFeeder(command.feederId())) {
             held.add(command);
         } else if (queue.add(command)) {
             if (queue.isNextBatchComplete()) {
@@ -313,14 +310,12 @@ final class ShardStream {
         for (int index = batch.expiredCount; index < answered.length; index++) {
             if (gapsExpected && results.get(index) instanceof CommandResult.Gap) {
                 retries.add(batch.commands.get(index));
-            } else if (CommandOutcomes.LOCKED.equals(results.get(index))) {
-                held.holdDevice(batch.commands.get(index));
             } else if (results.get(index) instanceof CommandResult.Gap
-                    && held.blocksCommand(batch.commands.get(index))) {
+                    && held.containsFeeder(batch.commands.get(index).feederId())) {
                 held.add(batch.commands.get(index));
             } else if (isCausedByMove(results.get(index), result.getMinRoutingVersion())) {
                 connections.raiseMinRoutingVersion(result.getMinRoutingVersion());
-                held.holdFeeder(batch.commands.get(index));
+                held.add(batch.commands.get(index));
             } else {
                 answered[index] = batch.commands.get(index);
             }

@@ -123,7 +123,7 @@ final class StreamGroup implements CommandPath {
         Set<String> movedIds = table.findMovedMarketIds(previous);
         long nowNanos = System.nanoTime();
         List<PendingCommand> commands = new ArrayList<>();
-        streamsByShardId.values().forEach(stream -> commands.addAll(stream.removeCommands(movedIds, nowNanos)));
+        streamsByShardId.values().forEach(stream -> commands.addAll(stream.removeCommands(movedIds)));
         commands.sort(PendingCommand.compareBySubmission(nowNanos));
         for (PendingCommand command : commands) {
             if (command.deadlineNanos() - nowNanos > 0) {

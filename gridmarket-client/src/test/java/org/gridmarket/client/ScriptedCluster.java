@@ -97,9 +97,6 @@ final class ScriptedCluster implements AutoCloseable {
     /** The positions with which the nodes answer a search for each shard's leader. */
     final Map<Integer, GetLeaderResponse> positionsByShardId = new ConcurrentHashMap<>();
 
-    /** The devices whose first command a relief lock defers. */
-    final Set<String> lockedDeviceIds = ConcurrentHashMap.newKeySet();
-
     /** Whether each batch that holds anything but cancels is refused, as on a nearly full disk. */
     volatile boolean admitsOnlyCancels;
 
@@ -185,10 +182,6 @@ final class ScriptedCluster implements AutoCloseable {
         int startPosition = history.size();
         for (int index = 0; index < reader.getCount(); index++) {
             Command command = reader.readNext();
-            if (lockedDeviceIds.contains(command.deviceId()) && command.sequence() == 1) {
-                result.addUndecidedBuilder().setIndex(index).setMoving(true).setDeviceLocked(true);
-                continue;
-            }
             CommandOutcome outcome = shard.execute(command);
             if (outcome instanceof CommandOutcome.Gap gap) {
                 result.addUndecidedBuilder().setIndex(index).setExpectedSequence(gap.expectedSequence());
