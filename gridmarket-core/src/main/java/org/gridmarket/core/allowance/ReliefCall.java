@@ -40,6 +40,6 @@ public record ReliefCall(
                 codec.transfer(depth),
                 ReliefLot.transferLots(codec, lots),
                 codec.getVersion() > 2 && codec.transfer(exact),
- codec.getVersion() > 3 ? ReliefLot.transferLots(codec, unusableLots) : List.of());
+                codec.getVersion() > 3 ? ReliefLot.transferLots(codec, unusableLots) : List.of());
     }
 }

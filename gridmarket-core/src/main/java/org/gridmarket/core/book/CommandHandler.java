@@ -149,6 +149,7 @@ final class CommandHandler {
     }
 
     private void accept(int order, Command command, long quotedAdvanceLimitWh) {
+        book.reliefReservations.markChanged(order);
         closer.accrueDenial(order, book.horizon.getTradingSecond());
         trader.begin(order);
         boolean isRevision = command.action() != Action.PLACE;

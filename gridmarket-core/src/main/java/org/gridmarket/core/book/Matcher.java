@@ -114,7 +114,7 @@ final class Matcher {
     }
 
     private void fillSegments(int order, long quoteVersion, long advanceLimitWh, boolean othersWait) {
-        committedWh = book.reliefReservations.sumCommittedWh(order);
+        committedWh = book.reliefReservations.sumLockedWh(order);
         long advanceWh = advanceLimitWh - orders.getFilledWh(order);
         collectSlots(order, quoteVersion, advanceWh <= 0, othersWait);
         while (!slots.isEmpty() && needsMore(order)) {

@@ -87,22 +87,24 @@ final class ReliefReservations {
 
     boolean mayOwePremium(int order) {
         return hasCommittedHome(order)
-                && streamReservations().anyMatch(reservation -> reservation.isChanged() && isOfOrder(reservation, order));
+                && streamReservations()
+                        .anyMatch(reservation -> reservation.isChanged() && isOfOrder(reservation, order));
     }
 
     /** Returns whether a fill of {@code order} in {@code slot} could take a committed order's rating, or raise its cost floor. */
-    boolean conflictsWithCommitment(int order, int slot) {
+    boolean conflictsWithLock(int order, int slot) {
         if (!hasCommittedHome(order)) {
             return false;
         }
         int row = Horizon.toRow(slot, book.orders.getDirection(order));
         return streamCommitted(row).anyMatch(reservation -> reservation.device == book.orders.getDevice(order))
                 || streamCommitted(Horizon.toOppositeRow(row))
-                        .anyMatch(reservation -> book.devices.getHome(reservation.device) == book.orders.getHome(order));
+                        .anyMatch(
+                                reservation -> book.devices.getHome(reservation.device) == book.orders.getHome(order));
     }
 
     /** Returns the energy that {@code order} must leave unfilled for its reservations. */
-    long sumCommittedWh(int order) {
+    long sumLockedWh(int order) {
         if (!hasCommittedHome(order)) {
             return 0;
         }
@@ -135,7 +137,8 @@ final class ReliefReservations {
     }
 
     private boolean isOfOrder(Reservation reservation, int order) {
-        return reservation.device == book.orders.getDevice(order) && reservation.orderId.equals(book.orders.getId(order));
+        return reservation.device == book.orders.getDevice(order)
+                && reservation.orderId.equals(book.orders.getId(order));
     }
 
     private boolean hasCommittedHome(int order) {

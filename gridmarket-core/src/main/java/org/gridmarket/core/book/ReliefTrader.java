@@ -116,7 +116,8 @@ final class ReliefTrader implements ReliefExecutor {
         // A part of the sale could be below a buyer's minimum power, so a row with a withdrawn offer sells nothing.
         Execution execution = new Execution(request.withLots(
                 request.step(),
-                ReliefLot.mapWatts(request.lots(), lot -> filterRow(withdrawnOffers, lot).isEmpty() ? lot.watts() : 0)));
+                ReliefLot.mapWatts(
+                        request.lots(), lot -> filterRow(withdrawnOffers, lot).isEmpty() ? lot.watts() : 0)));
         switch (request.step()) {
             case ASK -> execution.serveSellers();
             case BID -> execution.serveBuyers();
@@ -130,7 +131,7 @@ final class ReliefTrader implements ReliefExecutor {
             }
             case CLOSE -> {
                 replaceReservations(true, List.of());
- replaceReservations(false, List.of());
+                replaceReservations(false, List.of());
                 if (hasTraded) {
                     quoter.discardQuotes();
                 }
@@ -141,7 +142,8 @@ final class ReliefTrader implements ReliefExecutor {
             execution.selectCandidates();
         }
         if (request.step().isReserving() || request.step().isTrading()) {
-            replaceReservations(execution.selling, request.step().isReserving() ? execution.newReservations : withdrawnOffers);
+            replaceReservations(
+                    execution.selling, request.step().isReserving() ? execution.newReservations : withdrawnOffers);
         }
         return request.step().isReserving() ? List.copyOf(execution.reservedLots) : execution.listExecutedLots();
     }
@@ -160,7 +162,9 @@ final class ReliefTrader implements ReliefExecutor {
     }
 
     private static List<Reservation> filterRow(List<Reservation> candidates, ReliefLot lot) {
-        return candidates.stream().filter(reservation -> reservation.rowId() == lot.rowId()).toList();
+        return candidates.stream()
+                .filter(reservation -> reservation.rowId() == lot.rowId())
+                .toList();
     }
 
     private void chargeWithdrawnOffers(ReliefLot unusableLot, int depth) {
@@ -177,7 +181,8 @@ final class ReliefTrader implements ReliefExecutor {
         if (row < 0) {
             return;
         }
-        long seconds = Math.max(quoter.getRemainingSeconds(row), horizon.getEndSecond(Horizon.toSlot(row)) - lot.saleSecond());
+        long seconds =
+                Math.max(quoter.getRemainingSeconds(row), horizon.getEndSecond(Horizon.toSlot(row)) - lot.saleSecond());
         long amount = computePremium(lot, row) * Units.computeEnergyWh(lot.watts(), seconds);
         if (amount > 0) {
             int order = findOrder(reservation);
@@ -214,7 +219,10 @@ final class ReliefTrader implements ReliefExecutor {
             List<Reservation> all = reservations.getReservations(selling);
             if (all.stream().anyMatch(reservation -> reservation.rowId() < firstRowId)) {
                 replaceReservations(
-                        selling, all.stream().filter(reservation -> reservation.rowId() >= firstRowId).toList());
+                        selling,
+                        all.stream()
+                                .filter(reservation -> reservation.rowId() >= firstRowId)
+                                .toList());
             }
         }
     }
@@ -233,6 +241,7 @@ final class ReliefTrader implements ReliefExecutor {
 
         /** What the step has reserved or filled. */
         private final List<Reservation> newReservations = new ArrayList<>();
+
         private final List<ReliefLot> reservedLots = new ArrayList<>();
         private final AllocationPolicy.Ranker ranker = book.policy.createRanker();
         private final List<ReliefLot> lots;
@@ -347,10 +356,7 @@ final class ReliefTrader implements ReliefExecutor {
                 int order = buyers.get(index);
                 if (isEligible(order)) {
                     quoter.loadOrder(order);
-                    serveOrder(
-                            order,
-                            quoter.computeNeededWh(order, rows),
-                            ReliefLot::watts);
+                    serveOrder(order, quoter.computeNeededWh(order, rows), ReliefLot::watts);
                 }
             }
         }
@@ -360,8 +366,7 @@ final class ReliefTrader implements ReliefExecutor {
             Map<Integer, Map<Long, Long>> wattsByOrder = new LinkedHashMap<>();
             for (Reservation reservation : reservations.getReservations(selling)) {
                 wattsByOrder
-                        .computeIfAbsent(
-                                findOrder(reservation), order -> new HashMap<>())
+                        .computeIfAbsent(findOrder(reservation), order -> new HashMap<>())
                         .put(reservation.rowId(), reservation.watts());
             }
             wattsByOrder.forEach((order, wattsByRowId) -> {
@@ -455,7 +460,8 @@ final class ReliefTrader implements ReliefExecutor {
 
         private long sumFilledWatts(Reservation bid) {
             return newReservations.stream()
-                    .filter(fill -> fill.withWatts(bid.watts()).withState(bid.state()).equals(bid))
+                    .filter(fill ->
+                            fill.withWatts(bid.watts()).withState(bid.state()).equals(bid))
                     .mapToLong(Reservation::watts)
                     .sum();
         }

@@ -33,7 +33,12 @@ final class ReliefParticipant {
         long sequence = Math.max(getRequest().sequence(), getResponse().sequence()) + 1;
         link.setOutgoingRelief(link.getOutgoingRelief()
                 .withCall(new ReliefCall(
-                        sequence, request.step(), request.depth(), addLinkMargin(request), request.exact(), request.unusableLots())));
+                        sequence,
+                        request.step(),
+                        request.depth(),
+                        addLinkMargin(request),
+                        request.exact(),
+                        request.unusableLots())));
         link.flushRelief(network);
         requested = true;
     }

@@ -81,7 +81,9 @@ class InterruptedReliefTest {
             disturbRound.accept(grid);
             grid.runTicks(TICKS_PER_MINUTE);
 
-            assertThat(Stream.of("a", "b", "buyer").mapToLong(deviceId -> sumPremiums(grid, deviceId)).sum())
+            assertThat(Stream.of("a", "b", "buyer")
+                            .mapToLong(deviceId -> sumPremiums(grid, deviceId))
+                            .sum())
                     .as("tickCount %d", tickCount)
                     .isGreaterThanOrEqualTo(-sumPremiums(grid, "c"));
             saleCount += sumPremiums(grid, "c") < 0 ? 1 : 0;
@@ -103,9 +105,15 @@ class InterruptedReliefTest {
             long unpaidPremium = -sumPremiums(grid, "c") - sumPremiums(grid, "buyer");
             assertThat(sumPremiums(grid, "a")).isZero();
             assertThat(sumPremiums(grid, "buyer")).isBetween(0L, grid.sumEnergyWh("buyer") * PREMIUM_PRICE);
-            assertThat(grid.listSettlement()).allSatisfy(row -> assertThat(row.money().computeNetworkRent())
-                    .isEqualTo(row.nodeId().equals("substation") ? row.money().rent() : BigInteger.ZERO));
-            assertThat(grid.listSettlement().stream().mapToLong(row -> row.money().computeNetworkRent().longValueExact()).sum())
+            assertThat(grid.listSettlement())
+                    .allSatisfy(row -> assertThat(row.money().computeNetworkRent())
+                            .isEqualTo(
+                                    row.nodeId().equals("substation")
+                                            ? row.money().rent()
+                                            : BigInteger.ZERO));
+            assertThat(grid.listSettlement().stream()
+                            .mapToLong(row -> row.money().computeNetworkRent().longValueExact())
+                            .sum())
                     .as("tickCount %d", tickCount)
                     .isEqualTo(-unpaidPremium);
             paymentCount += unpaidPremium > 0 ? 1 : 0;
@@ -304,7 +312,8 @@ class InterruptedReliefTest {
 
     @Test
     void rentAccountPaysIfADeratingPreventsThePurchase() {
-        assertThat(countRentPayments(grid -> grid.setLimits("left", 10_000, 20_000))).isPositive();
+        assertThat(countRentPayments(grid -> grid.setLimits("left", 10_000, 20_000)))
+                .isPositive();
     }
 
     @ParameterizedTest
@@ -330,7 +339,8 @@ class InterruptedReliefTest {
     void removalIsImmediateAndStopsFills() {
         String deviceId = "buyer";
         assertPremiumIsFunded(InterruptedReliefTest::createCongestedTree, grid -> {
-            grid.apply(new Operation.RemoveDevices(grid.getDevice(deviceId).device().feederId(), List.of(deviceId)));
+            grid.apply(new Operation.RemoveDevices(
+                    grid.getDevice(deviceId).device().feederId(), List.of(deviceId)));
             assertThat(grid.getDevice(deviceId).removed()).isTrue();
             int eventCount = grid.listEvents(deviceId).size();
             grid.runTicks(ROUND_TICK_COUNT);
@@ -371,7 +381,8 @@ class InterruptedReliefTest {
             }
             switch (change) {
                 case "move" -> grid.amend("buyer", buy(5000).withSlots(2, 2));
-                case "expire" -> grid.amend("buyer", buy(1).withLimitPrice(0).withWindow(0, grid.getMarketMillis() + 1000));
+                case "expire" ->
+                    grid.amend("buyer", buy(1).withLimitPrice(0).withWindow(0, grid.getMarketMillis() + 1000));
                 default -> grid.cancel("buyer");
             }
             grid.advanceTo(grid.getMarketMillis() + 5000);
@@ -409,14 +420,16 @@ class InterruptedReliefTest {
     @Test
     void withdrawnBidPaysNothingIfAnotherOrderBuysTheRelief() {
         for (int tickCount = 1; tickCount <= ROUND_TICK_COUNT; tickCount++) {
-            TestGrid grid = createInterruptedRound(tickCount);
+            TestGrid grid = createInterruptedRound(createCongestedTree(0), tickCount);
             if (grid.sumEnergyWh("buyer") == 0) {
                 grid.place("b", buy(5000));
                 grid.cancel("buyer");
                 grid.getNetwork().clearFaults();
                 grid.runTicks(TICKS_PER_MINUTE);
 
-                assertThat(listCharges(grid, "buyer")).as("tickCount %d", tickCount).isEmpty();
+                assertThat(listCharges(grid, "buyer"))
+                        .as("tickCount %d", tickCount)
+                        .isEmpty();
                 assertThat(sumPremiums(grid, "b")).isEqualTo(5000L * PREMIUM_PRICE);
             }
         }
@@ -460,7 +473,10 @@ class InterruptedReliefTest {
     }
 
     private static TestGrid createInterruptedRound(int tickCount) {
-        TestGrid grid = createCongestedTree();
+        return createInterruptedRound(createCongestedTree(), tickCount);
+    }
+
+    private static TestGrid createInterruptedRound(TestGrid grid, int tickCount) {
         offerRelief(grid, MarketShard.TICK_MILLIS);
         grid.runTicks(tickCount);
         grid.getNetwork().isolateMarket("substation");
@@ -543,13 +559,16 @@ class InterruptedReliefTest {
             grid.runPriceRounds();
 
             grid.cancel("b");
-            assertThat(grid.getDevice("b").orders()).as("tickCount %d", tickCount).isEmpty();
+            assertThat(grid.getDevice("b").orders())
+                    .as("tickCount %d", tickCount)
+                    .isEmpty();
         }
     }
 
     @Test
     void rentAccountPaysForTheSecondsThatAPartitionTakesFromThePurchase() {
-        assertThat(countRentPayments(InterruptedReliefTest::isolateBuyerForHalfOfTheSlot)).isPositive();
+        assertThat(countRentPayments(InterruptedReliefTest::isolateBuyerForHalfOfTheSlot))
+                .isPositive();
     }
 
     private static void isolateBuyerForHalfOfTheSlot(TestGrid grid) {

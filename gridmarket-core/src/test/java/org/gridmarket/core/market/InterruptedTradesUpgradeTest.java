@@ -7,13 +7,20 @@ import static org.gridmarket.core.fixture.TestGrid.ORDER_ID;
 import static org.gridmarket.core.fixture.TestGrid.toSlotMillis;
 
 import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
+import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
 import org.gridmarket.core.fixture.GridBuilder;
 import org.gridmarket.core.fixture.RecordedEvent;
+import org.gridmarket.core.fixture.ReleaseFixture;
 import org.gridmarket.core.fixture.ReleasedShards;
+import org.gridmarket.core.network.BaseLoad;
 import org.gridmarket.core.order.Action;
 import org.gridmarket.core.order.FillKind;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -63,6 +70,37 @@ class InterruptedTradesUpgradeTest {
                 .extracting(RecordedEvent::sumEnergyWh, RecordedEvent::sumAmounts)
                 .containsExactly(tuple(0L, 0L), tuple(0L, 5000L * 40_000));
         assertThat(sumNetworkRent(shards)).isZero();
+    }
+
+    /** {@code tools/write_upgrade_fixture.py --open-trades} describes this backup, which real processes wrote. */
+    @Test
+    void backupFinishesItsReliefRoundAndKeepsItsLimits(@TempDir Path directory) throws Exception {
+        ReleaseFixture.extractTo(directory, "release-0.2.0.tar.xz");
+        ReleasedShards shards = ReleasedShards.readBackup(directory);
+        long hourMillis = 2 * BaseLoad.PERIOD_MILLIS;
+        long reliefMillis = Instant.parse("2030-01-17T16:00:00Z").toEpochMilli();
+        ToLongFunction<String> sumRelief = id -> shards.sumPowerWatts(id, reliefMillis, reliefMillis + 1);
+        assertThat(List.of("north-2-home-2-battery", "south-1-home-2-battery"))
+                .map(sumRelief::applyAsLong)
+                .containsExactly(600L, -700L);
+
+        shards.runTicks(SETTLING_TICK_COUNT);
+
+        assertThat(sumRelief.applyAsLong("north-2-home-2-battery")).isEqualTo(700);
+        assertThat(shards.sumSettlement(row -> row.slotStartMillis() == reliefMillis
+                        ? row.money().computeNetworkRent().longValueExact()
+                        : 0))
+                .isZero();
+        for (long millis = reliefMillis - 3 * hourMillis;
+                millis < reliefMillis - hourMillis;
+                millis += hourMillis / 2) {
+            long startMillis = millis;
+            assertThat(Stream.of("north-1", "north-2", "south-1")
+                            .mapToLong(id -> shards.sumPowerWatts(id + "-home-1-battery", startMillis, startMillis + 1))
+                            .sum())
+                    .as("flow at %s", Instant.ofEpochMilli(millis))
+                    .isBetween(-2000L, millis < reliefMillis - 2 * hourMillis ? 2000L : 3000L);
+        }
     }
 
     /**

@@ -2,13 +2,10 @@ package org.gridmarket.core.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.gridmarket.core.Limits;
 import org.gridmarket.core.fixture.TestGrid;
-import org.gridmarket.core.fixture.TestOrder;
 import org.gridmarket.core.fixture.TestShard;
 import org.gridmarket.core.market.MarketShard;
 import org.gridmarket.core.order.OrderStatus;
-import org.gridmarket.core.order.Command;
 
 /** One deterministic run: a random tree on up to four shards under random input and faults, then healing. */
 public final class FaultSimulation {
@@ -59,7 +56,8 @@ public final class FaultSimulation {
         for (String deviceId : grid.listDeviceIds()) {
             assertThat(grid.getDevice(deviceId).orders())
                     .as("orders of device '%s'", deviceId)
-                    .noneMatch(order -> order.status() == OrderStatus.CANCELLED && order.schedule().isEmpty());
+                    .noneMatch(order -> order.status() == OrderStatus.CANCELLED
+                            && order.schedule().isEmpty());
         }
     }
 
