@@ -269,6 +269,7 @@ final class Crosser {
     private long computeAddedWatts(int order, int slot, int freedWatts) {
         int row = Horizon.toRow(slot, orders.getDirection(order));
         if (!orders.isQueued(order)
+                || book.boundary.isHeld()
                 || book.isOverloaded(row)
                 || isCurtailing(row)
                 || isCurtailing(Horizon.toOppositeRow(row))
