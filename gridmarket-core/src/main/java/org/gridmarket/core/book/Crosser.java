@@ -273,8 +273,8 @@ final class Crosser {
                 || book.isOverloaded(row)
                 || isCurtailing(row)
                 || isCurtailing(Horizon.toOppositeRow(row))
-                || book.reliefReservations.conflictsWithLock(order, slot)
-                || book.reliefReservations.sumLockedWh(order) > 0
+                || book.reliefReservations.conflictsWithCommitment(order, slot)
+                || book.reliefReservations.sumCommittedWh(order) > 0
                 || !book.coversRestOfSlot(order, slot)
                 || book.maker.computeBoundaryCost(row) > orders.getMaxCost(order)) {
             return 0;

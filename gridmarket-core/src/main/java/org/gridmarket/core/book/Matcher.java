@@ -114,7 +114,7 @@ final class Matcher {
     }
 
     private void fillSegments(int order, long quoteVersion, long advanceLimitWh, boolean othersWait) {
-        committedWh = book.reliefReservations.sumLockedWh(order);
+        committedWh = book.reliefReservations.sumCommittedWh(order);
         long advanceWh = advanceLimitWh - orders.getFilledWh(order);
         collectSlots(order, quoteVersion, advanceWh <= 0, othersWait);
         while (!slots.isEmpty() && needsMore(order)) {

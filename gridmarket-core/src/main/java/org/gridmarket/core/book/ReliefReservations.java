@@ -92,7 +92,7 @@ final class ReliefReservations {
     }
 
     /** Returns whether a fill of {@code order} in {@code slot} could take a committed order's rating, or raise its cost floor. */
-    boolean conflictsWithLock(int order, int slot) {
+    boolean conflictsWithCommitment(int order, int slot) {
         if (!hasCommittedHome(order)) {
             return false;
         }
@@ -104,7 +104,7 @@ final class ReliefReservations {
     }
 
     /** Returns the energy that {@code order} must leave unfilled for its reservations. */
-    long sumLockedWh(int order) {
+    long sumCommittedWh(int order) {
         if (!hasCommittedHome(order)) {
             return 0;
         }

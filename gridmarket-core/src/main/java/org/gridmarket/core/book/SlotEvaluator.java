@@ -65,7 +65,7 @@ final class SlotEvaluator {
     /** Returns what would keep the order from booking {@code slot} if the row had enough headroom. */
     Constraint evaluateWithHeadroom(int slot, boolean deferred) {
         int row = Horizon.toRow(slot, direction);
-        if (book.reliefReservations.conflictsWithLock(order, slot) || holdsRemainder(slot)) {
+        if (book.reliefReservations.conflictsWithCommitment(order, slot) || holdsRemainder(slot)) {
             return Constraint.NO_HEADROOM;
         }
         cost = computeCost(slot);
