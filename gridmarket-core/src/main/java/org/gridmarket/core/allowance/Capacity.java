@@ -81,9 +81,14 @@ public final class Capacity {
         return (int) IntegerMath.clamp(watts, -Limits.MAX_FLEXIBLE_WATTS - 1L, Limits.MAX_FLEXIBLE_WATTS);
     }
 
-    /** Returns {@code limit - base load - margin}, which is the capacity except in an outage. */
-    private long getNominalWatts(int row) {
-        return getLimitWatts(row) - marginWatts - getBaseWatts(row);
+    /** Returns the capacity of {@code row} for views, which is at most 0 in an outage. */
+    public int getReportedWatts(int row) {
+        return getWatts(row) == OUTAGE_WATTS ? computeWatts(row, 0) : getWatts(row);
+    }
+
+    private int computeWatts(int row, int maxOutageWatts) {
+        int watts = clampCapacity(getLimitWatts(row) - marginWatts - getBaseWatts(row));
+        return isOutage(row) ? Math.min(watts, maxOutageWatts) : watts;
     }
 
     /** Returns whether both limits of the slot of {@code row} are 0, so that no fill at or below this node is firm. */
@@ -207,7 +212,7 @@ public final class Capacity {
     public void recompute(IntConsumer onChange) {
         limits.discardBefore(horizon.getClock().getMarketMillis());
         for (int row = 0; row < horizon.getRowCount(); row++) {
-            int newWatts = clampCapacity(Math.min(getNominalWatts(row), isOutage(row) ? OUTAGE_WATTS : Long.MAX_VALUE));
+            int newWatts = computeWatts(row, OUTAGE_WATTS);
             if (newWatts != getWatts(row)) {
                 checkDue |= newWatts < getWatts(row);
                 rows.set(row, Row.CAPACITY, newWatts);

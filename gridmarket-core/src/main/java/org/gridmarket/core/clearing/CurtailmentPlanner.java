@@ -25,17 +25,24 @@ final class CurtailmentPlanner {
 
     /** Returns mandatory targets that cut the floors to {@code limit}: first requests above zero, then bronze, silver and gold. */
     long[] planTargets(int row, long limit) {
-        Arrays.setAll(targets, index -> computeCurtailedFloor(children[index], row, 0, Long.MAX_VALUE));
-        int cutLevelCount = 0;
-        do {
+        Arrays.setAll(upperBounds, index -> children[index].getSummary(row, Summary.FLOOR));
+        Arrays.setAll(targets, index -> getOwedFloor(children[index], row));
+        // A request above zero must not count on a cut that is still to come, because that cut may wait for it.
+        for (int cutLevelCount = 1;
+                cutLevelCount <= Summary.SERVICE_LEVEL_COUNT && Arrays.stream(targets).sum() > limit;
+                cutLevelCount++) {
             for (int index = 0; index < children.length; index++) {
-                Child child = children[index];
-                upperBounds[index] = targets[index];
-                targets[index] = computeCurtailedFloor(child, row, cutLevelCount, Math.max(0, child.getAllowance(row)));
+                upperBounds[index] = computeCurtailedFloor(children[index], row, cutLevelCount - 1);
+                targets[index] = computeCurtailedFloor(children[index], row, cutLevelCount);
             }
-        } while (Arrays.stream(targets).sum() > limit && ++cutLevelCount <= Summary.SERVICE_LEVEL_COUNT);
+        }
         Apportionment.interpolate(targets, upperBounds, limit);
         return targets;
+    }
+
+    /** Returns the floor without a request above zero. */
+    private static long getOwedFloor(Child child, int row) {
+        return Math.min(child.getSummary(row, Summary.FLOOR), Math.max(0, child.getAllowance(row)));
     }
 
     /** Returns the flow that remains when mandatory targets have cut all that they can. */
@@ -53,7 +60,7 @@ final class CurtailmentPlanner {
         return Math.min(child.getSummary(row, Summary.FLOOR), Math.min(0, watts));
     }
 
-    private static long computeCurtailedFloor(Child child, int row, int cutLevelCount, long maxWatts) {
+    private static long computeCurtailedFloor(Child child, int row, int cutLevelCount) {
         long floor = child.getSummary(row, Summary.FLOOR);
         long watts = cutLevelCount == Summary.SERVICE_LEVEL_COUNT ? Long.MIN_VALUE / 2 : floor;
         for (int level = Summary.SERVICE_LEVEL_COUNT - cutLevelCount; level < Summary.SERVICE_LEVEL_COUNT; level++) {
@@ -65,6 +72,6 @@ final class CurtailmentPlanner {
         }
         // So is a cut that waits for headroom in the opposite direction.
         watts = Math.min(watts, floor - child.getSummary(Horizon.toOppositeRow(row), Summary.REQUIRED));
-        return Math.max(Math.min(watts, maxWatts), getLowestFloor(child, row));
+        return Math.max(Math.min(watts, getOwedFloor(child, row)), getLowestFloor(child, row));
     }
 }

@@ -72,8 +72,9 @@ final class ProgressChecker {
             violations.clear();
             checkChanges();
             checkCoveredOverloads();
-            checkOrders();
-            events.forEach(event ->
+            checkPledges();
+ checkOrders();
+ events.forEach(event ->
                     expectProgress(Invariant.CURTAILMENTS_END, event.type() != EventType.CURTAILED, event::toString));
 
             if (seconds >= TIMEOUT_SECONDS) {
@@ -132,6 +133,23 @@ final class ProgressChecker {
             expectProgress(
                     Invariant.CHANGES_BECOME_EFFECTIVE, !status.isPending() && status.excessWatts() == 0, message);
         }
+    }
+
+    private void checkPledges() {
+        grid.getMarkets().forEach((marketId, market) -> {
+            for (int slot = 0; slot < market.slots().size(); slot++) {
+                MarketDetail.Slot detail = market.slots().get(slot);
+                expectProgress(
+                        Invariant.ESCROW,
+                        !hasPledge(marketId, slot, Direction.IMPORT) || !hasPledge(marketId, slot, Direction.EXPORT),
+                        () -> "'" + marketId + "' holds pledges in both directions of " + detail);
+            }
+        });
+    }
+
+    private boolean hasPledge(String marketId, int slot, Direction direction) {
+        return grid.getMarket(marketId).childIds().stream()
+                .anyMatch(id -> getSlot(id, slot).getFlow(direction).allowanceWatts() < 0);
     }
 
     /** A market stops all fills in a direction until its children's allowances, and not only their flow, fit a negative capacity. */
@@ -412,9 +430,7 @@ final class ProgressChecker {
         if (childIds.isEmpty()) {
             return getSlot(marketId, slot).getFlow(direction).positionWatts();
         }
-        boolean gross = childIds.stream()
-                .anyMatch(
-                        id -> getSlot(id, slot).getFlow(direction.getOpposite()).allowanceWatts() < 0);
+        boolean gross = hasPledge(marketId, slot, direction.getOpposite());
         long watts = 0;
         for (String childId : childIds) {
             long childWatts = sumFloorWatts(childId, feederId, slot, direction);

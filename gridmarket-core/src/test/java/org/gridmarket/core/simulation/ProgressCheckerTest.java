@@ -30,27 +30,16 @@ class ProgressCheckerTest {
 
     private final TestGrid grid = createGrid();
 
+
     @Test
-    void deratingWithoutASafeTurnIsWaived() {
-        offsetFillsAtZeroLimits("north", 1, true);
-        derateFeeder("north-1", 1);
-
-        new ProgressChecker(grid).awaitProgress();
-
-        assertThat(grid.getChangeStatus("north-1").excessWatts()).isEqualTo(2000);
-    }
-
-    /** The checker does not learn of the second limit of zero, so that derating stalls without a cause, as after an engine's fault. */
-    @ParameterizedTest
-    @CsvSource({"south, 1", "south, 2", "north, 2"})
-    void waiverCoversNoOtherMarketOrSlot(String substationId, int slot) {
-        offsetFillsAtZeroLimits("north", 1, true);
-        offsetFillsAtZeroLimits(substationId, slot, false);
-        derateFeeder("north-1", 1);
-        derateFeeder(substationId + "-1", slot);
+    void pendingDeratingIsNeverWaived() {
+        grid.place("north-1", buy(2500));
+        grid.runPriceRounds();
+        grid.getNetwork().isolateMarket("north-1");
+        grid.setLimits("north", 3000, 3000);
 
         assertThatThrownBy(new ProgressChecker(grid)::awaitProgress)
-                .hasMessageStartingWith(Invariant.CHANGES_BECOME_EFFECTIVE + ": '" + substationId);
+                .hasMessageStartingWith(Invariant.CHANGES_BECOME_EFFECTIVE + ": 'north'");
     }
 
     /** The buy's mean price is 5,500, but a sale in its slot gets no more than its cheapest Wh cost. */
@@ -129,24 +118,7 @@ class ProgressCheckerTest {
         grid.advanceTo(BUY_END_MILLIS);
     }
 
-    private void derateFeeder(String feederId, int slot) {
-        grid.apply(new Operation.SetLimit(feederId, toSlotMillis(slot), toSlotMillis(slot + 1), 3000, 3000));
-    }
 
-    private void offsetFillsAtZeroLimits(String substationId, int slot, boolean informsChecker) {
-        grid.submit(
-                substationId + "-1", Action.PLACE, "order-" + slot, buy(2500).withSlots(slot, slot), Command.NO_QUOTE);
-        grid.submit(
-                substationId + "-2", Action.PLACE, "order-" + slot, sell(2500).withSlots(slot, slot), Command.NO_QUOTE);
-        grid.runPriceRounds();
-        Operation zeroLimit = new Operation.SetLimit(substationId, toSlotMillis(slot), toSlotMillis(slot + 1), 0, 0);
-        if (informsChecker) {
-            grid.apply(zeroLimit);
-        } else {
-            grid.applyInput(grid.getShard(substationId), engine -> engine.apply(zeroLimit));
-        }
-        grid.runPriceRounds();
-    }
 
     private static TestGrid createGrid() {
         GridBuilder builder = new GridBuilder().addNode(ROOT_ID, null, 400_000);
