@@ -29,7 +29,8 @@ final class CurtailmentPlanner {
         Arrays.setAll(targets, index -> getOwedFloor(children[index], row));
         // A request above zero must not count on a cut that is still to come, because that cut may wait for it.
         for (int cutLevelCount = 1;
-                cutLevelCount <= Summary.SERVICE_LEVEL_COUNT && Arrays.stream(targets).sum() > limit;
+                cutLevelCount <= Summary.SERVICE_LEVEL_COUNT
+                        && Arrays.stream(targets).sum() > limit;
                 cutLevelCount++) {
             for (int index = 0; index < children.length; index++) {
                 upperBounds[index] = computeCurtailedFloor(children[index], row, cutLevelCount - 1);

@@ -180,7 +180,7 @@ final class MarketDescriber {
     private MarketDetail.Flow describeFlow(int row) {
         return new MarketDetail.Flow(
                 capacity.getLimitWatts(row),
- capacity.getReportedWatts(row),
+                capacity.getReportedWatts(row),
                 boundary.isRoot() ? Math.max(0, boundary.getBudget(row)) : boundary.getAllowance(row),
                 boundary.isRoot() ? boundary.getBudget(row) : boundary.getTarget(row),
                 allocator.getPosition(row),

@@ -41,7 +41,7 @@ class CrossingTest {
         clock.advance(1, START_MILLIS, 0);
         clock.issueQuoteVersion();
         Boundary boundary = new Boundary(
-                new NetworkNode("feeder", null, NodeKind.FEEDER, 0, 0), 0, new Horizon(new Rules(), clock));
+                new NetworkNode("feeder", null, NodeKind.FEEDER, 1, 1), 0, new Horizon(new Rules(), clock));
         boundary.getCapacity().recompute(row -> {});
         Workspace workspace = new Workspace(clock, event -> {
             if (event.getChangeCount() > 0) {

@@ -1,6 +1,7 @@
 package org.gridmarket.core.book;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.gridmarket.core.fixture.Capacities.setCapacities;
 import static org.gridmarket.core.fixture.TestGrid.toSlotMillis;
 import static org.gridmarket.core.fixture.TestOrder.buy;
 
@@ -87,7 +88,7 @@ class MassEventTest {
             grid.execute(
                     new Command(Integer.toString(device), 1, Action.PLACE, TestGrid.ORDER_ID, terms, Command.NO_QUOTE));
         }
-        grid.setLimits("feeder", 0, 0);
+        setCapacities(grid, "feeder", 0, 0);
         grid.runPriceRounds();
         for (String deviceId : listDeviceIds(0, ORDER_COUNT)) {
             grid.cancel(deviceId);
@@ -148,7 +149,7 @@ class MassEventTest {
     }
 
     private static TestGrid createCrossingBook(int orderCount) {
-        TestGrid grid = GridBuilder.describeFeeder(0)
+        TestGrid grid = GridBuilder.describeFeederWithoutHeadroom()
                 .addDevices("feeder", listDeviceIds(0, orderCount))
                 .build();
         grid.setChecksEnabled(false);

@@ -1,6 +1,7 @@
 package org.gridmarket.core.book;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.gridmarket.core.fixture.Capacities.setCapacities;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -88,7 +89,7 @@ class OppositeReleasesTest {
 
     private void lowerLimits(int importWatts, int exportWatts) {
         grid.runPriceRounds();
-        grid.setLimits("feeder", importWatts, exportWatts);
+        setCapacities(grid, "feeder", importWatts, exportWatts);
         grid.runPriceRounds();
     }
 

@@ -1,6 +1,7 @@
 package org.gridmarket.core.book;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.gridmarket.core.fixture.Capacities.setCapacities;
 
 import java.util.List;
 import org.gridmarket.core.fixture.GridBuilder;
@@ -24,7 +25,7 @@ class SiblingCrossingTest {
     @ParameterizedTest
     @CsvSource({"SELL, 1, 0, 1", "BUY, 1, 0, 1", "SELL, 0, 0, 1", "SELL, 0, 2, 1", "BUY, 2, 2, 1", "SELL, 1, 0, 3"})
     void eventCountDoesNotGrowWithPower(Side side, int freeRatingWatts, int headroomWatts, int deviceCount) {
-        TestGrid grid = GridBuilder.describeFeeder(0).build();
+        TestGrid grid = GridBuilder.describeFeederWithoutHeadroom().build();
         List<String> deviceIds = List.of("x", "y", "z").subList(0, deviceCount);
         TestOrder first = TestOrder.of(side, RATING_WATTS).withSlots(4, 4).withPower(RATING_WATTS - freeRatingWatts);
         for (String deviceId : deviceIds) {
@@ -42,7 +43,7 @@ class SiblingCrossingTest {
         deviceIds.forEach(deviceId -> grid.submit(deviceId, Action.PLACE, "second", second, Command.NO_QUOTE));
         deviceIds.forEach(
                 deviceId -> assertThat(grid.cancel(deviceId).pendingReleaseWh()).isPositive());
-        grid.setLimits("feeder", side == Side.SELL ? headroomWatts : 0, side == Side.BUY ? headroomWatts : 0);
+        setCapacities(grid, "feeder", side == Side.SELL ? headroomWatts : 0, side == Side.BUY ? headroomWatts : 0);
 
         grid.runPriceRounds();
 

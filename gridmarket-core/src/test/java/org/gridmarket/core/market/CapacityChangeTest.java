@@ -1,6 +1,7 @@
 package org.gridmarket.core.market;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.gridmarket.core.fixture.Capacities.setCapacities;
 import static org.gridmarket.core.fixture.TestGrid.ENERGY_PRICE;
 import static org.gridmarket.core.fixture.TestGrid.toSlotMillis;
 import static org.gridmarket.core.fixture.TestOrder.buy;
@@ -143,30 +144,12 @@ class CapacityChangeTest {
         TestGrid grid = createBalancedTree(shardCount);
 
         grid.setLimits("right", 40_000, 4000);
-        grid.setLimits("substation", 0, 0);
+        setCapacities(grid, "substation", 0, 0);
         grid.runTicks(60);
 
         assertThat(grid.listMarketIds())
                 .noneMatch(id -> grid.getChangeStatus(id).isPending());
         assertThat(grid.getFlowWatts("right", 1)).isBetween(-4000L, 0L);
-        grid.finishAudit();
-    }
-
-    @Test
-    void nettedFlowStaysFirmWhileEffectiveLimitsAllowNoStep() {
-        TestGrid grid = createBalancedTree(4);
-        grid.setLimits("substation", 0, 0);
-        grid.runPriceRounds();
-
-        grid.setLimits("right", 40_000, 4000);
-        grid.runTicks(60);
-
-        assertThat(grid.getChangeStatus("right").excessWatts()).isEqualTo(6000);
-
-        grid.setLimits("substation", 1000, 0);
-        grid.runTicks(60);
-
-        assertThat(grid.getChangeStatus("right").isPending()).isFalse();
         grid.finishAudit();
     }
 

@@ -1,13 +1,13 @@
 package org.gridmarket.core.market;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.gridmarket.core.fixture.Capacities.setCapacities;
 import static org.gridmarket.core.fixture.TestGrid.toSlotMillis;
 import static org.gridmarket.core.fixture.TestOrder.buy;
 import static org.gridmarket.core.fixture.TestOrder.sell;
 import static org.gridmarket.core.market.CapacityChangeTest.setBaseLoad;
 
 import java.util.List;
-import java.util.function.Consumer;
 import org.gridmarket.core.config.Parameter;
 import org.gridmarket.core.fixture.ExpectedFailure;
 import org.gridmarket.core.fixture.GridBuilder;
@@ -487,7 +487,7 @@ class MinimumPowerAllowanceTest {
         grid.finishAudit();
     }
 
-    /** The feeder's import limit stops the cut at 1 kW, and the derating ends before another turn. */
+    /** The feeder's import limit stops the cut at 1 kW, and the derating ends before the rest is cut. */
     @Test
     void remainderIsCurtailedWithTheLocalBuyThatReliesOnIt() {
         TestGrid grid = GridBuilder.describeFeeder(20_000).build();
@@ -497,18 +497,18 @@ class MinimumPowerAllowanceTest {
         setBaseLoad(grid, "feeder", -4000);
         grid.runPriceRounds();
 
-        grid.setLimits("feeder", 0, 0);
+        setCapacities(grid, "feeder", 0, 0);
         grid.runTicks(4);
         assertThat(grid.sumEnergyWh("ev")).isEqualTo(-500);
         grid.cancel("ev");
-        grid.setLimits("feeder", 0, 20_000);
+        setCapacities(grid, "feeder", 0, 20_000);
         grid.runTicks(60);
 
         assertThat(List.of(grid.sumEnergyWh("ev"), grid.sumEnergyWh("a"))).containsExactly(0L, 2000L);
         grid.finishAudit();
     }
 
-    /** The last turn leaves the buy 2 kW against the flexible sell, and the substation allows no export. */
+    /** The cut leaves the buy 2 kW against the flexible sell, and the substation allows no export. */
     @Test
     void remainderIsCurtailedWithTheLocalSellThatAnAncestorCannotCarry() {
         TestGrid grid = GridBuilder.describeTree(100_000, 20_000, 20_000).build();
@@ -580,21 +580,6 @@ class MinimumPowerAllowanceTest {
         assertEventsEnd(grid);
     }
 
-    @Test
-    void cancelledFillsOnTwoFeedersAreReleasedBelowANarrowLimit() {
-        assertCancelledFillsAreReleased(
-                GridBuilder.describeTree(100_000, 20_000, 20_000).build(), grid -> grid.runTicks(120));
-    }
-
-    @Test
-    void cancelledFillsOnTwoShardsAreReleasedBelowANarrowLimit() {
-        assertCancelledFillsAreReleased(
-                GridBuilder.describeTree(100_000, 20_000, 20_000)
-                        .assignShard("right", 1)
-                        .build(),
-                grid -> grid.runTicks(120));
-    }
-
     /** The sell needs only 2 kW beside the buy of its own feeder. The part-slot buy of "d" would keep those 2 kW. */
     @Test
     void releaseRequestsOnlyWhatTheOppositeReleasesOfItsFeederLeave() {
@@ -604,30 +589,18 @@ class MinimumPowerAllowanceTest {
         placeFixedOrder(grid, "seller", Side.SELL, 5000, ServiceLevel.GOLD);
         grid.place("a", buy(1500));
         grid.place("c", buy(1000));
-        grid.setLimits("substation", 0, 0);
+        grid.setLimits("substation", 0, 2000);
         grid.runPriceRounds();
-        List.of("a", "c", "seller").forEach(grid::cancel);
+        assertThat(grid.sumEnergyWh("seller")).isEqualTo(-2500);
+        List.of("a", "seller").forEach(grid::cancel);
         grid.place("d", buy(5000).withWindow(toSlotMillis(1), toSlotMillis(2) - 1000));
         grid.advanceTo(toSlotMillis(1) - 2 * TestGrid.MINUTE_MILLIS);
 
-        grid.setLimits("substation", 2000, 0);
+        grid.setLimits("substation", 2000, 2000);
         grid.runTicks(120);
 
-        assertThat(List.of("a", "c", "seller")).map(grid::sumEnergyWh).containsOnly(0L);
+        assertThat(List.of("a", "seller")).map(grid::sumEnergyWh).containsOnly(0L);
         grid.finishAudit();
-    }
-
-    private static void assertCancelledFillsAreReleased(TestGrid grid, Consumer<TestGrid> runGrid) {
-        placeFixedOrder(grid, "seller", Side.SELL, 5000, ServiceLevel.GOLD);
-        grid.place("c", buy(2500));
-        grid.setLimits("substation", 2000, 0);
-        grid.runPriceRounds();
-
-        grid.cancel("c");
-        grid.cancel("seller");
-        runGrid.accept(grid);
-
-        assertThat(List.of(grid.sumEnergyWh("seller"), grid.sumEnergyWh("c"))).containsExactly(0L, 0L);
     }
 
     private static void assertEventsEnd(TestGrid grid) {

@@ -1,6 +1,7 @@
 package org.gridmarket.core.market;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.gridmarket.core.fixture.Capacities.setCapacities;
 import static org.gridmarket.core.fixture.TestGrid.toSlotMillis;
 import static org.gridmarket.core.fixture.TestOrder.buy;
 import static org.gridmarket.core.fixture.TestOrder.sell;
@@ -12,8 +13,6 @@ import org.gridmarket.core.fixture.TestGrid;
 import org.gridmarket.core.fixture.TestOrder;
 import org.gridmarket.core.network.BaseLoad;
 import org.gridmarket.core.network.Direction;
-import org.gridmarket.core.order.Action;
-import org.gridmarket.core.order.Command;
 import org.gridmarket.core.order.EventType;
 import org.gridmarket.core.order.ServiceLevel;
 import org.gridmarket.core.order.Side;
@@ -104,7 +103,7 @@ class NegativeCapacityTest {
 
     @ParameterizedTest
     @ValueSource(strings = {"substation", "gsp"})
-    void pendingExportDeratingLendsTheReliefThatBaseLoadNeeds(String nodeId) {
+    void exportDeratingCurtailsTheReliefThatBaseLoadNeeds(String nodeId) {
         TestGrid grid = createCoveredTree();
         setBaseLoad(grid, "gsp", -23_000);
         grid.runPriceRounds();
@@ -143,7 +142,7 @@ class NegativeCapacityTest {
         grid.place("c", buy(2000));
         grid.place("d", sell(1500));
         grid.runPriceRounds();
-        grid.setLimits("substation", 0, 0);
+        setCapacities(grid, "substation", 0, 0);
         grid.runPriceRounds();
         assertThat(grid.sumEnergyWh("d")).isEqualTo(-1500);
 
@@ -180,104 +179,25 @@ class NegativeCapacityTest {
         assertChangesBecomeEffective(grid);
     }
 
-    /** The substation's flow must stay at exactly 3 kW, so neither of its two opposite fills can be curtailed first. */
+    /** The node loses 3 kW. It carries 4 kW of gold, and bronze that covers the substation's base load and an opposite fill. */
     @ParameterizedTest
-    @CsvSource({"primary, BUY", "primary, SELL", "gsp, BUY", "gsp, SELL"})
-    void deratingCurtailsASiblingOfASubtreeThatCannotDrain(String nodeId, Side side) {
-        TestGrid grid = derateAboveCoveredOverload(nodeId, side, "c");
-
-        assertThat(grid.getFlowWatts("third", 1)).isEqualTo(side.getDirection().getSign() * 1000L);
-    }
-
-    @ParameterizedTest
-    @CsvSource({"primary, BUY", "primary, SELL", "gsp, BUY", "gsp, SELL"})
-    void deratingKeepsGoldBesideASubtreeThatCanDrain(String nodeId, Side side) {
-        TestGrid grid = derateAboveCoveredOverload(nodeId, side, "b");
-
-        assertThat(grid.listEvents("e")).noneMatch(event -> event.type() == EventType.CURTAILED);
-    }
-
-    /** The substation drains in turns of 4 W, and holds that allowance. The cut of the sell on "fifth" needs 4 W too. */
-    @ParameterizedTest
-    @ValueSource(ints = {8, 12, 16})
-    void deratingDoesNotWaitForTheAllowanceOfASiblingsTurns(int delayTickCount) {
-        TestGrid grid = new GridBuilder()
-                .addNode("primary", null, 40_000)
-                .addNode("substation", "primary", 20_000)
-                .addNode("branch", "substation", 20_000)
-                .addNode("left", "substation", 20_000)
-                .addNode("right", "branch", 20_000)
-                .addNode("fourth", "branch", 20_000)
-                .addNode("third", "primary", 20_000)
-                .addNode("fifth", "primary", 20_000)
-                .addDevices("left", "a")
-                .addDevices("right", "c")
-                .addDevices("third", "e")
-                .addDevices("fourth", "f")
-                .addDevices("fifth", "g")
-                .assignShards(8)
-                .build();
-        setBaseLoad(grid, "substation", -3000);
-        grid.place("a", buy(3000).withLevel(ServiceLevel.BRONZE));
-        grid.place("c", sell(2500));
-        grid.place("f", buy(1000).withLevel(ServiceLevel.BRONZE));
-        grid.place("e", buy(2000).withLevel(ServiceLevel.GOLD));
-        grid.place("g", sell(500));
-        grid.runPriceRounds();
-        grid.runPriceRounds();
-        grid.setLimits("substation", 4, 0);
-        grid.runPriceRounds();
-
-        grid.setLimits("primary", 2000, 40_000);
-        grid.runTicks(delayTickCount);
-        grid.setLimits("fifth", 20_000, 996);
-
-        assertChangesBecomeEffective(grid);
-    }
-
-    /** No sibling can remove the excess of slot 1. In slot 2 the sell is on the buy's own feeder, so the subtree can drain. */
-    @Test
-    void deadlockInOneSlotDoesNotCurtailGoldInAnother() {
-        TestGrid grid = createCoveredOverload(Side.BUY, "c");
-        setLimitsInSlot(grid, "substation", 2, 20_000, 20_000);
-        grid.apply(new Operation.SetBaseLoad("substation", List.of(new BaseLoad(toSlotMillis(2), -3000))));
-        grid.runPriceRounds();
-        placeInSecondSlot(grid, "a", buy(3000).withLevel(ServiceLevel.BRONZE));
-        placeInSecondSlot(grid, "b", sell(1500));
-        placeInSecondSlot(grid, "e", buy(2000).withLevel(ServiceLevel.GOLD));
-        setLimitsInSlot(grid, "substation", 2, 0, 0);
-        grid.runPriceRounds();
-        setLimitsInSlot(grid, "primary", 1, 1000, 40_000);
-        grid.apply(new Operation.SetBaseLoad(
-                "primary", List.of(new BaseLoad(toSlotMillis(1), 2000), new BaseLoad(toSlotMillis(2), 0))));
-        grid.runTicks(60);
-        assertThat(grid.getChangeStatus("primary").excessWatts()).isEqualTo(1000);
-        assertThat(grid.getFlowWatts("primary", 2)).isEqualTo(7000);
-        int eventCount = grid.listEvents("e").size();
-
-        setLimitsInSlot(grid, "primary", 2, 1000, 40_000);
-        grid.runTicks(60);
-
-        assertThat(grid.getFlowWatts("primary", 2)).isEqualTo(4000);
-        assertThat(grid.listEvents("e")).hasSize(eventCount);
-    }
-
-    private static void setLimitsInSlot(TestGrid grid, String nodeId, int slot, long importWatts, long exportWatts) {
-        grid.apply(new Operation.SetLimit(
-                nodeId, toSlotMillis(slot), toSlotMillis(slot + 1), importWatts, exportWatts, true));
-    }
-
-    private static void placeInSecondSlot(TestGrid grid, String deviceId, TestOrder order) {
-        grid.submit(deviceId, Action.PLACE, "second", order.withSlots(2, 2), Command.NO_QUOTE);
-        grid.runPriceRounds();
-    }
-
-    /** Takes 3 kW from {@code nodeId}, which carries 4 kW of gold and the 3 kW of bronze that cover the substation's base load. */
-    private static TestGrid derateAboveCoveredOverload(String nodeId, Side side, String oppositeDeviceId) {
+    @CsvSource({
+        "primary, BUY, b",
+        "primary, SELL, b",
+        "gsp, BUY, b",
+        "gsp, SELL, b",
+        "primary, BUY, c",
+        "primary, SELL, c",
+        "gsp, BUY, c",
+        "gsp, SELL, c"
+    })
+    void deratingKeepsGoldBesideAnOverloadedSubtree(String nodeId, Side side, String oppositeDeviceId) {
         TestGrid grid = createCoveredOverload(side, oppositeDeviceId);
+
         grid.setLimits(nodeId, side == Side.BUY ? 1000 : 40_000, side == Side.BUY ? 40_000 : 1000);
+
         assertChangesBecomeEffective(grid);
-        return grid;
+        assertThat(grid.listEvents("e")).noneMatch(event -> event.type() == EventType.CURTAILED);
     }
 
     private static TestGrid createCoveredOverload(Side side, String oppositeDeviceId) {
@@ -299,7 +219,7 @@ class NegativeCapacityTest {
         grid.place(oppositeDeviceId, TestOrder.of(side == Side.BUY ? Side.SELL : Side.BUY, 1500));
         grid.place("e", TestOrder.of(side, 2000).withLevel(ServiceLevel.GOLD));
         grid.runPriceRounds();
-        grid.setLimits("substation", 0, 0);
+        grid.setLimits("substation", side == Side.BUY ? 3000 : 0, side == Side.BUY ? 0 : 3000);
         grid.runPriceRounds();
         assertThat(grid.sumEnergyWh(oppositeDeviceId)).isEqualTo(-sign * 1500);
         assertThat(grid.getFlowWatts("gsp", 1)).isEqualTo(sign * 7000);

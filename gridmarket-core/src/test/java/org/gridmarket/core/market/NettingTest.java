@@ -1,6 +1,7 @@
 package org.gridmarket.core.market;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.gridmarket.core.fixture.Capacities.setCapacities;
 import static org.gridmarket.core.fixture.TestGrid.toSlotMillis;
 import static org.gridmarket.core.fixture.TestOrder.buy;
 import static org.gridmarket.core.fixture.TestOrder.sell;
@@ -156,7 +157,8 @@ class NettingTest {
 
     @Test
     void oppositeReleasesLeaveTheTopBand() {
-        TestGrid grid = GridBuilder.describeTree(0, 10_000, 10_000)
+        TestGrid grid = GridBuilder.describeTree(1, 10_000, 10_000)
+                .addSetup(new Operation.SetMargin("gsp", 1))
                 .addDevices("left", "e")
                 .set(Parameter.DEADBAND_PERMILLE, 30)
                 .assignShards(4)
@@ -171,7 +173,7 @@ class NettingTest {
         assertThat(grid.getMarket("left").slots().get(4).importFlow().curveWatts())
                 .endsWith(6000);
 
-        grid.setLimits("gsp", 6000, 0);
+        setCapacities(grid, "gsp", 6000, 0);
         for (int tick = 0; tick < 20 && grid.getLastEvent("b").filledWh() > 0; tick++) {
             grid.runTicks(1);
         }
@@ -184,7 +186,7 @@ class NettingTest {
     }
 
     private static TestGrid createCrossedFeeder() {
-        TestGrid grid = GridBuilder.describeFeeder(0).build();
+        TestGrid grid = GridBuilder.describeFeederWithoutHeadroom().build();
         grid.place("a", buy(4000));
         grid.place("b", sell(3000));
         grid.runPriceRounds();

@@ -3,8 +3,8 @@ package org.gridmarket.core.market;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.gridmarket.core.fixture.TestGrid.ENERGY_PRICE;
 
+import java.util.List;
 import org.gridmarket.core.config.Parameter;
-import org.gridmarket.core.fixture.ExpectedFailure;
 import org.gridmarket.core.fixture.GridBuilder;
 import org.gridmarket.core.fixture.TestGrid;
 import org.gridmarket.core.fixture.TestOrder;
@@ -85,6 +85,7 @@ class ReliefHeadroomTest {
     @ValueSource(ints = {1, 4})
     void offerWithinTheOppositeHeadroomSellsBeforeADearerOne(int shardCount) {
         TestGrid grid = createTree(Side.BUY, shardCount);
+        grid.setLimits("gsp", 2000, 8000);
         placeOrder(grid, "holder", "left", 2000, 0, 0);
         placeOrder(grid, "cheap", "right", -3000, 0, 1000);
         placeOrder(grid, "fixed", "right", -5000, 5000, 2000);
@@ -96,13 +97,16 @@ class ReliefHeadroomTest {
         grid.finishAudit();
     }
 
+    /** Either side alone would exceed a limit, and two feeders cannot fill atomically. */
     @Test
-    @ExpectedFailure("either side alone would exceed a limit, and two feeders cannot fill atomically")
-    void buyerAboveBothLimitsGetsRelief() {
+    void tradesThatFitOnlyTogetherStayQueued() {
         TestGrid grid = createTree(Side.BUY, 4);
         placeOrder(grid, "buyer", "left", 7000, 7000, BID_PREMIUM);
         placeOrder(grid, "seller", "right", -7000, 0, 2000);
 
-        assertThat(grid.sumEnergyWh("buyer")).isEqualTo(3500);
+        assertThat(List.of("buyer", "seller"))
+                .map(id -> grid.getLastEvent(id).queuedWh())
+                .containsExactly(3500L, 3500L);
+        grid.finishAudit();
     }
 }

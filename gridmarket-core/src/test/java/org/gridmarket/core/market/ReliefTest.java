@@ -170,16 +170,25 @@ class ReliefTest {
         assertThat(sumFilledWh(grid, "d")).isEqualTo(4000);
     }
 
-    /** With no capacity above them, the offsetting fills of slot 5 cannot be curtailed in turns. */
+    /** The sell that relies on the buy in slot 5 is on a feeder that is cut off, so the derating of that slot stays pending. */
     @Test
     void pendingChangeInAnotherSlotDoesNotStopRelief() {
-        TestGrid grid = createCongestedTree(4);
+        TestGrid grid = describeTree("substation", 4)
+                .addNode("third", "substation", 10_000)
+                .addDevices("left", "e")
+                .addDevices("third", "f")
+                .assignShards(5)
+                .build();
+        grid.place("a", buy(5000));
+        grid.runPriceRounds();
+        grid.place("b", buy(5000));
         placeInSlot(grid, "e", buy(2000), 5);
-        placeInSlot(grid, "d", sell(2000), 5);
-        for (String nodeId : List.of("substation", "left")) {
-            grid.apply(new Operation.SetLimit(nodeId, TestGrid.toSlotMillis(5), TestGrid.toSlotMillis(6), 0, 0));
-            grid.runPriceRounds();
-        }
+        placeInSlot(grid, "f", sell(2000), 5);
+        grid.apply(new Operation.SetLimit("substation", TestGrid.toSlotMillis(5), TestGrid.toSlotMillis(6), 10_000, 0));
+        grid.runPriceRounds();
+        grid.getNetwork().isolateMarket("third");
+        grid.apply(new Operation.SetLimit("left", TestGrid.toSlotMillis(5), TestGrid.toSlotMillis(6), 0, 0));
+        grid.runPriceRounds();
 
         grid.place("c", sell(5000).withLimitPrice(ASK_PRICE));
         grid.runPriceRounds();

@@ -73,8 +73,8 @@ final class ProgressChecker {
             checkChanges();
             checkCoveredOverloads();
             checkPledges();
- checkOrders();
- events.forEach(event ->
+            checkOrders();
+            events.forEach(event ->
                     expectProgress(Invariant.CURTAILMENTS_END, event.type() != EventType.CURTAILED, event::toString));
 
             if (seconds >= TIMEOUT_SECONDS) {

@@ -12,7 +12,6 @@ import org.gridmarket.core.fixture.GridBuilder;
 import org.gridmarket.core.fixture.Invariant;
 import org.gridmarket.core.fixture.TestGrid;
 import org.gridmarket.core.fixture.TestOrder;
-import org.gridmarket.core.market.Operation;
 import org.gridmarket.core.order.Action;
 import org.gridmarket.core.order.Command;
 import org.gridmarket.core.order.OrderStatus;
@@ -29,7 +28,6 @@ class ProgressCheckerTest {
     private static final TestOrder SELL = sell(100).withLimitPrice(3000);
 
     private final TestGrid grid = createGrid();
-
 
     @Test
     void pendingDeratingIsNeverWaived() {
@@ -117,8 +115,6 @@ class ProgressCheckerTest {
         grid.advanceThroughGates(1);
         grid.advanceTo(BUY_END_MILLIS);
     }
-
-
 
     private static TestGrid createGrid() {
         GridBuilder builder = new GridBuilder().addNode(ROOT_ID, null, 400_000);
