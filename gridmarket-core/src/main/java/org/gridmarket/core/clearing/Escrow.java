@@ -59,7 +59,7 @@ final class Escrow {
     /** Grants toward the children's targets. A floor above an allowance, which a curtailment waits for, goes first. */
     void grant(int row) {
         long safeLimit = boundary.getUnwindLimit(row, isDrained(row));
-        if (grantUpTo(row, true, safeLimit, safeLimit)) {
+        if (grantUpTo(row, true, safeLimit, safeLimit) && !boundary.isHeld()) {
             grantUpTo(row, false, relief.limitGrants(row, boundary.getTradingLimit(row)), safeLimit);
         }
     }
