@@ -8,18 +8,21 @@ import org.gridmarket.core.fixture.Snapshots;
 import org.gridmarket.core.fixture.TestGrid;
 import org.gridmarket.core.fixture.TestShard;
 import org.gridmarket.core.market.Operation;
+import org.gridmarket.core.settlement.SettlementRow;
 import org.gridmarket.core.simulation.RandomChoices;
 
 /**
- * Forces recoveries that lose no fill and no operation, so that every promise still holds. A shard without feeders returns to an
+ * Forces recoveries that lose no fill, posting or operation, so that every promise still holds. A shard without feeders returns to an
  * earlier snapshot and forgets its grants. Any other shard recovers from its present state.
  */
 final class RecoveryInjector {
+    private record Snapshot(List<ByteBuffer> chunks, List<SettlementRow> settlement) {}
+
     private final RandomChoices random;
     private final TestGrid grid;
     private final GridLedger ledger;
     private final Findings findings;
-    private final Map<TestShard, List<ByteBuffer>> snapshotsByShard = new HashMap<>();
+    private final Map<TestShard, Snapshot> snapshotsByShard = new HashMap<>();
     private int epoch;
 
     RecoveryInjector(RandomChoices random, TestGrid grid, GridLedger ledger, Findings findings) {
@@ -39,11 +42,12 @@ final class RecoveryInjector {
         TestShard shard = random.chooseElement(grid.getShards());
         int index = grid.getShards().indexOf(shard);
         if (random.drawChance(8)) {
-            List<ByteBuffer> snapshot = snapshotsByShard.remove(shard);
-            findings.trace(() -> "RECOVERY of shard " + index + (snapshot == null ? "" : " from its snapshot"));
-            findings.addCount(snapshot == null ? "recoveries" : "recoveries from a snapshot");
-            if (snapshot != null) {
-                shard.rollBack(snapshot);
+            Snapshot snapshot = snapshotsByShard.remove(shard);
+            boolean rollsBack = snapshot != null && snapshot.settlement.equals(listSettlement(shard));
+            findings.trace(() -> "RECOVERY of shard " + index + (rollsBack ? " from its snapshot" : ""));
+            findings.addCount(rollsBack ? "recoveries from a snapshot" : "recoveries");
+            if (rollsBack) {
+                shard.rollBack(snapshot.chunks);
             }
             shard.changeLeader(0);
             epoch++;
@@ -55,8 +59,12 @@ final class RecoveryInjector {
                         .noneMatch(node ->
                                 node.isFeeder() && grid.getShard(node.id).equals(shard))) {
             findings.trace(() -> "SNAPSHOT of shard " + index);
-            snapshotsByShard.put(shard, Snapshots.takeSnapshot(shard.getEngine()));
+            snapshotsByShard.put(shard, new Snapshot(Snapshots.takeSnapshot(shard.getEngine()), listSettlement(shard)));
         }
+    }
+
+    private static List<SettlementRow> listSettlement(TestShard shard) {
+        return shard.getEngine().getQueries().listSettlement(0, Slots.END_MILLIS);
     }
 
     void confirmRecoveries() {
