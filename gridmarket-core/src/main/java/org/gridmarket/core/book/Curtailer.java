@@ -15,7 +15,7 @@ import org.gridmarket.core.state.Codec;
 import org.gridmarket.core.time.Horizon;
 
 /**
- * Takes fills back, lowest rank first, where the position exceeds a lowered limit or a mandatory target. The energy is
+ * Takes fills back, by service level and then lowest rank first, where the position exceeds a lowered limit or a mandatory target. The energy is
  * refunded and returns to the queue.
  *
  * <p>If the cut lacks headroom in the opposite direction, the feeder raises its floor there instead. Its parent returns a pledge, after
@@ -97,7 +97,7 @@ final class Curtailer {
     /** Sets {@link #due} if the budget ends first. */
     private void curtailExcess(long[] remainderWatts) {
         RankedOrders holders = book.workspace.rankedOrders;
-        holders.select(book, order -> orders.isLive(order) && holdsExcess(order, remainderWatts));
+        holders.selectByLevel(book, order -> orders.isLive(order) && holdsExcess(order, remainderWatts));
         for (int index = holders.size() - 1; index >= 0; index--) {
             int order = holders.get(index);
             if (book.workspace.curtailmentBudget.isExhausted() && holdsExcess(order, remainderWatts)) {
@@ -207,7 +207,8 @@ final class Curtailer {
     /** Curtails exactly {@code watts} of the fills that give relief in {@code row}, whatever the headroom. */
     private void curtailCrossed(int row, long watts) {
         RankedOrders holders = book.workspace.rankedOrders;
-        holders.select(book, order -> orders.isLive(order) && orders.getDirection(order) == Horizon.toDirection(row));
+        holders.selectByLevel(
+                book, order -> orders.isLive(order) && orders.getDirection(order) == Horizon.toDirection(row));
         long keptWatts = book.positions.getReliefWatts(row) - watts;
         for (int index = holders.size() - 1; index >= 0 && book.positions.getReliefWatts(row) > keptWatts; index--) {
             curtailCrossed(holders.get(index), row, book.positions.getReliefWatts(row) - keptWatts);

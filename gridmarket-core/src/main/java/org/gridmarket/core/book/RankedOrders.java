@@ -7,6 +7,9 @@ import org.gridmarket.core.policy.AllocationPolicy;
 
 /** Orders by rank, highest first. Most passes read only the first few, so it sorts lazily. It is scratch space. */
 final class RankedOrders {
+    /** The low bits of a key, which hold the order's row. The level and the rank lie above them. */
+    private static final int ORDER_BITS = 29;
+
     /** A heap of the unsorted keys, followed by the sorted ones in reverse. */
     private final LongArrayList keys = new LongArrayList();
 
@@ -14,12 +17,22 @@ final class RankedOrders {
 
     /** Replaces the contents with the rows of the book's order table that pass {@code filter}. */
     void select(Book book, IntPredicate filter) {
+        select(book, filter, false);
+    }
+
+    /** Like {@link #select}, but a higher service level precedes any rank. */
+    void selectByLevel(Book book, IntPredicate filter) {
+        select(book, filter, true);
+    }
+
+    private void select(Book book, IntPredicate filter, boolean byLevel) {
         book.prefetchOrders();
         keys.clear();
         AllocationPolicy.Ranker ranker = book.policy.createRanker();
         for (int order = 0; order < book.orders.getRowCount(); order++) {
             if (filter.test(order)) {
-                keys.add(((long) -ranker.computeRank(order) << Integer.SIZE) | order);
+                long level = byLevel ? book.orders.getLevel(order) : 0;
+                keys.add((((level << Integer.SIZE) - ranker.computeRank(order)) << ORDER_BITS) | order);
             }
         }
         heapSize = keys.size();
@@ -31,7 +44,7 @@ final class RankedOrders {
         long[] heap = keys.elements();
         int keptCount = 0;
         for (int index = 0; index < heapSize; index++) {
-            if (filter.test((int) heap[index])) {
+            if (filter.test(toOrder(heap[index]))) {
                 heap[keptCount++] = heap[index];
             }
         }
@@ -60,6 +73,10 @@ final class RankedOrders {
                 LongHeaps.downHeap(heap, heapSize, 0, null);
             }
         }
-        return (int) heap[size() - 1 - index];
+        return toOrder(heap[size() - 1 - index]);
+    }
+
+    private static int toOrder(long key) {
+        return (int) (key & ((1 << ORDER_BITS) - 1));
     }
 }

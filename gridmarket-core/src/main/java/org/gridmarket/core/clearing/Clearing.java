@@ -308,8 +308,8 @@ public final class Clearing implements Allocator {
         if (!relief.blocksGrants(row)) {
             signals.grantRow(row);
         }
-        if (!relief.hasOpenRound(row)) {
-            pledges.deselectIfUnused(row);
+        if (!relief.hasOpenRound(row) && !schedule.needsClearing(row)) {
+            pledges.updateSelection(row, boundary.getBudget(Horizon.toOppositeRow(row)));
         }
     }
 

@@ -4,6 +4,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.function.IntConsumer;
 import org.gridmarket.core.allowance.Signal;
+import org.gridmarket.core.allowance.Summary;
 import org.gridmarket.core.time.Horizon;
 
 /**
@@ -49,11 +50,20 @@ final class Pledges {
         }
     }
 
-    /** Lets the opposite row net again if {@code row} has no pledge left. */
-    void deselectIfUnused(int row) {
+    /**
+     * Must follow the clearing of {@code row}. The row nets while it has or requests a pledge. After that the opposite row goes first if
+     * its sold power needs netting to fit {@code oppositeBudget}, because new demand in this row would otherwise undo each cut there.
+     */
+    void updateSelection(int row, long oppositeBudget) {
         int oppositeRow = Horizon.toOppositeRow(row);
-        if (!canNet(oppositeRow) && Arrays.stream(children).allMatch(child -> child.getAllowance(row) >= 0)) {
+        if (Arrays.stream(children).anyMatch(child -> Math.min(child.getAllowance(row), child.getTarget(row)) < 0)) {
+            selectRow(row);
+        } else if (!canNet(oppositeRow)) {
+            long grossWatts = sums.get(oppositeRow, Summary.FLOOR);
             setGross(oppositeRow, false);
+            if (grossWatts > Math.max(oppositeBudget, sums.get(oppositeRow, Summary.FLOOR))) {
+                selectRow(oppositeRow);
+            }
         }
     }
 

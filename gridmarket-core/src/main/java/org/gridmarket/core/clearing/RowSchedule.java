@@ -64,6 +64,10 @@ final class RowSchedule {
         }
     }
 
+    boolean needsClearing(int row) {
+        return rowsToClear.get(row);
+    }
+
     boolean needsGrants(int row) {
         return rowsToGrant.get(row);
     }
