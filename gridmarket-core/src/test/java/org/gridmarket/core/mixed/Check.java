@@ -8,6 +8,8 @@ enum Check {
     SALES_RESTRICTED,
     /** Nothing below effective limits of zero in both directions is firm. */
     OUTAGE,
+    /** Only a slot whose capacity has fallen, or in which a removed device had fills, has curtailments. */
+    FIRMNESS,
     /** A removed device gets no fill, and on an idle network holds none. */
     REMOVAL,
     /** A command is decided by the input that carries it. */

@@ -11,6 +11,7 @@ import org.gridmarket.core.fixture.TestGrid;
 import org.gridmarket.core.fixture.TestShard;
 import org.gridmarket.core.market.Operation;
 import org.gridmarket.core.network.Device;
+import org.gridmarket.core.network.Direction;
 import org.gridmarket.core.order.Action;
 import org.gridmarket.core.order.Command;
 import org.gridmarket.core.order.EventType;
@@ -120,7 +121,10 @@ final class CheckedGrid {
         List<NodeLedger.Limit> newLimits = new ArrayList<>(settings.limits());
         newLimits.add(limit);
         node.requestSettings(new NodeLedger.Settings(newLimits, settings.marginWatts(), settings.baseWatts()));
-        markDerated(Slots.toSlot(limit.startMillis()), Slots.toSlot(limit.endMillis() - 1));
+        for (long millis : node.stepsMillis.subSet(limit.startMillis(), limit.endMillis())) {
+            ledger.slots.get(Slots.toSlot(millis)).isDerated |= Direction.BOTH.stream()
+                    .anyMatch(direction -> limit.getWatts(direction) < settings.getLimitWatts(millis, direction));
+        }
         grid.apply(new Operation.SetLimit(
                 node.id,
                 limit.startMillis(),
@@ -134,7 +138,7 @@ final class CheckedGrid {
         findings.trace(() -> "MARGIN of " + node + ": " + watts + " W");
         NodeLedger.Settings settings = node.getSettings();
         node.requestSettings(new NodeLedger.Settings(settings.limits(), watts, settings.baseWatts()));
-        markDerated(0, Slots.COUNT - 1);
+        ledger.slots.forEach(accounts -> accounts.isDerated |= watts > settings.marginWatts());
         grid.apply(new Operation.SetMargin(node.id, watts));
     }
 
@@ -144,8 +148,8 @@ final class CheckedGrid {
         List<Long> baseWatts = new ArrayList<>(settings.baseWatts());
         baseWatts.set(slot, watts);
         node.requestSettings(new NodeLedger.Settings(settings.limits(), settings.marginWatts(), baseWatts));
-        markDerated(slot, slot);
         SlotAccounts accounts = ledger.slots.get(slot);
+        accounts.isDerated = true;
         accounts.beginPeriod(accounts.getTranches(), ledger.getRoot().sumBaseWatts(slot), /* exact= */ false);
         grid.apply(MixedWorkload.toForecast(node, baseWatts));
     }
@@ -158,7 +162,11 @@ final class CheckedGrid {
             return;
         }
         findings.trace(() -> "REMOVE " + device.id());
-        markDerated(0, Slots.COUNT - 1);
+        for (OrderLedger order : ledger.ordersById.values()) {
+            for (int slot = 0; order.device.equals(device) && slot < Slots.COUNT; slot++) {
+                ledger.slots.get(slot).isDerated |= order.hasFilled[slot];
+            }
+        }
         grid.apply(new Operation.RemoveDevices(device.feederId(), List.of(device.id())));
         boolean removed = grid.getDevice(device.id()).removed();
         findings.require(Check.IMMEDIATE_DECISION, removed, () -> device.id() + " was not removed");
@@ -168,10 +176,6 @@ final class CheckedGrid {
                     .filter(order -> order.device.equals(device))
                     .forEach(order -> order.expired = true);
         }
-    }
-
-    private void markDerated(int firstSlot, int lastSlot) {
-        ledger.slots.subList(firstSlot, lastSlot + 1).forEach(accounts -> accounts.isDerated = true);
     }
 
     // Checks

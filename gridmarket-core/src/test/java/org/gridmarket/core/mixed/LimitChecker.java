@@ -46,6 +46,14 @@ final class LimitChecker {
     /** Checks the events of one input, which the ledger already holds. */
     void checkTrades(List<RecordedEvent> events, long nowMillis) {
         for (RecordedEvent event : events) {
+            for (RecordedEvent.Change change : event.changes()) {
+                if (change.kind() == FillKind.CURTAILMENT) {
+                    findings.require(
+                            Check.FIRMNESS,
+                            ledger.slots.get(Slots.toSlot(change.startMillis())).isDerated,
+                            () -> "nothing has caused " + CheckedGrid.formatEvent(event));
+                }
+            }
             if (ledger.removedDeviceIds.contains(event.deviceId())) {
                 findings.require(
                         Check.REMOVAL,

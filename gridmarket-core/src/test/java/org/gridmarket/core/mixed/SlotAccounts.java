@@ -28,7 +28,7 @@ final class SlotAccounts {
     boolean isPeriodExact;
     boolean areAllPeriodsExact = true;
 
-    /** Whether a capacity may have fallen or a device was removed. */
+    /** Whether a capacity may have fallen or a device with fills was removed. */
     boolean isDerated;
 
     boolean hasCurtailment;
