@@ -47,7 +47,8 @@ class UpgradeTest {
     private static final ObjectMapper MAPPER = new ObjectMapper();
     private static final HttpClient HTTP_CLIENT = HttpClient.newHttpClient();
     private static final List<String> NODE_IDS = List.of("node-1", "node-2", "node-3");
-    private static final List<String> ARCHIVE_NAMES = List.of("release-0.1.0.tar.xz", "release-rules-2.tar.xz");
+    private static final List<String> ARCHIVE_NAMES =
+            List.of("release-0.1.0.tar.xz", "release-rules-2.tar.xz", "release-0.2.0.tar.xz");
     private static final String ORDER = """
             {"sequence": 4, "action": "place", "orderId": "upgraded", "side": "buy", "energyKwh": 1, "maxPowerKw": 7,
              "earliestStart": "2030-01-18T01:00:00Z", "deadline": "2030-01-18T03:00:00Z", "serviceLevel": "gold"}""";
@@ -143,7 +144,7 @@ class UpgradeTest {
                     .isNotNull();
             awaitCondition()
                     .ignoreExceptions()
-                    .until(() -> maintenance.readState().getFormatVersion() == 1);
+                    .until(() -> maintenance.readState().getFormatVersion() == (archiveName.contains("0.2.0") ? 2 : 1));
         }
 
         assertThat(readEntries(mixed)).isEqualTo(entries);
