@@ -268,9 +268,7 @@ final class MixedSimulation {
             NodeLedger.Limit limit = workload.drawLimit(node, slot, slot);
             List<OrderLedger> curtailableOrders = ordering.listCurtailableOrders(node, limit);
             checkedGrid.setLimit(node, limit);
-            if (awaitIdleNetwork()
-                    && ledger.ordersById.values().stream()
-                            .noneMatch(order -> order.hasFilled[slot] && order.getDirection() == Direction.EXPORT)) {
+            if (awaitIdleNetwork() && !mayRelyOnImport(slot)) {
                 ordering.checkCurtailments(curtailableOrders, slot);
             }
         } else {
@@ -290,6 +288,13 @@ final class MixedSimulation {
             }
         }
         checkedGrid.setEventListener((event, order) -> {});
+    }
+
+    /** Returns whether a sell or base load may rely on the buys of {@code slot}, which changes what a derating must curtail. */
+    private boolean mayRelyOnImport(int slot) {
+        return ledger.ordersById.values().stream()
+                        .anyMatch(order -> order.hasFilled[slot] && order.getDirection() == Direction.EXPORT)
+                || ledger.nodes.stream().anyMatch(node -> node.computeLowestCapacityWatts(slot, Direction.EXPORT) < 0);
     }
 
     private void closeSlots() {
