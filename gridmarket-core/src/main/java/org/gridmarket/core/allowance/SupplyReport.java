@@ -7,21 +7,23 @@ import org.gridmarket.core.state.Codec;
  * What a child tells its parent about the supply that its subtree uses.
  *
  * @param weight the summed ratings of its feeders, by which shares are divided
+ * @param heldShare the share that its feeders trade on
+ * @param cutOffShare the part of it at feeders that are cut off, and so cannot learn of a lower one
  * @param importsWh the net import, by the last report of every feeder
  * @param roundId the latest round that it has answered
  * @param offeredWh the load that it can give away in that round, or take if negative
  * @param requestsRound whether a load has changed since that answer, or a feeder has missed the round
  */
 public record SupplyReport(
-        long weight, SlotValues importsWh, long roundId, SlotValues offeredWh, boolean requestsRound) {
-    static final SupplyReport NONE = new SupplyReport(0, SlotValues.ZEROS, 0, SlotValues.ZEROS, false);
+        long weight, int heldShare, int cutOffShare, SlotValues importsWh, long roundId, SlotValues offeredWh, boolean requestsRound) {
+    static final SupplyReport NONE = new SupplyReport(0, 0, 0, SlotValues.ZEROS, 0, SlotValues.ZEROS, false);
 
     SupplyReport transfer(Codec codec) {
         if (codec.getVersion() < 4) {
             return LegacySlices.readReport(codec);
         }
         return new SupplyReport(
-                codec.transfer(weight),
+                codec.transfer(weight), codec.transfer(heldShare), codec.transfer(cutOffShare),
                 importsWh.transfer(codec),
                 codec.transfer(roundId),
                 offeredWh.transfer(codec),

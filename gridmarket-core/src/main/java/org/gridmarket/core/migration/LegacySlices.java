@@ -24,7 +24,7 @@ import org.gridmarket.core.supply.CurvePeriod;
 public final class LegacySlices {
     /** Stands in until a child of format version 1, which had no weights, sends its first report. */
     public static final SupplyReport VERSION_1_REPORT =
-            new SupplyReport(1_000_000, SlotValues.ZEROS, 0, SlotValues.ZEROS, true);
+            new SupplyReport(1_000_000, 0, 0, SlotValues.ZEROS, 0, SlotValues.ZEROS, true);
 
     /** The period of all trades of format version 2, which had no periods. */
     private static final long VERSION_2_PERIOD_ID = 1;
@@ -51,13 +51,14 @@ public final class LegacySlices {
 
     public static SupplyReport readReport(Codec reader) {
         long weight = reader.transfer(0L);
-        skipNumbers(reader, 4);
+        int heldShare = reader.transfer(0);
+        skipNumbers(reader, 3);
         skipSlotValues(reader, 1);
         SlotValues importsWh = SlotValues.ZEROS.transfer(reader);
         skipSlotValues(reader, reader.getVersion() > 2 ? 7 : 3);
         skipNumbers(reader, reader.getVersion() > 2 ? 1 : 0);
         skipEdgeValues(reader);
-        return new SupplyReport(weight, importsWh, 0, SlotValues.ZEROS, true);
+        return new SupplyReport(weight, heldShare, 0, importsWh, 0, SlotValues.ZEROS, true);
     }
 
     public static CurvePeriod readPeriod(Codec reader) {

@@ -223,7 +223,7 @@ public final class FeederSupply {
             position.addOffer(epochSlot, offeredWh[slot], 1);
         }
         link.setSupplyReport(new SupplyReport(
-                Math.max(1, boundary.getRatingWatts()),
+                Math.max(1, boundary.getRatingWatts()), share, 0,
                 SlotValues.copyOf(firstEpochSlot, importsWh),
                 answering ? round.id() : link.getSupplyReport().roundId(),
                 SlotValues.copyOf(firstEpochSlot, offeredWh),

@@ -1,5 +1,6 @@
 package org.gridmarket.core.supply;
 
+import java.util.function.ToIntFunction;
 import static org.gridmarket.core.allowance.SupplyCurves.WHOLE_SHARE;
 
 import java.util.Arrays;
@@ -78,18 +79,31 @@ public final class SupplyBalancer {
         }
     }
 
-    /** Returns the children's shares by weight. They sum exactly, so a tree on one shard trades on the whole curve. */
+    /**
+     * Returns the children's shares by weight, except that a feeder that is cut off keeps the one that it holds. They sum exactly, so a
+     * tree on one shard trades on the whole curve.
+     */
     private int[] divideShare() {
-        long remainingWeight =
-                Arrays.stream(children).mapToLong(SupplyBalancer::getWeight).sum();
-        int remainingShare = signal.share();
-        int[] shares = new int[children.length];
+        long remainingWeight = Arrays.stream(children).mapToLong(SupplyBalancer::getWeight).sum();
+        long remainingShare = signal.share();
+        long[] shares = Arrays.stream(children).mapToLong(SupplyBalancer::getCutOffShare).toArray();
+        long[] maxShares = shares.clone();
         for (int index = 0; remainingWeight > 0; index++) {
-            shares[index] = (int) IntegerMath.scale(remainingShare, getWeight(children[index]), remainingWeight);
-            remainingShare -= shares[index];
+            long share = IntegerMath.scale(remainingShare, getWeight(children[index]), remainingWeight);
+            maxShares[index] = Math.max(maxShares[index], share);
+            remainingShare -= share;
             remainingWeight -= getWeight(children[index]);
         }
-        return shares;
+        Apportionment.interpolate(shares, maxShares, signal.share());
+        return Arrays.stream(shares).mapToInt(IntegerMath::saturate).toArray();
+    }
+
+    private static int getCutOffShare(Link child) {
+        return child.isFresh() ? child.getSupplyReport().cutOffShare() : child.getSupplyReport().heldShare();
+    }
+
+    private int sumChildren(ToIntFunction<Link> getShare) {
+        return (int) Math.min(WHOLE_SHARE, Arrays.stream(children).mapToLong(getShare::applyAsInt).sum());
     }
 
     /** A child has no weight before its first summary, and no allowance either. */
@@ -160,7 +174,7 @@ public final class SupplyBalancer {
                 child.setSupplySignal(child.getSupplySignal().withRound(signal.round(), cutOff));
             }
         }
-        if (!reportDue) {
+        if (!reportDue && sumChildren(SupplyBalancer::getCutOffShare) == link.getSupplyReport().cutOffShare()) {
             return;
         }
         int[] shares = divideShare();
@@ -204,6 +218,8 @@ public final class SupplyBalancer {
         }
         return new SupplyReport(
                 weight,
+                sumChildren(child -> child.getSupplyReport().heldShare()),
+                sumChildren(SupplyBalancer::getCutOffShare),
                 SlotValues.copyOf(firstEpochSlot, importsWh),
                 signal.round().open()
                         ? signal.round().id()

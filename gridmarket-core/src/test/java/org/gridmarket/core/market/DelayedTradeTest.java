@@ -23,9 +23,10 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** Orders whose fills or releases arrive in several steps. */
 class DelayedTradeTest {
+    /** While its allowances are in flight, the order takes the cheapest of the slots that the feeder holds. */
     @ParameterizedTest
     @CsvSource({"1,0", "1,1", "1,2", "1,3", "1,4", "1,6", "4,0", "4,1", "4,2", "4,3", "4,4", "4,6", "4,8"})
-    void firstOrderOfANewFeederWaitsForTheCheapSlot(int shardCount, int tickCount) {
+    void firstOrderOfANewFeederPaysNoDearTranche(int shardCount, int tickCount) {
         TestGrid grid = GridBuilder.describeTree(400_000, 400_000, 100_000)
                 .useDefaultPolicy()
                 .assignShards(shardCount)
@@ -42,12 +43,14 @@ class DelayedTradeTest {
         grid.runTicks(tickCount);
         grid.enrolDevice(TestGrid.createDevice("e", "new"));
 
+        boolean holdsCheapSlots = grid.getMarket("new").slots().get(4).importFlow().allowanceWatts() > 0;
+
         grid.place("e", buy(10_000).withSlots(0, 7).withPower(7000));
         grid.runPriceRounds();
 
-        assertThat(grid.getDevice("e").orders().get(0).schedule())
-                .isNotEmpty()
-                .allMatch(fill -> fill.startMillis() >= toSlotMillis(4));
+        assertThat(grid.sumEnergyWh("e")).isEqualTo(10_000);
+        assertThat(grid.listEvents("e").stream().mapToLong(RecordedEvent::sumAmounts).sum())
+                .isLessThanOrEqualTo(10_000L * (holdsCheapSlots ? 6000 : 13_600));
     }
 
     @Test

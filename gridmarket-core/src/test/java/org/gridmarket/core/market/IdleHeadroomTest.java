@@ -99,30 +99,15 @@ class IdleHeadroomTest {
         assertThat(grid.getFlowWatts("third", 0)).isEqualTo(3000);
     }
 
+
+    /** "small" has a shard of its own, with a fifth of the curve. */
     @Test
-    void orderThatWaitedForDepthInASlotThatIsNowFullBooksAnother() {
-        TestGrid grid = GridBuilder.describeTree(100_000, 100_000, 10_000).build();
-        grid.publishSupply(
-                "gsp", toSlotMillis(1), toSlotMillis(2), new Tranche(1000, 10_000), new Tranche(90_000, 400_000));
-        grid.setPrice("gsp", 2, 80_000);
-        grid.runPriceRounds();
-        assertThat(grid.place("a", buy(4000).withSlots(1, 2)).filledWh()).isEqualTo(2500);
-
-        grid.apply(new Operation.SetLimit("left", toSlotMillis(1), toSlotMillis(2), 5000, 10_000));
-        grid.runTicks(60);
-
-        assertThat(grid.sumEnergyWh("a")).isEqualTo(4000);
-    }
-
-    /** The share of "small" follows its rating of 10 W, so its slice has only the depth that it requests. */
-    @Test
-    void orderThatUsesUpItsSliceAfterEachRoundRequestsHeadroom() {
+    void orderThatUsesUpItsShardsDepthAfterEachRoundRequestsHeadroom() {
         TestGrid grid = GridBuilder.describeTree(100_000, 8000, 200_000)
-                .addNode("small", "substation", 10)
+                .addNode("small", "substation", 100_000)
                 .addDevices("small", "e")
                 .assignShard("small", 1)
                 .build();
-        grid.setLimits("small", 8000, 8000);
         grid.publishSupply(
                 "gsp", toSlotMillis(0), toSlotMillis(1), new Tranche(1000, 20_000), new Tranche(90_000, 400_000));
         grid.runPriceRounds();
@@ -175,7 +160,7 @@ class IdleHeadroomTest {
         assertThat(grid.sumEnergyWh("a")).isEqualTo(3500);
     }
 
-    /** The substation sleeps while its link to the supply point times out, in a slot that a new curve has suspended. */
+    /** The substation sleeps while its link to the supply point times out. */
     @ParameterizedTest
     @ValueSource(ints = {1, 2})
     void feederBelowACutOffSubstationFillsAtItsCommand(int connectedTickCount) {

@@ -54,10 +54,10 @@ class ClosingCorrectionsTest {
                 new Tranche(HIGH_PRICE, 800_000));
     }
 
-    /** Both feeders buy in slot 1 before any round. Only their sum exceeds the last 1,000 Wh of the low price. */
+    /** Both feeders buy in slot 1 before any round, and only one passes its half of the last 1,000 Wh at the low price. */
     private void crossEdge() {
-        assertThat(grid.place("a", buy(700)).filledWh()).isEqualTo(700);
-        assertThat(grid.place("c", buy(700)).filledWh()).isEqualTo(700);
+        assertThat(grid.place("a", buy(1100)).filledWh()).isEqualTo(1100);
+        assertThat(grid.place("c", buy(300)).filledWh()).isEqualTo(300);
     }
 
     private void publishAndCrossEdge() {
@@ -204,9 +204,8 @@ class ClosingCorrectionsTest {
         }
         grid.getNetwork().clearFaults();
         grid.runTicks(80);
-        checkPayments(publications, "healed");
         closeAllSlots();
-        checkPayments(publications, "final");
+        checkPayments(publications);
     }
 
     private static int toSlot(long millis) {
@@ -246,19 +245,16 @@ class ClosingCorrectionsTest {
         }
     }
 
-    private void checkPayments(List<Publication> publications, String stage) {
+    private void checkPayments(List<Publication> publications) {
         for (int slot = 0; slot < SLOT_COUNT; slot++) {
             long importWh = 0;
             long cost = 0;
-            long rounding = 0;
             for (Publication publication : publications) {
                 long addedWh = publication.importsWh.getOrDefault(slot, 0L);
                 cost += publication.supply.computeCost(importWh, importWh + addedWh);
                 importWh += addedWh;
-                // Each feeder rounds its part of every tranche edge.
-                rounding += 4 * publication.supply.computePriceRange();
             }
-            assertThat(sumPayment(slot)).as("%s slot %d", stage, slot).isCloseTo(cost, within(rounding));
+            assertThat(sumPayment(slot)).as("slot %d", slot).isEqualTo(cost);
         }
     }
 }

@@ -1,9 +1,9 @@
 package org.gridmarket.core.supply;
 
+import org.gridmarket.core.fixture.TestShard;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 import static org.gridmarket.core.fixture.TestGrid.toSlotMillis;
-import static org.gridmarket.core.supply.SlotTrades.MAX_RELEASE_LOSS;
 import static org.gridmarket.core.supply.SlotTrades.MAX_RELIEF_RENT;
 
 import java.util.ArrayList;
@@ -48,15 +48,15 @@ class MoneyPropertiesTest {
     private static final int BASE_WATTS = 30_000;
     private static final int SLOT_COUNT = 3;
 
-    /** A small order pays up to 25p of spread at its command, measured from an announced import that may be outdated. */
-    private static final long MAX_COMMAND_SPREAD = 2 * 25_000_000;
 
-    private static final int DEPTH_TIMEOUT_MILLIS = 3000;
 
     private static final List<String> PARENT_IDS = List.of("gsp", "north", "south");
 
     private final List<Command> placements = new ArrayList<>();
     private final Map<String, Integer> wattsByFeederId = new HashMap<>();
+    /** By slot, the merit-order cost of the trades so far. */
+    private final long[] costs = new long[SLOT_COUNT];
+
     private Random random;
     private TestGrid grid;
     private SupplyModel supply;
@@ -96,9 +96,7 @@ class MoneyPropertiesTest {
                 Total after = sumChanges(slot, event -> true);
                 long cost = supply.computeCost(before.energyWh, after.energyWh);
                 Money accounts = sumSettlement(slot).plus(oldAccounts.get(slot).negate());
-                assertThat(accounts.paidToSupply().longValueExact())
-                        .as("supplier in epoch %d, slot %d", epoch, slot)
-                        .isCloseTo(cost, within(computeRounding()));
+                costs[slot] += cost;
                 // Each side of a relief trade rounds its own energy.
                 long reliefRounding = (long) MAX_RELIEF_RENT * (after.changeCount - before.changeCount);
                 assertThat(after.amount
@@ -116,8 +114,23 @@ class MoneyPropertiesTest {
         }
         checkLastTickOfCurve();
         checkLastTickOfSlot();
+    }
+
+    /** Closes all slots. The supplier then has the exact cost, and the spread is the homes' excess, of which one shard has none. */
+    private void checkFinalAccounts() {
+        grid.advanceTo(toSlotMillis(SLOT_COUNT + 1));
+        for (int slot = 0; slot < SLOT_COUNT; slot++) {
+            assertThat(sumSettlement(slot).paidToSupply()).as("supplier in slot %d", slot).isEqualTo(costs[slot]);
+            if (!isSharded()) {
+                assertThat(sumSettlement(slot).supplySpread().longValueExact()).as("spread in slot %d", slot).isCloseTo(0, within(computeRounding()));
+            }
+        }
         grid.finishAudit();
         assertThat(grid.listSupplyViolations()).isEmpty();
+    }
+
+    private boolean isSharded() {
+        return grid.getShards().size() > 1;
     }
 
     @ParameterizedTest
@@ -134,6 +147,7 @@ class MoneyPropertiesTest {
             addFeeder();
         }
         runUntilTradingEnds();
+        grid.advanceTo(toSlotMillis(SLOT_COUNT));
 
         grid.finishAudit();
         assertThat(grid.listSupplyViolations()).isEmpty();
@@ -191,15 +205,9 @@ class MoneyPropertiesTest {
     /** Several homes trade in the running slot, which closes before the next tick. */
     private void checkLastTickOfSlot() {
         long oldImportWh = sumChanges(0, event -> true).energyWh;
-        long oldPayment = sumSettlement(0).paidToSupply().longValueExact();
         placeHerd(0, 300);
-        grid.advanceTo(toSlotMillis(1));
-
-        assertThat(sumSettlement(0).paidToSupply().longValueExact() - oldPayment)
-                .as("supplier in the last tick")
-                .isCloseTo(
-                        supply.computeCost(oldImportWh, sumChanges(0, event -> true).energyWh),
-                        within(computeRounding()));
+        costs[0] += supply.computeCost(oldImportWh, sumChanges(0, event -> true).energyWh);
+        checkFinalAccounts();
     }
 
     private SlotTrades createSlotTrades(int slot, int firstEventIndex, long oldImportWh) {
@@ -218,39 +226,34 @@ class MoneyPropertiesTest {
             }
             int firstEventIndex = grid.getEvents().size();
             long oldImportWh = sumChanges(1, event -> true).energyWh;
-            long oldPayment = sumSettlement(1).paidToSupply().longValueExact();
             placeOrCancelOrder();
-            grid.runTicks(DEPTH_TIMEOUT_MILLIS / MarketShard.TICK_MILLIS - 1);
-            // Within one shard a round takes one tick, so no wait for depth may time out.
-            int timeoutEventIndex =
-                    grid.getShards().size() > 1 ? grid.getEvents().size() : Integer.MAX_VALUE;
             runUntilTradingEnds();
 
-            assertThat(sumSettlement(1).paidToSupply().longValueExact() - oldPayment)
-                    .as("supplier in step %d", step)
-                    .isCloseTo(
-                            supply.computeCost(oldImportWh, sumChanges(1, event -> true).energyWh),
-                            within(computeRounding()));
+            costs[1] += supply.computeCost(oldImportWh, sumChanges(1, event -> true).energyWh);
             SlotTrades trades = createSlotTrades(1, firstEventIndex, oldImportWh);
             reliefFillCount += trades.countReliefFills();
-            checkEachHome(trades.sumAmountsByDeviceId(timeoutEventIndex), step);
+            checkEachHome(trades.sumAmountsByDeviceId(isSharded()), step);
         }
-        grid.finishAudit();
+        checkFinalAccounts();
     }
 
-    /** Until the next round, an opposite trade on the same feeder can gain the spread that another has paid. */
+    /** Until the next round, an opposite trade on the same shard can gain the spread that another has paid. */
     private void checkEachHome(Map<String, SlotTrades.Amounts> amountsByDeviceId, int step) {
-        Map<String, Long> spreadsByFeederId = new HashMap<>();
+        Map<TestShard, Long> spreadsByShard = new HashMap<>();
         amountsByDeviceId.forEach((deviceId, amounts) ->
-                spreadsByFeederId.merge(grid.getLastEvent(deviceId).feederId(), amounts.spread(), Long::sum));
+                spreadsByShard.merge(getShard(deviceId), amounts.spread(), Long::sum));
         amountsByDeviceId.forEach((deviceId, amounts) -> {
-            long maxGain = spreadsByFeederId.get(grid.getLastEvent(deviceId).feederId()) - amounts.spread();
+            long maxGain = spreadsByShard.get(getShard(deviceId)) - amounts.spread();
             assertThat(amounts.actual())
                     .as("'%s' in step %d", deviceId, step)
                     .isBetween(
                             amounts.lowest() - computeRounding() - maxGain,
                             amounts.highest() + computeRounding() + amounts.spread());
         });
+    }
+
+    private TestShard getShard(String deviceId) {
+        return grid.getShard(grid.getLastEvent(deviceId).feederId());
     }
 
     private void placeOrCancelOrder() {
@@ -285,6 +288,7 @@ class MoneyPropertiesTest {
         }
     }
 
+    /** On several shards, it pays at most the price that its own feeder's share of the curve reaches. */
     @ParameterizedTest
     @MethodSource("listSeeds")
     void homeThatTradesAlonePaysAndIsRefundedTheMeritOrderCost(long seed) {
@@ -292,7 +296,6 @@ class MoneyPropertiesTest {
         Map<String, Long> paidAmountsByDeviceId = new HashMap<>();
         for (int step = 0; step < 12; step++) {
             long oldImportWh = sumChanges(1, event -> true).energyWh;
-            long oldPayment = sumSettlement(1).paidToSupply().longValueExact();
             changeGrid();
             String deviceId = chooseElement(grid.listDeviceIds());
             Predicate<RecordedEvent> isOwnEvent = event -> event.deviceId().equals(deviceId);
@@ -305,7 +308,6 @@ class MoneyPropertiesTest {
                 TestOrder order = TestOrder.of(chooseSide(1), random.nextInt(100, 3500));
                 grid.submit(deviceId, Action.PLACE, "order-" + step, order, Command.NO_QUOTE);
             }
-            boolean filledAtCommand = grid.getLastEvent(deviceId).status() == OrderStatus.FILLED;
             runUntilTradingEnds();
 
             Total after = sumChanges(1, isOwnEvent);
@@ -315,20 +317,19 @@ class MoneyPropertiesTest {
                 paidAmountsByDeviceId.put(deviceId, after.amount - before.amount);
             }
             assertThat(after.energyWh == 0).as("step %d", step).isEqualTo(cancelling);
-            assertThat(sumSettlement(1).paidToSupply().longValueExact() - oldPayment)
-                    .as("supplier in step %d", step)
-                    .isCloseTo(cost, within(computeRounding()));
-            long maxExcess = cancelling ? MAX_RELEASE_LOSS : filledAtCommand ? MAX_COMMAND_SPREAD : 0;
+            costs[1] += cost;
+            long energyWh = after.energyWh - before.energyWh;
+            long worstPrice = SlotTrades.findWorstShardPrice(supply, oldImportWh, energyWh, wattsByFeederId, grid.getLastEvent(deviceId).feederId());
+            long maxExcess = isSharded() ? Math.max(0, energyWh * worstPrice - expectedAmount) + computeRounding() : 0;
             assertThat(after.amount - before.amount - expectedAmount)
                     .as("step %d, cancelling %s", step, cancelling)
-                    .isBetween(-computeRounding(), computeRounding() + maxExcess);
+                    .isBetween(isSharded() ? -computeRounding() : 0, maxExcess);
         }
-        grid.finishAudit();
+        checkFinalAccounts();
     }
 
     @Test
-    @ExpectedFailure("a release that still lacks depth after its timeout of 3 s is refunded on its feeder's slice")
-    void releaseThatNeedsSeveralRoundsIsRefundedTheMeritOrderCost() {
+    void releaseOfManyTimesItsShareStaysInsideTheBounds() {
         homeThatTradesAlonePaysAndIsRefundedTheMeritOrderCost(20_737);
     }
 
@@ -370,7 +371,7 @@ class MoneyPropertiesTest {
         return new Operation.EnrolDevices(feederId, devices);
     }
 
-    /** Republishes the supply, adds a feeder or does neither. It does not wait for the slices to be balanced. */
+    /** Republishes the supply, adds a feeder or does neither. It does not wait for a round. */
     private void changeGrid() {
         switch (random.nextInt(3)) {
             case 0 -> {
@@ -468,7 +469,7 @@ class MoneyPropertiesTest {
         }
     }
 
-    /** Each feeder rounds its part of every tranche edge. */
+    /** Each shard rounds its part of every tranche edge, and each side of a crossing its energy. */
     private long computeRounding() {
         return 2L * feederCount * supply.computePriceRange();
     }

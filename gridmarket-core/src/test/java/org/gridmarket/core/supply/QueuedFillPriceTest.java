@@ -1,5 +1,7 @@
 package org.gridmarket.core.supply;
 
+import static org.gridmarket.core.supply.GridAccounts.closeSlots;
+import static org.gridmarket.core.supply.GridAccounts.sumAmounts;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 import static org.gridmarket.core.fixture.TestGrid.toSlotMillis;
@@ -26,7 +28,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Queued orders that need both headroom and supply depth from others. */
+/** Queued orders that need headroom from others, near a tranche edge. */
 class QueuedFillPriceTest {
     private TestGrid grid;
 
@@ -50,7 +52,7 @@ class QueuedFillPriceTest {
         Random random = new Random(seed * 0x9E3779B97F4A7C15L);
         SupplyModel supply = SupplyModel.createRandom(random, 30_000);
         int feederCount = random.nextInt(2, 6);
-        buildGrid(1_000_000, 22_000, feederCount, random.nextInt(1, 4), supply);
+        buildGrid(1_000_000, 22_000, feederCount, 1, supply);
         Side side = random.nextBoolean() ? Side.BUY : Side.SELL;
         long importWh = side.getDirection().getSign() * random.nextLong(1000, 11_000);
         grid.place("a", TestOrder.of(side, 11_000).withPower(22_000));
@@ -62,11 +64,10 @@ class QueuedFillPriceTest {
         grid.runTicks(40);
 
         assertThat(grid.sumEnergyWh("b")).isEqualTo(importWh);
-        assertThat(sumAmounts("b"))
-                .isCloseTo(sumMeritOrderCosts("b", supply), within(2L * feederCount * supply.computePriceRange()));
+        assertThat(sumAmounts(grid, "b")).isEqualTo(sumMeritOrderCosts("b", supply));
     }
 
-    /** A cancel can execute in parts, so each fill counts from the import of its own moment. */
+    /** Each fill counts from the import of its own moment. */
     private long sumMeritOrderCosts(String deviceId, SupplyModel supply) {
         long importWh = 0;
         long cost = 0;
@@ -89,28 +90,17 @@ class QueuedFillPriceTest {
         grid.runTicks(40);
 
         grid.place("b", buy(5500).withPower(11_000).withLimitPrice(10_000));
-        grid.runTicks(20);
+        grid.runTicks(shardCount == 1 ? 20 : 120);
 
-        assertThat(grid.sumEnergyWh("b")).isBetween(2000L - 30 * 2, 2000L);
+        assertThat(grid.sumEnergyWh("b")).isBetween(2000L - 2 * (shardCount - 1), 2000L);
     }
 
-    /** The parent grants gold all that it requests, which is less than it has reserved for the end of its timeout. */
-    @ParameterizedTest
-    @ValueSource(ints = {1, 4})
-    void fillKeepsWaitingIfARecallLeavesThePowerThatItNeeds(int shardCount) {
-        assertGoldPaysTheLowPriceBesideBronze(shardCount);
-    }
 
-    /** Only the bronze order's feeder is on the parent's shard. */
-    @Test
-    void fillKeepsWaitingIfARecallCrossesItsRequest() {
-        assertGoldPaysTheLowPriceBesideBronze(2);
-    }
 
-    /** The derating arrives {@code tickCount} ticks into the fill's wait. It also takes 7 ticks if its recall is not deferred. */
+    /** The derating arrives {@code tickCount} ticks after a fill across an edge. */
     @ParameterizedTest
     @CsvSource({"1, 0", "2, 0", "2, 1", "2, 2", "4, 0", "4, 1", "4, 2"})
-    void deratingDuringAWaitBecomesEffective(int shardCount, int tickCount) {
+    void deratingDuringARoundBecomesEffective(int shardCount, int tickCount) {
         buildGrid(60_000, 100_000, 3, shardCount, createSupply(16_000));
         publishSupply(createSupply(16_000), 1);
         grid.place("a", buy(6000).withPower(22_000).withSlots(0, 0));
@@ -124,37 +114,33 @@ class QueuedFillPriceTest {
         grid.finishAudit();
     }
 
-    private void assertGoldPaysTheLowPriceBesideBronze(int shardCount) {
-        buildGrid(60_000, 100_000, 3, shardCount, createSupply(16_000));
-        publishSupply(createSupply(16_000), 1);
-
-        grid.place("a", buy(6000).withPower(22_000).withSlots(0, 0).withLevel(ServiceLevel.GOLD));
-        grid.place(
-                "c",
-                buy(1400)
-                        .withPower(60_000)
-                        .withWindow(0, grid.getMarketMillis() + 85_000)
-                        .withLevel(ServiceLevel.BRONZE));
-        grid.runTicks(40);
-
-        assertThat(sumAmounts("a")).isEqualTo(6000L * 4000);
-    }
 
     @ParameterizedTest
     @ValueSource(ints = {0, 1})
-    @ExpectedFailure("a substation grants released headroom before the new level has returned from the supply point")
     void orderThatTakesHeadroomFromAnotherFeedersCancelPaysTheTrancheAfterIt(int slot) {
-        queueBehindAnotherFeeder(slot);
+        queueBehindAnotherFeeder(1, slot);
 
         grid.cancel("c");
         grid.runTicks(40);
 
         assertThat(grid.sumEnergyWh("a")).isEqualTo(5000);
-        assertThat(sumAmounts("a")).isLessThanOrEqualTo(5000L * 4000);
+        assertThat(sumAmounts(grid, "a")).isLessThanOrEqualTo(5000L * 4000);
     }
 
-    private void queueBehindAnotherFeeder(int slot) {
-        buildCongestedSubstation(3, createSupply(19_000));
+    /** Its shard has a third of the low price. */
+    @Test
+    void orderThatTakesHeadroomFromAnotherShardsCancelPaysAtLeastTheCost() {
+        queueBehindAnotherFeeder(3, 1);
+
+        grid.cancel("c");
+        grid.runTicks(40);
+
+        assertThat(sumAmounts(grid, "a")).isBetween(5000L * 4000, 5000L * 40_000);
+        assertThat(closeSlots(grid, 2).paidToSupply()).isEqualTo(5000L * 4000);
+    }
+
+    private void queueBehindAnotherFeeder(int shardCount, int slot) {
+        buildCongestedSubstation(shardCount, createSupply(19_000));
         grid.place("c", buy(10_000).withPower(20_000).withSlots(slot, slot));
         grid.runTicks(40);
         grid.place("a", buy(5000).withPower(20_000).withSlots(slot, slot));
@@ -163,10 +149,9 @@ class QueuedFillPriceTest {
 
     /** The cancel crosses a tranche edge in slot 1, and none in the dearer slot. */
     @ParameterizedTest
-    @CsvSource({"0, 1", "0, 3", "2, 1", "2, 3"})
-    @ExpectedFailure("the dearer slot's headroom returns while the cheap slot's release waits for a round")
-    void orderTakesTheCheapestOfTheSlotsThatAnotherFeedersCancelFrees(int dearSlot, int shardCount) {
-        buildCongestedSubstation(shardCount, createSupply(19_000));
+    @ValueSource(ints = {0, 2})
+    void orderTakesTheCheapestOfTheSlotsThatAnotherFeedersCancelFrees(int dearSlot) {
+        buildCongestedSubstation(1, createSupply(19_000));
         grid.setPrice("gsp", dearSlot, 30_000);
         TestOrder order = buy(20_000).withPower(20_000).withSlots(Math.min(1, dearSlot), Math.max(1, dearSlot));
         grid.place("c", order);
@@ -178,7 +163,7 @@ class QueuedFillPriceTest {
         grid.runTicks(40);
 
         assertThat(grid.sumEnergyWh("a")).isEqualTo(3000);
-        assertThat(sumAmounts("a")).isLessThanOrEqualTo(3000L * 4000);
+        assertThat(sumAmounts(grid, "a")).isLessThanOrEqualTo(3000L * 4000);
     }
 
     @ParameterizedTest
@@ -197,7 +182,6 @@ class QueuedFillPriceTest {
         assertThat(grid.getFlowWatts("left", 1)).isEqualTo(6000);
     }
 
-    /** The part of the release that is inside the feeder's slice needs no round. */
     @ParameterizedTest
     @ValueSource(ints = {0, 1000})
     void cancelOfTwoSlotsReturnsCheapHeadroomWithTheDearSlot(int unfilledWh) {
@@ -224,11 +208,8 @@ class QueuedFillPriceTest {
         grid.runTicks(40);
     }
 
-    /** The feeder's slice of slot 1 has 3,166 Wh at the low price. */
     @Test
-    @ExpectedFailure(
-            "a pass over the queue before the round compares a used-up slice's next tranche with the other slots")
-    void queuedOrderTakesNoDearerSlotWhileItWaitsForDepth() {
+    void queuedOrderTakesNoDearerSlotWhileACheapTrancheIsUnsold() {
         buildCongestedSubstation(1, createSupply(19_000));
         grid.setPrice("gsp", 0, 30_000);
         grid.setLimits("substation", 0, 0);
@@ -240,13 +221,13 @@ class QueuedFillPriceTest {
         grid.runTicks(40);
 
         assertThat(grid.sumEnergyWh("a")).isEqualTo(5000);
-        assertThat(sumAmounts("a")).isLessThanOrEqualTo(5000L * 4000);
+        assertThat(sumAmounts(grid, "a")).isLessThanOrEqualTo(5000L * 4000);
     }
 
     @ParameterizedTest
     @ValueSource(strings = {"gsp", "other"})
     void cancelledHeadroomReturnsDuringAPartition(String isolatedId) {
-        queueBehindAnotherFeeder(1);
+        queueBehindAnotherFeeder(3, 1);
         grid.getNetwork().isolateMarket(isolatedId);
 
         grid.cancel("c");
@@ -256,18 +237,11 @@ class QueuedFillPriceTest {
         grid.finishAudit();
     }
 
-    @Test
-    void deratingJustAfterACompleteReleaseCurtailsNoBronzeThatFits() {
-        assertDeratingAfterACancelCurtailsNoBronze(500_000);
-    }
 
-    @Test
-    @ExpectedFailure("a parent counts a cancelled fill whose release waits for depth as sold at its level")
-    void deratingWhileAReleaseWaitsCurtailsNoBronzeThatFits() {
-        assertDeratingAfterACancelCurtailsNoBronze(10_000);
-    }
 
-    private void assertDeratingAfterACancelCurtailsNoBronze(int lowPriceWatts) {
+    @ParameterizedTest
+    @ValueSource(ints = {10_000, 500_000})
+    void deratingJustAfterACancelCurtailsNoBronzeThatFits(int lowPriceWatts) {
         buildCongestedSubstation(3, createSupply(lowPriceWatts));
         grid.place("c", buy(7500).withPower(15_000).withLevel(ServiceLevel.GOLD));
         grid.runTicks(40);
@@ -283,7 +257,7 @@ class QueuedFillPriceTest {
 
     @Test
     void deratingJustAfterACancelBecomesEffective() {
-        queueBehindAnotherFeeder(1);
+        queueBehindAnotherFeeder(3, 1);
 
         grid.cancel("c");
         grid.setLimits("substation", 10_000, 20_000);
@@ -303,7 +277,7 @@ class QueuedFillPriceTest {
         grid.runTicks(40);
 
         assertThat(grid.sumEnergyWh("a")).isEqualTo(30_000);
-        assertThat(sumAmounts("a")).isCloseTo(30_000L * 4000, within(3L * 2 * (40_000 - 4000)));
+        assertThat(sumAmounts(grid, "a")).isEqualTo(30_000L * 4000);
     }
 
     private void buildCongestedSubstation(int shardCount, SupplyModel supply) {
@@ -325,9 +299,4 @@ class QueuedFillPriceTest {
         grid.runTicks(20);
     }
 
-    private long sumAmounts(String deviceId) {
-        return grid.listEvents(deviceId).stream()
-                .mapToLong(RecordedEvent::sumAmounts)
-                .sum();
-    }
 }

@@ -1,5 +1,7 @@
 package org.gridmarket.core.supply;
 
+import static org.gridmarket.core.supply.GridAccounts.closeSlots;
+import static org.gridmarket.core.supply.GridAccounts.sumSettlement;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.gridmarket.core.fixture.TestGrid.toSlotMillis;
 import static org.gridmarket.core.fixture.TestOrder.buy;
@@ -47,14 +49,12 @@ class RentAccountsTest {
         grid.runPriceRounds();
     }
 
-    private static Money sumSettlement(TestGrid grid) {
-        return grid.listSettlement().stream().map(SettlementRow::money).reduce(Money.ZERO, Money::plus);
-    }
 
-    private static void assertAccountsAreZero(TestGrid grid) {
-        Money money = sumSettlement(grid);
+    private static void assertAccounts(TestGrid grid, long releaseMargin, long supplySpread) {
+        Money money = closeSlots(grid, 2);
         assertThat(List.of(money.computeNetworkRent(), money.releaseMargin(), money.supplySpread()))
-                .containsOnly(BigInteger.ZERO);
+                .extracting(BigInteger::longValueExact)
+                .containsExactly(0L, releaseMargin, supplySpread);
         grid.finishAudit();
         assertThat(grid.listSupplyViolations()).isEmpty();
     }
@@ -70,25 +70,27 @@ class RentAccountsTest {
         placeOrder(grid, sellerId, sell(5000).withLimitPrice(10_000));
 
         assertThat(grid.sumEnergyWh("b")).isEqualTo(5000);
-        assertAccountsAreZero(grid);
+        // On a shard of its own, the first buy passes its half of the low price.
+        assertAccounts(grid, 0, shardCount == 1 ? 0 : 2250L * 36_000);
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {1, 4})
-    void curtailmentPostsNoReleaseMargin(int shardCount) {
+    @CsvSource({"1, 0", "4, 81000000"})
+    void curtailmentCostsTheOperatorNothing(int shardCount, long excessValue) {
         TestGrid grid = createTree(shardCount);
         placeOrder(grid, "c", sell(10_000).withPower(20_000));
         grid.setLimits("right", 100_000, 0);
         grid.runPriceRounds();
 
         assertThat(grid.getLastEvent("c").sumEnergyWh()).isEqualTo(10_000);
-        assertAccountsAreZero(grid);
+        // The refund is exact, so a value beyond the depth of the shard only moves between two accounts.
+        assertAccounts(grid, -excessValue, excessValue);
     }
 
-    /** The new feeder takes most of the shares, so the old slices hold too much load until the next rounds. */
+    /** The new feeder takes most of the shares. */
     @ParameterizedTest
     @ValueSource(ints = {0, 1, 2, 3})
-    void curtailmentOnARescaledSlicePostsNoSpread(int tickCount) {
+    void curtailmentBesideANewFeederPostsNoSpread(int tickCount) {
         TestGrid grid = createTree(1);
         placeOrder(grid, "a", buy(5000));
         grid.setLimits("gsp", 4000, 400_000);
@@ -97,7 +99,7 @@ class RentAccountsTest {
         grid.runPriceRounds();
 
         assertThat(grid.sumEnergyWh("a")).isEqualTo(2000);
-        assertAccountsAreZero(grid);
+        assertAccounts(grid, 0, 0);
     }
 
     private static void addLargeFeeder(TestGrid grid) {
@@ -107,10 +109,9 @@ class RentAccountsTest {
         grid.apply(new Operation.OpenMarket("new"));
     }
 
-    /** Both the rescaled slices and the supplier's amounts value each curtailment in the dear tranche. */
     @ParameterizedTest
     @ValueSource(ints = {0, 1, 2, 3})
-    void auditAcceptsCurtailmentsThatCrossAnEdgeTogetherOnRescaledSlices(int tickCount) {
+    void auditAcceptsCurtailmentsThatCrossAnEdgeTogetherBesideANewFeeder(int tickCount) {
         TestGrid grid = createTree(1);
         placeOrder(grid, "a", buy(5000));
         placeOrder(grid, "c", buy(5000));
@@ -130,28 +131,26 @@ class RentAccountsTest {
     }
 
     @Test
-    @ExpectedFailure("each feeder values its curtailment in the dear tranche before it can know of the other")
-    void curtailmentsThatCrossAnEdgeTogetherPostNoNegativeSpread() {
-        assertThat(sumSettlement(curtailTwoFeedersAcrossAnEdge("left", "right")).supplySpread())
-                .isNotNegative();
+    void curtailmentsThatCrossAnEdgeTogetherPostNoSpread() {
+        assertThat(closeSlots(curtailTwoFeedersAcrossAnEdge("left", "right"), 2).supplySpread())
+                .isZero();
     }
 
     @ParameterizedTest
     @ValueSource(strings = {"gsp", "substation"})
-    void deratingOfAnAncestorPostsNoNegativeSpread(String nodeId) {
-        assertThat(sumSettlement(curtailTwoFeedersAcrossAnEdge(nodeId)).supplySpread())
-                .isNotNegative();
+    void deratingOfAnAncestorPostsNoSpread(String nodeId) {
+        assertThat(closeSlots(curtailTwoFeedersAcrossAnEdge(nodeId), 2).supplySpread())
+                .isZero();
     }
 
     @Test
-    @ExpectedFailure("a feeder cannot know that an ancestor's cut concerns no other feeder, and values it on its slice")
     void deratingOfAnAncestorThatCurtailsOneFeederPostsNoReleaseMargin() {
         TestGrid grid = createTree(1);
         placeOrder(grid, "c", sell(10_000).withPower(20_000));
         grid.setLimits("substation", 400_000, 0);
         grid.runPriceRounds();
 
-        assertAccountsAreZero(grid);
+        assertAccounts(grid, 0, 0);
     }
 
     private static TestGrid curtailTwoFeedersAcrossAnEdge(String... deratedIds) {
@@ -165,10 +164,9 @@ class RentAccountsTest {
         return grid;
     }
 
-    /** As for the command, the slot is open while the supplier's correction waits for the partition to heal. */
     @Test
     void auditAcceptsASaleAcrossAnEdgeWhoseBuyerIsCutOff() {
-        assertThat(sellReliefToACutOffBuyer().listSupplyViolations(SupplyAudit::acceptOpenSlot))
+        assertThat(sellReliefToACutOffBuyer().listSupplyViolations())
                 .isEmpty();
     }
 
@@ -177,6 +175,7 @@ class RentAccountsTest {
         TestGrid grid = sellReliefToACutOffBuyer();
         grid.getNetwork().clearFaults();
         grid.runPriceRounds();
+        closeSlots(grid, 2);
 
         assertThat(grid.listSupplyViolations()).isEmpty();
     }

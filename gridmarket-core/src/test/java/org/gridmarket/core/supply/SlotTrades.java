@@ -26,8 +26,6 @@ import org.gridmarket.core.order.Side;
 final class SlotTrades {
     static final int MAX_RELIEF_RENT = 50_000;
 
-    /** 0.1p, the most that a release loses to avoid a wait. */
-    static final long MAX_RELEASE_LOSS = 100_000;
 
     /** @param spread what the trades cost above their value, up to what the rules allow each of them */
     record Amounts(long actual, long lowest, long highest, long spread) {
@@ -38,15 +36,13 @@ final class SlotTrades {
     }
 
     /** @param cost what the change adds to the merit-order cost */
-    private record Trade(int eventIndex, RecordedEvent event, RecordedEvent.Change change, long cost) {}
+    private record Trade(RecordedEvent event, RecordedEvent.Change change, long cost) {}
 
     private final List<Trade> trades = new ArrayList<>();
 
     /** The amounts per Wh of each order's fills. */
     private final Map<String, LongSummaryStatistics> fillCostsByOrderId = new HashMap<>();
 
-    /** The orders whose release began before the period. All its parts together are priced as one. */
-    private final Set<String> releasingOrderIds = new HashSet<>();
 
     private final Map<String, OrderTerms> termsByOrderId = new HashMap<>();
     private final SupplyModel supply;
@@ -82,12 +78,10 @@ final class SlotTrades {
                     fillCostsByOrderId
                             .computeIfAbsent(event.orderId(), id -> new LongSummaryStatistics())
                             .accept(Math.floorDiv(change.amount(), Math.abs(change.energyWh())));
-                } else if (index < firstEventIndex) {
-                    releasingOrderIds.add(event.orderId());
                 }
                 if (index >= firstEventIndex) {
                     trades.add(new Trade(
-                            index, event, change, supply.computeCost(importWh, importWh + change.energyWh())));
+                            event, change, supply.computeCost(importWh, importWh + change.energyWh())));
                     importWh += change.energyWh();
                 }
             }
@@ -101,37 +95,31 @@ final class SlotTrades {
         maxPrice = supply.findPrice(oldImportWh + boughtWh + roundingWh);
     }
 
-    /** @param timeoutEventIndex the first event whose trades may have timed out */
-    Map<String, Amounts> sumAmountsByDeviceId(int timeoutEventIndex) {
+    /** @param sharded whether a shard may have only a part of the curve */
+    Map<String, Amounts> sumAmountsByDeviceId(boolean sharded) {
         Map<String, Amounts> amountsByDeviceId = new TreeMap<>();
         for (Trade trade : trades) {
-            Amounts amounts = computeAmounts(trade, computeMaxSpread(trade, trade.eventIndex >= timeoutEventIndex));
+            long maxSpread = sharded ? trade.change.energyWh() * findWorstShardPrice(trade) - trade.cost : 0;
+            Amounts amounts = computeAmounts(trade, Math.max(0, maxSpread));
             amountsByDeviceId.merge(trade.event.deviceId(), amounts, Amounts::plus);
         }
         return amountsByDeviceId;
     }
 
-    private long computeMaxSpread(Trade trade, boolean timedOut) {
-        if (trade.event.type() == EventType.ACCEPTED) {
-            // 4p per kWh, between 25p and GBP 1.
-            return IntegerMath.clamp(4000 * trade.event.command().terms().energyWh(), 25_000_000, 100_000_000);
-        }
-        long releaseLoss = trade.change.kind() == FillKind.RELEASE ? MAX_RELEASE_LOSS : 0;
-        return timedOut
-                ? Math.max(releaseLoss, trade.change.energyWh() * findWorstSlicePrice(trade) - trade.cost)
-                : releaseLoss;
-    }
 
-    /** Returns the price that the trade's slice would reach with all the period's energy in its direction, and no balancing round. */
-    private long findWorstSlicePrice(Trade trade) {
+    /** Returns the price that a shard of only the trade's feeder would reach with all the period's energy in its direction, and no round. */
+    private long findWorstShardPrice(Trade trade) {
         int sign = Long.signum(trade.change.energyWh());
         long energyWh = trades.stream()
                 .mapToLong(other -> Math.max(0, sign * other.change.energyWh()))
                 .sum();
-        long totalWatts =
-                wattsByFeederId.values().stream().mapToLong(Integer::longValue).sum();
-        return supply.findPrice(
-                oldImportWh + sign * energyWh * totalWatts / wattsByFeederId.get(trade.event.feederId()));
+        return findWorstShardPrice(supply, oldImportWh, sign * energyWh, wattsByFeederId, trade.event.feederId());
+    }
+
+    /** Returns the price after {@code importWh} more on the share of {@code feederId} alone. */
+    static long findWorstShardPrice(SupplyModel supply, long oldImportWh, long importWh, Map<String, Integer> wattsByFeederId, String feederId) {
+        long totalWatts = wattsByFeederId.values().stream().mapToLong(Integer::longValue).sum();
+        return supply.findPrice(oldImportWh + importWh * totalWatts / wattsByFeederId.get(feederId));
     }
 
     private Amounts computeAmounts(Trade trade, long maxSpread) {
@@ -146,7 +134,7 @@ final class SlotTrades {
             LongSummaryStatistics fillCosts = fillCostsByOrderId.get(trade.event.orderId());
             highest = Math.max(highest, -Math.abs(energyWh) * fillCosts.getMin());
             long fullRefund = -Math.abs(energyWh) * (fillCosts.getMax() + 1);
-            lowest = releasingOrderIds.contains(trade.event.orderId()) ? fullRefund : Math.max(lowest, fullRefund);
+            lowest = Math.max(lowest, fullRefund);
         }
         return new Amounts(amount, lowest, highest, IntegerMath.clamp(amount - trade.cost, 0, maxSpread));
     }

@@ -1,5 +1,9 @@
 package org.gridmarket.core.supply;
 
+import org.junit.jupiter.params.provider.EnumSource;
+import org.gridmarket.core.settlement.Money;
+import static org.gridmarket.core.supply.GridAccounts.closeSlots;
+import static org.gridmarket.core.supply.GridAccounts.sumAmounts;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 import static org.gridmarket.core.fixture.TestGrid.toSlotMillis;
@@ -29,10 +33,7 @@ class SmallFeederTest {
     private static final int MIDDLE_PRICE = 20_000;
     private static final int HIGH_PRICE = 100_000;
     private static final int BASE_WATTS = 200_000;
-    private static final int TIMEOUT_TICK_COUNT = 3000 / MarketShard.TICK_MILLIS;
 
-    /** Each of the three feeders rounds its part of an edge. */
-    private static final long ROUNDING_WH = 6;
 
     private TestGrid grid;
 
@@ -61,33 +62,31 @@ class SmallFeederTest {
         grid.runTicks(40);
     }
 
-    private long sumAmounts(String deviceId) {
-        return grid.listEvents(deviceId).stream()
-                .mapToLong(RecordedEvent::sumAmounts)
-                .sum();
+
+    @Test
+    void fillAndReleaseAcrossAnEdgeGetTheMeritOrderAtTheirCommands() {
+        buildTree(1, 10_000, 2000);
+        long cost = 2000L * MIDDLE_PRICE + 1300L * HIGH_PRICE;
+
+        assertThat(grid.place("a", buy(3300)).sumAmounts()).isEqualTo(cost);
+        grid.runPriceRounds();
+        assertThat(grid.cancel("a").sumAmounts()).isEqualTo(-cost);
     }
 
-    @ParameterizedTest
-    @ValueSource(ints = {1, 5})
-    void fillAndReleaseAcrossAnEdgeGetTheMeritOrderWithinTheTimeout(int shardCount) {
-        buildTree(shardCount, 10_000, 2000);
+    /** Its share of the middle tranche is 2 Wh. */
+    @Test
+    void feederOnAShardOfItsOwnPaysTheExcessToTheSpread() {
+        buildTree(5, 10_000, 2000);
+        long amount = 2L * MIDDLE_PRICE + 3298L * HIGH_PRICE;
+        long cost = 2000L * MIDDLE_PRICE + 1300L * HIGH_PRICE;
 
-        grid.place("a", buy(3300));
-        grid.runTicks(TIMEOUT_TICK_COUNT);
-        assertThat(grid.sumEnergyWh("a")).isEqualTo(3300);
-        assertThat(sumAmounts("a"))
-                .isCloseTo(2000L * MIDDLE_PRICE + 1300L * HIGH_PRICE, within(ROUNDING_WH * HIGH_PRICE));
-
-        grid.runPriceRounds();
-        grid.cancel("a");
-        grid.runTicks(TIMEOUT_TICK_COUNT);
-        assertThat(grid.sumEnergyWh("a")).isZero();
-        assertThat(sumAmounts("a")).isBetween(0L, ROUNDING_WH * HIGH_PRICE);
+        assertThat(grid.place("a", buy(3300)).sumAmounts()).isEqualTo(amount);
+        assertThat(closeSlots(grid, 2)).isEqualTo(new Money(amount, 0, cost, amount - cost, 0, amount - cost));
     }
 
     @Test
-    void fillsOnHeadroomThatArrivesInStepsEachHaveATimeoutOfTheirOwn() {
-        buildTree(2, 10_000, 20_000);
+    void fillsOnHeadroomThatArrivesInStepsPayTheMeritOrderPrice() {
+        buildTree(1, 10_000, 20_000);
         grid.setLimits("left", 0, 10_000);
         grid.place("a", buy(5000));
         for (int watts = 250; watts <= 10_000; watts += 250) {
@@ -96,7 +95,7 @@ class SmallFeederTest {
         }
         grid.runPriceRounds();
 
-        assertThat(sumAmounts("a")).isEqualTo(5000L * MIDDLE_PRICE);
+        assertThat(sumAmounts(grid, "a")).isEqualTo(5000L * MIDDLE_PRICE);
     }
 
     @ParameterizedTest
@@ -104,7 +103,8 @@ class SmallFeederTest {
     void limitOrderGetsItsDepthWheneverAPartitionInterruptsItsRounds(String marketId) {
         for (int startTick = 0; startTick < 8; startTick++) {
             for (int tickCount = 4; tickCount < 12; tickCount++) {
-                buildTree(5, 10_000, 4000);
+                // Each round brings the feeder a quarter of what is left.
+                buildTree(5, 3_745_000, 4000);
                 grid.place("a", sell(3000).withLimitPrice(MIDDLE_PRICE));
                 grid.runTicks(startTick);
                 grid.getNetwork().isolateMarket(marketId);
@@ -120,22 +120,18 @@ class SmallFeederTest {
     }
 
     @Test
-    void ordersThatShareTheHeadroomRequestItsDepthOnce() {
+    void ordersThatShareTheHeadroomLeaveTheRestOfTheTrancheToASibling() {
         buildTree(1, 10_000, 8000);
         grid.enrolDevice(TestGrid.createDevice("b", "left"));
         grid.place("a", buy(5000));
         grid.place("b", buy(5000));
 
-        for (int tick = 0; tick < TIMEOUT_TICK_COUNT && grid.sumEnergyWh("a") + grid.sumEnergyWh("b") < 5000; tick++) {
-            grid.runTicks(1);
-        }
-
-        assertThat(sumAmounts("a") + sumAmounts("b")).isEqualTo(5000L * MIDDLE_PRICE);
+        assertThat(sumAmounts(grid, "a") + sumAmounts(grid, "b")).isEqualTo(5000L * MIDDLE_PRICE);
         assertThat(grid.place("e", buy(2000)).sumAmounts()).isEqualTo(2000L * MIDDLE_PRICE);
     }
 
     @Test
-    void differenceOfTwoCrossedReleasesWaitsForDepth() {
+    void differenceOfTwoCrossedReleasesHasTheMeritOrderPrice() {
         buildTree(1, 10_000, 50_000);
         grid.enrolDevice(new Device("ev", "home", "left", DeviceKind.EV, 7000, 0, 7000));
         grid.enrolDevice(new Device("battery", "other-home", "left", DeviceKind.BATTERY, 5000, 5000, 5000));
@@ -148,10 +144,10 @@ class SmallFeederTest {
 
         grid.cancel("ev");
         grid.cancel("battery");
-        grid.runTicks(TIMEOUT_TICK_COUNT);
+        grid.runTicks(1);
 
         assertThat(grid.sumEnergyWh("ev")).isZero();
-        assertThat(sumAmounts("ev")).isZero();
+        assertThat(sumAmounts(grid, "ev")).isZero();
     }
 
     @Test
@@ -166,7 +162,7 @@ class SmallFeederTest {
         grid.runPriceRounds();
         grid.cancel("battery");
 
-        for (int tick = 0; tick < 3 * TIMEOUT_TICK_COUNT; tick++) {
+        for (int tick = 0; tick < 36; tick++) {
             grid.runTicks(1);
             assertThat(grid.getQuote("large").slots().get(1).price()).isEqualTo(MIDDLE_PRICE);
         }
@@ -174,27 +170,27 @@ class SmallFeederTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"1, BUY", "1, SELL", "5, BUY", "5, SELL"})
-    void feederWithAlmostNoShareQuotesAndFillsAtThePriceOfTheSupplyPoint(int shardCount, Side side) {
-        buildTree(shardCount, 1, 50_000);
+    @EnumSource(Side.class)
+    void feederWithAlmostNoShareQuotesAndFillsAtThePriceOfTheSupplyPoint(Side side) {
+        buildTree(1, 1, 50_000);
         assertThat(grid.getQuote("left").slots().get(1).price()).isEqualTo(MIDDLE_PRICE);
 
         grid.place("a", TestOrder.of(side, 3000).withLimitPrice(MIDDLE_PRICE));
         grid.runPriceRounds();
 
-        assertThat(sumAmounts("a")).isEqualTo(side.getDirection().getSign() * 3000L * MIDDLE_PRICE);
+        assertThat(sumAmounts(grid, "a")).isEqualTo(side.getDirection().getSign() * 3000L * MIDDLE_PRICE);
     }
 
     @ParameterizedTest
-    @CsvSource({"1, BUY", "1, SELL", "5, BUY", "5, SELL"})
-    void twoLimitOrdersDivideTheRestOfATrancheInAFewFills(int shardCount, Side side) {
-        buildTree(shardCount, 10_000, 4000);
+    @EnumSource(Side.class)
+    void twoLimitOrdersDivideTheRestOfATrancheAtTheirCommands(Side side) {
+        buildTree(1, 10_000, 4000);
 
         grid.place("a", TestOrder.of(side, 3000).withLimitPrice(MIDDLE_PRICE));
         grid.place("c", TestOrder.of(side, 3000).withLimitPrice(MIDDLE_PRICE));
         grid.runTicks(200);
 
-        assertThat(Math.abs(grid.sumEnergyWh("a") + grid.sumEnergyWh("c"))).isCloseTo(4000, within(ROUNDING_WH));
-        assertThat(grid.getEvents()).hasSizeLessThanOrEqualTo(8);
+        assertThat(Math.abs(grid.sumEnergyWh("a") + grid.sumEnergyWh("c"))).isEqualTo(4000);
+        assertThat(grid.getEvents()).hasSize(2);
     }
 }

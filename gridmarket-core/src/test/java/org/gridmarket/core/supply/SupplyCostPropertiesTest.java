@@ -24,7 +24,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /**
  * Homes on several feeders and shards trade one slot in herds, while messages are lost, repeated and delayed, markets are cut
- * off and shards restart. Their trades must pay at least the merit-order cost of their net flow, so none without one gain.
+ * off or move, and shards restart. Their trades must pay at least the merit-order cost of their net flow, so none without one gain.
  */
 class SupplyCostPropertiesTest {
     private static final int FEEDER_COUNT = 5;
@@ -45,13 +45,9 @@ class SupplyCostPropertiesTest {
     void homesNeverPayLessAndTheSupplierEndsWithTheMeritOrderCost(long seed) {
         random = new Random(seed * 0x9E3779B97F4A7C15L);
         buildGrid();
-        long rounding = 2L
-                * FEEDER_COUNT
-                * (tranches.get(tranches.size() - 1).price() - tranches.get(0).price());
-
         for (int epoch = 0; epoch < 4; epoch++) {
             // What earlier trades overpaid must not fund a later gain.
-            long minSurplus = Math.max(0, computeSurplus() - rounding);
+            long minSurplus = computeSurplus();
             for (int step = 0; step < 40; step++) {
                 runStep();
                 assertThat(computeSurplus())
@@ -60,11 +56,10 @@ class SupplyCostPropertiesTest {
             }
             grid.getNetwork().clearFaults();
             runUntilTradingEnds();
-
-            assertThat(sumPaidToSupply() - computeMeritOrderCost())
-                    .as("epoch %d", epoch)
-                    .isBetween(0L, rounding);
         }
+        grid.advanceTo(toSlotMillis(2));
+
+        assertThat(sumPaidToSupply()).isEqualTo(computeMeritOrderCost());
         grid.finishAudit();
     }
 
@@ -77,7 +72,7 @@ class SupplyCostPropertiesTest {
             grid.place("feeder-" + feeder + "-0", TestOrder.of(Side.BUY, random.nextInt(1, 3000)));
         }
         runUntilTradingEnds();
-        long expectedPayment = sumPaidToSupply();
+        long expectedPayment = computeMeritOrderCost();
 
         for (int step = 0; step < 80; step++) {
             if (random.nextInt(8) == 0) {
@@ -92,6 +87,7 @@ class SupplyCostPropertiesTest {
         }
         grid.getNetwork().clearFaults();
         runUntilTradingEnds();
+        grid.advanceTo(toSlotMillis(2));
 
         assertThat(sumPaidToSupply()).isEqualTo(expectedPayment);
     }
@@ -102,7 +98,7 @@ class SupplyCostPropertiesTest {
                 .sum();
     }
 
-    /** A limit order gets at most its feeder's slice of a tranche in each round. */
+    /** A limit order gets at most its shard's share of a tranche in each round. */
     private void runUntilTradingEnds() {
         for (int eventCount = -1; eventCount < grid.getEvents().size(); grid.runTicks(40)) {
             eventCount = grid.getEvents().size();
@@ -140,6 +136,7 @@ class SupplyCostPropertiesTest {
         switch (stepKind) {
             case 3, 4 -> placeHerd();
             case 5, 6 -> cancelOrder();
+            case 7 -> grid.moveMarket(chooseElement(grid.listMarketIds()), chooseElement(grid.getShards()));
             default -> runFaultOrTick(stepKind);
         }
     }

@@ -1,5 +1,8 @@
 package org.gridmarket.core.supply;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import static org.gridmarket.core.supply.GridAccounts.closeSlots;
+import static org.gridmarket.core.supply.GridAccounts.sumSettlement;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.gridmarket.core.fixture.TestGrid.toSlotMillis;
 import static org.gridmarket.core.fixture.TestOrder.buy;
@@ -20,7 +23,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Slot 1 has 4 kWh at the low price. In the tree, each of the two feeders starts with half. */
+/** Slot 1 has 4 kWh at the low price. On four shards, each of the two feeders starts with half. */
 class SupplyDepthTest {
     private static final int LOW_PRICE = 5000;
     private static final int HIGH_PRICE = 30_000;
@@ -49,9 +52,6 @@ class SupplyDepthTest {
                 new Tranche(HIGH_PRICE, 400_000));
     }
 
-    private static Money sumSettlement(TestGrid grid) {
-        return grid.listSettlement().stream().map(SettlementRow::money).reduce(Money.ZERO, Money::plus);
-    }
 
     @Test
     void tradeAcrossAnEdgePaysEachTranchesPriceInBothDirections() {
@@ -66,15 +66,16 @@ class SupplyDepthTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {1, 4})
-    void limitPriceStopsAtTheSliceAndThenGetsTheRestOfTheTranche(int shardCount) {
+    @CsvSource({"1, 4000", "4, 2000"})
+    void limitPriceStopsAtTheShardsEdgeAndThenGetsTheRestOfTheTranche(int shardCount, long depthWh) {
         TestGrid grid = buildTree(shardCount);
 
-        assertThat(grid.place("a", buy(5000).withLimitPrice(6000)).filledWh()).isEqualTo(2000);
-        grid.runPriceRounds();
+        assertThat(grid.place("a", buy(5000).withLimitPrice(6000)).filledWh()).isEqualTo(depthWh);
+        grid.runTicks(80);
 
         assertThat(grid.getLastEvent("a").filledWh()).isBetween(3998L, 4000L);
-        assertThat(grid.listEvents("a")).hasSizeLessThanOrEqualTo(3);
+        // Each round halves the rest.
+        assertThat(grid.listEvents("a")).hasSizeLessThanOrEqualTo(shardCount == 1 ? 1 : 12);
         assertThat(sumSettlement(grid).charged())
                 .isEqualTo(grid.getLastEvent("a").filledWh() * LOW_PRICE);
         grid.finishAudit();
@@ -88,9 +89,9 @@ class SupplyDepthTest {
         grid.runPriceRounds();
 
         grid.place("c", sell(5000).withLimitPrice(HIGH_PRICE));
-        grid.runPriceRounds();
+        grid.runTicks(80);
 
-        assertThat(grid.getLastEvent("c").filledWh()).isEqualTo(1000);
+        assertThat(grid.getLastEvent("c").filledWh()).isBetween(shardCount == 1 ? 1000L : 998L, 1000L);
     }
 
     @Test
@@ -104,42 +105,32 @@ class SupplyDepthTest {
                 .isEqualTo(2000L * LOW_PRICE);
     }
 
-    @ParameterizedTest
-    @ValueSource(ints = {1, 4})
-    void queuedFillBeyondTheSliceWaitsForTheCheaperSupplyOfASibling(int shardCount) {
-        TestGrid grid = startQueuedFill(shardCount, 3000);
+    @Test
+    void feedersOfOneShardTradeInSequenceAndQuoteEachOthersTrades() {
+        TestGrid grid = buildTree(1);
 
-        assertThat(grid.getLastEvent("a").filledWh()).isEqualTo(2000);
-        grid.runTicks(2 * shardCount);
-
-        assertThat(sumSettlement(grid)).isEqualTo(new Money(3000L * LOW_PRICE, 0, 3000L * LOW_PRICE, 0));
-    }
-
-    /** Queues a buy before supply is published, and returns the tree in the tick of its first fill. */
-    private static TestGrid startQueuedFill(int shardCount, int energyWh) {
-        TestGrid grid = describeTree(shardCount).setSuppliedHours(0).build();
-        grid.place("a", buy(energyWh));
-        submitSupply(grid, "gsp", 8000);
-        for (int tick = 0; tick < 100 && grid.getLastEvent("a").filledWh() == 0; tick++) {
-            grid.runTicks(1);
-        }
-        return grid;
+        assertThat(grid.place("a", buy(3000)).sumAmounts()).isEqualTo(3000L * LOW_PRICE);
+        assertThat(grid.place("c", buy(3000)).sumAmounts()).isEqualTo(1000L * LOW_PRICE + 2000L * HIGH_PRICE);
+        grid.runTicks(1);
+        assertThat(grid.getQuote("left").slots().get(1).price()).isEqualTo(HIGH_PRICE);
     }
 
     @Test
-    void orderThatMayFillWholeAtItsCommandDoesNotWait() {
+    void orderChoosesItsSlotByThePriceThatASiblingHasJustLeft() {
+        TestGrid grid = buildTree(1);
+        grid.place("a", buy(4000));
+        grid.runPriceRounds();
+        grid.cancel("a");
+
+        assertThat(grid.place("c", buy(1000).withSlots(1, 2)).sumAmounts()).isEqualTo(1000L * LOW_PRICE);
+    }
+
+
+    @Test
+    void orderBeyondTheDepthOfItsShardFillsAtItsCommand() {
         assertThat(buildTree(4).place("a", buy(3000)).sumAmounts()).isEqualTo(2000L * LOW_PRICE + 1000L * HIGH_PRICE);
     }
 
-    @Test
-    void waitTimesOutAndDoesNotRecurWhileTheRootIsCutOff() {
-        TestGrid grid = startQueuedFill(4, 3000);
-        grid.getNetwork().isolateMarket("gsp");
-        grid.runPriceRounds();
-
-        assertThat(grid.getLastEvent("a").filledWh()).isEqualTo(3000);
-        assertThat(grid.place("b", buy(1000)).sumAmounts()).isEqualTo(1000L * HIGH_PRICE);
-    }
 
     @Test
     void paymentAboveTheMeritOrderCostBecomesSupplySpread() {
@@ -152,10 +143,10 @@ class SupplyDepthTest {
 
         long cost = 3000L * LOW_PRICE;
         long spread = 1000L * (HIGH_PRICE - LOW_PRICE);
-        assertThat(sumSettlement(grid))
+        assertThat(grid.getQuote("left").slots().get(1).price()).isEqualTo(LOW_PRICE);
+        assertThat(closeSlots(grid, 2))
                 .isEqualTo(new Money(cost + spread, 0, cost, spread, 0, spread))
                 .isEqualTo(grid.getMarket("gsp").money());
-        assertThat(grid.getQuote("left").slots().get(1).price()).isEqualTo(LOW_PRICE);
         grid.finishAudit();
     }
 
@@ -239,7 +230,7 @@ class SupplyDepthTest {
 
         long cost = 1400L * LOW_PRICE;
         long spread = 200L * (HIGH_PRICE - LOW_PRICE);
-        assertThat(sumSettlement(grid)).isEqualTo(new Money(cost + spread, 0, cost, spread, 0, spread));
+        assertThat(closeSlots(grid, 2)).isEqualTo(new Money(cost + spread, 0, cost, spread, 0, spread));
     }
 
     private static void buyWhileCutOff(TestGrid grid, int energyWh) {
@@ -249,7 +240,7 @@ class SupplyDepthTest {
     }
 
     @Test
-    void cutOffFeederKeepsItsSliceAndNoSiblingGetsIt() {
+    void cutOffFeederKeepsItsDepthAndNoSiblingGetsIt() {
         TestGrid grid = buildTree(4);
         grid.getNetwork().isolateMarket("right");
         grid.place("a", buy(5000).withLimitPrice(LOW_PRICE));
@@ -273,7 +264,7 @@ class SupplyDepthTest {
         assertThat(List.of("a", "c", "e"))
                 .extracting(deviceId -> grid.place(deviceId, buy(5000).withLimitPrice(LOW_PRICE))
                         .filledWh())
-                .containsExactly(1000L, 2000L, 1000L);
+                .containsExactly(666L, 2000L, 1333L);
     }
 
     @Test
@@ -284,5 +275,21 @@ class SupplyDepthTest {
         grid.runPriceRounds();
 
         assertThat(grid.getShard("gsp").getEngine().getIdleUntilMillis()).isGreaterThan(grid.getMarketMillis());
+    }
+
+    /** A round that closes without a child's answer must be followed by another, although that answer has arrived meanwhile. */
+    @Test
+    void shardsAreBalancedWheneverAPartitionEnds() {
+        for (int tickCount = 4; tickCount < 24; tickCount++) {
+            TestGrid grid = describeTree(1).assignShard("right", 1).build();
+            publishSupply(grid, "gsp", 8000);
+            grid.getNetwork().isolateMarket("right");
+            grid.place("a", buy(3000));
+            grid.runTicks(tickCount);
+            grid.getNetwork().setPolicy(message -> List.of(300));
+            grid.runTicks(40);
+
+            assertThat(grid.getQuote("left").slots().get(1).price()).as("after %d ticks", tickCount).isEqualTo(LOW_PRICE);
+        }
     }
 }

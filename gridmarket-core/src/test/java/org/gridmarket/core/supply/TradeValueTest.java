@@ -1,5 +1,9 @@
 package org.gridmarket.core.supply;
 
+import static org.assertj.core.api.Assertions.within;
+import static org.gridmarket.core.supply.GridAccounts.closeSlots;
+import static org.gridmarket.core.supply.GridAccounts.sumAmounts;
+import static org.gridmarket.core.supply.GridAccounts.sumSettlement;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.gridmarket.core.fixture.TestGrid.ORDER_ID;
 import static org.gridmarket.core.fixture.TestGrid.toSlotMillis;
@@ -31,8 +35,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Trades whose value on a feeder's slice differs from their value at the supply point. The two feeders have equal shares. */
-class SliceValueTest {
+/** Trades whose value on their shard's curve can differ from their value at the supply point. The two feeders have equal shares. */
+class TradeValueTest {
     private static final int LOW_PRICE = 5000;
     private static final int HIGH_PRICE = 100_000;
 
@@ -59,8 +63,10 @@ class SliceValueTest {
         grid.runPriceRounds();
     }
 
-    private Money sumSettlement() {
-        return grid.listSettlement().stream().map(SettlementRow::money).reduce(Money.ZERO, Money::plus);
+
+    /** Across shards, a report climbs one level in each tick. */
+    private void reportLoads(int shardCount) {
+        grid.runTicks(shardCount == 1 ? 0 : 3);
     }
 
     @ParameterizedTest
@@ -69,6 +75,7 @@ class SliceValueTest {
         buildTree(shardCount);
         grid.place("a", buy(5000));
         grid.place("c", buy(1000).withLimitPrice(LOW_PRICE));
+        reportLoads(shardCount);
         publishSupply(8000);
         grid.runPriceRounds();
 
@@ -83,6 +90,7 @@ class SliceValueTest {
         grid.runPriceRounds();
         grid.place("a", buy(5000));
         grid.place("c", buy(1000).withLimitPrice(LOW_PRICE));
+        reportLoads(shardCount);
         grid.apply(new Operation.SetBaseLoad("gsp", List.of(new BaseLoad(toSlotMillis(1), 0))));
         grid.runPriceRounds();
 
@@ -90,13 +98,13 @@ class SliceValueTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {1, 4})
-    void newFeederSellsNoTrancheThatIsSoldOut(int shardCount) {
+    @CsvSource({"1, 0", "4, 0", "4, 2"})
+    void newFeederSellsNoTrancheThatIsSoldOut(int shardCount, int shardIndex) {
         buildSuppliedTree(shardCount, 8000);
         grid.place("a", buy(5000));
         grid.runPriceRounds();
         NetworkNode node = new NetworkNode("new", "substation", NodeKind.FEEDER, 100_000, 100_000);
-        grid.addMarket(new Operation.AddMarket(node, List.of("gsp", "substation"), List.of()), 0);
+        grid.addMarket(new Operation.AddMarket(node, List.of("gsp", "substation"), List.of()), shardIndex);
         grid.enrolDevice(TestGrid.createDevice("e", "new"));
         grid.apply(new Operation.AddChild("substation", "new"));
         grid.apply(new Operation.OpenMarket("new"));
@@ -107,25 +115,45 @@ class SliceValueTest {
         assertThat(grid.place("b", buy(1000)).sumAmounts()).isEqualTo(1000L * HIGH_PRICE);
     }
 
-    @ParameterizedTest
-    @CsvSource({"1, 0", "1, 1", "4, 1"})
-    void releaseIsRefundedInTheTrancheOfTheSupplyPoint(int shardCount, int slot) {
+    /** Base load lies 500 Wh above the low price. The tree has room for the release in the high one, and half of it has not. */
+    private void buyAboveTheEdge(int shardCount, int slot) {
         buildSuppliedTree(shardCount, 8000);
         grid.apply(new Operation.SetBaseLoad("gsp", List.of(new BaseLoad(toSlotMillis(slot), 9000))));
         grid.enrolDevice(new Device("ev", "home", "left", DeviceKind.EV, 7000, 0));
         grid.runPriceRounds();
         grid.place("ev", buy(3500).withSlots(slot, slot));
         grid.runPriceRounds();
+    }
 
+    private RecordedEvent amendAtQuote(int slot) {
         long version = grid.getQuote("left").version();
-        assertThat(grid.submit("ev", Action.AMEND, ORDER_ID, buy(700).withSlots(slot, slot), version)
-                        .status())
-                .isEqualTo(OrderStatus.REFUSED);
-        grid.cancel("ev");
-        grid.runPriceRounds();
+        return grid.submit("ev", Action.AMEND, ORDER_ID, buy(700).withSlots(slot, slot), version);
+    }
 
-        assertThat(grid.sumEnergyWh("ev")).isZero();
-        assertThat(sumSettlement()).isEqualTo(Money.ZERO);
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void releaseOnOneShardIsRefundedInTheTrancheOfTheSupplyPoint(int slot) {
+        buyAboveTheEdge(1, slot);
+
+        assertThat(amendAtQuote(slot).sumAmounts()).isEqualTo(-2800L * HIGH_PRICE);
+        assertThat(grid.cancel("ev").sumAmounts()).isEqualTo(-700L * HIGH_PRICE);
+        assertThat(sumSettlement(grid)).isEqualTo(Money.ZERO);
+        grid.finishAudit();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void releaseBeyondTheDepthOfItsShardExecutesAtOnceUnlessItNamesAQuote(boolean cutOff) {
+        buyAboveTheEdge(4, 1);
+        if (cutOff) {
+            grid.getNetwork().isolateMarket("left");
+        }
+
+        assertThat(amendAtQuote(1).status()).isEqualTo(OrderStatus.REFUSED);
+        assertThat(grid.cancel("ev").sumAmounts()).isEqualTo(-2000L * HIGH_PRICE - 1500L * LOW_PRICE);
+        grid.getNetwork().clearFaults();
+        long spread = 1500L * (HIGH_PRICE - LOW_PRICE);
+        assertThat(closeSlots(grid, 2)).isEqualTo(new Money(spread, 0, 0, spread, 0, spread));
         grid.finishAudit();
     }
 
@@ -137,22 +165,13 @@ class SliceValueTest {
                 .isEqualTo(800);
         grid.advanceTo(toSlotMillis(1));
 
-        assertThat(sumSettlement().paidToSupply()).isEqualTo(800L * LOW_PRICE);
+        assertThat(sumSettlement(grid).paidToSupply()).isEqualTo(800L * LOW_PRICE);
     }
+
 
     @Test
-    void orderWaitsForDepthRatherThanPayALargeSpread() {
-        buildSuppliedTree(4, 8000);
-        grid.place("a", buy(3500));
-        grid.runPriceRounds();
-
-        assertThat(sumSettlement().charged()).isEqualTo(3500L * LOW_PRICE);
-    }
-
-    @ParameterizedTest
-    @ValueSource(ints = {1, 4})
-    void releaseInPartsAcrossAnEdgeIsRefundedWhatWasPaid(int shardCount) {
-        buildSuppliedTree(shardCount, 1000);
+    void releaseAcrossAnEdgeIsRefundedWhatWasPaid() {
+        buildSuppliedTree(1, 1000);
         grid.place("a", buy(300));
         grid.runPriceRounds();
         grid.publishSupply(
@@ -169,39 +188,10 @@ class SliceValueTest {
         grid.runTicks(200);
 
         assertThat(grid.sumEnergyWh("c")).isZero();
-        assertThat(grid.listEvents("c").stream()
-                        .mapToLong(RecordedEvent::sumAmounts)
-                        .sum())
-                .isBetween(0L, 4L * HIGH_PRICE);
+        assertThat(sumAmounts(grid, "c")).isZero();
     }
 
-    @Test
-    void releaseInPartsKeepsItsRefundWhenTheOrdersMoveToOtherRows() {
-        assertThat(computeCostOfCancelledBuy(12)).isEqualTo(computeCostOfCancelledBuy(0));
-    }
 
-    /** A neighbour places {@code orderCount} orders for another slot while a part of the release waits for depth. */
-    private long computeCostOfCancelledBuy(int orderCount) {
-        buildSuppliedTree(4, 4000);
-        grid.enrolDevice(
-                TestGrid.createDevice("neighbour", grid.getDevice("c").device().feederId()));
-        TestOrder otherOrder = buy(100).withSlots(3, 3);
-        grid.place("neighbour", otherOrder);
-        grid.place("c", buy(5000));
-        grid.runTicks(200);
-        grid.cancel("c");
-        assertThat(grid.sumEnergyWh("c")).isStrictlyBetween(0L, 5000L);
-
-        for (int index = 0; index < orderCount; index++) {
-            grid.submit("neighbour", Action.PLACE, "other-" + index, otherOrder, Command.NO_QUOTE);
-        }
-        grid.runTicks(200);
-
-        assertThat(grid.sumEnergyWh("c")).isZero();
-        return grid.listEvents("c").stream()
-                .mapToLong(RecordedEvent::sumAmounts)
-                .sum();
-    }
 
     @Test
     void releaseWithACappedRefundLeavesNoCheaperTrancheToTheNextFill() {
@@ -214,41 +204,20 @@ class SliceValueTest {
         assertThat(grid.place("b", buy(500)).sumAmounts()).isEqualTo(500L * HIGH_PRICE);
     }
 
-    @Test
-    void crossingAtTheEndOfASliceHasThePriceOfTheSupplyPoint() {
-        buildSuppliedTree(4, 8000);
-        grid.setLimits("left", 0, 0);
+    /** The buy alone would pass the edge. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 4})
+    void bothSidesOfACrossingHaveOnePrice(int shardCount) {
+        buildSuppliedTree(shardCount, 400);
+        grid.setLimits("left", 1, 1);
         grid.runPriceRounds();
-        grid.place("c", buy(5000).withLimitPrice(LOW_PRICE));
-        for (int tick = 0; tick < 20 && grid.getQuote("left").slots().get(1).price() == LOW_PRICE; tick++) {
-            grid.runTicks(1);
-        }
-        assertThat(grid.getQuote("left").slots().get(1).price()).isEqualTo(HIGH_PRICE);
-        grid.cancel("c");
         grid.place("a", buy(1000));
         grid.place("b", sell(1000));
         grid.runTicks(1);
 
-        assertThat(grid.getLastEvent("a").sumAmounts()).isEqualTo(1000L * LOW_PRICE);
+        assertThat(sumAmounts(grid, "a")).isEqualTo(1000L * LOW_PRICE).isEqualTo(-sumAmounts(grid, "b"));
     }
 
-    /** "a" fills the feeder at its command, and takes the slice 100 Wh into the high price. */
-    @Test
-    void reliefAtTheEndOfASliceIsCappedFromThePriceOfTheSupplyPoint() {
-        grid = GridBuilder.describeTree(400_000, 400_000, 4200)
-                .set(Parameter.MAX_RELIEF_RENT, 50_000)
-                .assignShards(4)
-                .build();
-        publishSupply(8000);
-        grid.runPriceRounds();
-        grid.getNetwork().isolateMarket("left");
-        grid.place("a", buy(2100));
-        grid.submit("a", Action.PLACE, "second", buy(1000), Command.NO_QUOTE);
-        grid.place("b", sell(1000).withLimitPrice(HIGH_PRICE + 1));
-        grid.runPriceRounds();
-
-        assertThat(grid.sumEnergyWh("b")).as("relief at an ask above the cap").isZero();
-    }
 
     @Test
     void fixedPowerOrderPaysNoDearerTrancheWhileCheaperSupplyIsUnsold() {
@@ -265,11 +234,11 @@ class SliceValueTest {
         grid.place("ev", buy(3500));
         grid.runTicks(200);
 
-        assertThat(sumSettlement().charged()).isEqualTo(3500L * LOW_PRICE);
+        assertThat(sumSettlement(grid).charged()).isEqualTo(3500L * LOW_PRICE);
     }
 
     @Test
-    void cancelInANarrowTrancheIsReleasedWithinThreeSeconds() {
+    void cancelInANarrowTrancheIsReleasedAtItsCommand() {
         grid = new GridBuilder()
                 .addNode("gsp", null, 8_000_000)
                 .addNode("left", "gsp", 10_000)
@@ -286,7 +255,6 @@ class SliceValueTest {
                 new Tranche(HIGH_PRICE, 8_000_000));
         grid.runPriceRounds();
         grid.cancel("a");
-        grid.runTicks(12);
 
         assertThat(grid.sumEnergyWh("a")).isZero();
     }
@@ -305,17 +273,22 @@ class SliceValueTest {
         assertThat(grid.getQuote("right").slots().get(1).price()).isEqualTo(HIGH_PRICE);
     }
 
+    /** The supply point cannot know of the first buy, so the other shard sells its half of the new tranche. */
     @Test
-    @ExpectedFailure("the supply point cannot measure the load of a feeder that is cut off")
-    void republishedTrancheThatACutOffFeederHasUsedIsNotSold() {
+    void supplierGetsTheCostOfATrancheThatIsSoldAgainBesideACutOffFeeder() {
         buildTree(4);
         grid.place("a", buy(5000));
-        grid.place("c", buy(1000).withLimitPrice(LOW_PRICE));
+        grid.place("c", buy(3000).withLimitPrice(LOW_PRICE));
         grid.getNetwork().isolateMarket("left");
         publishSupply(8000);
         grid.runPriceRounds();
+        grid.getNetwork().clearFaults();
+        grid.runPriceRounds();
 
-        assertThat(grid.sumEnergyWh("c")).isZero();
+        assertThat(grid.sumEnergyWh("c")).isEqualTo(2000);
+        Money money = closeSlots(grid, 2);
+        assertThat(money.paidToSupply()).isEqualTo(5000L * TestGrid.ENERGY_PRICE + 2000L * HIGH_PRICE);
+        assertThat(money.supplySpread()).isEqualTo(-2000L * (HIGH_PRICE - LOW_PRICE));
     }
 
     @Test
@@ -326,10 +299,10 @@ class SliceValueTest {
         grid.place("c", buy(800).withPower(80_000).withSlots(0, 0));
         grid.advanceTo(toSlotMillis(1));
 
-        assertThat(sumSettlement().paidToSupply()).isEqualTo(1000L * LOW_PRICE + 600L * HIGH_PRICE);
-        assertThat(sumSettlement().supplySpread()).isZero();
+        assertThat(sumSettlement(grid).paidToSupply()).isEqualTo(1000L * LOW_PRICE + 600L * HIGH_PRICE);
+        assertThat(sumSettlement(grid).supplySpread()).isZero();
         assertThat(grid.getSettledRows().stream().map(SettlementRow::money).reduce(Money.ZERO, Money::plus))
-                .isEqualTo(sumSettlement())
+                .isEqualTo(sumSettlement(grid))
                 .isEqualTo(grid.getMarket("gsp").money());
         grid.finishAudit();
     }
@@ -353,7 +326,7 @@ class SliceValueTest {
         grid.runPriceRounds();
 
         assertThat(grid.getMarket("gsp").finalBeforeMillis()).isEqualTo(toSlotMillis(1));
-        assertThat(sumSettlement().paidToSupply()).isEqualTo(1000L * LOW_PRICE + 600L * HIGH_PRICE);
+        assertThat(sumSettlement(grid).paidToSupply()).isEqualTo(1000L * LOW_PRICE + 600L * HIGH_PRICE);
         grid.finishAudit();
     }
 
@@ -365,7 +338,7 @@ class SliceValueTest {
         publishSupply(8000);
         grid.runPriceRounds();
 
-        assertThat(sumSettlement().paidToSupply()).isEqualTo(1000L * LOW_PRICE + 400L * HIGH_PRICE);
+        assertThat(sumSettlement(grid).paidToSupply()).isEqualTo(1000L * LOW_PRICE + 400L * HIGH_PRICE);
     }
 
     @Test
@@ -376,7 +349,7 @@ class SliceValueTest {
         grid.getNetwork().clearFaults();
         grid.runPriceRounds();
 
-        assertThat(sumSettlement().paidToSupply()).isEqualTo(1000L * LOW_PRICE + 600L * HIGH_PRICE);
+        assertThat(sumSettlement(grid).paidToSupply()).isEqualTo(1000L * LOW_PRICE + 600L * HIGH_PRICE);
     }
 
     @Test
@@ -386,7 +359,7 @@ class SliceValueTest {
         grid.getNetwork().clearFaults();
         grid.runPriceRounds();
 
-        assertThat(sumSettlement().paidToSupply()).isEqualTo(1000L * LOW_PRICE + 600L * HIGH_PRICE);
+        assertThat(sumSettlement(grid).paidToSupply()).isEqualTo(1000L * LOW_PRICE + 600L * HIGH_PRICE);
     }
 
     @Test
@@ -395,56 +368,52 @@ class SliceValueTest {
         grid.place("a", buy(3500).withSlots(0, 0));
         grid.runPriceRounds();
 
-        assertThat(sumSettlement().charged()).isEqualTo(3500L * LOW_PRICE);
+        assertThat(sumSettlement(grid).charged()).isEqualTo(3500L * LOW_PRICE);
     }
 
-    @ParameterizedTest
-    @ValueSource(strings = {"left", "substation"})
-    void fillThatWaitsInTheRunningSlotLosesNoHeadroomToANeighbour(String nodeId) {
-        assertWaitingFillKeepsHeadroom(4, nodeId, "b");
-    }
 
-    @ParameterizedTest
-    @ValueSource(ints = {1, 4})
-    void fillThatWaitsInTheRunningSlotLosesNoHeadroomToAnotherFeeder(int shardCount) {
-        assertWaitingFillKeepsHeadroom(shardCount, "substation", "c");
-    }
 
-    private void assertWaitingFillKeepsHeadroom(int shardCount, String nodeId, String laterDeviceId) {
-        buildSuppliedTree(shardCount, 8000);
-        grid.setLimits(nodeId, 20_000, 20_000);
-        grid.runPriceRounds();
-        assertThat(grid.place("a", buy(3500).withSlots(0, 0)).queuedWh()).isPositive();
-        grid.place(laterDeviceId, buy(50_000).withPower(100_000).withSlots(0, 0).withLevel(ServiceLevel.GOLD));
-        grid.runTicks(40);
-
-        assertThat(grid.sumEnergyWh("a")).isEqualTo(3500);
-        assertThat(grid.sumEnergyWh(laterDeviceId)).isEqualTo(6500);
-        grid.finishAudit();
-    }
 
     @Test
-    @ExpectedFailure("a wait for depth would lose energy, and a feeder cannot know at once what the others have sold")
     void fullPowerFillInTheRunningSlotPaysNoDearerTrancheWhileCheaperSupplyIsUnsold() {
         buildSuppliedTree(1, 8000);
         grid.place("a", buy(3500).withPower(7000).withSlots(0, 0));
         grid.runPriceRounds();
 
-        assertThat(sumSettlement().charged()).isEqualTo(3500L * LOW_PRICE);
+        assertThat(sumSettlement(grid).charged()).isEqualTo(3500L * LOW_PRICE);
     }
 
-    @Test
-    @ExpectedFailure("a feeder that is cut off knows only its own slice")
-    void releaseOnACutOffFeederIsRefundedInTheTrancheOfTheSupplyPoint() {
-        buildSuppliedTree(4, 8000);
-        grid.apply(new Operation.SetBaseLoad("gsp", List.of(new BaseLoad(toSlotMillis(1), 9000))));
+    /** The tree has used 3 of its 4 kWh at the low price, all on the feeder that stays. */
+    @ParameterizedTest
+    @ValueSource(strings = {"left", "right"})
+    void feederThatMovesTakesItsPartOfTheShardsLoad(String movedId) {
+        grid = GridBuilder.describeTree(400_000, 400_000, 100_000).assignShard("gsp", 1).build();
+        publishSupply(8000);
         grid.runPriceRounds();
-        grid.place("a", buy(3500));
-        grid.runPriceRounds();
-        grid.getNetwork().isolateMarket("left");
-        grid.cancel("a");
-        grid.runPriceRounds();
+        grid.place("a", buy(3000));
+        grid.moveMarket(movedId, grid.getShard("gsp"));
+        grid.getNetwork().setPolicy(message -> List.of());
+        grid.runTicks(1);
 
-        assertThat(sumSettlement().charged()).isZero();
+        assertThat(List.of("b", "c"))
+                .extracting(deviceId -> grid.place(deviceId, buy(5000).withLimitPrice(LOW_PRICE)).filledWh())
+                .containsExactly(500L, 500L);
+    }
+
+    /** The feeder "right" has not received the publication, and "other" on its shard has. */
+    @Test
+    void shardTradesOnTheNewestCurveThatAnyOfItsFeedersHas() {
+        grid = GridBuilder.describeTree(400_000, 400_000, 100_000)
+                .addNode("other", "gsp", 100_000)
+                .assignShard("right", 1)
+                .assignShard("other", 1)
+                .build();
+        grid.getNetwork().isolateMarket("right");
+        publishSupply(12_000);
+        grid.runTicks(2);
+
+        assertThat(grid.place("c", buy(5000)).sumAmounts()).isCloseTo(4000L * LOW_PRICE + 1000L * HIGH_PRICE, within((long) HIGH_PRICE));
+        grid.getNetwork().clearFaults();
+        assertThat(closeSlots(grid, 2).paidToSupply()).isEqualTo(5000L * LOW_PRICE);
     }
 }
