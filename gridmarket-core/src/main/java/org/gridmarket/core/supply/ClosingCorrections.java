@@ -1,5 +1,6 @@
 package org.gridmarket.core.supply;
 
+import org.gridmarket.core.allowance.RecoveryPhase;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
@@ -76,7 +77,7 @@ public final class ClosingCorrections {
         }
         link.setPeriods(new CurvePeriods(
                 lastPeriodId,
-                getFinalEpochSlot(),
+                getSettledEpochSlot(),
                 collectIds(ClosingCorrections::getLast),
                 collectIds(periods -> periods.get(0))));
     }
@@ -108,6 +109,10 @@ public final class ClosingCorrections {
         return link.getOutgoingHeader(Header.FINAL_SECOND) / horizon.getSlotSeconds();
     }
 
+    private long getSettledEpochSlot() {
+        return Math.min(getFinalEpochSlot(), periodsByEpochSlot.isEmpty() ? Long.MAX_VALUE : periodsByEpochSlot.firstKey());
+    }
+
     public void closeSlot() {
         if (!boundary.isRoot()) {
             return;
@@ -120,11 +125,15 @@ public final class ClosingCorrections {
                 startSecond / Horizon.SECONDS_PER_DAY - horizon.getRules().get(Parameter.SETTLEMENT_RETENTION_DAYS);
         amountsBySlot.headMap(firstDay * Horizon.SECONDS_PER_DAY).clear();
         // The feeders must also discard the accounts of final slots while no period starts.
-        link.setPeriods(link.getPeriods().withFirstEpochSlot(getFinalEpochSlot()));
+        link.setPeriods(link.getPeriods().withFirstEpochSlot(getSettledEpochSlot()));
     }
 
     /** Posts the corrections of the periods that have ended at every feeder. It must follow each change of the market's summary. */
     public void settleEndedPeriods() {
+        if (boundary.getRecoveryPhase() != RecoveryPhase.NONE) {
+            // A summary can show a slot as final before the child has sent the lost accounts again.
+            return;
+        }
         PeriodReport report = link.getPeriodReport();
         periodsByEpochSlot.forEach((epochSlot, periods) -> {
             while (hasFirstPeriodEnded(epochSlot, periods)) {

@@ -221,8 +221,10 @@ class MoneyPropertiesTest {
         buildGrid(seed, 4000);
         for (int step = 0; step < 16; step++) {
             if (step % 4 == 0) {
+                long idleImportWh = sumChanges(1, event -> true).energyWh;
                 changeGrid();
                 runUntilTradingEnds();
+                costs[1] += supply.computeCost(idleImportWh, sumChanges(1, event -> true).energyWh);
             }
             int firstEventIndex = grid.getEvents().size();
             long oldImportWh = sumChanges(1, event -> true).energyWh;

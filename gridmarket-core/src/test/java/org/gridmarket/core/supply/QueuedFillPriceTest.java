@@ -90,7 +90,7 @@ class QueuedFillPriceTest {
         grid.runTicks(40);
 
         grid.place("b", buy(5500).withPower(11_000).withLimitPrice(10_000));
-        grid.runTicks(shardCount == 1 ? 20 : 120);
+        grid.runTicks(shardCount == 1 ? 20 : 240);
 
         assertThat(grid.sumEnergyWh("b")).isBetween(2000L - 2 * (shardCount - 1), 2000L);
     }

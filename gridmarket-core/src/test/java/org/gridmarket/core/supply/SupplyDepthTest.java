@@ -71,7 +71,7 @@ class SupplyDepthTest {
         TestGrid grid = buildTree(shardCount);
 
         assertThat(grid.place("a", buy(5000).withLimitPrice(6000)).filledWh()).isEqualTo(depthWh);
-        grid.runTicks(80);
+        grid.runTicks(120);
 
         assertThat(grid.getLastEvent("a").filledWh()).isBetween(3998L, 4000L);
         // Each round halves the rest.
@@ -89,7 +89,7 @@ class SupplyDepthTest {
         grid.runPriceRounds();
 
         grid.place("c", sell(5000).withLimitPrice(HIGH_PRICE));
-        grid.runTicks(80);
+        grid.runTicks(120);
 
         assertThat(grid.getLastEvent("c").filledWh()).isBetween(shardCount == 1 ? 1000L : 998L, 1000L);
     }
@@ -286,6 +286,7 @@ class SupplyDepthTest {
             grid.getNetwork().isolateMarket("right");
             grid.place("a", buy(3000));
             grid.runTicks(tickCount);
+            grid.getNetwork().clearFaults();
             grid.getNetwork().setPolicy(message -> List.of(300));
             grid.runTicks(40);
 
