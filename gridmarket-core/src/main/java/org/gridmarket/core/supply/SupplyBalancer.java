@@ -99,7 +99,7 @@ public final class SupplyBalancer {
     }
 
     private static int getCutOffShare(Link child) {
-        return child.isFresh() ? child.getSupplyReport().cutOffShare() : child.getSupplyReport().heldShare();
+        return child.isResponsive() ? child.getSupplyReport().cutOffShare() : child.getSupplyReport().heldShare();
     }
 
     private int sumChildren(ToIntFunction<Link> getShare) {
@@ -182,7 +182,7 @@ public final class SupplyBalancer {
         boolean waiting = false;
         for (int index = 0; index < children.length; index++) {
             resharing |= shares[index] != children[index].getSupplySignal().share();
-            waiting |= signal.round().open() && children[index].isFresh() && hasMissedRound(children[index]);
+            waiting |= signal.round().open() && children[index].isResponsive() && hasMissedRound(children[index]);
         }
         if (resharing) {
             signalChildren(signal.round(), shares);

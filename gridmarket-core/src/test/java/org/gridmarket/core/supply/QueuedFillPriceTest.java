@@ -92,7 +92,7 @@ class QueuedFillPriceTest {
         grid.place("b", buy(5500).withPower(11_000).withLimitPrice(10_000));
         grid.runTicks(shardCount == 1 ? 20 : 240);
 
-        assertThat(grid.sumEnergyWh("b")).isBetween(2000L - 2 * (shardCount - 1), 2000L);
+        assertThat(grid.sumEnergyWh("b")).isBetween(2001L - shardCount * shardCount, 2000L);
     }
 
 

@@ -52,7 +52,6 @@ class SupplyCostPropertiesTest {
         for (int epoch = 0; epoch < 4; epoch++) {
             // What earlier trades overpaid must not fund a later gain.
             long minSurplus = computeSurplus();
-            moveCount = 0;
             for (int step = 0; step < 40; step++) {
                 runStep();
                 assertThat(computeSurplus())

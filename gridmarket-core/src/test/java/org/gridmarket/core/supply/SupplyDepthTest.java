@@ -286,7 +286,6 @@ class SupplyDepthTest {
             grid.getNetwork().isolateMarket("right");
             grid.place("a", buy(3000));
             grid.runTicks(tickCount);
-            grid.getNetwork().clearFaults();
             grid.getNetwork().setPolicy(message -> List.of(300));
             grid.runTicks(40);
 
