@@ -160,8 +160,13 @@ final class SlotTrades {
                 && fills.contains(trade)
                 && fills.stream()
                         .map(fill -> termsByOrderId.get(fill.event.orderId()))
-                        .anyMatch(terms -> terms.side() == offeringSide && terms.limitPrice() == price)
+                        .anyMatch(terms -> terms.side() == offeringSide && (terms.limitPrice() == price || isPublished(price)))
                 && canNetToZero(trade, fills);
+    }
+
+    /** An offer without a limit price asks the energy price of its shard. */
+    private boolean isPublished(long price) {
+        return supply.tranches().stream().anyMatch(tranche -> tranche.price() == price);
     }
 
     /** Other fills can have the relief's price too, so any subset of {@code fills} with {@code trade} counts. */
