@@ -103,10 +103,6 @@ final class OutputCollector implements ShardOutput, HandoffOutput {
         observer.onRecoveredPostings(row);
     }
 
-    @Override
-    public void onUnbalancedSlot(String marketId, long slotStartMillis) {
-        observer.onUnbalancedSlot(marketId, slotStartMillis);
-    }
 
     @Override
     public boolean acceptsPostings() {

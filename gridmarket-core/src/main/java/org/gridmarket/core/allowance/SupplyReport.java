@@ -20,7 +20,8 @@ public record SupplyReport(
 
     SupplyReport transfer(Codec codec) {
         if (codec.getVersion() < 4) {
-            return LegacySlices.readReport(codec);
+            LegacySlices.Report<SlotValues> stored = LegacySlices.readReport(codec, SlotValues.ZEROS::transfer);
+            return new SupplyReport(stored.weight(), stored.heldShare(), 0, stored.importsWh(), 0, SlotValues.ZEROS, true);
         }
         return new SupplyReport(
                 codec.transfer(weight), codec.transfer(heldShare), codec.transfer(cutOffShare),

@@ -10,7 +10,7 @@ public enum Check {
     QUOTE_AGE("no quote older than 1 s executes"),
     SCHEDULE("each schedule change is consistent and not in the past"),
     MONEY("every account equals its recomputed postings"),
-    SUPPLY_COST("suppliers get their merit-order cost within 1%"),
+    SUPPLY_COST("suppliers get exactly their merit-order cost"),
     DEVICE_PAYMENTS("devices pay at least the merit-order cost of their net flow"),
     REPLICA_LOGS("the replicas' logs and state hashes agree"),
     HISTORY("each stored history equals the replayed events"),

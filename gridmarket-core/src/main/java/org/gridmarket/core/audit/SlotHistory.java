@@ -19,12 +19,6 @@ final class SlotHistory {
 
     record BaseLoadChange(Transition transition, long deltaWatts) {}
 
-    /**
-     * @param total the merit-order cost of all trades
-     * @param curtailments what the curtailments can count for in it: from their highest merit-order cost, up to that plus what later
-     *     trades can gain from the slices that they unbalanced
-     */
-    record Costs(CostRange total, CostRange curtailments) {}
 
     private record Publication(long marketMillis, List<Tranche> tranches) {}
 
@@ -34,40 +28,23 @@ final class SlotHistory {
         long importWh;
         long exportWh;
 
-        // The parts of importWh and exportWh that are curtailments.
-        long curtailmentImportWh;
-        long curtailmentExportWh;
-
         TradeBatch(long firstMillis) {
             this.firstMillis = firstMillis;
         }
 
-        void addTrade(long tradeMillis, long netWh, boolean curtailed) {
+        void addTrade(long tradeMillis, long netWh) {
             lastMillis = Math.max(lastMillis, tradeMillis);
             importWh += Math.max(0, netWh);
             exportWh += Math.max(0, -netWh);
-            curtailmentImportWh += curtailed ? Math.max(0, netWh) : 0;
-            curtailmentExportWh += curtailed ? Math.max(0, -netWh) : 0;
         }
 
         void addAll(TradeBatch other) {
             lastMillis = Math.max(lastMillis, other.lastMillis);
             importWh += other.importWh;
             exportWh += other.exportWh;
-            curtailmentImportWh += other.curtailmentImportWh;
-            curtailmentExportWh += other.curtailmentExportWh;
         }
 
-        long sumCurtailedWh() {
-            return curtailmentImportWh + curtailmentExportWh;
-        }
 
-        /** Returns the cost of the curtailments if they execute at the batch's highest and lowest net import, from {@code startWh}. */
-        BigInteger computeCurtailmentCost(PriceBounds bounds, long startWh) {
-            return bounds.computeCost(startWh + importWh - curtailmentImportWh, curtailmentImportWh, 0)
-                    .plus(bounds.computeCost(startWh - exportWh + curtailmentExportWh, 0, curtailmentExportWh))
-                    .highest();
-        }
     }
 
     private final List<Publication> publications = new ArrayList<>(1);
@@ -77,13 +54,13 @@ final class SlotHistory {
         publications.add(new Publication(marketMillis, tranches));
     }
 
-    void addTrade(long tradeMillis, long importWh, boolean curtailed) {
+    void addTrade(long tradeMillis, long importWh) {
         TradeBatch batch = batches.isEmpty() ? null : batches.get(batches.size() - 1);
         if (batch == null || tradeMillis / BATCH_MILLIS != batch.firstMillis / BATCH_MILLIS) {
             batch = new TradeBatch(tradeMillis);
             batches.add(batch);
         }
-        batch.addTrade(tradeMillis, importWh, curtailed);
+        batch.addTrade(tradeMillis, importWh);
     }
 
     void addAll(SlotHistory other) {
@@ -101,62 +78,45 @@ final class SlotHistory {
 
     /** Returns the difference between the highest and the lowest published price. */
     long computePriceRange() {
-        IntSummaryStatistics prices = summarizePrices();
+        IntSummaryStatistics prices = publications.stream().flatMap(publication -> publication.tranches.stream()).mapToInt(Tranche::price).summaryStatistics();
         return (long) prices.getMax() - prices.getMin();
     }
 
-    private IntSummaryStatistics summarizePrices() {
-        return publications.stream()
-                .flatMap(publication -> publication.tranches.stream())
-                .mapToInt(Tranche::price)
-                .summaryStatistics();
-    }
 
     /** Prices each trade on the supply and base load of its time, and on both sides of a transition that it may lie in. */
-    Costs computeCosts(List<BaseLoadChange> changes, LongFunction<Transition> findTransition, long slotSeconds) {
-        List<Transition> supplyTransitions = publications.stream()
-                .skip(1)
-                .map(publication -> findTransition.apply(publication.marketMillis))
-                .toList();
+    CostRange computeCost(List<BaseLoadChange> changes, LongFunction<Transition> findTransition, long slotSeconds) {
+        List<Transition> supplyTransitions = listSupplyTransitions(findTransition);
         List<Transition> transitions = new ArrayList<>(supplyTransitions);
         changes.stream().map(BaseLoadChange::transition).distinct().forEach(transitions::add);
         CostRange cost = CostRange.ZERO;
-        BigInteger curtailmentCost = BigInteger.ZERO;
         long netWh = 0;
         for (TradeBatch batch : mergeBatches(transitions)) {
             PriceBounds bounds = createBounds(batch, supplyTransitions, changes, slotSeconds);
             cost = cost.plus(bounds.computeCost(netWh, batch.importWh, batch.exportWh));
-            curtailmentCost = curtailmentCost.add(batch.computeCurtailmentCost(bounds, netWh));
             netWh += batch.importWh - batch.exportWh;
         }
-        BigInteger maxCost = curtailmentCost
-                .add(multiply(sumWhAfterCurtailment(findTransition), computePriceRange()))
-                .min(computeCurtailmentCostAtExtremePrices());
-        return new Costs(cost, new CostRange(curtailmentCost, maxCost));
+        return cost;
     }
 
-    /** Returns the energy of the fills and releases that may have followed the first curtailment. */
-    private long sumWhAfterCurtailment(LongFunction<Transition> findTransition) {
-        long fromMillis = batches.stream()
-                .filter(batch -> batch.sumCurtailedWh() > 0)
-                .mapToLong(batch -> findTransition.apply(batch.firstMillis).startMillis)
-                .reduce(Long.MAX_VALUE, Math::min);
+    /** Returns the energy of the trades that may lie in a change of supply or base load, or in one of {@code otherTransitions}. */
+    long sumWhInTransitions(
+            List<BaseLoadChange> changes, List<Transition> otherTransitions, LongFunction<Transition> findTransition) {
+        List<Transition> transitions = new ArrayList<>(otherTransitions);
+        transitions.addAll(listSupplyTransitions(findTransition));
+        changes.forEach(change -> transitions.add(change.transition));
         return batches.stream()
-                .filter(batch -> batch.lastMillis >= fromMillis)
-                .mapToLong(batch -> batch.importWh + batch.exportWh - batch.sumCurtailedWh())
+                .filter(batch -> transitions.stream()
+                        .anyMatch(transition ->
+                                transition.startMillis <= batch.lastMillis && batch.firstMillis <= transition.endMillis))
+                .mapToLong(batch -> batch.importWh + batch.exportWh)
                 .sum();
     }
 
-    private BigInteger computeCurtailmentCostAtExtremePrices() {
-        IntSummaryStatistics prices = summarizePrices();
-        return batches.stream()
-                .map(batch -> multiply(batch.curtailmentImportWh, prices.getMax())
-                        .subtract(multiply(batch.curtailmentExportWh, prices.getMin())))
-                .reduce(BigInteger.ZERO, BigInteger::add);
-    }
-
-    private static BigInteger multiply(long energyWh, long price) {
-        return BigInteger.valueOf(energyWh).multiply(BigInteger.valueOf(price));
+    private List<Transition> listSupplyTransitions(LongFunction<Transition> findTransition) {
+        return publications.stream()
+                .skip(1)
+                .map(publication -> findTransition.apply(publication.marketMillis))
+                .toList();
     }
 
     /** Merges the batches whose order is uncertain: those that overlap each other, or the same transition. */

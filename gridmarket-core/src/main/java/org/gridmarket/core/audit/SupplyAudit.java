@@ -1,5 +1,7 @@
 package org.gridmarket.core.audit;
 
+import static java.util.Objects.requireNonNull;
+import org.gridmarket.core.network.NetworkNode;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.math.BigInteger;
@@ -21,7 +23,6 @@ import java.util.stream.Stream;
 import org.gridmarket.core.Units;
 import org.gridmarket.core.audit.PriceBounds.CostRange;
 import org.gridmarket.core.audit.SlotHistory.BaseLoadChange;
-import org.gridmarket.core.audit.SlotHistory.Costs;
 import org.gridmarket.core.audit.SlotHistory.Transition;
 import org.gridmarket.core.config.MarketParameters;
 import org.gridmarket.core.config.Parameter;
@@ -42,7 +43,6 @@ import org.gridmarket.core.view.MarketOverview;
  * not thread-safe.
  */
 public final class SupplyAudit {
-    private static final BigInteger COST_PER_ALLOWED_DEVIATION = BigInteger.valueOf(100);
 
     /** The least market time that a new publication or base load gets to reach the prices of every feeder. */
     private static final long PROPAGATION_MILLIS = 60_000;
@@ -54,9 +54,11 @@ public final class SupplyAudit {
     private final PropagationLog propagationLog = new PropagationLog();
     private final List<PropagationLog> propagationLogs = new ArrayList<>(List.of(propagationLog));
 
-    /** The postings since the last event, without those that only correct the supplier's payment. */
-    private final List<Posting> tradePostings = new ArrayList<>();
 
+    /** The relief postings since the last event, which gives their time. */
+    private final List<Posting> reliefPostings = new ArrayList<>();
+
+    private long lastTickMillis;
     private long slotMillis = MarketParameters.DEFAULTS.getSlotMillis();
 
     /** Whether curve rent was enabled while a market was overloaded. The operator funds the rent for relieving that. */
@@ -66,7 +68,13 @@ public final class SupplyAudit {
         final Long2ObjectMap<Slot> slots = new Long2ObjectOpenHashMap<>();
         final Set<String> marketIds = new HashSet<>();
         final List<Operation.NewLimit> limitChanges = new ArrayList<>();
+        /** The market times at which a feeder was added or a market moved. */
+        final Set<Long> regroupingsMillis = new HashSet<>();
+
         boolean hasMarginChange;
+
+        /** The root has corrected the supplier's payment in the slots that start before this time. */
+        long finalBeforeMillis = Long.MAX_VALUE;
 
         Slot getSlot(long startMillis) {
             return slots.computeIfAbsent(startMillis, key -> new Slot());
@@ -77,28 +85,11 @@ public final class SupplyAudit {
         final SlotHistory history = new SlotHistory();
         final RentPayments rentPayments = new RentPayments();
         Money money = Money.ZERO;
-        boolean unbalanced;
-
-        /** The energy value that the markets posted for curtailments, as a cost. */
-        BigInteger curtailmentCost = BigInteger.ZERO;
-
-        /** What curtailed energy was worth less on its slices than to the supplier. The spread can lose that before the next round. */
-        BigInteger reversedSpread = BigInteger.ZERO;
-
-        /** Returns the supply spread if the curtailments count for their value on the slices, limited to {@code bounds}. */
-        BigInteger computeSpread(CostRange bounds) {
-            BigInteger cost =
-                    curtailmentCost.max(bounds.lowest()).add(reversedSpread).min(bounds.highest());
-            return money.supplySpread().subtract(curtailmentCost).add(cost);
-        }
 
         void add(Slot other) {
             history.addAll(other.history);
             rentPayments.addAll(other.rentPayments);
             money = money.plus(other.money);
-            unbalanced |= other.unbalanced;
-            reversedSpread = reversedSpread.add(other.reversedSpread);
-            curtailmentCost = curtailmentCost.add(other.curtailmentCost);
         }
     }
 
@@ -119,6 +110,7 @@ public final class SupplyAudit {
             unopenedMarketIds.remove(market.marketId());
         } else if (operation instanceof Operation.AddChild child) {
             getBaseLoads(child.childId()).markJoined();
+            getTree(child.marketId()).regroupingsMillis.add(marketMillis);
         } else if (operation instanceof Operation.PublishSupply supply) {
             Tree tree = getTree(supply.marketId());
             supply.slots()
@@ -140,6 +132,7 @@ public final class SupplyAudit {
 
     /** Must follow each tick of the shard. */
     public void acceptTick(ShardQueries queries) {
+        lastTickMillis = queries.getMarketMillis();
         if (propagationLog.countTick()) {
             List<MarketOverview> markets = queries.listMarkets();
             propagationLog.addSample(queries.getMarketMillis(), markets);
@@ -148,8 +141,27 @@ public final class SupplyAudit {
         }
     }
 
+    /** Receives the ids from the root to a market that has moved to the shard. */
+    public void acceptMove(List<String> pathIds) {
+        addPath(pathIds);
+        getTree(pathIds.get(0)).regroupingsMillis.add(lastTickMillis);
+    }
+
+    /** Receives the shard's state at the end of its log, if not every slot is final then. */
+    public void acceptLastState(ShardQueries queries) {
+        for (NetworkNode node : queries.listOpenNodes()) {
+            if (node.parentId() == null) {
+                setFinalBefore(node.id(), requireNonNull(queries.findMarket(node.id())).finalBeforeMillis());
+            }
+        }
+    }
+
+    void setFinalBefore(String rootId, long millis) {
+        treesByRootId.computeIfAbsent(rootId, id -> new Tree()).finalBeforeMillis = millis;
+    }
+
     /** Receives the ids from the root to a market of the shard. The shard also reports the rent of that market's ancestors. */
-    public void addPath(List<String> pathIds) {
+    void addPath(List<String> pathIds) {
         Tree tree = treesByRootId.computeIfAbsent(pathIds.get(0), id -> new Tree());
         tree.marketIds.addAll(pathIds);
         pathIds.forEach(marketId -> treesByMarketId.put(marketId, tree));
@@ -160,57 +172,32 @@ public final class SupplyAudit {
     }
 
     public void accept(DeviceEvent event) {
-        // Relief fills only queued orders.
-        if (event.getType() == EventType.FILLED) {
-            tradePostings.stream()
-                    .filter(posting -> RentPayments.computeRent(posting) != 0 && hasEnergyOf(event, posting))
-                    .forEach(posting -> addRelief(posting, event.getTimeMillis()));
-        } else if (event.getType() == EventType.CURTAILED) {
-            tradePostings.forEach(this::addCurtailment);
-        }
-        tradePostings.clear();
+        reliefPostings.forEach(posting -> addRelief(posting, event.getTimeMillis()));
+        reliefPostings.clear();
         for (int index = 0; index < event.getChangeCount(); index++) {
             addImport(
                     event.getFeederId(),
                     event.getChangeStartMillis(index),
                     event.getChangeEnergyWh(index),
-                    event.getTimeMillis(),
-                    event.getChangeKind(index));
+                    event.getTimeMillis());
         }
     }
 
-    private boolean hasEnergyOf(DeviceEvent event, Posting posting) {
-        long energyWh = 0;
-        for (int index = 0; index < event.getChangeCount(); index++) {
-            if (event.getChangeStartMillis(index) / slotMillis == posting.slotStartMillis() / slotMillis) {
-                energyWh += Math.abs(event.getChangeEnergyWh(index));
-            }
-        }
-        return energyWh >= Math.abs(posting.energyWh());
-    }
 
-    void addImport(String feederId, long startMillis, long importWh, long tradeMillis, FillKind kind) {
+    void addImport(String feederId, long startMillis, long importWh, long tradeMillis) {
         getTree(feederId)
                 .getSlot(startMillis - startMillis % slotMillis)
                 .history
-                .addTrade(tradeMillis, importWh, kind == FillKind.CURTAILMENT);
+                .addTrade(tradeMillis, importWh);
     }
 
     /** Must precede the event of the posting. */
     public void accept(Posting posting) {
-        if (posting.energyWh() != 0 || posting.deviceAmount() != 0 || RentPayments.computeRent(posting) != 0) {
-            tradePostings.add(posting);
+        if (posting.relief()) {
+            reliefPostings.add(posting);
         }
     }
 
-    void addCurtailment(Posting posting) {
-        Slot slot = getTree(posting.feederId()).getSlot(posting.slotStartMillis());
-        slot.curtailmentCost =
-                slot.curtailmentCost.add(BigInteger.valueOf(posting.supplyAmount() + posting.supplySpread()));
-        if (posting.energyWh() == 0 && posting.deviceAmount() == 0) {
-            slot.reversedSpread = slot.reversedSpread.add(BigInteger.valueOf(Math.max(0, -posting.supplySpread())));
-        }
-    }
 
     void addRelief(Posting posting, long marketMillis) {
         getTree(posting.feederId())
@@ -224,16 +211,7 @@ public final class SupplyAudit {
         slot.money = slot.money.plus(row.money());
     }
 
-    /** Receives a row of a slot that has not closed, and so may still await a balancing round. */
-    public void acceptOpenSlot(SettlementRow row) {
-        accept(row);
-        acceptUnbalancedSlot(row.nodeId(), row.slotStartMillis());
-    }
 
-    /** Receives a slot that a market closed before it could balance the slices below it. */
-    public void acceptUnbalancedSlot(String marketId, long slotStartMillis) {
-        getTree(marketId).getSlot(slotStartMillis).unbalanced = true;
-    }
 
     public void addAll(SupplyAudit other) {
         other.treesByRootId.forEach((rootId, otherTree) -> {
@@ -241,6 +219,8 @@ public final class SupplyAudit {
             Tree tree = treesByRootId.computeIfAbsent(rootId, id -> new Tree());
             tree.marketIds.addAll(otherTree.marketIds);
             tree.limitChanges.addAll(otherTree.limitChanges);
+            tree.regroupingsMillis.addAll(otherTree.regroupingsMillis);
+            tree.finalBeforeMillis = Math.min(tree.finalBeforeMillis, otherTree.finalBeforeMillis);
             tree.hasMarginChange |= otherTree.hasMarginChange;
             otherTree.slots.forEach(
                     (startMillis, slot) -> tree.getSlot(startMillis).add(slot));
@@ -251,42 +231,28 @@ public final class SupplyAudit {
         operatorFundsRent |= other.operatorFundsRent;
     }
 
-    /**
-     * Checks the slots that were first traded after {@code fromMillis}, and returns their number. In a slot that is unbalanced
-     * or still open, only a payment by the devices below the cost counts.
-     */
+    /** Checks the slots that were first traded after {@code fromMillis}, and returns their number. */
     public int check(long fromMillis, Violations violations) {
         propagationLogs.removeIf(PropagationLog::isEmpty);
         int slotCount = 0;
         for (Map.Entry<String, Tree> entry : treesByRootId.entrySet()) {
             List<Comparison> comparisons = compareSlots(entry.getValue(), fromMillis);
-            checkSupplier(entry.getKey(), comparisons, violations);
-            comparisons.forEach(comparison -> checkDevices(entry.getKey(), entry.getValue(), comparison, violations));
+            for (Comparison comparison : comparisons) {
+                if (comparison.startMillis < entry.getValue().finalBeforeMillis) {
+                    checkSupplier(entry.getKey(), comparison, violations);
+                }
+                checkDevices(entry.getKey(), entry.getValue(), comparison, violations);
+            }
             slotCount += comparisons.size();
         }
         return slotCount;
     }
 
     /**
-     * @param spread see {@link Slot#computeSpread}
-     * @param rounding the most by which the markets' whole Wh can change an amount
+     * @param cost one amount, unless a trade may have been on either side of a change
+     * @param unbalancedWh the energy that may have traded before a round had balanced the shards after a change
      */
-    private record Comparison(long startMillis, Slot slot, CostRange cost, BigInteger spread, BigInteger rounding) {
-        /** Returns the cost in the range that is closest to the supplier's payment. */
-        BigInteger getClosestCost() {
-            return slot.money.paidToSupply().max(cost.lowest()).min(cost.highest());
-        }
-
-        BigInteger computeDeviation() {
-            BigInteger underpayment = getClosestCost().subtract(slot.money.paidToSupply());
-            BigInteger deviation = slot.unbalanced
-                    ? underpayment
-                            .subtract(spread)
-                            .add(slot.rentPayments.sumNegativeSpreads(slot.history.computePriceRange()))
-                    : underpayment.abs();
-            return deviation.subtract(rounding).max(BigInteger.ZERO);
-        }
-    }
+    private record Comparison(long startMillis, Slot slot, CostRange cost, long unbalancedWh) {}
 
     private List<Comparison> compareSlots(Tree tree, long fromMillis) {
         NavigableMap<Long, List<Long>> slotStartsByPeriod = tree.slots
@@ -301,16 +267,17 @@ public final class SupplyAudit {
                         Collectors.toList()));
         Map<Long, List<BaseLoadChange>> changesByPeriod =
                 listBaseLoadChanges(tree, slotStartsByPeriod.navigableKeySet());
+        List<Transition> regroupings = tree.regroupingsMillis.stream().map(this::findTransition).toList();
         List<Comparison> comparisons = new ArrayList<>();
         slotStartsByPeriod.forEach((periodMillis, slotStarts) -> {
             for (long startMillis : slotStarts) {
                 Slot slot = tree.getSlot(startMillis);
-                Costs costs = slot.history.computeCosts(
-                        changesByPeriod.getOrDefault(periodMillis, List.of()), this::findTransition, slotMillis / 1000);
-                // Each market rounds its part of every tranche edge to a whole Wh.
-                BigInteger rounding = BigInteger.valueOf(tree.marketIds.size() * slot.history.computePriceRange());
+                List<BaseLoadChange> changes = changesByPeriod.getOrDefault(periodMillis, List.of());
                 comparisons.add(new Comparison(
-                        startMillis, slot, costs.total(), slot.computeSpread(costs.curtailments()), rounding));
+                        startMillis,
+                        slot,
+                        slot.history.computeCost(changes, this::findTransition, slotMillis / 1000),
+                        slot.history.sumWhInTransitions(changes, regroupings, this::findTransition)));
             }
         });
         return comparisons;
@@ -352,20 +319,15 @@ public final class SupplyAudit {
                 .reduce(millis, Math::max);
     }
 
-    private static void checkSupplier(String rootId, List<Comparison> comparisons, Violations violations) {
-        BigInteger cost =
-                comparisons.stream().map(slot -> slot.getClosestCost().abs()).reduce(BigInteger.ZERO, BigInteger::add);
-        BigInteger deviation =
-                comparisons.stream().map(Comparison::computeDeviation).reduce(BigInteger.ZERO, BigInteger::add);
-        if (deviation.multiply(COST_PER_ALLOWED_DEVIATION).compareTo(cost) > 0) {
-            Comparison worst = Collections.max(comparisons, Comparator.comparing(Comparison::computeDeviation));
+    private static void checkSupplier(String rootId, Comparison comparison, Violations violations) {
+        BigInteger paid = comparison.slot.money.paidToSupply();
+        BigInteger closestCost = paid.max(comparison.cost.lowest()).min(comparison.cost.highest());
+        if (!paid.equals(closestCost)) {
             violations.add(
                     Check.SUPPLY_COST,
-                    "payments to the supplier of '" + rootId + "' deviate by " + formatPounds(deviation)
-                            + " from a merit-order cost of " + formatPounds(cost) + "; slot "
-                            + Instant.ofEpochMilli(worst.startMillis) + " paid "
-                            + formatPounds(worst.slot.money.paidToSupply()) + " for a cost of "
-                            + formatPounds(worst.getClosestCost()));
+                    "in slot " + Instant.ofEpochMilli(comparison.startMillis) + ", the supplier of '" + rootId
+                            + "' received " + formatPounds(paid) + " for a merit-order cost of "
+                            + formatPounds(closestCost));
         }
     }
 
@@ -374,14 +336,18 @@ public final class SupplyAudit {
         Money money = comparison.slot.money;
         BigInteger rent = money.computeNetworkRent();
         BigInteger paid =
-                money.paidToSupply().add(comparison.spread).add(operatorFundsRent ? rent.max(BigInteger.ZERO) : rent);
-        if (paid.add(comparison.rounding).compareTo(comparison.cost.lowest()) >= 0) {
+                money.paidToSupply().add(money.supplySpread()).add(operatorFundsRent ? rent.max(BigInteger.ZERO) : rent);
+        if (paid.compareTo(comparison.cost.lowest()) >= 0) {
             return;
         }
-        BigInteger tolerance = comparison.rounding.add(comparison.slot.rentPayments.computeUnfundedLimit(
+        long priceRange = comparison.slot.history.computePriceRange();
+        // The two sides of a crossing can differ by a Wh, which has the crossing's price.
+        BigInteger tolerance = BigInteger.valueOf(comparison.unbalancedWh + tree.marketIds.size())
+                .multiply(BigInteger.valueOf(priceRange))
+                .add(comparison.slot.rentPayments.computeUnfundedLimit(
                 comparison.startMillis,
                 comparison.startMillis + slotMillis,
-                comparison.slot.history.computePriceRange(),
+priceRange,
                 hasCapacityChange(tree, comparison.startMillis),
                 propagationLogs));
         if (paid.add(tolerance).compareTo(comparison.cost.lowest()) < 0) {
@@ -403,6 +369,6 @@ public final class SupplyAudit {
     }
 
     private static String formatPounds(BigInteger amount) {
-        return "GBP " + Units.toPounds(amount).setScale(2, RoundingMode.HALF_UP);
+        return "GBP " + Units.toPounds(amount).stripTrailingZeros().toPlainString();
     }
 }

@@ -197,9 +197,9 @@ final class Book {
         return workspace.output.acceptsPostings() ? ledger.copyAccounts(slot) : null;
     }
 
-    void emitPosting(int slot, long @Nullable [] oldAccounts, int importWh) {
+    void emitPosting(int slot, long @Nullable [] oldAccounts, int importWh, boolean relief) {
         if (oldAccounts != null) {
-            workspace.output.onPosting(ledger.createPosting(slot, oldAccounts, importWh));
+            workspace.output.onPosting(ledger.createPosting(slot, oldAccounts, importWh, relief));
         }
     }
 

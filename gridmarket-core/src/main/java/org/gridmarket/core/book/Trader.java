@@ -292,7 +292,7 @@ final class Trader {
         long amount = IntegerMath.clamp(value, minAmount, maxAmount);
         book.ledger.postDevice(slot, direction, amount);
         book.ledger.postReleaseMargin(slot, amount - value);
-        book.emitPosting(slot, oldAccounts, importWh);
+        book.emitPosting(slot, oldAccounts, importWh, false);
         return value;
     }
 
@@ -316,7 +316,7 @@ final class Trader {
         long energyAmount = book.energy.tradeRelief(slot, importWh, lot.energyPrice());
         book.ledger.postRent(slot, depth, value - energyAmount);
         book.ledger.postReleaseMargin(slot, amount - value);
-        book.emitPosting(slot, oldAccounts, importWh);
+        book.emitPosting(slot, oldAccounts, importWh, true);
         recordUniformCost(order, fill, energyWh, amount);
         updateFill(order, slot, fill, newWatts, FillKind.FILL, amount, amount - value, amount);
         orders.extendUnsettledUntil(order, horizon.getEndSecond(slot));
@@ -327,7 +327,7 @@ final class Trader {
         long[] oldAccounts = book.beginPosting(slot);
         book.ledger.postDevice(slot, Direction.IMPORT, amount);
         book.ledger.postRent(slot, depth, amount);
-        book.emitPosting(slot, oldAccounts, 0);
+        book.emitPosting(slot, oldAccounts, 0, false);
         long endSecond = horizon.getEndSecond(slot);
         event.addChange(FillKind.RELEASE, endSecond - horizon.getRemainingSeconds(slot), endSecond, 0, 0, amount, 0);
         orders.extendUnsettledUntil(order, endSecond);

@@ -214,6 +214,12 @@ public final class MarketShard {
         context.runScheduledRelief();
     }
 
+    /** Must directly precede the encoding of markets that are then removed, so that each feeder takes its part of the shard's load. */
+    public void prepareDeparture() {
+        wakeAllMarkets();
+        markets.equalizeLoads();
+    }
+
     /** Returns the encoding of one market, equal on all replicas, for a handoff or a comparison. */
     public byte[] encodeMarket(String marketId) {
         Codec writer = Codec.createWriter();

@@ -1,21 +1,11 @@
 package org.gridmarket.core.migration;
 
+import java.util.function.Function;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.stream.IntStream;
-import org.gridmarket.core.allowance.Boundary;
-import org.gridmarket.core.allowance.CurvePeriods;
-import org.gridmarket.core.allowance.Link;
-import org.gridmarket.core.allowance.PeriodReport;
-import org.gridmarket.core.allowance.PeriodReport.Account;
-import org.gridmarket.core.allowance.SlotValues;
-import org.gridmarket.core.allowance.SupplyCurves;
-import org.gridmarket.core.allowance.SupplyReport;
-import org.gridmarket.core.allowance.SupplySignal;
-import org.gridmarket.core.settlement.Ledger;
 import org.gridmarket.core.state.Codec;
-import org.gridmarket.core.supply.CurvePeriod;
 
 /**
  * Reads the supply state of format versions 2 and 3, in which each feeder had a slice of the curves and trades waited for depth. Shares,
@@ -23,11 +13,13 @@ import org.gridmarket.core.supply.CurvePeriod;
  */
 public final class LegacySlices {
     /** Stands in until a child of format version 1, which had no weights, sends its first report. */
-    public static final SupplyReport VERSION_1_REPORT =
-            new SupplyReport(1_000_000, 0, 0, SlotValues.ZEROS, 0, SlotValues.ZEROS, true);
+    public static final long VERSION_1_WEIGHT = 1_000_000;
 
-    /** The period of all trades of format version 2, which had no periods. */
-    private static final long VERSION_2_PERIOD_ID = 1;
+    /** What carries over from a signal. {@code T} holds a value for each slot. */
+    public record Signal<T>(int share, T levelsWh, T transferredWh, boolean cutOff) {}
+
+    /** What carries over from a report. */
+    public record Report<T>(long weight, int heldShare, T importsWh) {}
 
     private LegacySlices() {}
 
@@ -36,37 +28,33 @@ public final class LegacySlices {
         return codec.getVersion() == 2 || codec.getVersion() == 3 ? 1 : 0;
     }
 
-    public static SupplySignal readSignal(Codec reader) {
+    public static <T> Signal<T> readSignal(Codec reader, Function<Codec, T> readValues) {
         int share = reader.transfer(0);
         skipNumbers(reader, 2);
         skipSlotValues(reader, 1);
-        SlotValues levelsWh = SlotValues.ZEROS.transfer(reader);
+        T levelsWh = readValues.apply(reader);
         skipSlotValues(reader, reader.getVersion() > 2 ? 5 : 1);
         skipNumbers(reader, reader.getVersion() > 2 ? 1 : 0);
-        SlotValues transferredWh = SlotValues.ZEROS.transfer(reader);
+        T transferredWh = readValues.apply(reader);
         skipEdgeValues(reader);
-        return new SupplySignal(
-                share, new SupplySignal.Round(0, false, levelsWh), transferredWh, reader.transfer(false));
+        return new Signal<>(share, levelsWh, transferredWh, reader.transfer(false));
     }
 
-    public static SupplyReport readReport(Codec reader) {
+    public static <T> Report<T> readReport(Codec reader, Function<Codec, T> readValues) {
         long weight = reader.transfer(0L);
         int heldShare = reader.transfer(0);
         skipNumbers(reader, 3);
         skipSlotValues(reader, 1);
-        SlotValues importsWh = SlotValues.ZEROS.transfer(reader);
+        T importsWh = readValues.apply(reader);
         skipSlotValues(reader, reader.getVersion() > 2 ? 7 : 3);
         skipNumbers(reader, reader.getVersion() > 2 ? 1 : 0);
         skipEdgeValues(reader);
-        return new SupplyReport(weight, heldShare, 0, importsWh, 0, SlotValues.ZEROS, true);
+        return new Report<>(weight, heldShare, importsWh);
     }
 
-    public static CurvePeriod readPeriod(Codec reader) {
-        long id = reader.transfer(0L);
-        long epochSlot = reader.transfer(0L);
-        SupplyCurves curves = SupplyCurves.EMPTY.transfer(reader);
-        skipNumbers(reader, 3);
-        return new CurvePeriod(id, epochSlot, curves, reader.transfer(0L));
+    /** Skips the state of the rounds in a root's record of a period. */
+    public static void skipPeriodMarks(Codec reader) {
+        skipNumbers(reader, reader.getVersion() == 3 ? 3 : 0);
     }
 
     public static void skipBalancer(Codec reader) {
@@ -76,10 +64,10 @@ public final class LegacySlices {
         }
     }
 
-    /** Reads a feeder's slices and waits, and returns the periods of its trades. */
-    public static CurvePeriods readFeederSlices(Codec reader, Boundary boundary, Ledger ledger) {
+    /** Reads a feeder's slices and waits, and returns the slots that version 2 has marked as republished. */
+    public static BitSet readFeederSlices(Codec reader) {
         if (reader.getVersion() == 1) {
-            return CurvePeriods.NONE;
+            return new BitSet();
         }
         skipNumbers(reader, 1);
         skipSlotValues(reader, reader.getVersion() == 2 ? 1 : 0);
@@ -90,7 +78,7 @@ public final class LegacySlices {
         reader.transfer(new long[0]);
         if (reader.getVersion() == 2) {
             skipNumbers(reader, 2);
-            return openVersionTwoPeriods(boundary, ledger, slotSets.get(2));
+            return slotSets.get(2);
         }
         reader.transfer(new long[0]);
         reader.transferDeltas(new int[0]);
@@ -105,43 +93,7 @@ public final class LegacySlices {
             skipNumbers(reader, 1);
         }
         skipMap(reader, 1);
-        return boundary.getLink().getPeriods();
-    }
-
-    /**
-     * Version 2 paid the supplier the cost of the load on the slice, and valued each transfer at the level's price. The root corrects that
-     * part of the payment, and an account of no period holds the rest. Nobody has paid for the imbalance of {@code republishedSlots}.
-     */
-    private static CurvePeriods openVersionTwoPeriods(Boundary boundary, Ledger ledger, BitSet republishedSlots) {
-        Link link = boundary.getLink();
-        SupplyCurves curves = link.getCurves();
-        SupplySignal signal = link.getSupplySignal();
-        SlotValues periodIds = SlotValues.ZEROS;
-        List<Account> accounts = new ArrayList<>();
-        for (int slot = 0; slot < boundary.getHorizon().getSlotCount() && !boundary.isRoot(); slot++) {
-            long epochSlot = boundary.getHorizon().toEpochSlot(slot);
-            if (curves.countTranches(epochSlot) > 1 && !republishedSlots.get(slot)) {
-                long transferredWh = signal.transferredWh().get(epochSlot);
-                long loadWh = boundary.getNetImportWh(slot) - transferredWh;
-                long levelWh = signal.round().levelsWh().get(epochSlot);
-                long amount = curves.computeCost(epochSlot, signal.share(), 0, loadWh)
-                        + transferredWh * curves.findPrice(epochSlot, SupplyCurves.WHOLE_SHARE, levelWh);
-                accounts.add(new Account(epochSlot, CurvePeriods.NO_PERIOD, 0, ledger.getPaidToSupply(slot) - amount));
-                periodIds = periodIds.withValue(epochSlot, VERSION_2_PERIOD_ID);
-            }
-        }
-        link.setPeriodReport(new PeriodReport(CurvePeriods.NO_PERIOD, 0, List.copyOf(accounts)));
-        return new CurvePeriods(CurvePeriods.NO_PERIOD, 0, periodIds, periodIds);
-    }
-
-    /** Returns the periods in which a root corrects the payments of version 2. */
-    public static List<CurvePeriod> listVersionTwoPeriods(Boundary boundary) {
-        SupplyCurves curves = boundary.getLink().getCurves();
-        return IntStream.range(0, boundary.getHorizon().getSlotCount())
-                .mapToLong(boundary.getHorizon()::toEpochSlot)
-                .filter(epochSlot -> curves.countTranches(epochSlot) > 1)
-                .mapToObj(epochSlot -> new CurvePeriod(VERSION_2_PERIOD_ID, epochSlot, curves.copySlot(epochSlot), 0))
-                .toList();
+        return new BitSet();
     }
 
     /** Skips what version 3 still owed the supplier for version 2. The root's correction of the period includes it. */
@@ -166,7 +118,8 @@ public final class LegacySlices {
 
     private static void skipSlotValues(Codec reader, int count) {
         for (int index = 0; index < count; index++) {
-            SlotValues.ZEROS.transfer(reader);
+            skipNumbers(reader, 1);
+            reader.transfer(new long[0]);
         }
     }
 

@@ -103,7 +103,7 @@ public final class Ledger {
     }
 
     /** Returns what has been posted to {@code slot} since {@link #copyAccounts} returned {@code oldAccounts}. */
-    public Posting createPosting(int slot, long[] oldAccounts, int importWh) {
+    public Posting createPosting(int slot, long[] oldAccounts, int importWh, boolean relief) {
         long[] changes = copyAccounts(slot);
         Arrays.setAll(changes, account -> changes[account] - oldAccounts[account]);
         return new Posting(
@@ -115,7 +115,7 @@ public final class Ledger {
                 Arrays.stream(changes, RENT_BY_DEPTH, releaseMarginAccount)
                         .boxed()
                         .toList(),
-                changes[supplySpreadAccount]);
+                changes[supplySpreadAccount], relief);
     }
 
     /** Returns the slot's accounts without their carries. The difference across one trade is exact. */

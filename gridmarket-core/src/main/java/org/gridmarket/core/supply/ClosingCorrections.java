@@ -1,5 +1,6 @@
 package org.gridmarket.core.supply;
 
+import org.gridmarket.core.migration.supply.VersionTwoPayments;
 import org.gridmarket.core.allowance.RecoveryPhase;
 import java.util.ArrayList;
 import java.util.List;
@@ -62,24 +63,26 @@ public final class ClosingCorrections {
         if (!curvesChanged && !skippedIds) {
             return;
         }
-        SupplyCurves curves = link.getCurves();
-        lastPeriodId++;
-        for (int slot = 0; slot < horizon.getSlotCount(); slot++) {
-            long epochSlot = horizon.toEpochSlot(slot);
-            if (curves.countTranches(epochSlot) > 1 || periodsByEpochSlot.containsKey(epochSlot)) {
-                List<CurvePeriod> periods = periodsByEpochSlot.computeIfAbsent(epochSlot, key -> new ArrayList<>());
-                if (skippedIds
-                        || periods.isEmpty()
-                        || !curves.hasSameSteps(getLast(periods).curves(), epochSlot)) {
-                    periods.add(new CurvePeriod(lastPeriodId, epochSlot, curves.copySlot(epochSlot), 0));
-                }
-            }
-        }
+        startPeriods(++lastPeriodId, skippedIds);
         link.setPeriods(new CurvePeriods(
                 lastPeriodId,
                 getSettledEpochSlot(),
                 collectIds(ClosingCorrections::getLast),
                 collectIds(periods -> periods.get(0))));
+    }
+
+    /** Starts a period in each slot whose steps have changed, or in all that have had an edge. */
+    private void startPeriods(long id, boolean inAllSlots) {
+        SupplyCurves curves = link.getCurves();
+        for (int slot = 0; slot < horizon.getSlotCount(); slot++) {
+            long epochSlot = horizon.toEpochSlot(slot);
+            if (curves.countTranches(epochSlot) > 1 || periodsByEpochSlot.containsKey(epochSlot)) {
+                List<CurvePeriod> periods = periodsByEpochSlot.computeIfAbsent(epochSlot, key -> new ArrayList<>());
+                if (inAllSlots || periods.isEmpty() || !curves.hasSameSteps(getLast(periods).curves(), epochSlot)) {
+                    periods.add(new CurvePeriod(id, epochSlot, curves.copySlot(epochSlot), 0));
+                }
+            }
+        }
     }
 
     /** Ends the current periods with the next update, and skips the ids that lost entries may have used. */
@@ -158,7 +161,7 @@ public final class ClosingCorrections {
         amountsBySlot.merge(startSecond, amount, Long::sum);
         amountsBySlot.remove(startSecond, 0L);
         totalAmount += amount;
-        onPosting.accept(new Posting(marketId, startSecond * 1000, 0, 0, amount, List.of(-amount), -amount));
+        onPosting.accept(new Posting(marketId, startSecond * 1000, 0, 0, amount, List.of(-amount), -amount, false));
         if (startSecond < horizon.getStartSecond(0)) {
             onSettled.accept(createRow(startSecond, amount));
         }
@@ -197,8 +200,7 @@ public final class ClosingCorrections {
             totalAmount = codec.transfer(totalAmount);
         }
         if (codec.getVersion() == 2 && boundary.isRoot()) {
-            LegacySlices.listVersionTwoPeriods(boundary)
-                    .forEach(period -> periodsByEpochSlot.put(period.epochSlot(), new ArrayList<>(List.of(period))));
+            startPeriods(VersionTwoPayments.PERIOD_ID, true);
         }
         // Earlier versions changed the curves without a new id, so the next update starts new periods.
         lastPeriodId += codec.getVersion() < 4 && boundary.isRoot() ? 1 : 0;

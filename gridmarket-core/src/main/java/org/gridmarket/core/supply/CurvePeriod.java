@@ -11,7 +11,7 @@ import org.gridmarket.core.state.Codec;
  *
  * @param carriedAmount a cost in addition to that on {@code curves}. Only a period that began before an upgrade has one
  */
-public record CurvePeriod(long id, long epochSlot, SupplyCurves curves, long carriedAmount) {
+record CurvePeriod(long id, long epochSlot, SupplyCurves curves, long carriedAmount) {
     static final CurvePeriod BLANK = new CurvePeriod(0, 0, SupplyCurves.EMPTY, 0);
 
     /**
@@ -35,12 +35,10 @@ public record CurvePeriod(long id, long epochSlot, SupplyCurves curves, long car
     }
 
     CurvePeriod transfer(Codec codec) {
-        return codec.getVersion() < 4
-                ? LegacySlices.readPeriod(codec)
-                : new CurvePeriod(
-                        codec.transfer(id),
-                        codec.transfer(epochSlot),
-                        curves.transfer(codec),
-                        codec.transfer(carriedAmount));
+        long newId = codec.transfer(id);
+        long newEpochSlot = codec.transfer(epochSlot);
+        SupplyCurves newCurves = curves.transfer(codec);
+        LegacySlices.skipPeriodMarks(codec);
+        return new CurvePeriod(newId, newEpochSlot, newCurves, codec.transfer(carriedAmount));
     }
 }

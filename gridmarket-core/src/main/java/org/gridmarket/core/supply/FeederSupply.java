@@ -1,5 +1,7 @@
 package org.gridmarket.core.supply;
 
+import java.util.BitSet;
+import org.gridmarket.core.migration.supply.VersionTwoPayments;
 import java.util.Arrays;
 import java.util.List;
 import org.gridmarket.core.IntegerMath;
@@ -251,7 +253,8 @@ public final class FeederSupply {
             curves = link.getCurves();
             share = link.getSupplySignal().share();
             link.getSupplySignal().transferredWh().addTo(transferredWh, horizon.toEpochSlot(0));
-            periodReporter.setPeriods(LegacySlices.readFeederSlices(codec, boundary, ledger));
+            BitSet republishedSlots = LegacySlices.readFeederSlices(codec);
+            periodReporter.setPeriods(codec.getVersion() == 2 ? VersionTwoPayments.openPeriods(boundary, ledger, republishedSlots) : link.getPeriods());
             return;
         }
         curves = curves.transfer(codec);

@@ -73,9 +73,9 @@ class RentPaymentsTest {
                 new Operation.PublishSupply(
                         "gsp", List.of(new SlotSupply(slotMillis, List.of(new Tranche(0, 400_000))))),
                 0);
-        audit.addImport("left", slotMillis, -1000, START_MILLIS, FillKind.FILL);
+        audit.addImport("left", slotMillis, -1000, START_MILLIS);
         audit.addRelief(
-                new Posting("left", slotMillis, -1000, -PREMIUM, 0, List.of(-PREMIUM, 0L, 0L), 0), START_MILLIS);
+                new Posting("left", slotMillis, -1000, -PREMIUM, 0, List.of(-PREMIUM, 0L, 0L), 0, true), START_MILLIS);
         audit.accept(new SettlementRow(slotMillis, "left", new Money(0, PREMIUM, 0, -PREMIUM)));
     }
 

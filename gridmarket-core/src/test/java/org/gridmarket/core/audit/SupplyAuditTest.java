@@ -41,7 +41,7 @@ class SupplyAuditTest {
         setBaseLoad(2000, TRADE_MILLIS);
         feederShard.apply(new Operation.OpenMarket("feeder"), TRADE_MILLIS);
         publishSupply(5000);
-        feederShard.addImport("feeder", SLOT_MILLIS, 5000, TRADE_MILLIS, FillKind.FILL);
+        feederShard.addImport("feeder", SLOT_MILLIS, 5000, TRADE_MILLIS);
     }
 
     private void setBaseLoad(int watts, long marketMillis) {
@@ -68,82 +68,45 @@ class SupplyAuditTest {
         assertThat(violations.getTotalCount()).isEqualTo(supplyCostCount + devicePaymentCount);
     }
 
+    /** The devices may fall short by 1 Wh for each of the two markets, at the price range of 25,000. */
     @ParameterizedTest
-    @CsvSource({"1, 0", "0.991, 0", "1.009, 0", "0.989, 1", "1.011, 1"})
-    void allowsOnePercentInEitherDirection(double paidShare, int expectedViolationCount) {
-        assertThat(settleAndCheck((long) (COST * paidShare))).isOne();
-        assertViolationCounts(expectedViolationCount, paidShare < 1 ? 1 : 0);
+    @CsvSource({"0, 0, 0", "1, 1, 0", "-1, 1, 0", "-50000, 1, 0", "-50001, 1, 1"})
+    void supplierMustGetExactlyTheCost(long deviation, int supplyCostCount, int devicePaymentCount) {
+        assertThat(settleAndCheck(COST + deviation)).isOne();
+        assertViolationCounts(supplyCostCount, devicePaymentCount);
     }
 
-    /** The published prices differ by 25p per kWh, so the spread needs 5.5 kWh. */
+    /** The sale of 1 Wh has a premium of 1, and the published prices differ by 25,000. */
     @ParameterizedTest
-    @CsvSource({"5500, 0", "5400, 1", "1, 1"})
-    void negativeSpreadOfReliefIsNoUnderpaymentInAnOpenSlot(long energyWh, int expectedViolationCount) {
-        feederShard.addRelief(
-                new Posting("feeder", SLOT_MILLIS, energyWh, COST, COST, List.of(COST, -COST), -COST), SLOT_MILLIS);
-        BigInteger zero = BigInteger.ZERO;
-        feederShard.acceptOpenSlot(new SettlementRow(
-                SLOT_MILLIS, "feeder", new Money(zero, zero, zero, zero, zero, BigInteger.valueOf(-COST))));
-        settleAndCheck(COST);
-        assertViolationCounts(expectedViolationCount, 0);
-    }
-
-    /** The rounding allowance for a sale of 1 Wh is its rent and its spread. */
-    @ParameterizedTest
-    @CsvSource({"25000, 0", "1000000, 1"})
-    void negativeSpreadOfReliefExplainsNoDeficitBeyondThePublishedPrices(long deficit, int expectedViolationCount) {
-        feederShard.addRelief(
-                new Posting("feeder", SLOT_MILLIS, -1, -deficit - 1, 0, List.of(-1L, -deficit), -deficit),
-                TRADE_MILLIS);
-        feederShard.accept(new SettlementRow(SLOT_MILLIS, "feeder", new Money(0, deficit, 0, -deficit, 0, -deficit)));
+    @CsvSource({"100000, 0", "101000, 1"})
+    void reliefWithoutABuyerExplainsNoDeficitBeyondThePublishedPrices(long deficit, int expectedViolationCount) {
+        feederShard.acceptTick(GridBuilder.describeFeeder(1).build().getQueries("feeder"));
+        feederShard.addRelief(new Posting("feeder", SLOT_MILLIS, -1, -1, 0, List.of(-1L, 0L), 0, true), TRADE_MILLIS);
+        postSpread(-deficit);
         settleAndCheck(COST);
 
         assertViolationCounts(0, expectedViolationCount);
     }
 
-    /**
-     * A curtailment of 1 kWh is worth 30p. On a slice it can be worth 5p, and each kWh that trades later can gain that difference.
-     * Here the devices pay {@code deficit} too little, and a reversal of that size is posted.
-     */
+    /** A shard may sell the 5 kWh in the wrong tranche only until a round has followed the change. */
     @ParameterizedTest
-    @CsvSource({
-        "1000, 2000, 25000000, 0",
-        "1000, 2000, 26000000, 1",
-        "1000, 400, 10000000, 0",
-        "1000, 400, 11000000, 1",
-        "1000, 0, 1000000, 1",
-        "0, 2000, 1000000, 1"
-    })
-    void reversedSpreadExplainsOnlyWhatLaterTradesCanGain(
-            long curtailedWh, long laterWh, long deficit, int expectedViolationCount) {
-        long curtailmentMillis = TRADE_MILLIS + 600_000;
-        long value = curtailedWh * 30_000;
-        feederShard.addCurtailment(new Posting("feeder", SLOT_MILLIS, 0, 0, 0, List.of(0L, 0L), -deficit));
-        feederShard.addCurtailment(new Posting(
-                "feeder", SLOT_MILLIS, -curtailedWh, deficit - value, -value, List.of(0L, deficit), deficit));
-        feederShard.addImport("feeder", SLOT_MILLIS, -curtailedWh, curtailmentMillis, FillKind.CURTAILMENT);
-        feederShard.addImport("feeder", SLOT_MILLIS, laterWh, curtailmentMillis, FillKind.FILL);
-        feederShard.accept(new SettlementRow(SLOT_MILLIS, "feeder", new Money(-deficit, 0, 0, -deficit, 0, -deficit)));
-        settleAndCheck(COST - value + laterWh * 30_000);
+    @CsvSource({"0, 125000000, 0", "0, 126000000, 1", "600000, 1000000, 1", "-600000, 1000000, 1"})
+    void newFeederExplainsADeficitOnlyForTheTradesOfItsTime(long delayMillis, long deficit, int expectedViolationCount) {
+        rootShard.apply(new Operation.AddChild("gsp", "new"), TRADE_MILLIS + delayMillis);
+        postSpread(-deficit);
+        settleAndCheck(COST);
 
         assertViolationCounts(0, expectedViolationCount);
     }
 
-    @Test
-    void undervaluedCurtailmentHidesNoDeficit() {
-        long value = 30_000_000;
-        feederShard.addCurtailment(new Posting("feeder", SLOT_MILLIS, -1000, 0, -value, List.of(0L, value), value));
-        feederShard.addImport("feeder", SLOT_MILLIS, -1000, TRADE_MILLIS + 600_000, FillKind.CURTAILMENT);
-        // The first buy paid 30p too little, which the curtailment's spread offsets in the settlement.
-        settleAndCheck(COST - value);
-
-        assertViolationCounts(0, 1);
+    private void postSpread(long amount) {
+        feederShard.accept(new SettlementRow(SLOT_MILLIS, "feeder", new Money(amount, 0, 0, amount, 0, amount)));
     }
 
     @Test
-    void postingWithoutEnergyOrACurtailmentExplainsNoDeficit() {
+    void postingThatIsNoReliefExplainsNoDeficit() {
         long deficit = 1_000_000;
-        feederShard.accept(new Posting("feeder", SLOT_MILLIS, 0, -deficit, 0, List.of(0L, -deficit), -deficit));
+        feederShard.accept(new Posting("feeder", SLOT_MILLIS, 0, -deficit, 0, List.of(0L, -deficit), -deficit, false));
         feederShard.accept(new SettlementRow(SLOT_MILLIS, "feeder", new Money(0, deficit, 0, -deficit, 0, -deficit)));
         settleAndCheck(COST);
 
@@ -152,11 +115,11 @@ class SupplyAuditTest {
 
     @ParameterizedTest
     @CsvSource({"0.9, 1", "1.1, 0"})
-    void unbalancedSlotMayOnlyOverpay(double paidShare, int expectedViolationCount) {
-        rootShard.acceptUnbalancedSlot("gsp", SLOT_MILLIS);
+    void slotThatIsNotFinalMayOnlyOverpay(double paidShare, int expectedViolationCount) {
+        rootShard.setFinalBefore("gsp", SLOT_MILLIS);
         settleAndCheck((long) (COST * paidShare));
 
-        assertViolationCounts(expectedViolationCount, paidShare < 1 ? 1 : 0);
+        assertViolationCounts(0, expectedViolationCount);
     }
 
     @Test
@@ -169,7 +132,7 @@ class SupplyAuditTest {
         assertThat(violations.listExamples(Check.SUPPLY_COST))
                 .singleElement()
                 .asString()
-                .contains("paid GBP 0.25 for a cost of GBP 1.13");
+                .contains("received GBP 0.25 for a merit-order cost of GBP 1.125");
         assertViolationCounts(1, 1);
     }
 
@@ -186,7 +149,7 @@ class SupplyAuditTest {
         List<Tranche> tranches = List.of(new Tranche(5000, 8000), new Tranche(10_000, 392_000));
         rootShard.apply(
                 new Operation.PublishSupply("gsp", List.of(new SlotSupply(SLOT_MILLIS, tranches))), changeMillis);
-        feederShard.addImport("feeder", SLOT_MILLIS, 1000, changeMillis + delayMillis, FillKind.FILL);
+        feederShard.addImport("feeder", SLOT_MILLIS, 1000, changeMillis + delayMillis);
 
         assertThat(settleAndCheck(COST + paidAmount)).isOne();
         assertThat(violations.getCount(Check.SUPPLY_COST)).isEqualTo(expectedViolationCount);
@@ -206,7 +169,7 @@ class SupplyAuditTest {
         long gapMillis = SLOT_MILLIS + 2 * BaseLoad.PERIOD_MILLIS;
         List<Tranche> tranches = List.of(new Tranche(5000, 3000), new Tranche(30_000, 397_000));
         rootShard.apply(new Operation.PublishSupply("gsp", List.of(new SlotSupply(gapMillis, tranches))), 0);
-        feederShard.addImport("feeder", gapMillis, 5000, TRADE_MILLIS, FillKind.FILL);
+        feederShard.addImport("feeder", gapMillis, 5000, TRADE_MILLIS);
         feederShard.accept(new SettlementRow(gapMillis, "feeder", new Money(COST, 0, COST, 0)));
 
         assertThat(settleAndCheck(COST)).isEqualTo(2);
@@ -224,7 +187,7 @@ class SupplyAuditTest {
     })
     void devicesMustPayTheCostInEachSlotThatAFeederJoins(
             long networkRent, long supplySpread, long releaseMargin, int expectedViolationCount) {
-        rootShard.apply(new Operation.AddChild("gsp", "new"), TRADE_MILLIS);
+        rootShard.apply(new Operation.AddChild("gsp", "new"), TRADE_MILLIS + 600_000);
         long rent = networkRent + supplySpread + releaseMargin;
         feederShard.accept(
                 new SettlementRow(SLOT_MILLIS, "gsp", new Money(rent, 0, 0, rent, releaseMargin, supplySpread)));
@@ -252,9 +215,9 @@ class SupplyAuditTest {
         List<Tranche> tranches = List.of(new Tranche(100_000, 400_000));
         rootShard.apply(
                 new Operation.PublishSupply("gsp", List.of(new SlotSupply(SLOT_MILLIS, tranches))), changeMillis);
-        feederShard.addImport("feeder", SLOT_MILLIS, 1000, changeMillis + 120_000, FillKind.FILL);
+        feederShard.addImport("feeder", SLOT_MILLIS, 1000, changeMillis + 120_000);
         feederShard.addRelief(
-                new Posting("feeder", SLOT_MILLIS, -1000, -99_000_000, 0, List.of(-99_000_000L, 0L), 0), changeMillis);
+                new Posting("feeder", SLOT_MILLIS, -1000, -99_000_000, 0, List.of(-99_000_000L, 0L), 0, true), changeMillis);
         feederShard.accept(new SettlementRow(SLOT_MILLIS, "feeder", new Money(0, 99_000_000, 0, -99_000_000)));
         settleAndCheck(COST + 30_000_000);
 
@@ -267,7 +230,7 @@ class SupplyAuditTest {
     void unfundedReliefIsValidOnlyAfterADeratingOfItsSlot(int deratedSlot, int expectedViolationCount) {
         TestGrid grid = GridBuilder.describeFeeder(100_000).build();
         feederShard.addRelief(
-                new Posting("feeder", SLOT_MILLIS, -1000, -99_000_000, 0, List.of(-99_000_000L, 0L), 0), TRADE_MILLIS);
+                new Posting("feeder", SLOT_MILLIS, -1000, -99_000_000, 0, List.of(-99_000_000L, 0L), 0, true), TRADE_MILLIS);
         feederShard.accept(new SettlementRow(SLOT_MILLIS, "feeder", new Money(0, 99_000_000, 0, -99_000_000)));
         long startMillis = TestGrid.toSlotMillis(deratedSlot);
         feederShard.apply(

@@ -85,7 +85,8 @@ final class ShardAudit implements StoredShard.Visitor {
                     .getSettlementGaps()
                     .describeGap(0, Long.MAX_VALUE)
                     .ifPresent(gap -> violations.add(Check.MONEY, gap));
-            openRows.forEach(supply::acceptOpenSlot);
+            openRows.forEach(supply::accept);
+            supply.acceptLastState(finalView.queries());
             histories.forEach(history -> history.checkEnd(finalView.historyPosition()));
         } finally {
             for (HistoryComparison history : histories) {
@@ -197,7 +198,7 @@ final class ShardAudit implements StoredShard.Visitor {
             stamps.acceptImport(record.getQuoteVersion());
             record.getPathsList().forEach(path -> {
                 money.addPath(path.getMarketIdsList());
-                supply.addPath(path.getMarketIdsList());
+                supply.acceptMove(path.getMarketIdsList());
             });
             changedMarketIds.addAll(move.getMarketIdsList());
         }
@@ -217,10 +218,6 @@ final class ShardAudit implements StoredShard.Visitor {
         money.addOpeningBalance(row);
     }
 
-    @Override
-    public void onUnbalancedSlot(String marketId, long slotStartMillis) {
-        supply.acceptUnbalancedSlot(marketId, slotStartMillis);
-    }
 
     @Override
     public boolean acceptsPostings() {

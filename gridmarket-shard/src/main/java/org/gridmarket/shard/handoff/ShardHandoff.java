@@ -354,6 +354,7 @@ public final class ShardHandoff {
             endMove(Phase.FAILED, "the source does not have all of the markets " + move.getMarketIdsList());
             return;
         }
+        markets.prepareDeparture();
         List<HandoffPackage> marketPackages = move.getMarketIdsList().stream()
                 .map(marketId -> createMarketPackage(move, marketId))
                 .toList();
