@@ -103,7 +103,6 @@ final class OutputCollector implements ShardOutput, HandoffOutput {
         observer.onRecoveredPostings(row);
     }
 
-
     @Override
     public boolean acceptsPostings() {
         return observer.acceptsPostings();

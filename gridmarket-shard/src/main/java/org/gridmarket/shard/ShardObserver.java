@@ -34,7 +34,6 @@ public interface ShardObserver {
     /** Receives the sum of postings that the shard settles although it has lost their entries. */
     default void onRecoveredPostings(SettlementRow row) {}
 
-
     default boolean acceptsPostings() {
         return false;
     }

@@ -15,16 +15,25 @@ import org.gridmarket.core.state.Codec;
  * @param requestsRound whether a load has changed since that answer, or a feeder has missed the round
  */
 public record SupplyReport(
-        long weight, int heldShare, int cutOffShare, SlotValues importsWh, long roundId, SlotValues offeredWh, boolean requestsRound) {
+        long weight,
+        int heldShare,
+        int cutOffShare,
+        SlotValues importsWh,
+        long roundId,
+        SlotValues offeredWh,
+        boolean requestsRound) {
     static final SupplyReport NONE = new SupplyReport(0, 0, 0, SlotValues.ZEROS, 0, SlotValues.ZEROS, false);
 
     SupplyReport transfer(Codec codec) {
         if (codec.getVersion() < 4) {
             LegacySlices.Report<SlotValues> stored = LegacySlices.readReport(codec, SlotValues.ZEROS::transfer);
-            return new SupplyReport(stored.weight(), stored.heldShare(), 0, stored.importsWh(), 0, SlotValues.ZEROS, true);
+            return new SupplyReport(
+                    stored.weight(), stored.heldShare(), 0, stored.importsWh(), 0, SlotValues.ZEROS, true);
         }
         return new SupplyReport(
-                codec.transfer(weight), codec.transfer(heldShare), codec.transfer(cutOffShare),
+                codec.transfer(weight),
+                codec.transfer(heldShare),
+                codec.transfer(cutOffShare),
                 importsWh.transfer(codec),
                 codec.transfer(roundId),
                 offeredWh.transfer(codec),

@@ -42,7 +42,8 @@ public record SupplySignal(int share, Round round, SlotValues transferredWh, boo
     SupplySignal transfer(Codec codec) {
         if (codec.getVersion() < 4) {
             LegacySlices.Signal<SlotValues> stored = LegacySlices.readSignal(codec, SlotValues.ZEROS::transfer);
-            return new SupplySignal(stored.share(), new Round(0, false, stored.levelsWh()), stored.transferredWh(), stored.cutOff());
+            return new SupplySignal(
+                    stored.share(), new Round(0, false, stored.levelsWh()), stored.transferredWh(), stored.cutOff());
         }
         return new SupplySignal(
                 codec.transfer(share),

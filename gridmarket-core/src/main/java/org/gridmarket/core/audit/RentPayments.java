@@ -1,7 +1,6 @@
 package org.gridmarket.core.audit;
 
 import java.math.BigInteger;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -62,7 +61,8 @@ final class RentPayments {
                     .reduce(saleMillis, Math::max);
             long deliveryMillis = Math.max(startMillis, saleMillis);
             long missedMillis = Math.max(0, Math.min(endMillis, purchaseMillis) - deliveryMillis);
-            limit = limit.add(entry.getValue().computeLoss(priceRange)
+            limit = limit.add(entry.getValue()
+                    .computeLoss(priceRange)
                     .multiply(BigInteger.valueOf(missedMillis))
                     .divide(BigInteger.valueOf(Math.max(1, endMillis - deliveryMillis))));
         }

@@ -1,6 +1,5 @@
 package org.gridmarket.core.audit;
 
-import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.IntSummaryStatistics;
@@ -18,7 +17,6 @@ final class SlotHistory {
     record Transition(long startMillis, long endMillis) {}
 
     record BaseLoadChange(Transition transition, long deltaWatts) {}
-
 
     private record Publication(long marketMillis, List<Tranche> tranches) {}
 
@@ -43,8 +41,6 @@ final class SlotHistory {
             importWh += other.importWh;
             exportWh += other.exportWh;
         }
-
-
     }
 
     private final List<Publication> publications = new ArrayList<>(1);
@@ -78,10 +74,12 @@ final class SlotHistory {
 
     /** Returns the difference between the highest and the lowest published price. */
     long computePriceRange() {
-        IntSummaryStatistics prices = publications.stream().flatMap(publication -> publication.tranches.stream()).mapToInt(Tranche::price).summaryStatistics();
+        IntSummaryStatistics prices = publications.stream()
+                .flatMap(publication -> publication.tranches.stream())
+                .mapToInt(Tranche::price)
+                .summaryStatistics();
         return (long) prices.getMax() - prices.getMin();
     }
-
 
     /** Prices each trade on the supply and base load of its time, and on both sides of a transition that it may lie in. */
     CostRange computeCost(List<BaseLoadChange> changes, LongFunction<Transition> findTransition, long slotSeconds) {
@@ -106,8 +104,8 @@ final class SlotHistory {
         changes.forEach(change -> transitions.add(change.transition));
         return batches.stream()
                 .filter(batch -> transitions.stream()
-                        .anyMatch(transition ->
-                                transition.startMillis <= batch.lastMillis && batch.firstMillis <= transition.endMillis))
+                        .anyMatch(transition -> transition.startMillis <= batch.lastMillis
+                                && batch.firstMillis <= transition.endMillis))
                 .mapToLong(batch -> batch.importWh + batch.exportWh)
                 .sum();
     }

@@ -1,15 +1,12 @@
 package org.gridmarket.core.audit;
 
 import static java.util.Objects.requireNonNull;
-import org.gridmarket.core.network.NetworkNode;
+
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.math.BigInteger;
-import java.math.RoundingMode;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -29,9 +26,8 @@ import org.gridmarket.core.config.Parameter;
 import org.gridmarket.core.market.Operation;
 import org.gridmarket.core.market.ShardQueries;
 import org.gridmarket.core.network.BaseLoad;
+import org.gridmarket.core.network.NetworkNode;
 import org.gridmarket.core.order.DeviceEvent;
-import org.gridmarket.core.order.EventType;
-import org.gridmarket.core.order.FillKind;
 import org.gridmarket.core.settlement.Money;
 import org.gridmarket.core.settlement.Posting;
 import org.gridmarket.core.settlement.SettlementRow;
@@ -53,7 +49,6 @@ public final class SupplyAudit {
     private final Map<String, BaseLoadHistory> baseLoadsByMarketId = new HashMap<>();
     private final PropagationLog propagationLog = new PropagationLog();
     private final List<PropagationLog> propagationLogs = new ArrayList<>(List.of(propagationLog));
-
 
     /** The relief postings since the last event, which gives their time. */
     private final List<Posting> reliefPostings = new ArrayList<>();
@@ -151,7 +146,8 @@ public final class SupplyAudit {
     public void acceptLastState(ShardQueries queries) {
         for (NetworkNode node : queries.listOpenNodes()) {
             if (node.parentId() == null) {
-                setFinalBefore(node.id(), requireNonNull(queries.findMarket(node.id())).finalBeforeMillis());
+                setFinalBefore(
+                        node.id(), requireNonNull(queries.findMarket(node.id())).finalBeforeMillis());
             }
         }
     }
@@ -183,7 +179,6 @@ public final class SupplyAudit {
         }
     }
 
-
     void addImport(String feederId, long startMillis, long importWh, long tradeMillis) {
         getTree(feederId)
                 .getSlot(startMillis - startMillis % slotMillis)
@@ -198,7 +193,6 @@ public final class SupplyAudit {
         }
     }
 
-
     void addRelief(Posting posting, long marketMillis) {
         getTree(posting.feederId())
                 .getSlot(posting.slotStartMillis())
@@ -210,8 +204,6 @@ public final class SupplyAudit {
         Slot slot = getTree(row.nodeId()).getSlot(row.slotStartMillis());
         slot.money = slot.money.plus(row.money());
     }
-
-
 
     public void addAll(SupplyAudit other) {
         other.treesByRootId.forEach((rootId, otherTree) -> {
@@ -267,7 +259,8 @@ public final class SupplyAudit {
                         Collectors.toList()));
         Map<Long, List<BaseLoadChange>> changesByPeriod =
                 listBaseLoadChanges(tree, slotStartsByPeriod.navigableKeySet());
-        List<Transition> regroupings = tree.regroupingsMillis.stream().map(this::findTransition).toList();
+        List<Transition> regroupings =
+                tree.regroupingsMillis.stream().map(this::findTransition).toList();
         List<Comparison> comparisons = new ArrayList<>();
         slotStartsByPeriod.forEach((periodMillis, slotStarts) -> {
             for (long startMillis : slotStarts) {
@@ -335,8 +328,9 @@ public final class SupplyAudit {
     private void checkDevices(String rootId, Tree tree, Comparison comparison, Violations violations) {
         Money money = comparison.slot.money;
         BigInteger rent = money.computeNetworkRent();
-        BigInteger paid =
-                money.paidToSupply().add(money.supplySpread()).add(operatorFundsRent ? rent.max(BigInteger.ZERO) : rent);
+        BigInteger paid = money.paidToSupply()
+                .add(money.supplySpread())
+                .add(operatorFundsRent ? rent.max(BigInteger.ZERO) : rent);
         if (paid.compareTo(comparison.cost.lowest()) >= 0) {
             return;
         }
@@ -345,11 +339,11 @@ public final class SupplyAudit {
         BigInteger tolerance = BigInteger.valueOf(comparison.unbalancedWh + tree.marketIds.size())
                 .multiply(BigInteger.valueOf(priceRange))
                 .add(comparison.slot.rentPayments.computeUnfundedLimit(
-                comparison.startMillis,
-                comparison.startMillis + slotMillis,
-priceRange,
-                hasCapacityChange(tree, comparison.startMillis),
-                propagationLogs));
+                        comparison.startMillis,
+                        comparison.startMillis + slotMillis,
+                        priceRange,
+                        hasCapacityChange(tree, comparison.startMillis),
+                        propagationLogs));
         if (paid.add(tolerance).compareTo(comparison.cost.lowest()) < 0) {
             violations.add(
                     Check.DEVICE_PAYMENTS,

@@ -1,9 +1,8 @@
 package org.gridmarket.core.migration;
 
-import java.util.function.Function;
-import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.gridmarket.core.state.Codec;
 
@@ -20,6 +19,16 @@ public final class LegacySlices {
 
     /** What carries over from a report. */
     public record Report<T>(long weight, int heldShare, T importsWh) {}
+
+    public static final org.gridmarket.core.allowance.SupplyReport VERSION_1_REPORT =
+            new org.gridmarket.core.allowance.SupplyReport(
+                    VERSION_1_WEIGHT,
+                    0,
+                    0,
+                    org.gridmarket.core.allowance.SlotValues.ZEROS,
+                    0,
+                    org.gridmarket.core.allowance.SlotValues.ZEROS,
+                    true);
 
     private LegacySlices() {}
 

@@ -115,7 +115,8 @@ public final class Ledger {
                 Arrays.stream(changes, RENT_BY_DEPTH, releaseMarginAccount)
                         .boxed()
                         .toList(),
-                changes[supplySpreadAccount], relief);
+                changes[supplySpreadAccount],
+                relief);
     }
 
     /** Returns the slot's accounts without their carries. The difference across one trade is exact. */

@@ -1,7 +1,5 @@
 package org.gridmarket.core.supply;
 
-import org.gridmarket.core.migration.supply.VersionTwoPayments;
-import org.gridmarket.core.allowance.RecoveryPhase;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
@@ -12,11 +10,12 @@ import org.gridmarket.core.allowance.Boundary;
 import org.gridmarket.core.allowance.CurvePeriods;
 import org.gridmarket.core.allowance.Link;
 import org.gridmarket.core.allowance.PeriodReport;
+import org.gridmarket.core.allowance.RecoveryPhase;
 import org.gridmarket.core.allowance.SlotValues;
 import org.gridmarket.core.allowance.Summary.Header;
 import org.gridmarket.core.allowance.SupplyCurves;
 import org.gridmarket.core.config.Parameter;
-import org.gridmarket.core.migration.LegacySlices;
+import org.gridmarket.core.migration.supply.VersionTwoPayments;
 import org.gridmarket.core.settlement.Money;
 import org.gridmarket.core.settlement.Posting;
 import org.gridmarket.core.settlement.SettlementRow;
@@ -78,7 +77,9 @@ public final class ClosingCorrections {
             long epochSlot = horizon.toEpochSlot(slot);
             if (curves.countTranches(epochSlot) > 1 || periodsByEpochSlot.containsKey(epochSlot)) {
                 List<CurvePeriod> periods = periodsByEpochSlot.computeIfAbsent(epochSlot, key -> new ArrayList<>());
-                if (inAllSlots || periods.isEmpty() || !curves.hasSameSteps(getLast(periods).curves(), epochSlot)) {
+                if (inAllSlots
+                        || periods.isEmpty()
+                        || !curves.hasSameSteps(getLast(periods).curves(), epochSlot)) {
                     periods.add(new CurvePeriod(id, epochSlot, curves.copySlot(epochSlot), 0));
                 }
             }
@@ -113,7 +114,8 @@ public final class ClosingCorrections {
     }
 
     private long getSettledEpochSlot() {
-        return Math.min(getFinalEpochSlot(), periodsByEpochSlot.isEmpty() ? Long.MAX_VALUE : periodsByEpochSlot.firstKey());
+        return Math.min(
+                getFinalEpochSlot(), periodsByEpochSlot.isEmpty() ? Long.MAX_VALUE : periodsByEpochSlot.firstKey());
     }
 
     public void closeSlot() {

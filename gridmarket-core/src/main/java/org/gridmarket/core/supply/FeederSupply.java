@@ -1,8 +1,7 @@
 package org.gridmarket.core.supply;
 
-import java.util.BitSet;
-import org.gridmarket.core.migration.supply.VersionTwoPayments;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import org.gridmarket.core.IntegerMath;
 import org.gridmarket.core.allowance.Boundary;
@@ -13,6 +12,7 @@ import org.gridmarket.core.allowance.SupplyCurves;
 import org.gridmarket.core.allowance.SupplyReport;
 import org.gridmarket.core.allowance.SupplySignal;
 import org.gridmarket.core.migration.LegacySlices;
+import org.gridmarket.core.migration.supply.VersionTwoPayments;
 import org.gridmarket.core.network.Direction;
 import org.gridmarket.core.settlement.Ledger;
 import org.gridmarket.core.state.Codec;
@@ -225,7 +225,9 @@ public final class FeederSupply {
             position.addOffer(epochSlot, offeredWh[slot], 1);
         }
         link.setSupplyReport(new SupplyReport(
-                Math.max(1, boundary.getRatingWatts()), share, 0,
+                Math.max(1, boundary.getRatingWatts()),
+                share,
+                0,
                 SlotValues.copyOf(firstEpochSlot, importsWh),
                 answering ? round.id() : link.getSupplyReport().roundId(),
                 SlotValues.copyOf(firstEpochSlot, offeredWh),
@@ -254,7 +256,10 @@ public final class FeederSupply {
             share = link.getSupplySignal().share();
             link.getSupplySignal().transferredWh().addTo(transferredWh, horizon.toEpochSlot(0));
             BitSet republishedSlots = LegacySlices.readFeederSlices(codec);
-            periodReporter.setPeriods(codec.getVersion() == 2 ? VersionTwoPayments.openPeriods(boundary, ledger, republishedSlots) : link.getPeriods());
+            periodReporter.setPeriods(
+                    codec.getVersion() == 2
+                            ? VersionTwoPayments.openPeriods(boundary, ledger, republishedSlots)
+                            : link.getPeriods());
             return;
         }
         curves = curves.transfer(codec);

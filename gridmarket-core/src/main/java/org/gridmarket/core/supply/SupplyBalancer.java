@@ -1,9 +1,9 @@
 package org.gridmarket.core.supply;
 
-import java.util.function.ToIntFunction;
 import static org.gridmarket.core.allowance.SupplyCurves.WHOLE_SHARE;
 
 import java.util.Arrays;
+import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
 import org.gridmarket.core.Apportionment;
 import org.gridmarket.core.IntegerMath;
@@ -84,9 +84,12 @@ public final class SupplyBalancer {
      * tree on one shard trades on the whole curve.
      */
     private int[] divideShare() {
-        long remainingWeight = Arrays.stream(children).mapToLong(SupplyBalancer::getWeight).sum();
+        long remainingWeight =
+                Arrays.stream(children).mapToLong(SupplyBalancer::getWeight).sum();
         long remainingShare = signal.share();
-        long[] shares = Arrays.stream(children).mapToLong(SupplyBalancer::getCutOffShare).toArray();
+        long[] shares = Arrays.stream(children)
+                .mapToLong(SupplyBalancer::getCutOffShare)
+                .toArray();
         long[] maxShares = shares.clone();
         for (int index = 0; remainingWeight > 0; index++) {
             long share = IntegerMath.scale(remainingShare, getWeight(children[index]), remainingWeight);
@@ -99,11 +102,15 @@ public final class SupplyBalancer {
     }
 
     private static int getCutOffShare(Link child) {
-        return child.isResponsive() ? child.getSupplyReport().cutOffShare() : child.getSupplyReport().heldShare();
+        return child.isResponsive()
+                ? child.getSupplyReport().cutOffShare()
+                : child.getSupplyReport().heldShare();
     }
 
     private int sumChildren(ToIntFunction<Link> getShare) {
-        return (int) Math.min(WHOLE_SHARE, Arrays.stream(children).mapToLong(getShare::applyAsInt).sum());
+        return (int) Math.min(
+                WHOLE_SHARE,
+                Arrays.stream(children).mapToLong(getShare::applyAsInt).sum());
     }
 
     /** A child has no weight before its first summary, and no allowance either. */
@@ -174,7 +181,9 @@ public final class SupplyBalancer {
                 child.setSupplySignal(child.getSupplySignal().withRound(signal.round(), cutOff));
             }
         }
-        if (!reportDue && sumChildren(SupplyBalancer::getCutOffShare) == link.getSupplyReport().cutOffShare()) {
+        if (!reportDue
+                && sumChildren(SupplyBalancer::getCutOffShare)
+                        == link.getSupplyReport().cutOffShare()) {
             return;
         }
         int[] shares = divideShare();

@@ -96,7 +96,8 @@ class PlantedFaultTest implements ShardOutput {
                 posting.deviceAmount(),
                 posting.supplyAmount(),
                 List.of(posting.rentByDepth().get(0) + 1, posting.rentByDepth().get(1) - 1),
-                posting.supplySpread(), false);
+                posting.supplySpread(),
+                false);
         assertThat(listFailedChecks()).containsExactly(Check.MONEY);
     }
 

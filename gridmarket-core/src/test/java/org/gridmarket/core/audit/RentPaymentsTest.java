@@ -10,7 +10,6 @@ import org.gridmarket.core.fixture.TestGrid;
 import org.gridmarket.core.fixture.TestOrder;
 import org.gridmarket.core.market.MarketShard;
 import org.gridmarket.core.market.Operation;
-import org.gridmarket.core.order.FillKind;
 import org.gridmarket.core.pricing.SlotSupply;
 import org.gridmarket.core.pricing.Tranche;
 import org.gridmarket.core.settlement.Money;

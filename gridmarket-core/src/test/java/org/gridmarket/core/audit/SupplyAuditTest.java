@@ -2,7 +2,6 @@ package org.gridmarket.core.audit;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.math.BigInteger;
 import java.util.List;
 import org.gridmarket.core.fixture.GridBuilder;
 import org.gridmarket.core.fixture.TestGrid;
@@ -11,7 +10,6 @@ import org.gridmarket.core.market.Operation;
 import org.gridmarket.core.network.BaseLoad;
 import org.gridmarket.core.network.NetworkNode;
 import org.gridmarket.core.network.NodeKind;
-import org.gridmarket.core.order.FillKind;
 import org.gridmarket.core.pricing.SlotSupply;
 import org.gridmarket.core.pricing.Tranche;
 import org.gridmarket.core.settlement.Money;
@@ -91,7 +89,8 @@ class SupplyAuditTest {
     /** A shard may sell the 5 kWh in the wrong tranche only until a round has followed the change. */
     @ParameterizedTest
     @CsvSource({"0, 125000000, 0", "0, 126000000, 1", "600000, 1000000, 1", "-600000, 1000000, 1"})
-    void newFeederExplainsADeficitOnlyForTheTradesOfItsTime(long delayMillis, long deficit, int expectedViolationCount) {
+    void newFeederExplainsADeficitOnlyForTheTradesOfItsTime(
+            long delayMillis, long deficit, int expectedViolationCount) {
         rootShard.apply(new Operation.AddChild("gsp", "new"), TRADE_MILLIS + delayMillis);
         postSpread(-deficit);
         settleAndCheck(COST);
@@ -217,7 +216,8 @@ class SupplyAuditTest {
                 new Operation.PublishSupply("gsp", List.of(new SlotSupply(SLOT_MILLIS, tranches))), changeMillis);
         feederShard.addImport("feeder", SLOT_MILLIS, 1000, changeMillis + 120_000);
         feederShard.addRelief(
-                new Posting("feeder", SLOT_MILLIS, -1000, -99_000_000, 0, List.of(-99_000_000L, 0L), 0, true), changeMillis);
+                new Posting("feeder", SLOT_MILLIS, -1000, -99_000_000, 0, List.of(-99_000_000L, 0L), 0, true),
+                changeMillis);
         feederShard.accept(new SettlementRow(SLOT_MILLIS, "feeder", new Money(0, 99_000_000, 0, -99_000_000)));
         settleAndCheck(COST + 30_000_000);
 
@@ -230,7 +230,8 @@ class SupplyAuditTest {
     void unfundedReliefIsValidOnlyAfterADeratingOfItsSlot(int deratedSlot, int expectedViolationCount) {
         TestGrid grid = GridBuilder.describeFeeder(100_000).build();
         feederShard.addRelief(
-                new Posting("feeder", SLOT_MILLIS, -1000, -99_000_000, 0, List.of(-99_000_000L, 0L), 0, true), TRADE_MILLIS);
+                new Posting("feeder", SLOT_MILLIS, -1000, -99_000_000, 0, List.of(-99_000_000L, 0L), 0, true),
+                TRADE_MILLIS);
         feederShard.accept(new SettlementRow(SLOT_MILLIS, "feeder", new Money(0, 99_000_000, 0, -99_000_000)));
         long startMillis = TestGrid.toSlotMillis(deratedSlot);
         feederShard.apply(

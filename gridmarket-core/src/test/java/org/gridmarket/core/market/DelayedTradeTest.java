@@ -43,13 +43,16 @@ class DelayedTradeTest {
         grid.runTicks(tickCount);
         grid.enrolDevice(TestGrid.createDevice("e", "new"));
 
-        boolean holdsCheapSlots = grid.getMarket("new").slots().get(4).importFlow().allowanceWatts() > 0;
+        boolean holdsCheapSlots =
+                grid.getMarket("new").slots().get(4).importFlow().allowanceWatts() > 0;
 
         grid.place("e", buy(10_000).withSlots(0, 7).withPower(7000));
         grid.runPriceRounds();
 
         assertThat(grid.sumEnergyWh("e")).isEqualTo(10_000);
-        assertThat(grid.listEvents("e").stream().mapToLong(RecordedEvent::sumAmounts).sum())
+        assertThat(grid.listEvents("e").stream()
+                        .mapToLong(RecordedEvent::sumAmounts)
+                        .sum())
                 .isLessThanOrEqualTo(10_000L * (holdsCheapSlots ? 6000 : 13_600));
     }
 

@@ -99,7 +99,6 @@ class IdleHeadroomTest {
         assertThat(grid.getFlowWatts("third", 0)).isEqualTo(3000);
     }
 
-
     /** "small" has a shard of its own, with a fifth of the curve. */
     @Test
     void orderThatUsesUpItsShardsDepthAfterEachRoundRequestsHeadroom() {

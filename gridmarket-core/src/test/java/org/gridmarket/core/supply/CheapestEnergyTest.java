@@ -1,7 +1,7 @@
 package org.gridmarket.core.supply;
 
-import static org.assertj.core.api.Assertions.within;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 import static org.gridmarket.core.fixture.TestGrid.toSlotMillis;
 import static org.gridmarket.core.fixture.TestOrder.buy;
 
@@ -31,7 +31,6 @@ class CheapestEnergyTest {
     private static final int LOW_PRICE = 4000;
     private static final int MIDDLE_PRICE = 14_000;
     private static final int HIGH_PRICE = 40_000;
-
 
     private TestGrid grid;
 
@@ -69,7 +68,9 @@ class CheapestEnergyTest {
 
         assertThat(placeAndSumAmounts(
                         "a", buy(3500).withPower(7000).withSlots(1, 2).withLimitPrice(limitPrice)))
-                .isCloseTo(lowPriceWh * LOW_PRICE + (3500 - lowPriceWh) * MIDDLE_PRICE, within((shardCount - 1L) * MIDDLE_PRICE));
+                .isCloseTo(
+                        lowPriceWh * LOW_PRICE + (3500 - lowPriceWh) * MIDDLE_PRICE,
+                        within((shardCount - 1L) * MIDDLE_PRICE));
     }
 
     /** The next slot's price, the limit price, the window and the headroom each end the fill at the edge. */

@@ -1,6 +1,5 @@
 package org.gridmarket.core.supply;
 
-import org.gridmarket.core.fixture.TestShard;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 import static org.gridmarket.core.fixture.TestGrid.toSlotMillis;
@@ -16,12 +15,11 @@ import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.gridmarket.core.config.Parameter;
-import org.gridmarket.core.fixture.ExpectedFailure;
 import org.gridmarket.core.fixture.GridBuilder;
 import org.gridmarket.core.fixture.RecordedEvent;
 import org.gridmarket.core.fixture.TestGrid;
 import org.gridmarket.core.fixture.TestOrder;
-import org.gridmarket.core.market.MarketShard;
+import org.gridmarket.core.fixture.TestShard;
 import org.gridmarket.core.market.Operation;
 import org.gridmarket.core.network.BaseLoad;
 import org.gridmarket.core.network.Device;
@@ -30,7 +28,6 @@ import org.gridmarket.core.network.NetworkNode;
 import org.gridmarket.core.network.NodeKind;
 import org.gridmarket.core.order.Action;
 import org.gridmarket.core.order.Command;
-import org.gridmarket.core.order.OrderStatus;
 import org.gridmarket.core.order.ServiceLevel;
 import org.gridmarket.core.order.Side;
 import org.gridmarket.core.pricing.Tranche;
@@ -47,8 +44,6 @@ import org.junit.jupiter.params.provider.MethodSource;
 class MoneyPropertiesTest {
     private static final int BASE_WATTS = 30_000;
     private static final int SLOT_COUNT = 3;
-
-
 
     private static final List<String> PARENT_IDS = List.of("gsp", "north", "south");
 
@@ -122,9 +117,13 @@ class MoneyPropertiesTest {
     private void checkFinalAccounts() {
         grid.advanceTo(toSlotMillis(SLOT_COUNT + 1));
         for (int slot = 0; slot < SLOT_COUNT; slot++) {
-            assertThat(sumSettlement(slot).paidToSupply()).as("supplier in slot %d", slot).isEqualTo(costs[slot]);
+            assertThat(sumSettlement(slot).paidToSupply())
+                    .as("supplier in slot %d", slot)
+                    .isEqualTo(costs[slot]);
             if (!isSharded()) {
-                assertThat(sumSettlement(slot).supplySpread().longValueExact()).as("spread in slot %d", slot).isCloseTo(0, within(computeRounding()));
+                assertThat(sumSettlement(slot).supplySpread().longValueExact())
+                        .as("spread in slot %d", slot)
+                        .isCloseTo(0, within(computeRounding()));
             }
         }
         grid.finishAudit();
@@ -244,8 +243,8 @@ class MoneyPropertiesTest {
     /** Until the next round, an opposite trade on the same shard can gain the spread that another has paid. */
     private void checkEachHome(Map<String, SlotTrades.Amounts> amountsByDeviceId, int step) {
         Map<TestShard, Long> spreadsByShard = new HashMap<>();
-        amountsByDeviceId.forEach((deviceId, amounts) ->
-                spreadsByShard.merge(getShard(deviceId), amounts.spread(), Long::sum));
+        amountsByDeviceId.forEach(
+                (deviceId, amounts) -> spreadsByShard.merge(getShard(deviceId), amounts.spread(), Long::sum));
         amountsByDeviceId.forEach((deviceId, amounts) -> {
             long maxGain = spreadsByShard.get(getShard(deviceId)) - amounts.spread();
             assertThat(amounts.actual())
@@ -323,7 +322,12 @@ class MoneyPropertiesTest {
             assertThat(after.energyWh == 0).as("step %d", step).isEqualTo(cancelling);
             costs[1] += cost;
             long energyWh = after.energyWh - before.energyWh;
-            long worstPrice = SlotTrades.findWorstShardPrice(supply, oldImportWh, energyWh, wattsByFeederId, grid.getLastEvent(deviceId).feederId());
+            long worstPrice = SlotTrades.findWorstShardPrice(
+                    supply,
+                    oldImportWh,
+                    energyWh,
+                    wattsByFeederId,
+                    grid.getLastEvent(deviceId).feederId());
             long maxExcess = isSharded() ? Math.max(0, energyWh * worstPrice - expectedAmount) + computeRounding() : 0;
             assertThat(after.amount - before.amount - expectedAmount)
                     .as("step %d, cancelling %s", step, cancelling)

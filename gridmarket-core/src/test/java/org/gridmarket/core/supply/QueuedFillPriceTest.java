@@ -1,17 +1,15 @@
 package org.gridmarket.core.supply;
 
-import static org.gridmarket.core.supply.GridAccounts.closeSlots;
-import static org.gridmarket.core.supply.GridAccounts.sumAmounts;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.within;
 import static org.gridmarket.core.fixture.TestGrid.toSlotMillis;
 import static org.gridmarket.core.fixture.TestOrder.buy;
 import static org.gridmarket.core.fixture.TestOrder.sell;
+import static org.gridmarket.core.supply.GridAccounts.closeSlots;
+import static org.gridmarket.core.supply.GridAccounts.sumAmounts;
 
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
-import org.gridmarket.core.fixture.ExpectedFailure;
 import org.gridmarket.core.fixture.GridBuilder;
 import org.gridmarket.core.fixture.RecordedEvent;
 import org.gridmarket.core.fixture.TestGrid;
@@ -95,8 +93,6 @@ class QueuedFillPriceTest {
         assertThat(grid.sumEnergyWh("b")).isBetween(2001L - shardCount * shardCount, 2000L);
     }
 
-
-
     /** The derating arrives {@code tickCount} ticks after a fill across an edge. */
     @ParameterizedTest
     @CsvSource({"1, 0", "2, 0", "2, 1", "2, 2", "4, 0", "4, 1", "4, 2"})
@@ -113,7 +109,6 @@ class QueuedFillPriceTest {
         assertThat(grid.sumEnergyWh("a")).isEqualTo(2000);
         grid.finishAudit();
     }
-
 
     @ParameterizedTest
     @ValueSource(ints = {0, 1})
@@ -237,8 +232,6 @@ class QueuedFillPriceTest {
         grid.finishAudit();
     }
 
-
-
     @ParameterizedTest
     @ValueSource(ints = {10_000, 500_000})
     void deratingJustAfterACancelCurtailsNoBronzeThatFits(int lowPriceWatts) {
@@ -298,5 +291,4 @@ class QueuedFillPriceTest {
                 "gsp", toSlotMillis(0), toSlotMillis(endSlot), supply.tranches().toArray(Tranche[]::new));
         grid.runTicks(20);
     }
-
 }

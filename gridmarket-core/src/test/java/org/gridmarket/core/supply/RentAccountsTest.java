@@ -1,17 +1,14 @@
 package org.gridmarket.core.supply;
 
-import static org.gridmarket.core.supply.GridAccounts.closeSlots;
-import static org.gridmarket.core.supply.GridAccounts.sumSettlement;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.gridmarket.core.fixture.TestGrid.toSlotMillis;
 import static org.gridmarket.core.fixture.TestOrder.buy;
 import static org.gridmarket.core.fixture.TestOrder.sell;
+import static org.gridmarket.core.supply.GridAccounts.closeSlots;
 
 import java.math.BigInteger;
 import java.util.List;
-import org.gridmarket.core.audit.SupplyAudit;
 import org.gridmarket.core.config.Parameter;
-import org.gridmarket.core.fixture.ExpectedFailure;
 import org.gridmarket.core.fixture.GridBuilder;
 import org.gridmarket.core.fixture.TestGrid;
 import org.gridmarket.core.fixture.TestOrder;
@@ -21,7 +18,6 @@ import org.gridmarket.core.network.NetworkNode;
 import org.gridmarket.core.network.NodeKind;
 import org.gridmarket.core.pricing.Tranche;
 import org.gridmarket.core.settlement.Money;
-import org.gridmarket.core.settlement.SettlementRow;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -48,7 +44,6 @@ class RentAccountsTest {
         grid.place(deviceId, order);
         grid.runPriceRounds();
     }
-
 
     private static void assertAccounts(TestGrid grid, long releaseMargin, long supplySpread) {
         Money money = closeSlots(grid, 2);
@@ -166,8 +161,7 @@ class RentAccountsTest {
 
     @Test
     void auditAcceptsASaleAcrossAnEdgeWhoseBuyerIsCutOff() {
-        assertThat(sellReliefToACutOffBuyer().listSupplyViolations())
-                .isEmpty();
+        assertThat(sellReliefToACutOffBuyer().listSupplyViolations()).isEmpty();
     }
 
     @Test

@@ -5,11 +5,9 @@ import static org.gridmarket.core.fixture.TestGrid.toSlotMillis;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.LongStream;
 import org.gridmarket.core.IntegerMath;
@@ -26,7 +24,6 @@ import org.gridmarket.core.order.Side;
 final class SlotTrades {
     static final int MAX_RELIEF_RENT = 50_000;
 
-
     /** @param spread what the trades cost above their value, up to what the rules allow each of them */
     record Amounts(long actual, long lowest, long highest, long spread) {
         Amounts plus(Amounts other) {
@@ -42,7 +39,6 @@ final class SlotTrades {
 
     /** The amounts per Wh of each order's fills. */
     private final Map<String, LongSummaryStatistics> fillCostsByOrderId = new HashMap<>();
-
 
     private final Map<String, OrderTerms> termsByOrderId = new HashMap<>();
     private final SupplyModel supply;
@@ -80,8 +76,7 @@ final class SlotTrades {
                             .accept(Math.floorDiv(change.amount(), Math.abs(change.energyWh())));
                 }
                 if (index >= firstEventIndex) {
-                    trades.add(new Trade(
-                            event, change, supply.computeCost(importWh, importWh + change.energyWh())));
+                    trades.add(new Trade(event, change, supply.computeCost(importWh, importWh + change.energyWh())));
                     importWh += change.energyWh();
                 }
             }
@@ -106,7 +101,6 @@ final class SlotTrades {
         return amountsByDeviceId;
     }
 
-
     /** Returns the price that a shard of only the trade's feeder would reach with all the period's energy in its direction, and no round. */
     private long findWorstShardPrice(Trade trade) {
         int sign = Long.signum(trade.change.energyWh());
@@ -117,8 +111,14 @@ final class SlotTrades {
     }
 
     /** Returns the price after {@code importWh} more on the share of {@code feederId} alone. */
-    static long findWorstShardPrice(SupplyModel supply, long oldImportWh, long importWh, Map<String, Integer> wattsByFeederId, String feederId) {
-        long totalWatts = wattsByFeederId.values().stream().mapToLong(Integer::longValue).sum();
+    static long findWorstShardPrice(
+            SupplyModel supply,
+            long oldImportWh,
+            long importWh,
+            Map<String, Integer> wattsByFeederId,
+            String feederId) {
+        long totalWatts =
+                wattsByFeederId.values().stream().mapToLong(Integer::longValue).sum();
         return supply.findPrice(oldImportWh + importWh * totalWatts / wattsByFeederId.get(feederId));
     }
 
@@ -160,7 +160,8 @@ final class SlotTrades {
                 && fills.contains(trade)
                 && fills.stream()
                         .map(fill -> termsByOrderId.get(fill.event.orderId()))
-                        .anyMatch(terms -> terms.side() == offeringSide && (terms.limitPrice() == price || isPublished(price)))
+                        .anyMatch(terms ->
+                                terms.side() == offeringSide && (terms.limitPrice() == price || isPublished(price)))
                 && canNetToZero(trade, fills);
     }
 

@@ -1,30 +1,26 @@
 package org.gridmarket.core.supply;
 
-import org.junit.jupiter.params.provider.EnumSource;
-import org.gridmarket.core.settlement.Money;
-import static org.gridmarket.core.supply.GridAccounts.closeSlots;
-import static org.gridmarket.core.supply.GridAccounts.sumAmounts;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.within;
 import static org.gridmarket.core.fixture.TestGrid.toSlotMillis;
 import static org.gridmarket.core.fixture.TestOrder.buy;
 import static org.gridmarket.core.fixture.TestOrder.sell;
+import static org.gridmarket.core.supply.GridAccounts.closeSlots;
+import static org.gridmarket.core.supply.GridAccounts.sumAmounts;
 
 import java.util.List;
 import org.gridmarket.core.fixture.GridBuilder;
-import org.gridmarket.core.fixture.RecordedEvent;
 import org.gridmarket.core.fixture.TestGrid;
 import org.gridmarket.core.fixture.TestOrder;
-import org.gridmarket.core.market.MarketShard;
 import org.gridmarket.core.market.Operation;
 import org.gridmarket.core.network.BaseLoad;
 import org.gridmarket.core.network.Device;
 import org.gridmarket.core.network.DeviceKind;
 import org.gridmarket.core.order.Side;
 import org.gridmarket.core.pricing.Tranche;
+import org.gridmarket.core.settlement.Money;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Trades that need many times their feeder's share of a tranche. The base load lies in the middle of the second tranche. */
@@ -33,7 +29,6 @@ class SmallFeederTest {
     private static final int MIDDLE_PRICE = 20_000;
     private static final int HIGH_PRICE = 100_000;
     private static final int BASE_WATTS = 200_000;
-
 
     private TestGrid grid;
 
@@ -61,7 +56,6 @@ class SmallFeederTest {
                 new Tranche(HIGH_PRICE, 8_000_000));
         grid.runTicks(40);
     }
-
 
     @Test
     void fillAndReleaseAcrossAnEdgeGetTheMeritOrderAtTheirCommands() {

@@ -47,7 +47,8 @@ class SupplyCostPropertiesTest {
         random = new Random(seed * 0x9E3779B97F4A7C15L);
         buildGrid();
         // A feeder that moves takes its part of the load in whole Wh.
-        long priceRange = (long) tranches.get(tranches.size() - 1).price() - tranches.get(0).price();
+        long priceRange = (long) tranches.get(tranches.size() - 1).price()
+                - tranches.get(0).price();
 
         for (int epoch = 0; epoch < 4; epoch++) {
             // What earlier trades overpaid must not fund a later gain.
@@ -141,9 +142,9 @@ class SupplyCostPropertiesTest {
             case 3, 4 -> placeHerd();
             case 5, 6 -> cancelOrder();
             case 7 -> {
- moveCount++;
- grid.moveMarket(chooseElement(grid.listMarketIds()), chooseElement(grid.getShards()));
-}
+                moveCount++;
+                grid.moveMarket(chooseElement(grid.listMarketIds()), chooseElement(grid.getShards()));
+            }
             default -> runFaultOrTick(stepKind);
         }
     }

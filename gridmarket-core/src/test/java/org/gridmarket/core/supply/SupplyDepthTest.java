@@ -1,12 +1,11 @@
 package org.gridmarket.core.supply;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import static org.gridmarket.core.supply.GridAccounts.closeSlots;
-import static org.gridmarket.core.supply.GridAccounts.sumSettlement;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.gridmarket.core.fixture.TestGrid.toSlotMillis;
 import static org.gridmarket.core.fixture.TestOrder.buy;
 import static org.gridmarket.core.fixture.TestOrder.sell;
+import static org.gridmarket.core.supply.GridAccounts.closeSlots;
+import static org.gridmarket.core.supply.GridAccounts.sumSettlement;
 
 import java.util.List;
 import org.gridmarket.core.fixture.GridBuilder;
@@ -18,9 +17,9 @@ import org.gridmarket.core.order.Action;
 import org.gridmarket.core.order.RefusalReason;
 import org.gridmarket.core.pricing.Tranche;
 import org.gridmarket.core.settlement.Money;
-import org.gridmarket.core.settlement.SettlementRow;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Slot 1 has 4 kWh at the low price. On four shards, each of the two feeders starts with half. */
@@ -51,7 +50,6 @@ class SupplyDepthTest {
                 new Tranche(LOW_PRICE, lowPriceWatts),
                 new Tranche(HIGH_PRICE, 400_000));
     }
-
 
     @Test
     void tradeAcrossAnEdgePaysEachTranchesPriceInBothDirections() {
@@ -125,12 +123,10 @@ class SupplyDepthTest {
         assertThat(grid.place("c", buy(1000).withSlots(1, 2)).sumAmounts()).isEqualTo(1000L * LOW_PRICE);
     }
 
-
     @Test
     void orderBeyondTheDepthOfItsShardFillsAtItsCommand() {
         assertThat(buildTree(4).place("a", buy(3000)).sumAmounts()).isEqualTo(2000L * LOW_PRICE + 1000L * HIGH_PRICE);
     }
-
 
     @Test
     void paymentAboveTheMeritOrderCostBecomesSupplySpread() {
@@ -289,7 +285,9 @@ class SupplyDepthTest {
             grid.getNetwork().setPolicy(message -> List.of(300));
             grid.runTicks(40);
 
-            assertThat(grid.getQuote("left").slots().get(1).price()).as("after %d ticks", tickCount).isEqualTo(LOW_PRICE);
+            assertThat(grid.getQuote("left").slots().get(1).price())
+                    .as("after %d ticks", tickCount)
+                    .isEqualTo(LOW_PRICE);
         }
     }
 }

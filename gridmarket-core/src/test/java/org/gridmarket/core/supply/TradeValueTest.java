@@ -1,22 +1,19 @@
 package org.gridmarket.core.supply;
 
-import static org.assertj.core.api.Assertions.within;
-import static org.gridmarket.core.supply.GridAccounts.closeSlots;
-import static org.gridmarket.core.supply.GridAccounts.sumAmounts;
-import static org.gridmarket.core.supply.GridAccounts.sumSettlement;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 import static org.gridmarket.core.fixture.TestGrid.ORDER_ID;
 import static org.gridmarket.core.fixture.TestGrid.toSlotMillis;
 import static org.gridmarket.core.fixture.TestOrder.buy;
 import static org.gridmarket.core.fixture.TestOrder.sell;
+import static org.gridmarket.core.supply.GridAccounts.closeSlots;
+import static org.gridmarket.core.supply.GridAccounts.sumAmounts;
+import static org.gridmarket.core.supply.GridAccounts.sumSettlement;
 
 import java.util.List;
-import org.gridmarket.core.config.Parameter;
-import org.gridmarket.core.fixture.ExpectedFailure;
 import org.gridmarket.core.fixture.GridBuilder;
 import org.gridmarket.core.fixture.RecordedEvent;
 import org.gridmarket.core.fixture.TestGrid;
-import org.gridmarket.core.fixture.TestOrder;
 import org.gridmarket.core.market.Operation;
 import org.gridmarket.core.network.BaseLoad;
 import org.gridmarket.core.network.Device;
@@ -24,9 +21,7 @@ import org.gridmarket.core.network.DeviceKind;
 import org.gridmarket.core.network.NetworkNode;
 import org.gridmarket.core.network.NodeKind;
 import org.gridmarket.core.order.Action;
-import org.gridmarket.core.order.Command;
 import org.gridmarket.core.order.OrderStatus;
-import org.gridmarket.core.order.ServiceLevel;
 import org.gridmarket.core.pricing.Tranche;
 import org.gridmarket.core.settlement.Money;
 import org.gridmarket.core.settlement.SettlementRow;
@@ -62,7 +57,6 @@ class TradeValueTest {
         publishSupply(lowPriceWatts);
         grid.runPriceRounds();
     }
-
 
     /** Across shards, a report climbs one level in each tick. */
     private void reportLoads(int shardCount) {
@@ -168,7 +162,6 @@ class TradeValueTest {
         assertThat(sumSettlement(grid).paidToSupply()).isEqualTo(800L * LOW_PRICE);
     }
 
-
     @Test
     void releaseAcrossAnEdgeIsRefundedWhatWasPaid() {
         buildSuppliedTree(1, 1000);
@@ -190,8 +183,6 @@ class TradeValueTest {
         assertThat(grid.sumEnergyWh("c")).isZero();
         assertThat(sumAmounts(grid, "c")).isZero();
     }
-
-
 
     @Test
     void releaseWithACappedRefundLeavesNoCheaperTrancheToTheNextFill() {
@@ -217,7 +208,6 @@ class TradeValueTest {
 
         assertThat(sumAmounts(grid, "a")).isEqualTo(1000L * LOW_PRICE).isEqualTo(-sumAmounts(grid, "b"));
     }
-
 
     @Test
     void fixedPowerOrderPaysNoDearerTrancheWhileCheaperSupplyIsUnsold() {
@@ -371,9 +361,6 @@ class TradeValueTest {
         assertThat(sumSettlement(grid).charged()).isEqualTo(3500L * LOW_PRICE);
     }
 
-
-
-
     @Test
     void fullPowerFillInTheRunningSlotPaysNoDearerTrancheWhileCheaperSupplyIsUnsold() {
         buildSuppliedTree(1, 8000);
@@ -387,7 +374,9 @@ class TradeValueTest {
     @ParameterizedTest
     @ValueSource(strings = {"left", "right"})
     void feederThatMovesTakesItsPartOfTheShardsLoad(String movedId) {
-        grid = GridBuilder.describeTree(400_000, 400_000, 100_000).assignShard("gsp", 1).build();
+        grid = GridBuilder.describeTree(400_000, 400_000, 100_000)
+                .assignShard("gsp", 1)
+                .build();
         publishSupply(8000);
         grid.runPriceRounds();
         grid.place("a", buy(3000));
@@ -396,7 +385,8 @@ class TradeValueTest {
         grid.runTicks(1);
 
         assertThat(List.of("b", "c"))
-                .extracting(deviceId -> grid.place(deviceId, buy(5000).withLimitPrice(LOW_PRICE)).filledWh())
+                .extracting(deviceId -> grid.place(deviceId, buy(5000).withLimitPrice(LOW_PRICE))
+                        .filledWh())
                 .containsExactly(500L, 500L);
     }
 
@@ -412,7 +402,8 @@ class TradeValueTest {
         publishSupply(12_000);
         grid.runTicks(2);
 
-        assertThat(grid.place("c", buy(5000)).sumAmounts()).isCloseTo(4000L * LOW_PRICE + 1000L * HIGH_PRICE, within((long) HIGH_PRICE));
+        assertThat(grid.place("c", buy(5000)).sumAmounts())
+                .isCloseTo(4000L * LOW_PRICE + 1000L * HIGH_PRICE, within((long) HIGH_PRICE));
         grid.getNetwork().clearFaults();
         assertThat(closeSlots(grid, 2).paidToSupply()).isEqualTo(5000L * LOW_PRICE);
     }

@@ -218,7 +218,6 @@ final class ShardAudit implements StoredShard.Visitor {
         money.addOpeningBalance(row);
     }
 
-
     @Override
     public boolean acceptsPostings() {
         return true;

@@ -3,7 +3,6 @@ package org.gridmarket.core.migration.supply;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
-import java.util.stream.IntStream;
 import org.gridmarket.core.allowance.Boundary;
 import org.gridmarket.core.allowance.CurvePeriods;
 import org.gridmarket.core.allowance.Link;
@@ -11,10 +10,8 @@ import org.gridmarket.core.allowance.PeriodReport;
 import org.gridmarket.core.allowance.PeriodReport.Account;
 import org.gridmarket.core.allowance.SlotValues;
 import org.gridmarket.core.allowance.SupplyCurves;
-import org.gridmarket.core.allowance.SupplyReport;
 import org.gridmarket.core.allowance.SupplySignal;
 import org.gridmarket.core.settlement.Ledger;
-import org.gridmarket.core.state.Codec;
 
 /** Puts the trades of format version 2, which had no periods, into one period that the root then corrects. */
 public final class VersionTwoPayments {
