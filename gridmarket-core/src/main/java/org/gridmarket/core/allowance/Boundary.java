@@ -259,9 +259,7 @@ public final class Boundary {
             return Long.MAX_VALUE;
         }
         long ownLimit = capacity.isCurtailmentDue() ? capacity.getWatts(row) : Long.MAX_VALUE;
-        if (recoveryPhase == RecoveryPhase.RECONCILING) {
-            ownLimit = Math.min(Math.max(0, getAllowance(row)), capacity.getWatts(row));
-        }
+
         if (!isTargetMandatory(row)) {
             return ownLimit;
         }
@@ -302,7 +300,7 @@ public final class Boundary {
             return true;
         }
         if (column == Summary.FLOOR && watts > getAllowance(row)) {
-            // A curtailment waits for a grant, and a recovering parent grants only up to the floor.
+            // A curtailment waits for a grant, or fills have lost their allowance.
             return true;
         }
         if (link.getOutgoing(row, Summary.REQUIRED) > 0) {
@@ -330,7 +328,7 @@ public final class Boundary {
         if (releasedWatts > 0 && !isRoot() && recoveryPhase != RecoveryPhase.SYNCHRONIZING) {
             link.addOutgoingLong(row, Summary.RELEASED, releasedWatts);
             copyFromLink(row);
-            // An outdated floor above the allowance would read as a request to curtail the siblings.
+            // An outdated floor above the allowance would read as flow that the parent must reserve.
             link.setOutgoing(row, Summary.FLOOR, (int) Math.min(link.getOutgoing(row, Summary.FLOOR), keptWatts));
         }
     }

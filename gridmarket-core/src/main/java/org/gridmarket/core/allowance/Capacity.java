@@ -93,19 +93,25 @@ public final class Capacity {
         return isOutage(row) ? Math.min(watts, maxOutageWatts) : watts;
     }
 
-    /** Returns whether both limits of the slot of {@code row} are 0, so that no fill at or below this node is firm. */
+    /** Returns whether both limits are 0 at some remaining instant of the slot of {@code row}, so that no fill at or below this node is firm. */
     public boolean isOutage(int row) {
-        return getLimitWatts(row) == 0 && getLimitWatts(Horizon.toOppositeRow(row)) == 0;
+        return limits.hasOutage(getRemainingStartMillis(row), horizon.getStartMillis(Horizon.toSlot(row) + 1));
     }
 
     /** Returns the lowest limit over what remains of the row's slot. */
     public long getLimitWatts(int row) {
+        return limits.getMinimumWatts(
+                getRemainingStartMillis(row),
+                horizon.getStartMillis(Horizon.toSlot(row) + 1),
+                Horizon.toDirection(row));
+    }
 
+    private long getRemainingStartMillis(int row) {
         int slot = Horizon.toSlot(row);
-        long endMillis = horizon.getStartMillis(slot + 1);
-        long startMillis =
-                IntegerMath.clamp(horizon.getClock().getMarketMillis(), horizon.getStartMillis(slot), endMillis - 1);
-        return limits.getMinimumWatts(startMillis, endMillis, Horizon.toDirection(row));
+        return IntegerMath.clamp(
+                horizon.getClock().getMarketMillis(),
+                horizon.getStartMillis(slot),
+                horizon.getStartMillis(slot + 1) - 1);
     }
 
     /** Returns the subtree's base flow in the row's direction. */

@@ -149,11 +149,6 @@ public final class LimitSchedule {
                 .count();
     }
 
-    void copyFrom(LimitSchedule other) {
-        entries = other.entries;
-        steps.clear();
-        steps.putAll(other.steps);
-    }
 
     /** Returns the lowest limit in {@code [startMillis, endMillis)}. */
     public long getMinimumWatts(long startMillis, long endMillis, Direction direction) {
@@ -169,6 +164,18 @@ public final class LimitSchedule {
     /** Returns the first time after {@code millis} at which a limit changes, or {@link Long#MAX_VALUE}. */
     long findNextStepMillis(long millis) {
         return Objects.requireNonNullElse(steps.higherKey(millis), Long.MAX_VALUE);
+    }
+
+    /** Returns whether both limits are 0 at some instant of {@code [startMillis, endMillis)}. */
+    boolean hasOutage(long startMillis, long endMillis) {
+        return isOutage(getLimits(startMillis))
+                || (steps.size() > 1
+                        && steps.subMap(startMillis, endMillis).values().stream()
+                                .anyMatch(LimitSchedule::isOutage));
+    }
+
+    private static boolean isOutage(long[] limits) {
+        return limits[0] == 0 && limits[1] == 0;
     }
 
     void discardBefore(long millis) {

@@ -325,6 +325,11 @@ public final class Link {
                         && horizon.getClock().getRealMillis() - echoedMillis <= 2L * getMaxAgeMillis());
     }
 
+    /** Returns whether the peer has answered an update that this end sent at the real time {@code millis} or later. */
+    public boolean hasAnsweredSince(long millis) {
+        return localPeer != null || echoedMillis >= millis;
+    }
+
     /** An echo can be one heartbeat of each end old. */
     public int getMaxAgeMillis() {
         return MAX_AGE_MILLIS + 2 * (heartbeatMillis - HEARTBEAT_MILLIS);

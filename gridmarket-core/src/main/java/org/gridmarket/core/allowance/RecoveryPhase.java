@@ -7,7 +7,7 @@ public enum RecoveryPhase {
     NONE,
     /** The granted and released totals may be too low. The market does not sell, grant, release or curtail. */
     SYNCHRONIZING,
-    /** The totals are current. The market releases and curtails down to its allowance, and sells nothing new. */
+    /** The totals are current. The market reports its committed flow for its parent to reserve, and sells nothing new. */
     RECONCILING;
 
     private static final RecoveryPhase[] VALUES = values();

@@ -51,6 +51,16 @@ final class Child {
         return link.getOutgoingLong(row, Signal.GRANTED) - link.getIncomingLong(row, Summary.RELEASED);
     }
 
+    /** Returns the headroom that the child's fills take. */
+    long getCommittedWatts(int row) {
+        return getSummary(row, Summary.FLOOR) - getSummary(row, Summary.REQUIRED);
+    }
+
+    /** Returns whether those fills lack an allowance, which happens only after lost entries or an upgrade. */
+    boolean hasUnreservedFlow(int row) {
+        return getCommittedWatts(row) > getAllowance(row);
+    }
+
     /** Records that a grant was withheld because the summary is stale. */
     void deferGrants() {
         grantsDeferred = true;

@@ -38,6 +38,7 @@ public final class Clearing implements Allocator {
     private final QuoteHistory quotes;
     private final BiConsumer<String, Update> network;
     private final CurveSums sums;
+    private final Reservations reservations;
     private final ReliefRouter relief;
     private final SupplyBalancer balancer;
 
@@ -68,6 +69,7 @@ public final class Clearing implements Allocator {
         this.network = network;
         horizon = boundary.getHorizon();
         sums = new CurveSums(horizon.getRowCount());
+        reservations = new Reservations(boundary, this, sums);
         schedule = new RowSchedule(horizon.getRowCount());
         balancer = new SupplyBalancer(boundary);
 
@@ -94,7 +96,7 @@ public final class Clearing implements Allocator {
         escrow = new Escrow(boundary, children, sums, relief);
         pledges = new Pledges(children, sums, grossRows, this::invalidate);
         summaries = new SummaryWriter(boundary, children, sums, escrow);
-        signals = new SignalWriter(boundary, quotes, children, sums, escrow);
+        signals = new SignalWriter(boundary, quotes, children, sums, escrow, reservations);
     }
 
     Child[] getChildren() {
@@ -172,6 +174,7 @@ public final class Clearing implements Allocator {
         private final Child child;
         private long oldAllowance;
         private boolean wasRationed;
+        private boolean wasUnreserved;
 
         RowChange(Child child) {
             this.child = child;
@@ -180,6 +183,7 @@ public final class Clearing implements Allocator {
         void removeOldRow(int row) {
             oldAllowance = child.getAllowance(row);
             wasRationed = isRationed(row);
+            wasUnreserved = child.hasUnreservedFlow(row);
             sums.subtractCurve(child, row);
         }
 
@@ -195,9 +199,12 @@ public final class Clearing implements Allocator {
             } else {
                 schedule.markDrifted(row);
             }
-            if (child.getAllowance(row) != oldAllowance) {
+            if (child.getAllowance(row) != oldAllowance || child.getLink().isRecovering()) {
                 pledges.receiveRelease(child, row);
                 schedule.requestGrants(row);
+            }
+            if (child.hasUnreservedFlow(row)) {
+                reservations.receiveUnreservedFlow(!wasUnreserved);
             }
         }
 
@@ -305,10 +312,13 @@ public final class Clearing implements Allocator {
     }
 
     private void grantRow(int row) {
+        reservations.resolveTwoSidedSlot(row);
         if (!relief.blocksGrants(row)) {
             signals.grantRow(row);
         }
-        if (!relief.hasOpenRound(row) && !schedule.needsClearing(row)) {
+        if (relief.hasOpenRound(row)) {
+            pledges.selectRow(row);
+        } else if (!relief.hasOpenRound(Horizon.toOppositeRow(row)) && !schedule.needsClearing(row)) {
             pledges.updateSelection(row, boundary.getBudget(Horizon.toOppositeRow(row)));
         }
     }
@@ -351,7 +361,7 @@ public final class Clearing implements Allocator {
 
     @Override
     public long getExposure(int row) {
-        return escrow.sumAllowances(row);
+        return reservations.sumReservedWatts(row);
     }
 
     @Override
@@ -394,5 +404,6 @@ public final class Clearing implements Allocator {
             relief.transfer(codec);
         }
         DiscardedTurns.skipDeadlockTimers(codec);
+        reservations.transfer(codec);
     }
 }

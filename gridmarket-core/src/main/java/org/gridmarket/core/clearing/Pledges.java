@@ -13,6 +13,8 @@ import org.gridmarket.core.time.Horizon;
  *
  * <p>The opposite row is then <i>gross</i>: every child holds at least 0 in it. So every fill that relies on a pledge can be
  * removed without a grant, after which the pledge can be returned. No two markets ever need to commit together.
+ *
+ * <p>An upgrade or a recovery can leave pledges in both rows. Their fills stay firm, and neither row is gross until one has none.
  */
 final class Pledges {
     private final Child[] children;
@@ -32,20 +34,53 @@ final class Pledges {
         return !grossRows.get(row);
     }
 
-    /** Makes {@code row} the slot's netting row, unless the opposite one is. */
+    /** Makes {@code row} the slot's netting row, unless the opposite one nets. */
     void selectRow(int row) {
-        if (canNet(row)) {
-            setGross(Horizon.toOppositeRow(row), true);
+        int oppositeRow = Horizon.toOppositeRow(row);
+        if (canNet(row) && canNet(oppositeRow) && !hasPledge(oppositeRow)) {
+            setGross(oppositeRow, true);
         }
     }
 
-    /** Must follow each release by {@code child}. A pledge in a gross row is returned before anything can rely on it. */
+    private boolean hasPledge(int row) {
+        return Arrays.stream(children).anyMatch(child -> child.getAllowance(row) < 0);
+    }
+
+    /** Returns whether both rows of the slot of {@code row} have pledges. */
+    boolean isTwoSided(int row) {
+        int oppositeRow = Horizon.toOppositeRow(row);
+        return canNet(row) && canNet(oppositeRow) && hasPledge(row) && hasPledge(oppositeRow);
+    }
+
+    /**
+     * Must follow each change of the totals of {@code child}. A new pledge in a gross row is returned before anything can rely on it.
+     * One that a recovery has found may be relied on already.
+     */
     void receiveRelease(Child child, int row) {
-        long pledgedWatts = -child.getAllowance(row);
-        if (pledgedWatts > 0 && canNet(row)) {
+        if (child.getAllowance(row) >= 0) {
+            return;
+        }
+        if (child.getLink().isRecovering()) {
+            setGross(row, false);
+        }
+        if (canNet(row)) {
             selectRow(row);
-        } else if (pledgedWatts > 0) {
-            child.getLink().addOutgoingLong(row, Signal.GRANTED, pledgedWatts);
+        } else {
+            returnPledge(child, row);
+        }
+    }
+
+    /** Makes {@code row} gross, whatever the headroom. The caller must treat an excess as a derating. */
+    void returnAllPledges(int row) {
+        for (Child child : children) {
+            returnPledge(child, row);
+        }
+        setGross(row, true);
+    }
+
+    private void returnPledge(Child child, int row) {
+        if (child.getAllowance(row) < 0) {
+            child.getLink().addOutgoingLong(row, Signal.GRANTED, -child.getAllowance(row));
             onRowChanged.accept(row);
         }
     }
@@ -56,7 +91,7 @@ final class Pledges {
      */
     void updateSelection(int row, long oppositeBudget) {
         int oppositeRow = Horizon.toOppositeRow(row);
-        if (Arrays.stream(children).anyMatch(child -> Math.min(child.getAllowance(row), child.getTarget(row)) < 0)) {
+        if (hasPledge(row) || Arrays.stream(children).anyMatch(child -> child.getTarget(row) < 0)) {
             selectRow(row);
         } else if (!canNet(oppositeRow)) {
             long grossWatts = sums.get(oppositeRow, Summary.FLOOR);

@@ -16,6 +16,7 @@ final class SignalWriter {
     private final TargetPlanner planner;
     private final CurtailmentPlanner curtailmentPlanner;
     private final Escrow escrow;
+    private final Reservations reservations;
 
     private final Boundary boundary;
     private final Horizon horizon;
@@ -24,12 +25,19 @@ final class SignalWriter {
     private final CurveSums sums;
     private final Curve scratchCurve = new Curve();
 
-    SignalWriter(Boundary boundary, QuoteHistory quotes, Child[] children, CurveSums sums, Escrow escrow) {
+    SignalWriter(
+            Boundary boundary,
+            QuoteHistory quotes,
+            Child[] children,
+            CurveSums sums,
+            Escrow escrow,
+            Reservations reservations) {
         this.boundary = boundary;
         this.quotes = quotes;
         this.children = children;
         this.sums = sums;
         this.escrow = escrow;
+        this.reservations = reservations;
 
         horizon = boundary.getHorizon();
         planner = new TargetPlanner(children);
@@ -70,7 +78,8 @@ final class SignalWriter {
 
         // Unsold allowance goes to a waiting curtailment now. Counting on a later grant would let a sibling sell it
         // first.
-        long budget = Arrays.stream(children).anyMatch(child -> child.hasWaitingCurtailment(row))
+        long budget = escrow.sumAllowances(row) > boundary.getAllowance(row)
+                        || Arrays.stream(children).anyMatch(child -> child.hasWaitingCurtailment(row))
                 ? Math.min(boundary.getBudget(row), boundary.getAllowance(row))
                 : boundary.getBudget(row);
         boolean ranked = horizon.isRanked(Horizon.toSlot(row));
@@ -85,7 +94,9 @@ final class SignalWriter {
         for (int index = 0; index < children.length; index++) {
             children[index].getLink().setOutgoing(row, Signal.TARGET, (int) targets[index]);
             children[index].setMaxAllowance(row, unsoldWatts);
-            children[index].setTerms(row, curtailing ? terms | computeCurtailmentFlags(children[index], row) : terms);
+            boolean mandatory =
+                    curtailing && (!children[index].hasUnreservedFlow(row) || reservations.canCurtailUnreservedFlow());
+            children[index].setTerms(row, mandatory ? terms | computeCurtailmentFlags(children[index], row) : terms);
         }
     }
 

@@ -455,11 +455,9 @@ final class Market {
             market.applyForecastChange();
             market.wake();
         }
-        if (reader.getVersion() < 3) {
-            // Earlier rules allowed fills below a node that base load overloads.
-            market.boundary.getCapacity().requestCheck();
-        }
         if (reader.getVersion() < 4) {
+            // Earlier rules allowed fills in an outage, and grants above a pending capacity.
+            market.boundary.getCapacity().requestCheck();
             // A review reports the minimum powers that earlier summaries lack, and retries the trades that waited for
             // supply.
             market.nextReviewMillis = Math.min(market.nextReviewMillis, context.clock.getMarketMillis());

@@ -7,15 +7,15 @@ import java.util.stream.Stream;
 import org.gridmarket.core.allowance.Boundary;
 import org.gridmarket.core.allowance.Link;
 import org.gridmarket.core.allowance.RecoveryPhase;
-import org.gridmarket.core.allowance.Summary;
 import org.gridmarket.core.time.Horizon;
 
 /**
  * Returns a market to trading after its shard lost committed entries, by a restore or a forced recovery.
  *
- * <p>A parent first waits to be told of every child, because the lost entries may have added one. The market then learns the granted and released totals from its parent and every child. It then brings its
- * exposure inside the allowance that remains. It resumes only after its parent has: if both lost the same release, only
- * an ancestor can see that the headroom is now held twice.
+ * <p>A parent first waits to be told of every child, because the lost entries may have added one. The market then learns the granted
+ * and released totals from its parent and every child. Its summaries report its committed flow, which its parent reserves or
+ * curtails as in any derating. It resumes only after its parent has: if both lost the same release, only an ancestor can see that
+ * the headroom is now held twice.
  */
 final class MarketRecovery {
     private MarketRecovery() {}
@@ -39,17 +39,9 @@ final class MarketRecovery {
 
     /** Runs on each tick of a recovering market, just before it sends its summary. */
     static void continueRecovery(Market market) {
-        advancePhase(market);
-        if (market.isRecovering()) {
-            // The children's totals can exceed a capacity that has not fallen, if the lost entries had raised it.
-            // A check left due after the recovery would defer curtailments for one tick, and no input would renew them.
-            market.getBoundary().getCapacity().requestCheck();
-        }
-    }
 
-    private static void advancePhase(Market market) {
         Boundary boundary = market.getBoundary();
-        capFloors(boundary);
+
         List<Link> links = listLinks(market);
         for (Link link : links) {
             if (!link.isRecovering()) {
@@ -62,6 +54,8 @@ final class MarketRecovery {
             return;
         }
         if (boundary.getRecoveryPhase() == RecoveryPhase.SYNCHRONIZING) {
+            // The children's totals can exceed a capacity that has not fallen, if the lost entries had raised it.
+            boundary.getCapacity().requestCheck();
             enterPhase(market, RecoveryPhase.RECONCILING);
         } else if (!boundary.getLink().isPeerRecovering() && isWithinSafeLimits(market)) {
             links.forEach(Link::finishRecovery);
@@ -72,15 +66,6 @@ final class MarketRecovery {
     private static void enterPhase(Market market, RecoveryPhase phase) {
         market.getBoundary().setRecoveryPhase(phase);
         market.getAllocator().review();
-    }
-
-    /** A floor above the allowance would make the parent curtail the siblings, although the excess is here. */
-    private static void capFloors(Boundary boundary) {
-        Link link = boundary.getLink();
-        for (int row = 0; row < boundary.getHorizon().getRowCount(); row++) {
-            long floorWatts = Math.min(link.getOutgoing(row, Summary.FLOOR), Math.max(0, boundary.getAllowance(row)));
-            link.setOutgoing(row, Summary.FLOOR, (int) floorWatts);
-        }
     }
 
     private static boolean isWithinSafeLimits(Market market) {

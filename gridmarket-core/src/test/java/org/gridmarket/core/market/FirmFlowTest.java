@@ -121,7 +121,7 @@ class FirmFlowTest {
         grid.runPriceRounds();
         grid.getNetwork().isolateMarket("right");
 
-        grid.setLimits("substation", 6000, 300_000);
+        grid.apply(new Operation.SetLimit("substation", toSlotMillis(1), toSlotMillis(2), 6000, 300_000));
         grid.runPriceRounds();
 
         assertThat(grid.getChangeStatus("substation").isPending()).isFalse();

@@ -297,7 +297,7 @@ class InterruptedReliefTest {
     /** A lower export limit leaves a parent with an excess until its children have returned their unsold allowance. */
     @ParameterizedTest
     @CsvSource({
-        "gsp, 10000, 0",
+        "gsp, 10000, 10000",
         "substation, 20000, 100000",
         "substation, 100000, 0",
         "left, 20000, 0",

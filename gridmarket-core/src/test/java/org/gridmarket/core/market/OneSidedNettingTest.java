@@ -8,7 +8,9 @@ import static org.gridmarket.core.market.CapacityChangeTest.createBalancedTree;
 import static org.gridmarket.core.market.CapacityChangeTest.setBaseLoad;
 
 import java.util.List;
+import org.gridmarket.core.config.Parameter;
 import org.gridmarket.core.fixture.GridBuilder;
+import org.gridmarket.core.fixture.RecordedEvent;
 import org.gridmarket.core.fixture.TestGrid;
 import org.gridmarket.core.fixture.TestOrder;
 import org.gridmarket.core.network.Device;
@@ -142,6 +144,91 @@ class OneSidedNettingTest {
 
         assertThat(listFeederWatts(grid)).containsExactly(0L, 0L);
         grid.finishAudit();
+    }
+
+    /** The two releases would keep the flow of the supply point, but the substation needs the sell for its live buy. */
+    @Test
+    void limitBetweenTheFeedersKeepsBothFillsFirm() {
+        TestGrid grid = GridBuilder.describeTree(100_000, 100_000, 100_000)
+                .addNode("third", "gsp", 100_000)
+                .assignShards(5)
+                .build();
+        placeFixedPower(grid, "seller", "left", -5000);
+        placeFixedPower(grid, "buyer", "third", 5000);
+        placeFixedPower(grid, "live-buyer", "right", 3000);
+        placeFixedPower(grid, "live-seller", "third", -3000);
+        grid.setLimits("substation", 2000, 5000);
+        grid.setLimits("gsp", 100_000, 5000);
+        grid.runPriceRounds();
+        List<String> deviceIds = List.of("seller", "buyer");
+
+        deviceIds.forEach(grid::cancel);
+        grid.runTicks(60);
+
+        assertThat(deviceIds).map(grid::sumEnergyWh).containsExactly(-2500L, 2500L);
+        grid.finishAudit();
+    }
+
+    @Test
+    void partSlotFillYieldsToAncestorsDerating() {
+        TestGrid grid = createBalancedTree(4);
+        grid.place("b", buy(250));
+        grid.runPriceRounds();
+        grid.place(
+                "e",
+                sell(10_000)
+                        .withPower(10_499)
+                        .withLevel(ServiceLevel.GOLD)
+                        .withWindow(toSlotMillis(1), toSlotMillis(2) - 1000));
+        grid.runPriceRounds();
+
+        grid.setLimits("gsp", 498, 100_000);
+
+        assertChangesBecomeEffective(grid);
+    }
+
+    /** The buy is a pledge for the sell, so each of its cuts waits for a cut of that sell. */
+    @Test
+    void finishedCurtailmentInsideTheDeadbandIsNotOrderedAgain() {
+        TestGrid grid = GridBuilder.describeTree(10_000, 40_000, 40_000)
+                .set(Parameter.CURVE_INTERVAL_MILLIS, 500)
+                .set(Parameter.CURTAILMENT_DELAY_MILLIS, 0)
+                .set(Parameter.DEADBAND_PERMILLE, 30)
+                .addNode("sellers", "gsp", 40_000)
+                .addDevices("sellers", "f")
+                .assignShard("left", 1)
+                .build();
+        grid.place("a", buy(5000).withSlots(4, 4));
+        grid.place("f", sell(5000).withSlots(4, 4));
+        grid.runPriceRounds();
+        grid.setLimits("gsp", 10_000, 0);
+        grid.runPriceRounds();
+        grid.setLimits("substation", 9900, 9900);
+        grid.runTicks(10);
+
+        grid.setLimits("substation", 9890, 9890);
+
+        assertChangesBecomeEffective(grid);
+        assertThat(grid.getFlowWatts("left", 4)).isEqualTo(9890);
+        assertThat(grid.listEvents("a"))
+                .filteredOn(event -> event.type() == EventType.CURTAILED)
+                .extracting(RecordedEvent::sumEnergyWh)
+                .containsExactly(-50L, -5L);
+    }
+
+    /** No instant has both limits at zero. */
+    @Test
+    void limitsOfZeroAtDifferentTimesOfASlotAreNoOutage() {
+        TestGrid grid = createTree(4);
+        grid.place("a", buy(2000));
+        grid.place("b", sell(2000));
+        long middleMillis = toSlotMillis(1) + 15 * TestGrid.MINUTE_MILLIS;
+
+        grid.apply(new Operation.SetLimit("substation", toSlotMillis(1), middleMillis, 0, 10_000));
+        grid.apply(new Operation.SetLimit("substation", middleMillis, toSlotMillis(2), 10_000, 0));
+
+        assertChangesBecomeEffective(grid);
+        assertThat(List.of("a", "b")).map(grid::sumEnergyWh).containsExactly(2000L, -2000L);
     }
 
     /** Each feeder has a live fill against its cancelled one, so either release alone would exceed a limit. */

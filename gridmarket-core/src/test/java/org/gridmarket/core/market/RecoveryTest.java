@@ -9,7 +9,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
-import org.gridmarket.core.fixture.ExpectedFailure;
 import org.gridmarket.core.fixture.GridBuilder;
 import org.gridmarket.core.fixture.RecordedEvent;
 import org.gridmarket.core.fixture.Recoveries;
@@ -240,10 +239,10 @@ class RecoveryTest {
         assertThat(sumWatts(1, "a", "b", "c")).isLessThanOrEqualTo(7000);
     }
 
-    /** The margin leaves a negative capacity in both directions of slot 1, so only a joint curtailment removes the two fills. */
+    /** The margin leaves a negative capacity in both directions of slot 1, so both fills must go. */
     @ParameterizedTest
     @CsvSource({"substation, 0", "substation, 1", "gsp, 0", "gsp, 1"})
-    void marketsResumeBesideDeadlockedCurtailments(String nodeId, int leftShard) {
+    void marketsResumeBesideCurtailmentsInBothDirections(String nodeId, int leftShard) {
         createGrid(0, 0, leftShard, 0);
         placeAndClear("a", sell(1500));
         placeAndClear("c", buy(1500));
@@ -256,7 +255,7 @@ class RecoveryTest {
         assertMarketsResumeAndCurtail(nodeId);
     }
 
-    /** The fills exceed a limit that is effective again, and the margin leaves no headroom for curtailing them in turns. */
+    /** The fills exceed a limit that is effective again, and the margin leaves no headroom in either direction. */
     @ParameterizedTest
     @CsvSource({
         "substation, 0, 1, 2, 2",
@@ -296,8 +295,6 @@ class RecoveryTest {
     }
 
     @Test
-    @ExpectedFailure(
-            "the substation reconciles above its allowance, and a recovering market takes no part in a joint curtailment")
     void fillsAreCurtailedAlthoughAFeederRecoversWithTheSubstationThatLostItsAllowance() {
         createGrid(0, 0, 1, 2);
         loseLimitIncrease("gsp");
@@ -310,7 +307,6 @@ class RecoveryTest {
     }
 
     @Test
-    @ExpectedFailure("each feeder curtails to its own allowance, without waiting for the fill that it offsets")
     void feedersThatLoseOppositeCancelsStayInsideTheLimitWhileTheyCurtail() {
         createGrid(0, 0, 1, 2);
         grid.place("a", sell(2500));
@@ -326,6 +322,37 @@ class RecoveryTest {
         grid.runTicks(10);
 
         assertThat(sumWatts(1, "a", "c")).isLessThanOrEqualTo(LIMIT_WATTS);
+        assertThat(grid.getChangeStatus("gsp").excessWatts()).isEqualTo(5000);
+
+        grid.getNetwork().clearFaults();
+        for (int tick = 0; tick < 60; tick++) {
+            grid.runTicks(1);
+            assertThat(sumWatts(1, "a", "c")).isBetween((long) -LIMIT_WATTS, (long) LIMIT_WATTS);
+        }
+        assertThat(countRecoveringMarkets()).isZero();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, 10000", "2000, 6000"})
+    void fillWhoseCancelWasLostKeepsTheHeadroomThatNobodyHasBought(int boughtWh, long expectedWatts) {
+        createGrid(0, 0, 1, 0);
+        placeAndClear("a", buy(5000));
+        Runnable rollback = prepareRollback("left", true);
+        grid.cancel("a");
+        placeAndClear("c", buy(5000));
+        grid.cancel("c");
+        if (boughtWh > 0) {
+            placeAndClear("d", buy(boughtWh));
+        }
+        int eventCount = grid.listEvents("a").size();
+        rollback.run();
+
+        grid.runTicks(40);
+
+        assertThat(sumWatts(1, "a")).isEqualTo(expectedWatts);
+        assertThat(grid.listEvents("a").stream().skip(eventCount).mapToLong(RecordedEvent::sumEnergyWh))
+                .allMatch(energyWh -> energyWh == -boughtWh);
+        assertThat(countRecoveringMarkets()).isZero();
     }
 
     /** Rolls the shard of {@code nodeId} back to limits of 0 W in slot 1, after 3 kW of net import were sold under higher ones. */

@@ -186,6 +186,8 @@ class ReliefTest {
         placeInSlot(grid, "f", sell(2000), 5);
         grid.apply(new Operation.SetLimit("substation", TestGrid.toSlotMillis(5), TestGrid.toSlotMillis(6), 10_000, 0));
         grid.runPriceRounds();
+        grid.apply(new Operation.SetLimit("third", TestGrid.toSlotMillis(1), TestGrid.toSlotMillis(2), 0, 0));
+        grid.runPriceRounds();
         grid.getNetwork().isolateMarket("third");
         grid.apply(new Operation.SetLimit("left", TestGrid.toSlotMillis(5), TestGrid.toSlotMillis(6), 0, 0));
         grid.runPriceRounds();
