@@ -12,6 +12,8 @@ import org.gridmarket.core.allowance.Link;
 import org.gridmarket.core.allowance.Update;
 import org.gridmarket.core.book.CommandPrefetcher;
 import org.gridmarket.core.book.Feeder;
+import org.gridmarket.core.change.Change;
+import org.gridmarket.core.change.ChangeLog;
 import org.gridmarket.core.config.MemoryPressure;
 import org.gridmarket.core.order.Command;
 import org.gridmarket.core.state.Codec;
@@ -183,6 +185,16 @@ public final class MarketShard {
         return operationHandler.apply(operation);
     }
 
+    /**
+     * Adds an operation that was just applied to its market's log of changes.
+     *
+     * @param previousVersion the market's version before the operation
+     * @param description see {@link ChangeLog.Entry}
+     */
+    public void recordChange(String marketId, Change change, long previousVersion, byte[] description) {
+        operationHandler.recordChange(marketId, change, previousVersion, description);
+    }
+
     /** Receives messages from other shards and passes signals down. A message for an absent market is dropped. */
     public void deliver(List<MarketMessage> messages) {
         for (MarketMessage message : messages) {
@@ -200,6 +212,12 @@ public final class MarketShard {
             }
         }
         context.runScheduledRelief();
+    }
+
+    /** Must directly precede the encoding of markets that are then removed, so that each feeder takes its part of the shard's load. */
+    public void prepareDeparture() {
+        wakeAllMarkets();
+        markets.equalizeLoads();
     }
 
     /** Returns the encoding of one market, equal on all replicas, for a handoff or a comparison. */
