@@ -126,12 +126,7 @@ final class CheckedGrid {
                     .anyMatch(direction -> limit.getWatts(direction) < settings.getLimitWatts(millis, direction));
         }
         grid.apply(new Operation.SetLimit(
-                node.id,
-                limit.startMillis(),
-                limit.endMillis(),
-                limit.importWatts(),
-                limit.exportWatts(),
-                /* replace= */ true));
+                node.id, limit.startMillis(), limit.endMillis(), limit.importWatts(), limit.exportWatts()));
     }
 
     void setMargin(NodeLedger node, long watts) {
