@@ -231,7 +231,9 @@ final class IdleChecker {
                             .mapToLong(other ->
                                     other.summarizePower(slot, nowMillis).getMin())
                             .sum();
-            watts += headroomWatts * percent * Math.min(leadMillis, HOLDBACK_RAMP_MILLIS) / HOLDBACK_RAMP_MILLIS / 100;
+            // A fill also leaves room for a later order like its own.
+watts += order.getMinWatts();
+watts += headroomWatts * percent * Math.min(leadMillis, HOLDBACK_RAMP_MILLIS) / HOLDBACK_RAMP_MILLIS / 100;
         }
         return watts;
     }
