@@ -10,11 +10,12 @@ import org.gridmarket.core.allowance.Boundary;
 import org.gridmarket.core.allowance.CurvePeriods;
 import org.gridmarket.core.allowance.Link;
 import org.gridmarket.core.allowance.PeriodReport;
+import org.gridmarket.core.allowance.RecoveryPhase;
 import org.gridmarket.core.allowance.SlotValues;
 import org.gridmarket.core.allowance.Summary.Header;
 import org.gridmarket.core.allowance.SupplyCurves;
 import org.gridmarket.core.config.Parameter;
-import org.gridmarket.core.migration.LegacySlices;
+import org.gridmarket.core.migration.supply.VersionTwoPayments;
 import org.gridmarket.core.settlement.Money;
 import org.gridmarket.core.settlement.Posting;
 import org.gridmarket.core.settlement.SettlementRow;
@@ -61,24 +62,28 @@ public final class ClosingCorrections {
         if (!curvesChanged && !skippedIds) {
             return;
         }
+        startPeriods(++lastPeriodId, skippedIds);
+        link.setPeriods(new CurvePeriods(
+                lastPeriodId,
+                getSettledEpochSlot(),
+                collectIds(ClosingCorrections::getLast),
+                collectIds(periods -> periods.get(0))));
+    }
+
+    /** Starts a period in each slot whose steps have changed, or in all that have had an edge. */
+    private void startPeriods(long id, boolean inAllSlots) {
         SupplyCurves curves = link.getCurves();
-        lastPeriodId++;
         for (int slot = 0; slot < horizon.getSlotCount(); slot++) {
             long epochSlot = horizon.toEpochSlot(slot);
             if (curves.countTranches(epochSlot) > 1 || periodsByEpochSlot.containsKey(epochSlot)) {
                 List<CurvePeriod> periods = periodsByEpochSlot.computeIfAbsent(epochSlot, key -> new ArrayList<>());
-                if (skippedIds
+                if (inAllSlots
                         || periods.isEmpty()
                         || !curves.hasSameSteps(getLast(periods).curves(), epochSlot)) {
-                    periods.add(new CurvePeriod(lastPeriodId, epochSlot, curves.copySlot(epochSlot), 0));
+                    periods.add(new CurvePeriod(id, epochSlot, curves.copySlot(epochSlot), 0));
                 }
             }
         }
-        link.setPeriods(new CurvePeriods(
-                lastPeriodId,
-                getFinalEpochSlot(),
-                collectIds(ClosingCorrections::getLast),
-                collectIds(periods -> periods.get(0))));
     }
 
     /** Ends the current periods with the next update, and skips the ids that lost entries may have used. */
@@ -108,6 +113,11 @@ public final class ClosingCorrections {
         return link.getOutgoingHeader(Header.FINAL_SECOND) / horizon.getSlotSeconds();
     }
 
+    private long getSettledEpochSlot() {
+        return Math.min(
+                getFinalEpochSlot(), periodsByEpochSlot.isEmpty() ? Long.MAX_VALUE : periodsByEpochSlot.firstKey());
+    }
+
     public void closeSlot() {
         if (!boundary.isRoot()) {
             return;
@@ -120,11 +130,15 @@ public final class ClosingCorrections {
                 startSecond / Horizon.SECONDS_PER_DAY - horizon.getRules().get(Parameter.SETTLEMENT_RETENTION_DAYS);
         amountsBySlot.headMap(firstDay * Horizon.SECONDS_PER_DAY).clear();
         // The feeders must also discard the accounts of final slots while no period starts.
-        link.setPeriods(link.getPeriods().withFirstEpochSlot(getFinalEpochSlot()));
+        link.setPeriods(link.getPeriods().withFirstEpochSlot(getSettledEpochSlot()));
     }
 
     /** Posts the corrections of the periods that have ended at every feeder. It must follow each change of the market's summary. */
     public void settleEndedPeriods() {
+        if (boundary.getRecoveryPhase() != RecoveryPhase.NONE) {
+            // A summary can show a slot as final before the child has sent the lost accounts again.
+            return;
+        }
         PeriodReport report = link.getPeriodReport();
         periodsByEpochSlot.forEach((epochSlot, periods) -> {
             while (hasFirstPeriodEnded(epochSlot, periods)) {
@@ -149,7 +163,7 @@ public final class ClosingCorrections {
         amountsBySlot.merge(startSecond, amount, Long::sum);
         amountsBySlot.remove(startSecond, 0L);
         totalAmount += amount;
-        onPosting.accept(new Posting(marketId, startSecond * 1000, 0, 0, amount, List.of(-amount), -amount));
+        onPosting.accept(new Posting(marketId, startSecond * 1000, 0, 0, amount, List.of(-amount), -amount, false));
         if (startSecond < horizon.getStartSecond(0)) {
             onSettled.accept(createRow(startSecond, amount));
         }
@@ -188,8 +202,7 @@ public final class ClosingCorrections {
             totalAmount = codec.transfer(totalAmount);
         }
         if (codec.getVersion() == 2 && boundary.isRoot()) {
-            LegacySlices.listVersionTwoPeriods(boundary)
-                    .forEach(period -> periodsByEpochSlot.put(period.epochSlot(), new ArrayList<>(List.of(period))));
+            startPeriods(VersionTwoPayments.PERIOD_ID, true);
         }
         // Earlier versions changed the curves without a new id, so the next update starts new periods.
         lastPeriodId += codec.getVersion() < 4 && boundary.isRoot() ? 1 : 0;

@@ -3,6 +3,7 @@ package org.gridmarket.core.supply;
 import static org.gridmarket.core.allowance.SupplyCurves.WHOLE_SHARE;
 
 import java.util.Arrays;
+import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
 import org.gridmarket.core.Apportionment;
 import org.gridmarket.core.IntegerMath;
@@ -78,18 +79,38 @@ public final class SupplyBalancer {
         }
     }
 
-    /** Returns the children's shares by weight. They sum exactly, so a tree on one shard trades on the whole curve. */
+    /**
+     * Returns the children's shares by weight, except that a feeder that is cut off keeps the one that it holds. They sum exactly, so a
+     * tree on one shard trades on the whole curve.
+     */
     private int[] divideShare() {
         long remainingWeight =
                 Arrays.stream(children).mapToLong(SupplyBalancer::getWeight).sum();
-        int remainingShare = signal.share();
-        int[] shares = new int[children.length];
+        long remainingShare = signal.share();
+        long[] shares = Arrays.stream(children)
+                .mapToLong(SupplyBalancer::getCutOffShare)
+                .toArray();
+        long[] maxShares = shares.clone();
         for (int index = 0; remainingWeight > 0; index++) {
-            shares[index] = (int) IntegerMath.scale(remainingShare, getWeight(children[index]), remainingWeight);
-            remainingShare -= shares[index];
+            long share = IntegerMath.scale(remainingShare, getWeight(children[index]), remainingWeight);
+            maxShares[index] = Math.max(maxShares[index], share);
+            remainingShare -= share;
             remainingWeight -= getWeight(children[index]);
         }
-        return shares;
+        Apportionment.interpolate(shares, maxShares, signal.share());
+        return Arrays.stream(shares).mapToInt(IntegerMath::saturate).toArray();
+    }
+
+    private static int getCutOffShare(Link child) {
+        return child.isResponsive()
+                ? child.getSupplyReport().cutOffShare()
+                : child.getSupplyReport().heldShare();
+    }
+
+    private int sumChildren(ToIntFunction<Link> getShare) {
+        return (int) Math.min(
+                WHOLE_SHARE,
+                Arrays.stream(children).mapToLong(getShare::applyAsInt).sum());
     }
 
     /** A child has no weight before its first summary, and no allowance either. */
@@ -160,7 +181,9 @@ public final class SupplyBalancer {
                 child.setSupplySignal(child.getSupplySignal().withRound(signal.round(), cutOff));
             }
         }
-        if (!reportDue) {
+        if (!reportDue
+                && sumChildren(SupplyBalancer::getCutOffShare)
+                        == link.getSupplyReport().cutOffShare()) {
             return;
         }
         int[] shares = divideShare();
@@ -168,7 +191,7 @@ public final class SupplyBalancer {
         boolean waiting = false;
         for (int index = 0; index < children.length; index++) {
             resharing |= shares[index] != children[index].getSupplySignal().share();
-            waiting |= signal.round().open() && children[index].isFresh() && hasMissedRound(children[index]);
+            waiting |= signal.round().open() && children[index].isResponsive() && hasMissedRound(children[index]);
         }
         if (resharing) {
             signalChildren(signal.round(), shares);
@@ -204,6 +227,8 @@ public final class SupplyBalancer {
         }
         return new SupplyReport(
                 weight,
+                sumChildren(child -> child.getSupplyReport().heldShare()),
+                sumChildren(SupplyBalancer::getCutOffShare),
                 SlotValues.copyOf(firstEpochSlot, importsWh),
                 signal.round().open()
                         ? signal.round().id()
