@@ -145,6 +145,11 @@ final class Book {
         return 1L << (orders.getHome(order) % Long.SIZE);
     }
 
+    /** Returns whether the removal of its device has cancelled the order. */
+    boolean isOfRemovedDevice(int order) {
+        return orders.isCancelled(order) && devices.isRemoved(orders.getDevice(order));
+    }
+
     OrderStatus getStatus(int order) {
         if (orders.isCancelled(order)) {
             return OrderStatus.CANCELLED;

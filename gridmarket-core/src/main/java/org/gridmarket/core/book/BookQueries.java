@@ -93,7 +93,7 @@ public final class BookQueries {
         book.readSchedule(order);
         evaluator.loadOrder(order, Command.NO_QUOTE, false);
         List<Explanation.Slot> slots = IntStream.range(book.getFirstSlot(order), book.getEndSlot(order))
-                .mapToObj(slot -> explainSlot(order, slot, evaluator.explainSlot(slot, deferred)))
+                .mapToObj(slot -> explainSlot(order, slot, findConstraint(evaluator, order, slot, deferred)))
                 .toList();
         return new Explanation(
                 book.feederId,
@@ -105,6 +105,22 @@ public final class BookQueries {
                 advanceLimitWh,
                 book.policy.computeCountedWh(order),
                 slots);
+    }
+
+    /** The holdback also keeps an order from the room for a minimum power, and from slots that are dearer than held-back ones. */
+    private Explanation.Constraint findConstraint(SlotEvaluator evaluator, int order, int slot, boolean deferred) {
+        Explanation.Constraint constraint = evaluator.explainSlot(slot, deferred);
+        if (constraint != Explanation.Constraint.NONE || !orders.isQueued(order) || !book.policy.hasHoldback()) {
+            return constraint;
+        }
+        HoldbackWait wait = new HoldbackWait(book, new MinimumPowerRoom(book));
+        long unfilledWh = orders.getUnfilledWh(order);
+        return (!book.horizon.hasReachedGate(slot)
+                                && wait.computeBookableWatts(order, Horizon.toRow(slot, orders.getDirection(order)))
+                                        == 0)
+                        || wait.computeWaitingWh(order, evaluator.getCost(), unfilledWh) >= unfilledWh
+                ? Explanation.Constraint.HOLDBACK
+                : constraint;
     }
 
     private Explanation.Slot explainSlot(int order, int slot, Explanation.Constraint constraint) {

@@ -34,9 +34,16 @@ final class Matcher {
     private final Segments segments;
     private final HomeBookings homeBookings;
     private final SlotEvaluator evaluator;
+    private final HoldbackWait holdbackWait;
+    private final MinimumPowerRoom room;
 
     /** The energy of the order being filled that it has committed to a relief round. */
     private long committedWh;
+
+    /** The energy of that order that waits for held-back headroom in cheaper slots. */
+    private long waitingWh;
+
+    private boolean isAtCommand;
 
     /** The fills that {@link #fillAtQuote} executes, if whole seconds or tranche edges need a plan. */
     private final List<PlannedFill> plannedFills = new ArrayList<>();
@@ -55,6 +62,8 @@ final class Matcher {
         segments = book.workspace.segments;
         homeBookings = book.workspace.homeBookings;
         evaluator = new SlotEvaluator(book);
+        room = new MinimumPowerRoom(book);
+        holdbackWait = new HoldbackWait(book, room);
     }
 
     /** Fills what it can of the order in the open transaction. */
@@ -65,7 +74,12 @@ final class Matcher {
     }
 
     void fillAtCommand(int order) {
+        isAtCommand = true;
         fill(order);
+        isAtCommand = false;
+        if (room.finishOrder()) {
+            book.markWindowImproved(order, ScanPriority.PROMPT);
+        }
     }
 
     /** Fills the order at no worse than the prices of {@code quoteVersion}, with the advance limit for which it was checked. */
@@ -108,18 +122,30 @@ final class Matcher {
         }
     }
 
-    /** Fills the order while others wait, so that it yields part slots at the gate too. */
-    void fillAheadOfOthers(int order) {
+    /**
+     * Fills the order while others wait, so that it yields part slots at the gate too. Returns whether it has left room for one of them.
+     */
+    boolean fillAheadOfOthers(int order, MinimumPowerRoom.NextMinimum nextMinimum) {
+        room.setNextMinimum(nextMinimum);
         fillSegments(order, Command.NO_QUOTE, book.policy.computeAdvanceLimitWh(order), true);
+        return room.finishOrder();
     }
 
     private void fillSegments(int order, long quoteVersion, long advanceLimitWh, boolean othersWait) {
         committedWh = book.reliefReservations.sumCommittedWh(order);
         long advanceWh = advanceLimitWh - orders.getFilledWh(order);
         collectSlots(order, quoteVersion, advanceWh <= 0, othersWait);
+        boolean hasAlternatives = slots.size() > 1;
+        boolean mayWait = quoteVersion == Command.NO_QUOTE && book.policy.hasHoldback();
         while (!slots.isEmpty() && needsMore(order)) {
             int slot = slots.pollCheapest();
-            if (evaluator.lacksFillMemory(slot)) {
+            if (mayWait) {
+                room.setHasAlternatives(isAtCommand && hasAlternatives);
+                waitingWh = Math.min(
+                        holdbackWait.computeWaitingWh(order, slots.getPolledCost(), trader.getOldQueuedWh()),
+                        computeUnreservedWh(order) + waitingWh - slots.getPolledReservedWh());
+            }
+            if (evaluator.lacksFillMemory(slot) || !needsMore(order)) {
                 continue;
             }
             book.prefetchSlot(slot);
@@ -137,6 +163,8 @@ final class Matcher {
                 slots.retainSlots(other -> !isLimitedByAdvanceShare(order, other));
             }
         }
+        waitingWh = 0;
+        room.setHasAlternatives(false);
         if (needsMore(order) && book.lacksFillMemory(order, book.getEndSlot(order) - 1)) {
             // No row changes when memory becomes free.
             book.markWindowImproved(order, ScanPriority.ROUTINE);
@@ -231,11 +259,11 @@ final class Matcher {
     }
 
     private long computeUnreservedWh(int order) {
-        return orders.getUnfilledWh(order) - committedWh - slots.getTotalReservedWh();
+        return orders.getUnfilledWh(order) - committedWh - waitingWh - slots.getTotalReservedWh();
     }
 
     private boolean needsMore(int order) {
-        return orders.getUnfilledWh(order) > committedWh && !schedule.isFull();
+        return orders.getUnfilledWh(order) > committedWh + waitingWh && !schedule.isFull();
     }
 
     private boolean isLimitedByAdvanceShare(int order, int slot) {
@@ -391,8 +419,14 @@ final class Matcher {
         long headroom = Math.max(0, book.offers.getHeadroom(row, orders.getLevel(order)));
         int unusedWatts = homeBookings.getMaxWatts(segments.getSlot()) - getPeakWatts(segment);
         int heldWatts = segments.getHeldWatts(segment);
-        long maxWatts = heldWatts + Math.min(unusedWatts, headroom + getSharedWatts(segment));
-        return orders.isBelowMinimum(order, maxWatts) ? heldWatts : maxWatts;
+        int sharedWatts = getSharedWatts(segment);
+        long maxWatts = heldWatts + Math.min(unusedWatts, headroom + sharedWatts);
+        if (orders.isBelowMinimum(order, maxWatts)) {
+            return heldWatts;
+        }
+        return evaluator.namesQuote() || sharedWatts > 0
+                ? maxWatts
+                : heldWatts + room.limitWatts(order, row, heldWatts, unusedWatts, headroom);
     }
 
     /** Returns the power that a part-slot segment can add inside the headroom that the order's other such fills hold. */
@@ -599,6 +633,6 @@ final class Matcher {
     }
 
     void collectHotObjects(List<Object> objects) {
-        Collections.addAll(objects, this, evaluator);
+        Collections.addAll(objects, this, evaluator, holdbackWait, room);
     }
 }

@@ -47,6 +47,10 @@ final class QueueChanges {
         return slots;
     }
 
+    long getQueuedWh() {
+        return queuedWh + addedWh;
+    }
+
     void setQueuedWh(long energyWh) {
         queuedWh = energyWh;
     }

@@ -1,5 +1,7 @@
 package org.gridmarket.core.book;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.Arrays;
 import java.util.function.IntPredicate;
 import org.gridmarket.core.network.Direction;
@@ -85,20 +87,26 @@ final class QueueServer {
         RankedOrders candidates = book.workspace.rankedOrders;
         candidates.select(book, canBook);
         book.workspace.queueBudget.consume(orders.getRowCount() + candidates.size() * ScanBudget.RANKING_COST);
+        int maxMinWatts = findMaxMinimumWatts();
+        IntList yieldingOrders = new IntArrayList(0);
         int skippedCount = 0;
         for (int index = 0; index < candidates.size() && isAnyOpen(openRows); index++) {
             int order = candidates.get(index);
+            if (!yieldingOrders.isEmpty() && orders.getLevel(order) > orders.getLevel(yieldingOrders.getInt(0))) {
+                serveUnusedRoom(yieldingOrders);
+            }
             if (canBook.test(order)) {
-                trader.begin(order);
-                matcher.fillAheadOfOthers(order);
-                book.workspace.queueBudget.consumeFill();
-                trader.commitAndEmitChanges(order, EventType.FILLED);
+                int position = index;
+                if (serveOrder(
+                        order, (row, watts) -> watts < maxMinWatts ? findNextMinimumWatts(position, row, watts) : 0)) {
+                    yieldingOrders.add(order);
+                }
                 skippedCount = 0;
-
             } else if (++skippedCount == MAX_SKIPPED_COUNT) {
                 candidates.retainUnsorted(canBook);
             }
         }
+        serveUnusedRoom(yieldingOrders);
         if (!isAnyOpen(openRows) || !book.horizon.hasReachedGate(Horizon.toSlot(openRows[0]))) {
             return;
         }
@@ -115,6 +123,58 @@ final class QueueServer {
         }
     }
 
+    /** Returns whether the order has left room for the minimum power of a later one. */
+    private boolean serveOrder(int order, MinimumPowerRoom.NextMinimum nextMinimum) {
+        trader.begin(order);
+        boolean hasLeftRoom = matcher.fillAheadOfOthers(order, nextMinimum);
+        book.workspace.queueBudget.consumeFill();
+        trader.commitAndEmitChanges(order, EventType.FILLED);
+        return hasLeftRoom;
+    }
+
+    /** Gives {@code yieldingOrders} the room that they have left and that no order of their level has taken. */
+    private void serveUnusedRoom(IntList yieldingOrders) {
+        yieldingOrders.intStream().filter(orders::isQueued).forEach(order -> serveOrder(order, (row, watts) -> 0));
+        yieldingOrders.clear();
+    }
+
+    private int findMaxMinimumWatts() {
+        int watts = 0;
+        for (int order = 0; order < orders.getRowCount(); order++) {
+            watts = Math.max(watts, orders.isQueued(order) ? orders.getMinWatts(order) : 0);
+        }
+        return watts;
+    }
+
+    /**
+     * Returns the power with which the next candidate after {@code index} can start in {@code row}. It is 0 if that one has a lower
+     * level, or if one of the next few can take {@code remainingWatts}.
+     */
+    private int findNextMinimumWatts(int index, int row, long remainingWatts) {
+        RankedOrders candidates = book.workspace.rankedOrders;
+        int waitingOrder = OrderTable.NONE;
+        for (int next = index + 1; next < Math.min(candidates.size(), index + MAX_SKIPPED_COUNT); next++) {
+            int order = candidates.get(next);
+            if (canBook(order, row) && !(orders.isDeferred(order) && book.offers.isLimitedByAdvanceShare(row))) {
+                int bookedWatts = getBookedWatts(order, Horizon.toSlot(row));
+                if (bookedWatts + remainingWatts < orders.getMinWatts(order)) {
+                    waitingOrder = waitingOrder == OrderTable.NONE ? order : waitingOrder;
+                } else if (bookedWatts + remainingWatts <= orders.getUsableWatts(order)) {
+                    return 0;
+                }
+            }
+        }
+        return waitingOrder == OrderTable.NONE || orders.getLevel(waitingOrder) > orders.getLevel(candidates.get(index))
+                ? 0
+                : orders.getMinWatts(waitingOrder);
+    }
+
+    private int getBookedWatts(int order, int slot) {
+        orders.loadSchedule(order, book.workspace.otherSchedule);
+        return book.workspace.otherSchedule.getPeakWatts(
+                book.horizon.getStartSecond(slot), book.horizon.getEndSecond(slot));
+    }
+
     private boolean isAnyOpen(int[] rows) {
         for (int row : rows) {
             if (book.offers.isOpenTo(row, 0)) {
@@ -126,14 +186,18 @@ final class QueueServer {
 
     private boolean canBookAny(int order, int[] rows) {
         for (int row : rows) {
-            int slot = Horizon.toSlot(row);
-            if (book.offers.isOpenTo(row, orders.getLevel(order))
-                    && book.offers.getCost(row) <= orders.getMaxCost(order)
-                    && book.horizon.getStartSecond(slot) < orders.getDeadline(order)
-                    && book.horizon.getEndSecond(slot) > orders.getEarliestStart(order)) {
+            if (canBook(order, row)) {
                 return true;
             }
         }
         return false;
+    }
+
+    private boolean canBook(int order, int row) {
+        int slot = Horizon.toSlot(row);
+        return book.offers.isOpenTo(row, orders.getLevel(order))
+                && book.offers.getCost(row) <= orders.getMaxCost(order)
+                && book.horizon.getStartSecond(slot) < orders.getDeadline(order)
+                && book.horizon.getEndSecond(slot) > orders.getEarliestStart(order);
     }
 }

@@ -25,6 +25,10 @@ final class SlotQueue {
         hasReturnedSlot = false;
     }
 
+    int size() {
+        return size;
+    }
+
     boolean isEmpty() {
         return size == 0;
     }
@@ -44,6 +48,10 @@ final class SlotQueue {
         polledKey = cheapestKey;
         totalReservedWh -= getReservedWh(cheapestKey);
         return toSlot(cheapestKey);
+    }
+
+    int getPolledCost() {
+        return (int) (polledKey >> Integer.SIZE);
     }
 
     /** Returns whether the last slot has been polled before. */

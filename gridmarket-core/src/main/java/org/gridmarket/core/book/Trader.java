@@ -230,8 +230,10 @@ final class Trader {
                         && orders.getIndex().getOrderCount(orders.getHome(order), opposite) > 0);
     }
 
+    /** The fills of a removed device are released, even where they must make way as in a curtailment. */
     private void change(int order, int slot, int fill, int newWatts, FillKind kind, boolean crossed) {
-        change(order, slot, fill, newWatts, kind, crossed, 0);
+        boolean isRelease = kind == FillKind.CURTAILMENT && book.isOfRemovedDevice(order);
+        change(order, slot, fill, newWatts, isRelease ? FillKind.RELEASE : kind, crossed, 0);
     }
 
     /** @param surplusWh the part of a crossed change's energy that has no opposite */
@@ -411,6 +413,11 @@ final class Trader {
         }
         orders.setQueued(order, queued);
         recordQueueChange(order);
+    }
+
+    /** Returns the energy that the order had queued when the open transaction began. */
+    int getOldQueuedWh() {
+        return oldQueuedWh;
     }
 
     private int getQueuedWh(int order) {

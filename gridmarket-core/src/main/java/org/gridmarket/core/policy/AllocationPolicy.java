@@ -33,6 +33,12 @@ public interface AllocationPolicy {
     /** Returns the part of {@code watts} that {@code level} may book in {@code slot} now. */
     long applyHoldback(long watts, int slot, int level);
 
+    /** Returns whether a part of the headroom of each slot opens only nearer its gate. */
+    boolean hasHoldback();
+
+    /** Returns whether the history or the cold start predicts that {@code row}, which is before its gate, will be short. */
+    boolean isPredictedShort(int row);
+
     /** Returns whether the advance limit applies to {@code row} until its gate. */
     boolean isShortageExpected(int row);
 

@@ -81,6 +81,11 @@ public final class FairSharePolicy implements AllocationPolicy {
     }
 
     @Override
+    public boolean hasHoldback() {
+        return rules.get(Parameter.HOLDBACK_PERMILLE) > 0;
+    }
+
+    @Override
     public boolean isShortageExpected(int row) {
         return scarcity.isShort(row) || coldStart.isActive();
     }
@@ -127,7 +132,8 @@ public final class FairSharePolicy implements AllocationPolicy {
         return (startsLate || endsEarly) && (limitBinds || isPredictedShort(row)) && !isFirstCome();
     }
 
-    private boolean isPredictedShort(int row) {
+    @Override
+    public boolean isPredictedShort(int row) {
         return !horizon.hasReachedGate(Horizon.toSlot(row))
                 && (coldStart.expectsShortage(Horizon.toDirection(row)) || scarcity.isShort(row));
     }

@@ -41,7 +41,7 @@ public record Explanation(
         MAX_POWER,
         LIMIT_PRICE,
         NO_HEADROOM,
-        /** The remaining headroom opens to this service level nearer the gate. */
+        /** The remaining headroom opens to this service level nearer the gate, here or in cheaper slots that the order waits for. */
         HOLDBACK,
         ADVANCE_SHARE,
         /** The window covers only part of a scarce slot, which is left to orders that cover all of it until the gate. */

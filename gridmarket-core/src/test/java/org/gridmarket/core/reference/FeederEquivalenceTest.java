@@ -83,6 +83,8 @@ class FeederEquivalenceTest {
                             grid.explainOrder(deviceId).rank(), () -> reference.applyOrder(deviceId, order))
                     != null) {
                 grid.cancel(deviceId);
+            } else {
+                reference.queueOrder(deviceId, order);
             }
         }
 

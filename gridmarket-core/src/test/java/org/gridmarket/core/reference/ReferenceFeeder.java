@@ -22,6 +22,7 @@ final class ReferenceFeeder {
 
     private final List<Fill> fills = new ArrayList<>();
     private final Map<String, Long> paymentsByDeviceId = new HashMap<>();
+    private final Map<String, Long> queuedWhByDeviceId = new HashMap<>();
     private final long nowSecond;
 
     private static final class Fill {
@@ -68,9 +69,62 @@ final class ReferenceFeeder {
             released &= fill.watts == keptWatts.get(fill);
         }
         fills.removeIf(fill -> fill.watts == 0);
-        listCheapestFirst(deviceId, order).forEach(fill -> raiseFill(fill, order));
+        ReferenceSlot previousSlot = null;
+        long waitingWh = 0;
+        for (Fill fill : listCheapestFirst(deviceId, order)) {
+            if (order.energyWh() - sumFilledWh(deviceId) <= waitingWh) {
+                break;
+            }
+            waitingWh = fill.slot == previousSlot ? waitingWh : computeWaitingWh(fill, order);
+            previousSlot = fill.slot;
+            raiseFill(fill, order, waitingWh);
+        }
+        queueOrder(deviceId, order);
         fills.removeIf(fill -> fill.watts == 0);
         return released;
+    }
+
+    /** Counts the order's unfilled energy as queued. All queued orders must have one side. */
+    void queueOrder(String deviceId, TestOrder order) {
+        queuedWhByDeviceId.put(deviceId, Math.max(0, order.energyWh() - sumFilledWh(deviceId)));
+    }
+
+    /** Returns the energy that waits for cheaper held-back headroom instead of {@code next}, while dearer slots could take the queue. */
+    private long computeWaitingWh(Fill next, TestOrder order) {
+        long otherQueuedWh = queuedWhByDeviceId.values().stream().reduce(0L, Long::sum)
+                - queuedWhByDeviceId.getOrDefault(next.deviceId, 0L);
+        long heldWh = 0;
+        long totalHeldWh = 0;
+        long dearWh = 0;
+        long totalDearWh = 0;
+        for (ReferenceSlot slot : slots) {
+            long seconds = Math.min(slot.endSecond, order.endMillis() / 1000)
+                    - Math.max(slot.startSecond, order.startMillis() / 1000);
+            long unusedWatts = order.watts()
+                    - listFills(next.deviceId).stream()
+                            .filter(fill -> fill.slot == slot)
+                            .mapToLong(fill -> fill.watts)
+                            .reduce(0, Math::max);
+            if (seconds <= 0 || unusedWatts <= 0 || slot.getMinOfferWatts() == 1) {
+                continue;
+            }
+            long freeWatts = Math.max(0, slot.getLimitWatts(order.side()) - sumUsedWatts(slot, order.side()));
+            long headroomWatts = computeHeadroomWatts(slot, order);
+            long bookableWatts = headroomWatts < slot.getMinOfferWatts() ? 0 : Math.min(unusedWatts, headroomWatts);
+            long laterWatts = Math.min(unusedWatts, freeWatts) - bookableWatts;
+            long cost = slot.computeNextCost(order.side());
+            if (cost < next.slot.computeNextCost(order.side())) {
+                long nowWatts = order.watts() - unusedWatts + bookableWatts;
+                heldWh += (nowWatts + laterWatts) * seconds / 3600 - nowWatts * seconds / 3600;
+                totalHeldWh += laterWatts == 0
+                        ? 0
+                        : (nowWatts + freeWatts - bookableWatts) * seconds / 3600 - nowWatts * seconds / 3600;
+            } else if (cost <= getMaxCost(order) && !slot.isRanked() && bookableWatts > 0) {
+                dearWh += bookableWatts * seconds / 3600;
+                totalDearWh += freeWatts * seconds / 3600;
+            }
+        }
+        return Math.max(0, Math.min(Math.min(heldWh, dearWh), Math.min(totalHeldWh, totalDearWh) - otherQueuedWh));
     }
 
     /** Keeps what fits the window and the power, then drops the most expensive energy until the rest fits the order's. */
@@ -164,7 +218,7 @@ final class ReferenceFeeder {
         }
     }
 
-    private void raiseFill(Fill fill, TestOrder order) {
+    private void raiseFill(Fill fill, TestOrder order, long waitingWh) {
         long pendingWatts = listFills(fill.deviceId).stream()
                 .filter(other -> other.slot == fill.slot && !isInWindow(other, order))
                 .mapToLong(other -> other.watts)
@@ -174,8 +228,9 @@ final class ReferenceFeeder {
                 .mapToLong(other -> other.watts)
                 .reduce(0, Math::max);
         long maxWatts = Math.min(order.watts() - pendingWatts, heldWatts + computeHeadroomWatts(fill.slot, order));
-        long maxWh =
-                Math.min(fill.toEnergyWh(maxWatts), fill.getEnergyWh() + order.energyWh() - sumFilledWh(fill.deviceId));
+        long maxWh = Math.min(
+                fill.toEnergyWh(maxWatts),
+                fill.getEnergyWh() + order.energyWh() - waitingWh - sumFilledWh(fill.deviceId));
         long maxCost = getMaxCost(order);
         while (fill.getEnergyWh() < maxWh && fill.slot.computeNextCost(order.side()) <= maxCost) {
             long cost = fill.slot.tradeOneWh(order.side());

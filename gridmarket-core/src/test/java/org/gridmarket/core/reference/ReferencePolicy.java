@@ -242,23 +242,65 @@ final class ReferencePolicy {
                         slot -> priceBySlot.applyAsInt(slot) + computeShadowPrice(order, slot)))
                 .toList();
         for (int slot : slots) {
-            long energyWh = Math.min(
-                    Math.min(order.computeUnfilledWh(), order.computeUnusedWh(slot)), computeOpenWh(order, slot));
+            long waitingWh =
+                    computeWaitingWh(order, slots, priceBySlot.applyAsInt(slot) + computeShadowPrice(order, slot));
+            long energyWh = Math.min(order.computeUnfilledWh() - waitingWh, computeBookableWh(order, slot));
             energyWh = isShortageExpected(slot) ? Math.min(energyWh, advanceWh) : energyWh;
             if (energyWh > 0) {
                 order.energyWhBySlot.merge(slot, energyWh, Long::sum);
                 advanceWh -= isShortageExpected(slot) ? energyWh : 0;
             }
+            if (order.computeUnfilledWh() <= waitingWh) {
+                break;
+            }
         }
+    }
+
+    /** Returns the energy that waits for held-back headroom below {@code price}, while dearer slots could take the whole queue. */
+    private long computeWaitingWh(Order order, List<Integer> slots, long price) {
+        long otherQueuedWh = ordersByHome.values().stream()
+                .filter(other -> other != order)
+                .mapToLong(Order::computeUnfilledWh)
+                .sum();
+        long heldWh = 0;
+        long totalHeldWh = 0;
+        long dearWh = 0;
+        long totalDearWh = 0;
+        for (int slot : slots) {
+            long freeWh = LIMIT_WATTS / 2 - sumSoldWh(slot);
+            long bookableWh = computeBookableWh(order, slot);
+            long laterWh = Math.min(order.computeUnusedWh(slot), freeWh) - bookableWh;
+            if (isShortageExpected(slot)) {
+                return 0;
+            }
+            if (slot <= gateSlot) {
+                continue;
+            }
+            if (priceBySlot.applyAsInt(slot) < price && laterWh > 0) {
+                heldWh += laterWh;
+                totalHeldWh += freeWh - bookableWh;
+            } else if (priceBySlot.applyAsInt(slot) >= price && bookableWh > 0) {
+                dearWh += bookableWh;
+                totalDearWh += freeWh;
+            }
+        }
+        return Math.max(0, Math.min(Math.min(heldWh, dearWh), Math.min(totalHeldWh, totalDearWh) - otherQueuedWh));
+    }
+
+    private long computeBookableWh(Order order, int slot) {
+        return Math.max(0, Math.min(order.computeUnusedWh(slot), computeOpenWh(order, slot)));
+    }
+
+    private long sumSoldWh(int slot) {
+        return ordersByHome.values().stream()
+                .mapToLong(other -> other.energyWhBySlot.getOrDefault(slot, 0L))
+                .sum();
     }
 
     private long computeOpenWh(Order order, int slot) {
         long heldWatts =
                 LIMIT_WATTS * 15L * (order.level.ordinal() + 1) / 100 * Math.max(0, Math.min(8, slot - gateSlot)) / 8;
-        long soldWh = ordersByHome.values().stream()
-                .mapToLong(other -> other.energyWhBySlot.getOrDefault(slot, 0L))
-                .sum();
-        long openWh = (LIMIT_WATTS - heldWatts) / 2 - soldWh;
+        long openWh = (LIMIT_WATTS - heldWatts) / 2 - sumSoldWh(slot);
         return slot > gateSlot && openWh < 50 ? 0 : openWh;
     }
 

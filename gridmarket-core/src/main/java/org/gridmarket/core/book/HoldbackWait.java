@@ -1,0 +1,116 @@
+package org.gridmarket.core.book;
+
+import org.gridmarket.core.Units;
+import org.gridmarket.core.order.OrderTable;
+import org.gridmarket.core.time.Horizon;
+
+/**
+ * Computes the energy that an order leaves queued for held-back headroom, instead of booking a dearer slot. The held-back headroom
+ * must cover the feeder's whole queue. So must the free headroom of the dearer slots, because a new order may take the former.
+ * The workspace must hold the order's schedule and home bookings.
+ */
+final class HoldbackWait {
+    private final Book book;
+    private final OrderTable orders;
+    private final Horizon horizon;
+    private final MinimumPowerRoom room;
+
+    HoldbackWait(Book book, MinimumPowerRoom room) {
+        this.book = book;
+        this.room = room;
+        orders = book.orders;
+        horizon = book.horizon;
+    }
+
+    /** Returns whether no slot of the order's window is expected to be short, or has a limit that binds above the feeder. */
+    private boolean isWindowIdle(int order) {
+        int endSlot = book.getEndSlot(order);
+        for (int slot = book.getFirstSlot(order); slot < endSlot; slot++) {
+            int row = Horizon.toRow(slot, orders.getDirection(order));
+            if (book.policy.isPredictedShort(row) || book.boundary.isAncestorBinding(row)) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    /**
+     * Returns the energy that {@code order} does not book at {@code cost} or more.
+     *
+     * @param oldQueuedWh the order's own part of the feeder's queue
+     */
+    long computeWaitingWh(int order, int cost, long oldQueuedWh) {
+        long queuedWh = book.queueChanges[orders.getDirection(order).getIndex()].getQueuedWh();
+        long otherQueuedWh = Math.max(0, queuedWh - oldQueuedWh);
+        long heldWh = computeHeldWh(order, cost, otherQueuedWh);
+        return heldWh <= 0 || !isWindowIdle(order)
+                ? 0
+                : Math.max(0, Math.min(heldWh, computeFallbackWh(order, cost, otherQueuedWh)));
+    }
+
+    /** Returns the energy that the order can get below {@code cost} only when the holdback has ended. */
+    private long computeHeldWh(int order, int cost, long otherQueuedWh) {
+        long energyWh = 0;
+        long totalWh = 0;
+        int endSlot = book.getEndSlot(order);
+        for (int slot = book.getFirstSlot(order); slot < endSlot; slot++) {
+            int row = Horizon.toRow(slot, orders.getDirection(order));
+            if (book.offers.getCost(row) >= cost || !room.isHeldBack(slot)) {
+                continue;
+            }
+            int bookedWatts = getBookedWatts(slot);
+            long unusedWatts = book.workspace.homeBookings.getMaxWatts(slot) - bookedWatts;
+            if (unusedWatts > 0 && book.boundary.isOpen(row) && book.workspace.homeBookings.getCostFloor(slot) < cost) {
+                long freeWatts = book.offers.getFreeWatts(row);
+                long watts = Math.min(unusedWatts, freeWatts);
+                long bookableWatts = computeBookableWatts(order, row);
+                if (watts > bookableWatts && !orders.isBelowMinimum(order, bookedWatts + watts)) {
+                    long bookableWh = computeEnergyWh(order, slot, bookedWatts + bookableWatts);
+                    energyWh += computeEnergyWh(order, slot, bookedWatts + watts) - bookableWh;
+                    totalWh += computeEnergyWh(order, slot, bookedWatts + freeWatts) - bookableWh;
+                }
+            }
+        }
+        return Math.min(energyWh, totalWh - otherQueuedWh);
+    }
+
+    /** Returns the energy that the order can still book after the next review, at {@code cost} or more. */
+    private long computeFallbackWh(int order, int cost, long otherQueuedWh) {
+        long energyWh = 0;
+        long totalWh = 0;
+        for (int slot = book.getFirstSlot(order); slot < book.getEndSlot(order); slot++) {
+            int row = Horizon.toRow(slot, orders.getDirection(order));
+            int rowCost = book.offers.getCost(row);
+            if (!horizon.isRanked(slot)
+                    && rowCost >= cost
+                    && rowCost <= orders.getMaxCost(order)
+                    && book.boundary.isOpen(row)) {
+                long watts = computeBookableWatts(order, row);
+                energyWh += computeEnergyWh(order, slot, watts);
+                totalWh += watts == 0 ? 0 : computeEnergyWh(order, slot, book.offers.getFreeWatts(row));
+            }
+        }
+        return Math.min(energyWh, totalWh - otherQueuedWh);
+    }
+
+    /** Returns the power that the order can add in {@code row} now. */
+    long computeBookableWatts(int order, int row) {
+        int slot = Horizon.toSlot(row);
+        int bookedWatts = getBookedWatts(slot);
+        int unusedWatts = Math.max(0, book.workspace.homeBookings.getMaxWatts(slot) - bookedWatts);
+        long headroom = book.offers.isOpenTo(row, orders.getLevel(order))
+                ? Math.max(0, book.offers.getHeadroom(row, orders.getLevel(order)))
+                : 0;
+        return orders.isBelowMinimum(order, bookedWatts + Math.min(unusedWatts, headroom))
+                ? 0
+                : room.limitByHoldback(order, row, bookedWatts, unusedWatts, headroom);
+    }
+
+    private int getBookedWatts(int slot) {
+        return book.workspace.schedule.getPeakWatts(horizon.getStartSecond(slot), horizon.getEndSecond(slot));
+    }
+
+    private long computeEnergyWh(int order, int slot, long watts) {
+        return Units.computeEnergyWh(watts, book.getCoveredSeconds(order, slot));
+    }
+}
