@@ -139,10 +139,7 @@ final class OperationCall {
 
     private String describeMove(int index) {
         Operation operation = operations.get(index);
-        return "market '" + ((Operation.OnMarket) operation).marketId() + "' is moving or has moved to another shard"
-                + (operation instanceof Operation.RemoveDevices
-                        ? ", or a relief trade has locked an order of the device"
-                        : "");
+        return "market '" + ((Operation.OnMarket) operation).marketId() + "' is moving or has moved to another shard";
     }
 
     /** Returns the indexes from the first operation that a move has held up, or none if all were applied. */

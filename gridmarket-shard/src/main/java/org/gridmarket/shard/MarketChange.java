@@ -131,14 +131,12 @@ final class MarketChange {
         return settings.removeOutdatedValues(operation);
     }
 
-    /** Applies {@code current}, a result of {@link #removeOutdatedValues}, and returns the result of {@link MarketShard#apply}. */
-    boolean applyAndRecord(Operation.OnMarket current, MarketShard markets) {
+    /** Applies {@code current}, a result of {@link #removeOutdatedValues}. */
+    void applyAndRecord(Operation.OnMarket current, MarketShard markets) {
         Supplier<SettingValues> reader = settings.createValueReader(current);
         SettingValues oldValues = reader.get();
         long previousVersion = settings.getVersion();
-        if (!markets.apply(current)) {
-            return false;
-        }
+        markets.apply(current);
         SettingValues newValues = reader.get();
         ChangeRecord.Builder record = ChangeRecord.newBuilder()
                 .setMarketId(current.marketId())
@@ -154,7 +152,6 @@ final class MarketChange {
         }
         markets.recordChange(
                 current.marketId(), change, previousVersion, record.build().toByteArray());
-        return true;
     }
 
     ByteString encodeForHistory(Operation.OnMarket current) {

@@ -16,9 +16,6 @@ import org.gridmarket.shard.handoff.ShardHandoff;
 
 /** Decodes and executes a batch of operations under the conditions of their headers, and records each change. */
 final class OperationExecutor {
-    private static final String LOCKED_MESSAGE =
-            "a relief trade has locked an order of a device that the operation removes";
-
     private final MarketShard markets;
     private final ShardHandoff handoff;
     private final InputGuard guard;
@@ -81,11 +78,7 @@ final class OperationExecutor {
         List<Long> outdatedStartsMillis = change.listOutdatedStarts();
         Operation.OnMarket current = isRepeat ? null : change.removeOutdatedValues();
         if (current != null) {
-            if (!change.applyAndRecord(current, markets)) {
-                // As for a deferred command, the response to a move makes every client retry.
-                result.setMarketMoved(true).setError(LOCKED_MESSAGE);
-                return;
-            }
+            change.applyAndRecord(current, markets);
             output.onOperation(current, change.encodeForHistory(current));
         }
         if (!outdatedStartsMillis.isEmpty()) {

@@ -148,14 +148,21 @@ final class CommandHandler {
         orders.setTerms(order, terms, book.devices, book.horizon.getTradingSecond());
     }
 
-    private void accept(int order, Command command, long quotedAdvanceLimitWh) {
+    /** Cancels an order of a removed device. No command is decided, so the event is a release. */
+    void cancelForRemoval(int order) {
+        applyTerms(order, null, true);
+        trader.commit(order);
+        trader.emit(order, EventType.RELEASED, null);
+        closer.closeIfReleased(order);
+    }
+
+    /** Begins the order's transaction, and releases what no longer fits. Null {@code terms} cancel the order. */
+    private void applyTerms(int order, @Nullable OrderTerms terms, boolean isRevision) {
         book.reliefReservations.markChanged(order);
         closer.accrueDenial(order, book.horizon.getTradingSecond());
         trader.begin(order);
-        boolean isRevision = command.action() != Action.PLACE;
         long oldClaimedWh = isRevision ? book.policy.beginRevision(order) : 0;
         long oldFillCount = isRevision ? estimateFillCount(order) : 0;
-        OrderTerms terms = command.terms();
         if (terms == null) {
             orders.setCancelled(order);
         } else {
@@ -169,6 +176,11 @@ final class CommandHandler {
         } else {
             book.policy.recordPlacement(order);
         }
+    }
+
+    private void accept(int order, Command command, long quotedAdvanceLimitWh) {
+        OrderTerms terms = command.terms();
+        applyTerms(order, terms, command.action() != Action.PLACE);
         if (!book.horizon.getClock().isCurrentQuoteValid()) {
             book.markWindowImproved(order, ScanPriority.PROMPT);
         } else if (terms != null && command.quoteVersion() != Command.NO_QUOTE) {

@@ -25,6 +25,7 @@ import org.gridmarket.core.time.Horizon;
  * fills are curtailed together until the row with the lower limit can be emptied.
  *
  * <p>A cut that gets only part of that headroom can leave a fill below its order's minimum power. The device cannot follow that <i>remainder</i>, so it is curtailed too.
+ * A removed device follows none of its fills, so they are all remainders.
  */
 final class Curtailer {
     /** A limit that no position reaches, in either direction, and whose sum with another one cannot overflow. */
@@ -125,7 +126,7 @@ final class Curtailer {
     private List<Remainder> listRemainders() {
         List<Remainder> remainders = new ArrayList<>();
         for (int order = 0; order < orders.getRowCount(); order++) {
-            if (orders.isLive(order) && orders.getMinWatts(order) > 0) {
+            if (orders.isLive(order) && (orders.getMinWatts(order) > 0 || book.isOfRemovedDevice(order))) {
                 book.readSchedule(order);
                 for (int fill = 0; fill < schedule.size(); fill++) {
                     if (isRemainder(order, fill)) {
@@ -167,8 +168,14 @@ final class Curtailer {
     /** A fill below the minimum that an amendment has raised is only a pending release, which curtails no one else. */
     private boolean isRemainder(int order, int fill) {
         return schedule.givesRelief(fill)
-                && orders.isBelowMinimum(order, schedule.getWatts(fill))
-                && (!orders.isReleasePending(order) || remainderRows.get(getRow(order, fill)));
+                && (book.isOfRemovedDevice(order)
+                        || (orders.isBelowMinimum(order, schedule.getWatts(fill))
+                                && (!orders.isReleasePending(order) || remainderRows.get(getRow(order, fill)))));
+    }
+
+    /** Makes the next tick look for the remainders of removed devices. */
+    void requestCheck() {
+        due = true;
     }
 
     /** Checks {@code row} after its boundary changed, which is the only way that an excess arises. */
@@ -276,7 +283,7 @@ final class Curtailer {
                 }
             }
         }
-        trader.commitAndEmitChanges(order, EventType.CURTAILED);
+        trader.commitAndEmitChanges(order, book.isOfRemovedDevice(order) ? EventType.RELEASED : EventType.CURTAILED);
         if (curtailed) {
             book.workspace.curtailmentBudget.consume(1 + fillCount);
             orders.setDeferred(order, false);

@@ -17,9 +17,13 @@ public final class Enrolment {
 
     private final Book book;
     private final DeviceTable devices;
+    private final CommandHandler commandHandler;
+    private final Curtailer curtailer;
     private long activeDeviceCount;
 
-    Enrolment(Book book) {
+    Enrolment(Book book, CommandHandler commandHandler, Curtailer curtailer) {
+        this.commandHandler = commandHandler;
+        this.curtailer = curtailer;
         this.book = book;
         devices = book.devices;
     }
@@ -56,26 +60,37 @@ public final class Enrolment {
         return devices.addHome(homeId);
     }
 
-    public boolean deferRemoval(int device) {
-        return false;
-    }
-
-    /** Removes a device, which takes its orders out of the queue, or restores it. */
+    /**
+     * Removes a device, which cancels its orders, or restores it. The fills that others rely on are released once the {@link Curtailer}
+     * has made room. Earlier releases left the orders of a removed device live: another removal cancels those, and a restore queues them.
+     */
     public void setRemoved(int device, boolean removed) {
-        if (devices.isRemoved(device) == removed) {
+        if (devices.isRemoved(device) != removed) {
+            devices.setRemoved(device, removed);
+            countDevice(device, removed ? -1 : 1);
+        } else if (!removed) {
             return;
         }
-        devices.setRemoved(device, removed);
-        countDevice(device, removed ? -1 : 1);
-        Trader trader = new Trader(book);
-        for (int order = book.orders.getFirstOfDevice(device);
-                order != OrderTable.NONE;
-                order = book.orders.getNextOfDevice(order)) {
-            book.reliefReservations.markChanged(order);
-            trader.begin(order);
-            trader.commit(order);
-            book.markWindowImproved(order, ScanPriority.PROMPT);
+        int order = book.orders.getFirstOfDevice(device);
+        while (order != OrderTable.NONE) {
+            int nextOrder = book.orders.getNextOfDevice(order);
+            if (!removed) {
+                requeueOrder(order);
+            } else if (!book.orders.isCancelled(order)) {
+                commandHandler.cancelForRemoval(order);
+            }
+            order = nextOrder;
         }
+        if (book.orders.getReleasePendingCount() > 0) {
+            curtailer.requestCheck();
+        }
+    }
+
+    private void requeueOrder(int order) {
+        Trader trader = new Trader(book);
+        trader.begin(order);
+        trader.commit(order);
+        book.markWindowImproved(order, ScanPriority.PROMPT);
     }
 
     private void countDevice(int device, int sign) {

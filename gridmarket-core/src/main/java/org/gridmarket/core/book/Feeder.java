@@ -73,7 +73,7 @@ public final class Feeder implements Allocator {
         reliefTrader = new ReliefTrader(book, this, trader, closer, matcher, reliefQuoter, this::requestCurvesNow);
 
         curveBuilder = new CurveBuilder(book, matcher, reliefQuoter, releaser);
-        enrolment = new Enrolment(book);
+        enrolment = new Enrolment(book, commandHandler, curtailer);
         queries = new BookQueries(book, pathIds);
         List<Object> objects = new ArrayList<>(List.of(commandHandler, trader, releaser, closer, curtailer));
         matcher.collectHotObjects(objects);
@@ -279,6 +279,8 @@ public final class Feeder implements Allocator {
     public void allocate() {
         book.policy.refreshForecast();
         if (curtailer.curtail()) {
+            // A cancelled order ends with its last fill.
+            releaser.retryAll();
             requestCurvesNow();
         }
         queueServer.servePendingReleases();

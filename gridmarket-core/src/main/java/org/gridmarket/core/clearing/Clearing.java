@@ -404,6 +404,12 @@ public final class Clearing implements Allocator {
             relief.transfer(codec);
         }
         DiscardedTurns.skipDeadlockTimers(codec);
+        for (int row = 0; codec.getVersion() == 3 && row < horizon.getRowCount(); row++) {
+            if (relief.hasOpenRound(row)) {
+                // The sellers' pledges may be in flight.
+                pledges.selectRow(row);
+            }
+        }
         reservations.transfer(codec);
     }
 }

@@ -176,13 +176,9 @@ public final class MarketShard {
         return deviceIndex.getMarket(location).decide(device, command);
     }
 
-    /**
-     * Applies {@code operation}, or throws {@link InvalidInputException} and applies none of it.
-     *
-     * @return false if none of it was applied, because it removes a device with a relief lock. The caller must repeat it
-     */
-    public boolean apply(Operation operation) {
-        return operationHandler.apply(operation);
+    /** Applies {@code operation}, or throws {@link InvalidInputException} and applies none of it. */
+    public void apply(Operation operation) {
+        operationHandler.apply(operation);
     }
 
     /**

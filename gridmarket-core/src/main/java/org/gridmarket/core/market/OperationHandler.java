@@ -33,7 +33,7 @@ final class OperationHandler {
         deviceIndex = markets.getDeviceIndex();
     }
 
-    boolean apply(Operation operation) {
+    void apply(Operation operation) {
         if (operation instanceof Operation.Configure configure) {
             configure(configure.parameters());
         } else if (operation instanceof Operation.AddMarket addMarket) {
@@ -43,17 +43,14 @@ final class OperationHandler {
             market.saveForSnapshot();
             long addedBytes = MemoryModel.estimateGrowthBytes(market, operation, context.clock.getMarketMillis());
             long oldScheduleBytes = MemoryModel.estimateScheduleBytes(market);
-            if (!applyToMarket(market, operation)) {
-                return false;
-            }
+            applyToMarket(market, operation);
             context.admittedForecastBytes +=
                     Math.max(addedBytes, MemoryModel.estimateScheduleBytes(market) - oldScheduleBytes);
             market.wake();
         }
-        return true;
     }
 
-    private boolean applyToMarket(Market market, Operation operation) {
+    private void applyToMarket(Market market, Operation operation) {
         if (operation instanceof Operation.OpenMarket) {
             market.open();
         } else if (operation instanceof Operation.AddChild addChild) {
@@ -62,7 +59,7 @@ final class OperationHandler {
         } else if (operation instanceof Operation.EnrolDevices enrol) {
             enrolDevices(market, enrol.devices());
         } else if (operation instanceof Operation.RemoveDevices remove) {
-            return removeDevices(market, remove.deviceIds());
+            removeDevices(market, remove.deviceIds());
         } else if (operation instanceof Operation.Publication || operation instanceof Operation.LimitChange) {
             SettingQueries settings = new SettingQueries(market, deviceIndex);
             Operation current = settings.removeOutdatedValues((Operation.OnMarket) operation);
@@ -75,7 +72,6 @@ final class OperationHandler {
             market.getBoundary().getCapacity().setMargin(((Operation.SetMargin) operation).marginWatts());
             market.applyCapacityChange();
         }
-        return true;
     }
 
     private static void publish(Market market, Operation.Publication publication) {
@@ -223,7 +219,7 @@ final class OperationHandler {
         }
     }
 
-    private boolean removeDevices(Market market, List<String> deviceIds) {
+    private void removeDevices(Market market, List<String> deviceIds) {
         Feeder feeder = requireFeeder(market);
         for (String deviceId : deviceIds) {
             int location = deviceIndex.find(deviceId);
@@ -232,17 +228,9 @@ final class OperationHandler {
                         + market.getNode().id() + "'");
             }
         }
-        List<Integer> rows = deviceIds.stream()
-                .map(deviceId -> DeviceIndex.getRow(deviceIndex.find(deviceId)))
-                .toList();
-        boolean deferred = false;
-        for (int row : rows) {
-            deferred |= feeder.getEnrolment().deferRemoval(row);
+        for (String deviceId : deviceIds) {
+            feeder.getEnrolment().setRemoved(DeviceIndex.getRow(deviceIndex.find(deviceId)), true);
         }
-        if (!deferred) {
-            rows.forEach(row -> feeder.getEnrolment().setRemoved(row, true));
-        }
-        return !deferred;
     }
 
     private static Feeder requireFeeder(Market market) {

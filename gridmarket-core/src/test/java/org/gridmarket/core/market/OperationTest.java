@@ -17,6 +17,8 @@ import org.gridmarket.core.network.BaseLoad;
 import org.gridmarket.core.network.Device;
 import org.gridmarket.core.network.NetworkNode;
 import org.gridmarket.core.network.NodeKind;
+import org.gridmarket.core.order.Action;
+import org.gridmarket.core.order.Command;
 import org.gridmarket.core.order.OrderStatus;
 import org.gridmarket.core.order.RefusalReason;
 import org.gridmarket.core.pricing.SlotSupply;
@@ -30,21 +32,21 @@ class OperationTest {
     private final GridBuilder builder = GridBuilder.describeTree(100_000, 20_000, 40_000);
 
     @Test
-    void removedDeviceKeepsFillsGetsNoMoreAndResumesAfterEnrolment() {
+    void removedDeviceLosesItsOrdersAndTradesAgainAfterEnrolment() {
         TestGrid grid = GridBuilder.describeFeeder(4000).build();
         grid.place("a", buy(5000));
         grid.apply(new Operation.RemoveDevices("feeder", List.of("a")));
         grid.setLimits("feeder", 10_000, 10_000);
         grid.runPriceRounds();
-        assertThat(grid.getFlowWatts("feeder", 1)).isEqualTo(4000);
-        assertThat(grid.amend("a", buy(1)).refusalReason()).isEqualTo(RefusalReason.DEVICE_REMOVED);
+        assertThat(grid.getFlowWatts("feeder", 1)).isZero();
+        assertThat(grid.place("a", buy(1)).refusalReason()).isEqualTo(RefusalReason.DEVICE_REMOVED);
         assertThat(grid.getMarket("feeder").overview().deviceCount()).isEqualTo(2);
 
         grid.enrolDevice(TestGrid.createDevice("a", "feeder"));
-        grid.runPriceRounds();
+        grid.submit("a", Action.PLACE, "second", buy(5000), Command.NO_QUOTE);
 
         assertThat(grid.getFlowWatts("feeder", 1)).isEqualTo(10_000);
-        assertThat(grid.getDevice("a").nextSequence()).isEqualTo(3);
+        assertThat(grid.getDevice("a").nextSequence()).isEqualTo(4);
     }
 
     @ParameterizedTest
