@@ -149,7 +149,6 @@ public final class LimitSchedule {
                 .count();
     }
 
-
     /** Returns the lowest limit in {@code [startMillis, endMillis)}. */
     public long getMinimumWatts(long startMillis, long endMillis, Direction direction) {
         long minimum = getLimits(startMillis)[direction.getIndex()];

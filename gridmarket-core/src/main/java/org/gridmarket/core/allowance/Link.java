@@ -571,7 +571,8 @@ public final class Link {
         peerStartSecond = codec.transfer(peerStartSecond);
         recovery.transfer(codec);
         if (codec.getVersion() == 1 && !toParent) {
-            supplyReport = LegacySlices.VERSION_1_REPORT;
+            supplyReport =
+                    new SupplyReport(LegacySlices.VERSION_1_WEIGHT, 0, 0, SlotValues.ZEROS, 0, SlotValues.ZEROS, true);
         }
         if (codec.getVersion() > 1) {
             supplySignal = supplySignal.transfer(codec);

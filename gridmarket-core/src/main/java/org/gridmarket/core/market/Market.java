@@ -192,10 +192,6 @@ final class Market {
         saveForSnapshot();
         nextHeartbeatMillis = 0;
         for (int count = 0; count < horizon.getSlotCount() && horizon.hasCurrentSlotEnded(); count++) {
-            if (allocator instanceof Clearing clearing
-                    && !clearing.listUnreachableChildIds().isEmpty()) {
-                context.output.onUnbalancedSlot(node.id(), horizon.getStartMillis(0));
-            }
             allocator.closeSlot();
             corrections.closeSlot();
             boundary.closeSlot();

@@ -20,16 +20,6 @@ public final class LegacySlices {
     /** What carries over from a report. */
     public record Report<T>(long weight, int heldShare, T importsWh) {}
 
-    public static final org.gridmarket.core.allowance.SupplyReport VERSION_1_REPORT =
-            new org.gridmarket.core.allowance.SupplyReport(
-                    VERSION_1_WEIGHT,
-                    0,
-                    0,
-                    org.gridmarket.core.allowance.SlotValues.ZEROS,
-                    0,
-                    org.gridmarket.core.allowance.SlotValues.ZEROS,
-                    true);
-
     private LegacySlices() {}
 
     /** Returns how many columns at the end of a market's own table belong to its slices. */
