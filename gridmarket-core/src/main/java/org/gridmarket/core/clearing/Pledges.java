@@ -91,7 +91,7 @@ final class Pledges {
      */
     void updateSelection(int row, long oppositeBudget) {
         int oppositeRow = Horizon.toOppositeRow(row);
-        if (hasPledge(row) || Arrays.stream(children).anyMatch(child -> child.getTarget(row) < 0)) {
+        if (hasOrRequestsPledge(row)) {
             selectRow(row);
         } else if (!canNet(oppositeRow)) {
             long grossWatts = sums.get(oppositeRow, Summary.FLOOR);
@@ -100,6 +100,15 @@ final class Pledges {
                 selectRow(oppositeRow);
             }
         }
+    }
+
+    private boolean hasOrRequestsPledge(int row) {
+        for (Child child : children) {
+            if (child.getTarget(row) < 0 || child.getAllowance(row) < 0) {
+                return true;
+            }
+        }
+        return false;
     }
 
     private void setGross(int row, boolean gross) {

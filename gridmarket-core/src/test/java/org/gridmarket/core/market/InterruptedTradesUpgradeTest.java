@@ -131,31 +131,35 @@ class InterruptedTradesUpgradeTest {
         return ReleasedShards.readResource("two-sided-netting-format-3.bin.gz");
     }
 
-    /** A fill that the present rules cannot keep must be curtailed with an event, and refunded in full. */
     @Test
-    void nettingOnBothSidesStaysWithinTheLimits() throws IOException {
+    void nettingOnBothSidesStaysFirm() throws IOException {
         ReleasedShards shards = readTwoSidedNetting();
 
         shards.runTicks(SETTLING_TICK_COUNT);
 
-        assertThat(sumPowerWatts(shards, "a", 1) + sumPowerWatts(shards, "c", 1))
-                .isBetween(-2000L, 2000L);
-        assertThat(sumPowerWatts(shards, "b", 2) + sumPowerWatts(shards, "d", 2))
-                .isBetween(-2000L, 2000L);
+        assertThat(shards.getEvents()).isEmpty();
+        assertThat(List.of(sumPowerWatts(shards, "a", 1), sumPowerWatts(shards, "c", 1)))
+                .containsExactly(10_000L, -10_000L);
+    }
+
+    /** Neither fill can go first within the new limits. */
+    @Test
+    void outageAboveNettingOnBothSidesCurtailsAndRefundsBothFills() throws IOException {
+        ReleasedShards shards = readTwoSidedNetting();
+        shards.runTicks(1);
+
+        shards.apply(new Operation.SetLimit("substation", toSlotMillis(1), toSlotMillis(2), 0, 0));
+        shards.runTicks(SETTLING_TICK_COUNT);
+
         for (String deviceId : List.of("a", "c")) {
             List<RecordedEvent.Change> changes = shards.getEvents().stream()
                     .filter(event -> event.deviceId().equals(deviceId))
                     .flatMap(event -> event.changes().stream())
                     .toList();
-            assertThat(sumPowerWatts(shards, deviceId, 1))
-                    .isEqualTo((deviceId.equals("a") ? 10_000 : -10_000)
-                            + changes.stream()
-                                    .mapToLong(RecordedEvent.Change::watts)
-                                    .sum());
-            assertThat(changes).allSatisfy(change -> {
-                assertThat(change.kind()).isNotEqualTo(FillKind.RELEASE);
-                assertThat(change.amount()).isEqualTo(change.energyWh() * 10_000L);
-            });
+            assertThat(sumPowerWatts(shards, deviceId, 1)).isZero();
+            assertThat(changes).allMatch(change -> change.kind() == FillKind.CURTAILMENT);
+            assertThat(changes.stream().mapToLong(RecordedEvent.Change::amount).sum())
+                    .isEqualTo((deviceId.equals("a") ? -5000L : 5000L) * 10_000);
         }
     }
 

@@ -32,6 +32,9 @@ enum PlantedFault {
             "child\\.getLink\\(\\)\\.isFresh\\(\\)",
             "true"),
 
+    /** A parent accepts pledges in both rows of a slot. */
+    PLEDGES_ON_BOTH_SIDES("clearing/Pledges.java", "setGross\\(oppositeRow, true\\)", "setGross(oppositeRow, false)"),
+
     /** The snapshot holds zeros in place of the homes' history. */
     HISTORY_DROPPED_FROM_SNAPSHOT(
             "policy/HomeAccounts.java",

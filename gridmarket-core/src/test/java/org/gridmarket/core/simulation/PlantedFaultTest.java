@@ -46,6 +46,22 @@ class PlantedFaultTest {
                 .hasMessageContaining("after the steps");
     }
 
+    @Test
+    void unwindingCatchesPledgesOnBothSides() {
+        assertThatThrownBy(() -> PlantedFault.PLEDGES_ON_BOTH_SIDES.callWithFault(UnwindSeeds.class, outputDirectory))
+                .hasMessageStartingWith(Invariant.FLOW_WITHIN_LIMITS.name());
+    }
+
+    public static final class UnwindSeeds implements Callable<Integer> {
+        @Override
+        public Integer call() {
+            for (int seed = 1; seed <= UnwindingSimulationTest.SEED_COUNT; seed++) {
+                new UnwindingSimulation(seed).runSteps();
+            }
+            return UnwindingSimulationTest.SEED_COUNT;
+        }
+    }
+
     public static final class SimulateSeeds implements Callable<List<String>> {
         @Override
         public List<String> call() {
