@@ -31,6 +31,12 @@ final class Curtailer {
     /** A limit that no position reaches, in either direction, and whose sum with another one cannot overflow. */
     private static final long UNREACHABLE_WATTS = 1L << 40;
 
+    /** Opposite fills are curtailed together in steps of this many orders of one side, between which the budget can end. */
+    private static final int ORDERS_PER_CROSSING_STEP = 2048;
+
+    /** Ranking this many orders costs as much as curtailing one fill. */
+    private static final int RANKED_ORDERS_PER_UNIT = 8;
+
     private record Remainder(int order, int row, int watts) {}
 
     private final Book book;
@@ -59,22 +65,12 @@ final class Curtailer {
 
     /** Curtails what is due if the shard's budget allows, and returns whether the parent needs a new summary at once. */
     boolean curtail() {
-
         if (!isActive() || book.workspace.curtailmentBudget.isExhausted()) {
             return false;
         }
-        due = false;
-        for (int row = horizon.getFirstTradingRow(); row < horizon.getRowCount(); row++) {
-            long crossedWatts = computeCrossedWatts(row);
-            if (crossedWatts > 0) {
-                curtailCrossed(row, crossedWatts);
-                curtailCrossed(Horizon.toOppositeRow(row), crossedWatts);
-            }
-        }
-        if (hasRemainder()) {
-            crossRemainders();
-        }
-        curtailExcess(sumRemainderWatts(hasRemainder() ? listRemainders() : List.of()));
+        due = !crossExcess()
+                || (hasRemainder() && !crossRemainders())
+                || !curtailExcess(sumRemainderWatts(hasRemainder() ? listRemainders() : List.of()));
         if (due) {
             // What remains waits for the budget, and needs no headroom from elsewhere yet.
             return true;
@@ -95,21 +91,37 @@ final class Curtailer {
         return true;
     }
 
-    /** Sets {@link #due} if the budget ends first. */
-    private void curtailExcess(long[] remainderWatts) {
+    /** Curtails the opposite fills that must go together. Like the next two steps, it returns false if the budget ends first. */
+    private boolean crossExcess() {
+        for (int row = horizon.getFirstTradingRow(); row < horizon.getRowCount(); row++) {
+            for (long watts = computeCrossedWatts(row); watts > 0; watts = computeCrossedWatts(row)) {
+                if (book.workspace.curtailmentBudget.isExhausted()) {
+                    return false;
+                }
+                long cutWatts = curtailHolders(row, watts, ORDERS_PER_CROSSING_STEP);
+                if (cutWatts == 0) {
+                    break;
+                }
+                curtailHolders(Horizon.toOppositeRow(row), cutWatts, Integer.MAX_VALUE);
+            }
+        }
+        return true;
+    }
+
+    private boolean curtailExcess(long[] remainderWatts) {
         RankedOrders holders = book.workspace.rankedOrders;
         holders.selectByLevel(book, order -> orders.isLive(order) && holdsExcess(order, remainderWatts));
         for (int index = holders.size() - 1; index >= 0; index--) {
             int order = holders.get(index);
             if (book.workspace.curtailmentBudget.isExhausted() && holdsExcess(order, remainderWatts)) {
-                due = true;
-                return;
+                return false;
             }
             curtailOrder(
                     order,
                     fill -> trader.reduce(
                             order, fill, getExcessWatts(order, fill, remainderWatts), FillKind.CURTAILMENT));
         }
+        return true;
     }
 
     /** Returns the power of {@code remainders} by row. */
@@ -143,7 +155,7 @@ final class Curtailer {
     }
 
     /** Curtails the part of each remainder for which the feeder's capacity or mandatory target has no room, with as much of opposite fills. */
-    private void crossRemainders() {
+    private boolean crossRemainders() {
         for (Remainder remainder : listRemainders()) {
             int order = remainder.order();
             int row = remainder.row();
@@ -155,10 +167,14 @@ final class Curtailer {
             long limitWatts = Math.min(book.boundary.getCapacity().getWatts(oppositeRow), getLimitWatts(oppositeRow));
             watts = Math.min(watts - Math.max(0, limitWatts - flowWatts), oppositeWatts);
             if (watts > 0) {
+                if (book.workspace.curtailmentBudget.isExhausted()) {
+                    return false;
+                }
                 curtailCrossed(order, row, watts);
-                curtailCrossed(oppositeRow, watts);
+                curtailHolders(oppositeRow, watts, Integer.MAX_VALUE);
             }
         }
+        return true;
     }
 
     private long getStartSecond(int row) {
@@ -211,15 +227,22 @@ final class Curtailer {
                 book.positions.getReliefWatts(oppositeRow) - Math.max(0, oppositeLimit));
     }
 
-    /** Curtails exactly {@code watts} of the fills that give relief in {@code row}, whatever the headroom. */
-    private void curtailCrossed(int row, long watts) {
+    /** Curtails up to {@code watts} of the fills that give relief in {@code row}, whatever the headroom, and returns how much. */
+    private long curtailHolders(int row, long watts, int maxOrderCount) {
         RankedOrders holders = book.workspace.rankedOrders;
         holders.selectByLevel(
-                book, order -> orders.isLive(order) && orders.getDirection(order) == Horizon.toDirection(row));
-        long keptWatts = book.positions.getReliefWatts(row) - watts;
-        for (int index = holders.size() - 1; index >= 0 && book.positions.getReliefWatts(row) > keptWatts; index--) {
-            curtailCrossed(holders.get(index), row, book.positions.getReliefWatts(row) - keptWatts);
+                book,
+                order -> orders.isLive(order)
+                        && orders.getDirection(order) == Horizon.toDirection(row)
+                        && book.readSchedule(order).getReliefWatts(getStartSecond(row)) > 0);
+        book.workspace.curtailmentBudget.consume(orders.getRowCount() / RANKED_ORDERS_PER_UNIT);
+        long oldWatts = book.positions.getReliefWatts(row);
+        long cutWatts = 0;
+        for (int count = 1; count <= Math.min(holders.size(), maxOrderCount) && cutWatts < watts; count++) {
+            curtailCrossed(holders.get(holders.size() - count), row, watts - cutWatts);
+            cutWatts = oldWatts - book.positions.getReliefWatts(row);
         }
+        return cutWatts;
     }
 
     /** Curtails up to {@code maxWatts} of the order's fill that gives relief in {@code row}, whatever the headroom. */

@@ -68,6 +68,16 @@ class MassEventTest {
     }
 
     @Test
+    void outageCurtailsOffsettingFillsInSteps() {
+        TestGrid grid = createCrossingBook(ORDER_COUNT);
+        grid.runTicks(100);
+
+        grid.setLimits("feeder", 0, 0);
+
+        assertEventsOccurInSteps(grid, 100, SLOT_COUNT * ORDER_COUNT);
+    }
+
+    @Test
     void cancelsOfUnequalFixedPowersCrossInSteps() {
         TestGrid grid = GridBuilder.describeFeeder(10 * ORDER_WATTS)
                 .addDevices("feeder", listDeviceIds(0, ORDER_COUNT))

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import org.junit.jupiter.api.Test;
 
 class UnwindingSimulationTest {
- static final int SEED_COUNT = Integer.getInteger("seedCount", 300);
+    static final int SEED_COUNT = Integer.getInteger("seedCount", 300);
 
     @Test
     void everyDeratingFinishesAndEveryCancelledFillIsReleased() {
