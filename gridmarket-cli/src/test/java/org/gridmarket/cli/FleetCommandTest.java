@@ -154,7 +154,7 @@ class FleetCommandTest {
         long rowCount = countDueRows(until);
         try (LocalCluster cluster = startCluster(60);
                 GridClient client = GridClient.create(cluster.getClusterFile())) {
-            // A run ends with its last decision, and a new cluster queues all orders until its slices are balanced.
+            // A run ends with its last decision, and a new cluster queues all orders until its allowances arrive.
             runFleet("early", "--until", "2027-01-12T16:00:00Z");
             waitUntil(() -> hasSettlement(client));
             runFleet("first", "--until", "2027-01-12T17:00:00Z");
@@ -296,7 +296,7 @@ class FleetCommandTest {
             fleet.triggerHerd();
             waitUntil(() -> fleet.getFigures().commandCount() >= 500);
 
-            // The orders queue until the slices have been balanced on the new supply curve.
+            // The orders queue until the new supply has opened their slots.
             long deadlineNanos = System.nanoTime() + 3_000_000_000L;
             waitUntil(() -> fleet.getFigures().boughtWh() > 0 || System.nanoTime() - deadlineNanos > 0);
             assertThat(fleet.getFigures().boughtWh()).isPositive();

@@ -351,7 +351,6 @@ final class ReliefQuoter {
         return Horizon.toDirection(row).getSign() * getEnergyPrice(row);
     }
 
-    /** Relief has no net flow, so its energy has the supply point's price, whatever the slice has left. */
     private int getEnergyPrice(int row) {
         return book.maker.getCrossingPrice(Horizon.toSlot(row));
     }

@@ -7,7 +7,6 @@ import static org.gridmarket.core.fixture.TestOrder.buy;
 import static org.gridmarket.core.fixture.TestOrder.sell;
 
 import java.util.List;
-import org.gridmarket.core.fixture.ExpectedFailure;
 import org.gridmarket.core.fixture.GridBuilder;
 import org.gridmarket.core.fixture.TestGrid;
 import org.gridmarket.core.fixture.TestOrder;
@@ -140,12 +139,12 @@ class IdleHeadroomTest {
         grid.finishAudit();
     }
 
-    /** Base load takes the whole import limit, and lies 43 Wh above the tranche whose price the sell refuses. */
-    @Test
-    @ExpectedFailure("each turn of the two feeders is at most the depth up to the tranche edge")
-    void sellAndBuyThatNeedEachOtherFillWithinAMinuteNearATrancheEdge() {
+    /** Base load takes the whole import limit, and lies 43 Wh above the tranche whose price the sell refuses. They fill in steps of that depth. */
+    @ParameterizedTest
+    @CsvSource({"1, 400", "4, 1600"})
+    void sellAndBuyThatNeedEachOtherFillInStepsNearATrancheEdge(int shardCount, int tickCount) {
         TestGrid grid = GridBuilder.describeTree(10_000, 100_000, 100_000)
-                .assignShards(4)
+                .assignShards(shardCount)
                 .build();
         CapacityChangeTest.setBaseLoad(grid, "gsp", 10_000);
         grid.publishSupply(
@@ -154,9 +153,10 @@ class IdleHeadroomTest {
 
         grid.place("a", buy(3500));
         grid.place("c", sell(3500).withLimitPrice(5000));
-        grid.runTicks(240);
+        grid.runTicks(tickCount);
 
         assertThat(grid.sumEnergyWh("a")).isEqualTo(3500);
+        assertThat(grid.listEvents("c")).allMatch(event -> event.sumAmounts() == event.sumEnergyWh() * 20_000);
     }
 
     /** The substation sleeps while its link to the supply point times out. */

@@ -11,6 +11,7 @@ import java.util.List;
 import org.gridmarket.core.fixture.GridBuilder;
 import org.gridmarket.core.fixture.TestGrid;
 import org.gridmarket.core.market.Operation;
+import org.gridmarket.core.network.BaseLoad;
 import org.gridmarket.core.network.NetworkNode;
 import org.gridmarket.core.network.NodeKind;
 import org.gridmarket.core.order.Action;
@@ -90,6 +91,23 @@ class SupplyDepthTest {
         grid.runTicks(120);
 
         assertThat(grid.getLastEvent("c").filledWh()).isBetween(shardCount == 1 ? 1000L : 998L, 1000L);
+    }
+
+    @Test
+    void exampleOfTheMarketRulesHasItsAmounts() {
+        TestGrid grid = describeTree(4).build();
+        grid.apply(new Operation.SetBaseLoad("gsp", List.of(new BaseLoad(toSlotMillis(1), 100_000))));
+        publishSupply(grid, "gsp", 120_000);
+
+        assertThat(grid.place("a", buy(8000).withPower(16_000)).sumAmounts()).isEqualTo(115_000_000);
+        grid.runPriceRounds();
+        assertThat(grid.place("c", buy(1000)).sumAmounts()).isEqualTo(5_000_000);
+        grid.publishSupply(
+                "gsp", toSlotMillis(1), toSlotMillis(2), new Tranche(8000, 120_000), new Tranche(HIGH_PRICE, 400_000));
+        grid.runPriceRounds();
+        assertThat(grid.cancel("c").sumAmounts()).isEqualTo(-5_000_000);
+        assertThat(closeSlots(grid, 2))
+                .isEqualTo(new Money(115_000_000, 0, 37_000_000, 78_000_000, 3_000_000, 75_000_000));
     }
 
     @Test
