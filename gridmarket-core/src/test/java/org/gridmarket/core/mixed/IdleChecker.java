@@ -232,8 +232,8 @@ final class IdleChecker {
                                     other.summarizePower(slot, nowMillis).getMin())
                             .sum();
             // A fill also leaves room for a later order like its own.
-watts += order.getMinWatts();
-watts += headroomWatts * percent * Math.min(leadMillis, HOLDBACK_RAMP_MILLIS) / HOLDBACK_RAMP_MILLIS / 100;
+            watts += order.getMinWatts();
+            watts += headroomWatts * percent * Math.min(leadMillis, HOLDBACK_RAMP_MILLIS) / HOLDBACK_RAMP_MILLIS / 100;
         }
         return watts;
     }

@@ -159,6 +159,8 @@ final class MixedSimulation {
         recoveries.discardSnapshots();
         recoveries.confirmRecoveries();
         injector.healFaults();
+        // Market time now stands still. Inside a second, a trimmed fill would keep its headroom for ever.
+        grid.advanceClocks(checkedGrid.getNowMillis() - grid.getMarketMillis(), 0);
         awaitIdleNetwork();
     }
 
