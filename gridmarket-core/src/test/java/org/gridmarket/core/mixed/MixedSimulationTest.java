@@ -26,7 +26,7 @@ class MixedSimulationTest {
         assertThat(report.getViolationsByKind().keySet()).as("failed checks").isEmpty();
         if (report.getSeedCount() >= DEFAULT_SEED_COUNT && System.getProperty("disabledFeatures") == null) {
             assertThat(report.getCountsByName())
-                    .containsKey("fills with a relief premium")
+                    .containsKeys("fills with a relief premium", "premiums of withdrawn orders", "recoveries from a snapshot")
                     .allSatisfy((name, count) -> assertThat(count).as(name).isPositive());
         }
     }

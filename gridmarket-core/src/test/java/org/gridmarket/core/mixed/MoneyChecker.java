@@ -39,9 +39,7 @@ final class MoneyChecker {
             accounts.hasCurtailment |= change.kind() == FillKind.CURTAILMENT;
 
             mayAddMargin[slot] |= change.kind() != FillKind.FILL || ledger.hasOppositeHomeFill(order, slot);
-            if (change.kind() == FillKind.FILL) {
-                checkFillPrice(change, accounts, order);
-            }
+            if (change.kind() == FillKind.FILL) { checkFillPrice(change, accounts, order); } else if (change.watts() == 0 && change.amount() > 0) { findings.addCount("premiums of withdrawn orders"); }
         }
         event.changes().stream()
                 .filter(change -> change.kind() != FillKind.FILL)
@@ -58,10 +56,7 @@ final class MoneyChecker {
                 change.amount() >= Math.min(lowestAmount, highestAmount)
                         && change.amount() <= Math.max(lowestAmount, highestAmount),
                 () -> order + " got " + change + " at prices of " + accounts.publishedPrices);
-        long ordinaryAmount = Math.max(
-                change.energyWh() * accounts.publishedPrices.getMin(),
-                change.energyWh() * accounts.publishedPrices.getMax());
-        if (change.amount() > ordinaryAmount) {
+        if (accounts.earnsPremium(change)) {
             findings.addCount("fills with a relief premium");
         }
     }

@@ -4,6 +4,8 @@ import java.util.HashMap;
 import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.Map;
+import org.gridmarket.core.fixture.RecordedEvent;
+import org.gridmarket.core.order.FillKind;
 import org.gridmarket.core.pricing.Tranche;
 import org.gridmarket.core.settlement.Money;
 
@@ -67,7 +69,12 @@ final class SlotAccounts {
         return earlierCost + computePeriodCost();
     }
 
-    /** Returns the price of the Wh that follows a flexible import of {@code importWh}. */
+    /** Returns whether {@code change} is a fill at a better price than any published one, which only a sale of relief has. */
+boolean earnsPremium(RecordedEvent.Change change) {
+ return change.kind() == FillKind.FILL && change.amount() < Math.min(change.energyWh() * publishedPrices.getMin(), change.energyWh() * publishedPrices.getMax());
+}
+
+/** Returns the price of the Wh that follows a flexible import of {@code importWh}. */
     long findPrice(long importWh) {
         return computeCost(importWh + 1) - computeCost(importWh);
     }
