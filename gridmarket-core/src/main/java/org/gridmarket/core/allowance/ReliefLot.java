@@ -5,6 +5,7 @@ import java.util.function.ToLongFunction;
 import java.util.stream.LongStream;
 import org.gridmarket.core.Limits;
 import org.gridmarket.core.state.Codec;
+import org.gridmarket.core.time.Horizon;
 
 /**
  * A power of relief in one congested row. A request has at most one lot for each row.
@@ -59,6 +60,11 @@ public record ReliefLot(
     public ReliefLot createPart(int limitCost, long partWatts, int partPriority, int partMinWatts) {
         return new ReliefLot(
                 rowId, limitCost, energyPrice, partWatts, partPriority, partMinWatts, saleSecond, BidLimits.NONE);
+    }
+
+    /** Returns the amount by which one Wh differs from the energy price, if {@code row} is that of the lot. */
+    public long computePremium(int row) {
+        return Math.max(0, cost - (long) Horizon.toDirection(row).getSign() * energyPrice);
     }
 
     /** Divides the power in proportion to {@code weights}. If they are all 0, so is each part. */

@@ -183,18 +183,10 @@ final class ReliefTrader implements ReliefExecutor {
         }
         long seconds =
                 Math.max(quoter.getRemainingSeconds(row), horizon.getEndSecond(Horizon.toSlot(row)) - lot.saleSecond());
-        long amount = computePremium(lot, row) * Units.computeEnergyWh(lot.watts(), seconds);
-        if (amount > 0) {
-            int order = findOrder(reservation);
-            trader.begin(order);
-            trader.chargePremium(order, Horizon.toSlot(row), amount, depth);
-            trader.commitAndEmitChanges(order, EventType.RELEASED);
-        }
-    }
-
-    /** Returns the amount by which one Wh of {@code lot} in the congested {@code row} differs from the energy price. */
-    private static long computePremium(ReliefLot lot, int row) {
-        return Math.max(0, lot.cost() - (long) Horizon.toDirection(row).getSign() * lot.energyPrice());
+        int order = findOrder(reservation);
+        trader.begin(order);
+        trader.chargePremium(order, row, Units.computeEnergyWh(lot.watts(), seconds), lot, depth);
+        trader.commitAndEmitChanges(order, EventType.RELEASED);
     }
 
     private int findOrder(Reservation reservation) {
@@ -277,7 +269,7 @@ final class ReliefTrader implements ReliefExecutor {
 
         /** Returns the cost at which a buyer also funds the sellers' premium for the seconds by which its fill starts later. */
         private long computeFundingCost(ReliefLot lot) {
-            long missedPremium = computePremium(lot, getRow(lot)) * computeMissedSeconds(lot);
+            long missedPremium = lot.computePremium(getRow(lot)) * computeMissedSeconds(lot);
             return lot.cost() - Math.floorDiv(-missedPremium, quoter.getRemainingSeconds(getRow(lot)));
         }
 

@@ -324,15 +324,26 @@ final class Trader {
         orders.extendUnsettledUntil(order, horizon.getEndSecond(slot));
     }
 
-    /** Charges {@code amount} for relief in the rest of {@code slot}, as a release of no power, and pays it to the market at {@code depth}. */
-    void chargePremium(int order, int slot, long amount, int depth) {
+    /**
+     * Charges the order for {@code energyWh} of relief that has been sold in {@code congestedRow} and has no buyer: the premium, and any
+     * loss from reversing the purchase on the supply curve. The event has it as a release of no power.
+     */
+    void chargePremium(int order, int congestedRow, long energyWh, ReliefLot lot, int depth) {
+        int slot = Horizon.toSlot(congestedRow);
         long[] oldAccounts = book.beginPosting(slot);
+        long loss = book.energy.unwindRelief(
+                slot, Horizon.toDirection(congestedRow).getSign() * (int) energyWh, lot.energyPrice());
+        long amount = lot.computePremium(congestedRow) * energyWh + Math.max(0, loss);
         book.ledger.postDevice(slot, Direction.IMPORT, amount);
-        book.ledger.postRent(slot, depth, amount);
+        book.ledger.postRent(slot, depth, amount - loss);
         book.emitPosting(slot, oldAccounts, 0, false);
-        long endSecond = horizon.getEndSecond(slot);
-        event.addChange(FillKind.RELEASE, endSecond - horizon.getRemainingSeconds(slot), endSecond, 0, 0, amount, 0);
-        orders.extendUnsettledUntil(order, endSecond);
+        book.offers.refresh(slot);
+        if (amount > 0) {
+            long endSecond = horizon.getEndSecond(slot);
+            event.addChange(
+                    FillKind.RELEASE, endSecond - horizon.getRemainingSeconds(slot), endSecond, 0, 0, amount, 0);
+            orders.extendUnsettledUntil(order, endSecond);
+        }
     }
 
     private int computeChangeWh(int fill, int newWatts) {

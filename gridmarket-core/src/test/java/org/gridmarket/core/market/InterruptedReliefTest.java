@@ -401,6 +401,46 @@ class InterruptedReliefTest {
         assertThat(chargedCount).as("timings with a charge").isPositive();
     }
 
+    /** The sale lowers the import into the cheap tranche, so its energy is worth less than the seller got. */
+    @Test
+    void withdrawnBidAlsoPaysTheLossOnTheSoldEnergy() {
+        int chargedCount = 0;
+        for (int tickCount = 1; tickCount <= ROUND_TICK_COUNT; tickCount++) {
+            TestGrid grid = GridBuilder.describeTree(400_000, 10_000, 20_000)
+                    .set(Parameter.MAX_RELIEF_RENT, PREMIUM_PRICE)
+                    .assignShards(4)
+                    .build();
+            grid.publishSupply(
+                    "gsp",
+                    toSlotMillis(1),
+                    toSlotMillis(2),
+                    new Tranche(1000, 4000),
+                    new Tranche(ENERGY_PRICE, 400_000));
+            for (String deviceId : List.of("a", "b")) {
+                grid.runPriceRounds();
+                grid.place(deviceId, buy(5000));
+            }
+            grid.runPriceRounds();
+            createInterruptedRound(grid, tickCount);
+            grid.cancel("b");
+            grid.getNetwork().clearFaults();
+            grid.runTicks(TICKS_PER_MINUTE);
+
+            if (!listCharges(grid, "b").isEmpty()) {
+                chargedCount++;
+                assertThat(listCharges(grid, "b").get(0))
+                        .as("tickCount %d", tickCount)
+                        .isGreaterThan(-grid.sumEnergyWh("c") * PREMIUM_PRICE);
+                assertThat(grid.listSettlement().stream()
+                                .mapToLong(
+                                        row -> row.money().computeNetworkRent().longValueExact())
+                                .sum())
+                        .isZero();
+            }
+        }
+        assertThat(chargedCount).as("timings with a charge").isPositive();
+    }
+
     @Test
     void amendmentsThatStillFitTradeAndPayNothingMore() {
         for (int tickCount = 1; tickCount <= ROUND_TICK_COUNT; tickCount++) {

@@ -59,9 +59,10 @@ class ReliefFundingPropertiesTest {
         Map<Long, Long> negativeRentsBySeed = new TreeMap<>();
         long premiumFillCount = 0;
         for (long seed = firstSeed; seed < firstSeed + seedCount; seed++) {
-            TestGrid grid = new Simulation(seed).runTicks(hasOperatorChanges);
+            Simulation simulation = new Simulation(seed);
+            TestGrid grid = simulation.runTicks(hasOperatorChanges);
             long fillCount = countPremiumFills(grid);
-            long rent = sumNetworkRent(grid);
+            long rent = sumNetworkRent(grid) + simulation.repaidPremium;
             // Each fill rounds to whole Wh.
             if (rent < -fillCount * MAX_PREMIUM_PRICE) {
                 negativeRentsBySeed.put(seed, rent);
@@ -101,6 +102,11 @@ class ReliefFundingPropertiesTest {
         private final int lossPercent;
         private String isolatedId = "";
         private int partitionEndTick;
+
+        /** What removed sellers have paid back. It goes to the release margin, and a removal can prevent the sale's purchase. */
+        private long repaidPremium;
+
+        private int countedEventCount;
 
         Simulation(long seed) {
             choices = new RandomChoices(seed);
@@ -172,11 +178,24 @@ class ReliefFundingPropertiesTest {
                 }
                 grid.advanceClocks((TestGrid.toSlotMillis(1) - TestGrid.START_MILLIS) / (TICK_COUNT + 1), 0);
                 grid.runTicks(1);
+                countRepaidPremiums();
             }
             grid.getNetwork().clearFaults();
             grid.runTicks(SETTLING_TICK_COUNT);
+            countRepaidPremiums();
             grid.finishAudit();
             return grid;
+        }
+
+        private void countRepaidPremiums() {
+            repaidPremium += grid.getEvents().stream()
+                    .skip(countedEventCount)
+                    .filter(event -> grid.getDevice(event.deviceId()).removed())
+                    .flatMap(event -> event.changes().stream())
+                    .filter(change -> change.kind() == FillKind.RELEASE && change.watts() != 0)
+                    .mapToLong(change -> change.amount() - change.energyWh() * ENERGY_PRICE)
+                    .sum();
+            countedEventCount = grid.getEvents().size();
         }
 
         private void applyOperatorChange(int tick) {
