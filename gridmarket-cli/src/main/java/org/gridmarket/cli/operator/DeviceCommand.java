@@ -82,7 +82,7 @@ public final class DeviceCommand {
         }
     }
 
-    @Command(name = "remove", description = "Stops further fills for a device. Its firm fills and events remain.")
+    @Command(name = "remove", description = "Cancels a device's orders and refuses new ones. Its events remain.")
     static final class Remove extends DeviceChange {
         @Override
         boolean execute(ApiClient api) {

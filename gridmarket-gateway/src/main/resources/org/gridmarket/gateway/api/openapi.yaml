@@ -96,7 +96,7 @@ paths:
         default: {$ref: "#/components/responses/Error"}
     delete:
       operationId: removeDevice
-      summary: Stops further fills for the device. Its firm fills and events remain.
+      summary: Cancels the device's orders and refuses new ones. Fills that rely on its flow are curtailed. Its events remain.
       parameters:
         - {name: reason, in: query, schema: {type: string}, description: "As in the body."}
         - {$ref: "#/components/parameters/IdempotencyKey"}

@@ -1,0 +1,54 @@
+# Relief commits money, and locks no order
+
+## Problem
+
+Between shards the seller of relief must fill before the buyer, or a limit would break. If the buyer then cancels, nobody pays the premium, and homes
+gain from the rent account. The [first fix](bug-23-withdrawn-bid.md) locked both orders without a timeout. A partition then held a cancel, the device's later commands
+and its removal until it healed or the slot ended. The lock reached the shard's reply, a field of the protocol, a second hold list in the client and the
+operation executor. It caused three more bugs: a lock that outlasted its partition by 10 s, a client that held a whole feeder for one home, and a removal that
+stayed refused under its ticket.
+
+Firm relief, free cancels and no loss to the operator cannot all hold: a cut-off bidder sees the same messages whether or not the seller has filled.
+
+## Decision
+
+A command is always decided at once. It marks its order's commitment as changed, and the order then books as if it had none. When the outcome arrives,
+the order trades if it still can. Otherwise any other order that needs the relief at that price takes it, and the changed order pays for the rest.
+
+An unchanged commitment still counts as booked: its energy stays out of the queue, and its device's other orders skip the slot. Without that, the market's own
+queue could make an order pay for a withdrawal that its owner never sent.
+
+A prototype traded one pair at a time, which needs no rule for sellers, but was slow. Batches add a case: several feeders sell to one buyer with a minimum
+power, one of them withdraws, and the others' sales fit nobody.
+
+| Who pays for those sales | Defect |
+|---|---|
+| The rent account | A large bid, a large offer and a tiny one that is withdrawn draw money from the operator at will |
+| The buyer | It pays beyond its limit price for nothing, by another party's choice |
+| Nobody: a minimum power buys from one feeder only | Every vehicle has a minimum power, so batches would end |
+| The withdrawn seller, up to its own premium | The tiny offer escapes, as in the first row |
+| **The withdrawn seller** | It can owe more than its own offer was worth: up to the premium on one buyer's minimum power |
+
+A feeder with a withdrawn offer sells nothing in that slot, so a seller pays only if another feeder has sold.
+
+| Form of the charge | Defect |
+|---|---|
+| A fill and its release in one event | A fill after a cancel, and on a removed device |
+| A fourth kind of change | Every reader of `fills.csv` and of events would have to learn it |
+| **A release of no power** | A reader that divides by the energy must skip it |
+
+A cancelled order stays live until the outcome is known, so that the charge has its filled energy and its id cannot be reused.
+
+A stored lock has the encoding of a commitment, so the upgrade converts nothing. It only gives an open round the slot's netting side. Without that, the sellers'
+pledge was returned in flight, and the buyer later filled at the energy price.
+
+## What remains
+
+The binding market's rent account pays if a derating, a removal or the end of the slot prevents the purchase. [Each remedy breaks a promise](bug-change-during-relief.md).
+The sale's posting debits that account, so the amount is that market's negative network rent in the slot. `InterruptedReliefTest` checks it exactly.
+
+## Wrong guesses
+
+- I expected the premium to be the whole loss. A sale of relief moves no load on the supply curve, so without its purchase the homes paid less than the
+  merit-order cost. The mixed simulation found that once in about 4,000 seeds. The withdrawn order now also pays for reversing the energy.
+- I expected only bids to need a rule.
