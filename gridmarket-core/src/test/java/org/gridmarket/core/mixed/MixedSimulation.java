@@ -55,7 +55,7 @@ final class MixedSimulation {
     private CheckedGrid checkedGrid;
     private RecoveryInjector recoveries;
     private long realMillis;
-private int readEventCount;
+    private int readEventCount;
 
     MixedSimulation(long seed, Set<Feature> disabledFeatures, boolean tracing) {
         random = new RandomChoices(seed);
@@ -137,7 +137,7 @@ private int readEventCount;
             grid.getNetwork().setPolicy(injector);
         }
         readEventCount = grid.getEvents().size();
-int maxGapMillis = random.chooseInt(100, 600, 600, 1500);
+        int maxGapMillis = random.chooseInt(100, 600, 600, 1500);
         for (int count = random.drawInt(15, 70); count > 0; count--) {
             int percentile = random.drawInt(0, 99);
             if (percentile < 65) {
@@ -189,27 +189,32 @@ int maxGapMillis = random.chooseInt(100, 600, 600, 1500);
             for (TestShard shard : grid.getShards()) {
                 if (random.drawInt(1, MarketShard.TICK_MILLIS) <= elapsedMillis) {
                     grid.applyInput(shard, MarketShard::tick);
-                } else if (random.drawChance(30)) { grid.applyInput(shard, MarketShard::advancePriceRound); } }
-withdrawBidsAfterSales();
+                } else if (random.drawChance(30)) {
+                    grid.applyInput(shard, MarketShard::advancePriceRound);
+                }
+            }
+            withdrawBidsAfterSales();
         }
     }
 
     /** At times cancels every order that could buy the relief which has just been sold, before its purchase can arrive. */
-private void withdrawBidsAfterSales() {
- while (readEventCount < grid.getEvents().size()) {
-  RecordedEvent event = grid.getEvents().get(readEventCount++);
-  for (RecordedEvent.Change change : event.changes()) {
-   int slot = Slots.toSlot(change.startMillis());
-   if (ledger.slots.get(slot).earnsPremium(change) && random.drawChance(25)) {
-    listChangeableOrders().stream()
-      .filter(order -> order.getDirection().getSign() * change.watts() < 0 && order.filledWh < order.terms.energyWh() && order.countWindowSeconds(slot, 0) > 0)
-      .forEach(checkedGrid::cancelOrder);
-   }
-  }
- }
-}
+    private void withdrawBidsAfterSales() {
+        while (readEventCount < grid.getEvents().size()) {
+            RecordedEvent event = grid.getEvents().get(readEventCount++);
+            for (RecordedEvent.Change change : event.changes()) {
+                int slot = Slots.toSlot(change.startMillis());
+                if (ledger.slots.get(slot).earnsPremium(change) && random.drawChance(25)) {
+                    listChangeableOrders().stream()
+                            .filter(order -> order.getDirection().getSign() * change.watts() < 0
+                                    && order.filledWh < order.terms.energyWh()
+                                    && order.countWindowSeconds(slot, 0) > 0)
+                            .forEach(checkedGrid::cancelOrder);
+                }
+            }
+        }
+    }
 
-/** Jumps to just before the next gate or the end of the slot, and leaves the last two slots for the later input. */
+    /** Jumps to just before the next gate or the end of the slot, and leaves the last two slots for the later input. */
     private void jumpMarketClock() {
         int slot = Slots.toSlot(grid.getMarketMillis());
         long targetMillis = toSlotMillis(slot + 1) - random.chooseInt(0, Slots.GATE_MILLIS) - random.drawInt(0, 4000);
@@ -230,13 +235,15 @@ private void withdrawBidsAfterSales() {
         long nowMillis = grid.getLatestMarketMillis();
         boolean namesQuote = random.drawChance(8);
         String deviceId = random.chooseElement(List.copyOf(ledger.devicesById.keySet()));
-if (features.containsAll(List.of(Feature.RELIEF, Feature.SELLS)) && !orders.isEmpty() && random.drawChance(20)) {
- OrderLedger bidder = random.chooseElement(orders);
- int slot = Slots.toSlot(Math.max(nowMillis, bidder.terms.deadlineMillis() - 1));
- checkedGrid.placeOrder(deviceId, workload.drawReliefOffer(bidder.getDirection(), slot), false);
- return;
-}
-if (orders.isEmpty() || random.drawChance(62)) {
+        if (features.containsAll(List.of(Feature.RELIEF, Feature.SELLS))
+                && !orders.isEmpty()
+                && random.drawChance(20)) {
+            OrderLedger bidder = random.chooseElement(orders);
+            int slot = Slots.toSlot(Math.max(nowMillis, bidder.terms.deadlineMillis() - 1));
+            checkedGrid.placeOrder(deviceId, workload.drawReliefOffer(bidder.getDirection(), slot), false);
+            return;
+        }
+        if (orders.isEmpty() || random.drawChance(62)) {
             checkedGrid.placeOrder(deviceId, workload.drawTerms(workload.drawSide(), nowMillis), namesQuote);
             return;
         }

@@ -26,7 +26,8 @@ class MixedSimulationTest {
         assertThat(report.getViolationsByKind().keySet()).as("failed checks").isEmpty();
         if (report.getSeedCount() >= DEFAULT_SEED_COUNT && System.getProperty("disabledFeatures") == null) {
             assertThat(report.getCountsByName())
-                    .containsKeys("fills with a relief premium", "premiums of withdrawn orders", "recoveries from a snapshot")
+                    .containsKeys(
+                            "fills with a relief premium", "premiums of withdrawn orders", "recoveries from a snapshot")
                     .allSatisfy((name, count) -> assertThat(count).as(name).isPositive());
         }
     }

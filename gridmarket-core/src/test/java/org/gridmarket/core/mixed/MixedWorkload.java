@@ -192,15 +192,21 @@ final class MixedWorkload {
     }
 
     /** Returns an offer of relief to the orders of {@code direction} that wait in {@code slot}, at a premium. */
-OrderTerms drawReliefOffer(Direction direction, int slot) {
- IntSummaryStatistics prices = ledger.slots.get(slot).publishedPrices;
- int premium = random.drawInt(1, random.chooseInt(2000, MAX_PREMIUM / 2));
- long watts = Math.max(500, roundSometimes(random.drawInt(500, 5000)));
- return new OrderTerms(direction == Direction.IMPORT ? Side.SELL : Side.BUY, watts / 2, toSlotMillis(slot), toSlotMillis(slot + 1), watts,
-  random.chooseElement(ServiceLevel.ALL), direction == Direction.IMPORT ? prices.getMax() + premium : prices.getMin() - premium);
-}
+    OrderTerms drawReliefOffer(Direction direction, int slot) {
+        IntSummaryStatistics prices = ledger.slots.get(slot).publishedPrices;
+        int premium = random.drawInt(1, random.chooseInt(2000, MAX_PREMIUM / 2));
+        long watts = Math.max(500, roundSometimes(random.drawInt(500, 5000)));
+        return new OrderTerms(
+                direction == Direction.IMPORT ? Side.SELL : Side.BUY,
+                watts / 2,
+                toSlotMillis(slot),
+                toSlotMillis(slot + 1),
+                watts,
+                random.chooseElement(ServiceLevel.ALL),
+                direction == Direction.IMPORT ? prices.getMax() + premium : prices.getMin() - premium);
+    }
 
-/** Returns whole seconds, under half a slot. */
+    /** Returns whole seconds, under half a slot. */
     private long drawSlotOffsetMillis() {
         return features.contains(Feature.PART_SLOTS) && random.drawChance(25) ? 1000L * random.drawInt(1, 840) : 0;
     }

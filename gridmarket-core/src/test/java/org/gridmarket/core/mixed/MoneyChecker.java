@@ -39,7 +39,11 @@ final class MoneyChecker {
             accounts.hasCurtailment |= change.kind() == FillKind.CURTAILMENT;
 
             mayAddMargin[slot] |= change.kind() != FillKind.FILL || ledger.hasOppositeHomeFill(order, slot);
-            if (change.kind() == FillKind.FILL) { checkFillPrice(change, accounts, order); } else if (change.watts() == 0 && change.amount() > 0) { findings.addCount("premiums of withdrawn orders"); }
+            if (change.kind() == FillKind.FILL) {
+                checkFillPrice(change, accounts, order);
+            } else if (change.watts() == 0 && change.amount() > 0) {
+                findings.addCount("premiums of withdrawn orders");
+            }
         }
         event.changes().stream()
                 .filter(change -> change.kind() != FillKind.FILL)

@@ -70,11 +70,15 @@ final class SlotAccounts {
     }
 
     /** Returns whether {@code change} is a fill at a better price than any published one, which only a sale of relief has. */
-boolean earnsPremium(RecordedEvent.Change change) {
- return change.kind() == FillKind.FILL && change.amount() < Math.min(change.energyWh() * publishedPrices.getMin(), change.energyWh() * publishedPrices.getMax());
-}
+    boolean earnsPremium(RecordedEvent.Change change) {
+        return change.kind() == FillKind.FILL
+                && change.amount()
+                        < Math.min(
+                                change.energyWh() * publishedPrices.getMin(),
+                                change.energyWh() * publishedPrices.getMax());
+    }
 
-/** Returns the price of the Wh that follows a flexible import of {@code importWh}. */
+    /** Returns the price of the Wh that follows a flexible import of {@code importWh}. */
     long findPrice(long importWh) {
         return computeCost(importWh + 1) - computeCost(importWh);
     }
