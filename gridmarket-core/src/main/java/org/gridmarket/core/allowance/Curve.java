@@ -55,6 +55,7 @@ public final class Curve {
     /** Caps the curve at the market's capacity and writes it to the summary, if {@code exact} or past the deadband. */
     public void publish(Boundary boundary, int row, boolean exact) {
         columns[Summary.BAND_POINTS] = columns[Summary.FLOOR] + queue.getTotalWatts();
+        columns[Summary.GROSS_POINT] = Math.max(0, columns[Summary.RENT_POINTS]);
 
         applyCapacity(boundary, row);
         // A waiting release is reported however small it is.
@@ -68,6 +69,7 @@ public final class Curve {
         long usableWatts = Math.min(boundary.getCapacity().getWatts(row), columns[Summary.CAPACITY]);
         long ceilingWatts = Math.max(usableWatts, columns[Summary.FLOOR]);
         columns[Summary.CAPACITY] = Math.max(0, ceilingWatts);
+        columns[Summary.GROSS_POINT] = Math.min(columns[Summary.GROSS_POINT], columns[Summary.CAPACITY]);
 
         long cappedWatts = Math.max(0, columns[Summary.BAND_POINTS] - ceilingWatts);
         columns[Summary.OVERSIZED] = Math.max(0, columns[Summary.OVERSIZED] - cappedWatts);

@@ -494,8 +494,7 @@ public final class Link {
     public void beginRecovery() {
         sentVersion = horizon.getClock().computeRecoveryVersion(sentVersion);
         recovery.firstVersion = markChanged();
-        // A peer on the same shard lost the same entries, so the two ends still agree.
-        recovery.phase = localPeer == null ? RecoveryPhase.SYNCHRONIZING : RecoveryPhase.RECONCILING;
+        recovery.phase = RecoveryPhase.SYNCHRONIZING;
         recovery.peerPhase = RecoveryPhase.RECONCILING;
     }
 

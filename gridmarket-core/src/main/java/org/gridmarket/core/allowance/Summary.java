@@ -42,8 +42,11 @@ public final class Summary {
     /** The part of {@link #FLOOR} that waiting curtailments of opposite fills will take. */
     public static final int REQUIRED = POSITION + 1;
 
+    /** The lowest rent point without netting between feeders. With this allowance, no market in the subtree needs a pledge. */
+    public static final int GROSS_POINT = REQUIRED + 1;
+
     /** The flow, at most 0, to which the subtree can curtail inside its opposite allowances, without cutting an opposite fill. */
-    public static final int LOWEST_FLOOR = REQUIRED + 2;
+    public static final int LOWEST_FLOOR = GROSS_POINT + 1;
 
     /** The least allowance above the floor that the queue can use, or 0. */
     public static final int MIN_STEP = LOWEST_FLOOR + 1;

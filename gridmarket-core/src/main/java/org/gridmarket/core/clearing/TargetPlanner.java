@@ -62,17 +62,23 @@ final class TargetPlanner {
         }
     }
 
-    /** A surplus first lifts the obligations that nobody needs, then goes out in proportion to spare capacity. */
+    /** A surplus first returns the pledges in the whole subtree, then goes out in proportion to spare capacity. */
     private void bracketSurplus(int row, long budget) {
         bracketPoints(row, Summary.RENT_POINTS);
         long wattsWithoutNetting = 0;
-        for (long target : targets) {
-            wattsWithoutNetting += Math.max(0, target);
+        for (Child child : children) {
+            wattsWithoutNetting += getGrossPoint(child, row);
         }
         long[] bounds = wattsWithoutNetting <= budget ? targets : upperBounds;
         for (int index = 0; index < children.length; index++) {
-            bounds[index] = Math.max(0, targets[index]);
+            bounds[index] = getGrossPoint(children[index], row);
         }
+    }
+
+    private static long getGrossPoint(Child child, int row) {
+        return Math.max(
+                Math.min(child.getSummary(row, Summary.GROSS_POINT), child.getSummary(row, Summary.CAPACITY)),
+                child.getSummary(row, Summary.RENT_POINTS));
     }
 
     private void bracketMarginalRank(int row, Curve sum, long budget) {

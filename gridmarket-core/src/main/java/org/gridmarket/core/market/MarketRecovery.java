@@ -30,18 +30,9 @@ final class MarketRecovery {
         enterPhase(market, RecoveryPhase.SYNCHRONIZING);
     }
 
-    /** Starts the recovery of a market that alone has lost entries, so that it also synchronizes with the peers on its shard. */
-    static void beginSeparateRecovery(Market market, MarketRegistry registry) {
-        listLinks(market).forEach(link -> link.setLocalPeer(null));
-        beginRecovery(market);
-        registry.updateLinks(market);
-    }
-
     /** Runs on each tick of a recovering market, just before it sends its summary. */
     static void continueRecovery(Market market) {
-
         Boundary boundary = market.getBoundary();
-
         List<Link> links = listLinks(market);
         for (Link link : links) {
             if (!link.isRecovering()) {

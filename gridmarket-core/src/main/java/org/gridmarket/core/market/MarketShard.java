@@ -91,7 +91,7 @@ public final class MarketShard {
         context.clock.beginRecovery(epoch);
         for (String marketId : marketIds) {
             setUnconfirmedEpoch(markets.get(marketId), epoch);
-            MarketRecovery.beginSeparateRecovery(markets.get(marketId), markets);
+            MarketRecovery.beginRecovery(markets.get(marketId));
         }
     }
 

@@ -282,8 +282,10 @@ public final class ReliefCoordinator {
                 if (request.step() == ReliefStep.SELL) {
                     lowerReportedDemand(row, lot.watts());
                 }
-                boundary.releaseDownTo(
-                        row, Math.max(allocator.getExposure(row), boundary.getAllowance(row) - lot.watts()));
+                // The round nets in the congested row, so a pledge in the opposite one would be of no use.
+                long minWatts =
+                        Math.max(allocator.getExposure(row), request.step() == ReliefStep.RECALL ? 0 : Long.MIN_VALUE);
+                boundary.releaseDownTo(row, Math.max(minWatts, boundary.getAllowance(row) - lot.watts()));
                 allocator.invalidate(row);
             }
         }

@@ -63,6 +63,21 @@ class OneSidedNettingTest {
         grid.finishAudit();
     }
 
+    /** By its share of the spare capacity, the substation would get too little import for its buy alone. */
+    @Test
+    void spareHeadroomAtTheGateReturnsThePledgesInsideAChild() {
+        TestGrid grid = GridBuilder.describeTree(10_000, 10_000, 100_000)
+                .addNode("third", "gsp", 100_000)
+                .assignShards(5)
+                .build();
+        grid.place("a", buy(4000));
+        grid.place("c", sell(4000));
+        grid.advanceTo(toSlotMillis(1) - 2 * TestGrid.MINUTE_MILLIS);
+        assertThat(listFeederWatts(grid)).containsExactly(8000L, -8000L);
+
+        assertThat(grid.cancel("c").pendingReleaseWh()).isZero();
+    }
+
     @ParameterizedTest
     @CsvSource({"1, substation", "4, substation", "1, gsp", "4, gsp"})
     void deratingInBothDirectionsLeavesOneWithoutNetting(int shardCount, String nodeId) {
