@@ -38,6 +38,11 @@ public interface Allocator {
     /** Returns whether the subtree has no fill in {@code row}, and can make none while the row is overloaded. */
     boolean isDrained(int row);
 
+    /** Returns the most by which the fills in {@code row} exceed a {@link PartSlotLimit}, or 0. */
+    default long computePartSlotExcessWatts(int row) {
+        return 0;
+    }
+
     /** Returns the committed flexible flow in {@code row}. */
     int getPosition(int row);
 

@@ -222,7 +222,9 @@ public final class Boundary {
     /** Returns by how much the promises in {@code row} exceed its capacity. An overload by base load alone is no excess. */
     public long computeExcessWatts(int row, Allocator allocator) {
         long capacityWatts = capacity.getWatts(row);
-        return allocator.getExposure(row) - (capacityWatts < 0 && allocator.isDrained(row) ? 0 : capacityWatts);
+        long watts = allocator.getExposure(row) - (capacityWatts < 0 && allocator.isDrained(row) ? 0 : capacityWatts);
+        long partSlotWatts = allocator.computePartSlotExcessWatts(row);
+        return partSlotWatts > 0 ? Math.max(watts, partSlotWatts) : watts;
     }
 
     /** Returns the exposure up to which the market may sell or grant. */

@@ -1,6 +1,9 @@
 package org.gridmarket.core.allowance;
 
+import java.util.ArrayList;
 import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.function.IntConsumer;
 import java.util.function.IntToLongFunction;
 import org.gridmarket.core.IntegerMath;
@@ -11,6 +14,7 @@ import org.gridmarket.core.network.BaseLoad;
 import org.gridmarket.core.network.Direction;
 import org.gridmarket.core.network.LimitEdit;
 import org.gridmarket.core.network.NetworkNode;
+import org.gridmarket.core.network.NodeKind;
 import org.gridmarket.core.network.ScheduledLimit;
 import org.gridmarket.core.state.Codec;
 import org.gridmarket.core.state.Table;
@@ -36,6 +40,9 @@ public final class Capacity {
     private final Horizon horizon;
     private final LimitSchedule limits;
     private final Table rows;
+
+    /** By row id, the periods in which a feeder's capacity is below that of the row, which is the highest of its slot. */
+    private final NavigableMap<Long, List<PartSlotLimit>> partSlotLimitsByRowId = new TreeMap<>();
 
     /** The rows from this one on have no capacity yet. */
     private int knownRowCount;
@@ -83,9 +90,57 @@ public final class Capacity {
         return (int) IntegerMath.clamp(watts, -Limits.MAX_FLEXIBLE_WATTS - 1L, Limits.MAX_FLEXIBLE_WATTS);
     }
 
-    /** Returns the capacity of {@code row} for views, which is at most 0 in an outage. */
+    /** Returns the lowest capacity in the slot of {@code row}, for views. It is at most 0 in an outage. */
     public int getReportedWatts(int row) {
-        return getWatts(row) == OUTAGE_WATTS ? computeWatts(row, 0) : getWatts(row);
+        return getWatts(row) == OUTAGE_WATTS || !getPartSlotLimits(row).isEmpty()
+                ? computeWatts(row, 0)
+                : getWatts(row);
+    }
+
+    /** Returns the limit that the capacity of {@code row} has: the highest of its slot at a feeder, and otherwise the lowest. */
+    public long getRowLimitWatts(int row) {
+        return getPartSlotLimits(row).isEmpty() ? getLimitWatts(row) : getWatts(row) + marginWatts + getBaseWatts(row);
+    }
+
+    /** Returns the periods of the row's slot that have less capacity than the row, in the order of time. Only a feeder has any. */
+    public List<PartSlotLimit> getPartSlotLimits(int row) {
+        return partSlotLimitsByRowId.isEmpty()
+                ? List.of()
+                : partSlotLimitsByRowId.getOrDefault(horizon.toRowId(row), List.of());
+    }
+
+    /** Returns the capacity of each remaining period of the row's slot, or nothing if one limit covers them. */
+    private List<PartSlotLimit> listPeriods(int row) {
+        long endMillis = horizon.getStartMillis(Horizon.toSlot(row) + 1);
+        long millis = getRemainingStartMillis(row);
+        if (node.kind() != NodeKind.FEEDER || limits.findNextStepMillis(millis) >= endMillis) {
+            return List.of();
+        }
+        List<PartSlotLimit> periods = new ArrayList<>();
+        long startSecond = horizon.getStartSecond(Horizon.toSlot(row));
+        while (millis < endMillis) {
+            long nextMillis = Math.min(endMillis, limits.findNextStepMillis(millis));
+            long limitWatts = limits.getMinimumWatts(millis, nextMillis, Horizon.toDirection(row));
+            int watts = clampCapacity(limitWatts - marginWatts - getBaseWatts(row));
+            // Fills have whole seconds, so a period covers each second that it touches.
+            periods.add(new PartSlotLimit(
+                    startSecond,
+                    (nextMillis + 999) / 1000,
+                    limits.hasOutage(millis, nextMillis) ? Math.min(watts, OUTAGE_WATTS) : watts));
+            millis = nextMillis;
+            startSecond = millis / 1000;
+        }
+        return periods;
+    }
+
+    /** Returns whether {@code partSlotLimits} differ from those that {@code row} had. */
+    private boolean setPartSlotLimits(int row, List<PartSlotLimit> partSlotLimits) {
+        if (partSlotLimits.equals(getPartSlotLimits(row))) {
+            return false;
+        }
+        partSlotLimitsByRowId.compute(
+                horizon.toRowId(row), (id, old) -> partSlotLimits.isEmpty() ? null : partSlotLimits);
+        return true;
     }
 
     private int computeWatts(int row, int maxOutageWatts) {
@@ -247,9 +302,22 @@ public final class Capacity {
     public void recompute(IntConsumer onChange) {
         limits.discardBefore(horizon.getClock().getMarketMillis());
         for (int row = 0; row < horizon.getRowCount(); row++) {
-            int newWatts = computeWatts(row, OUTAGE_WATTS);
-            if (newWatts != getWatts(row)) {
-                checkDue |= newWatts < getWatts(row);
+            List<PartSlotLimit> periods = listPeriods(row);
+            int newWatts = periods.isEmpty()
+                    ? computeWatts(row, OUTAGE_WATTS)
+                    : periods.stream()
+                            .mapToInt(PartSlotLimit::capacityWatts)
+                            .max()
+                            .orElseThrow();
+            boolean hasNewPeriods = setPartSlotLimits(
+                    row,
+                    periods.isEmpty()
+                            ? periods
+                            : periods.stream()
+                                    .filter(period -> period.capacityWatts() < newWatts)
+                                    .toList());
+            if (newWatts != getWatts(row) || hasNewPeriods) {
+                checkDue |= newWatts < getWatts(row) || hasNewPeriods;
                 rows.set(row, Row.CAPACITY, newWatts);
                 onChange.accept(row);
             }
@@ -329,6 +397,7 @@ public final class Capacity {
     void closeSlot() {
         limits.removeEndedEntries(horizon.getStartMillis(0));
 
+        partSlotLimitsByRowId.headMap(horizon.toRowId(Horizon.ROWS_PER_SLOT)).clear();
         knownRowCount = Math.max(0, knownRowCount - Horizon.ROWS_PER_SLOT);
     }
 
@@ -351,5 +420,11 @@ public final class Capacity {
         reservedForecastVersion = codec.transfer(reservedForecastVersion);
         excessSinceMillis = codec.transfer(excessSinceMillis);
         checkDue = codec.transfer(checkDue);
+        if (codec.getVersion() > 3) {
+            codec.transferMap(
+                    partSlotLimitsByRowId,
+                    List.of(),
+                    periods -> codec.transferList(periods, PartSlotLimit.BLANK, period -> period.transfer(codec)));
+        }
     }
 }

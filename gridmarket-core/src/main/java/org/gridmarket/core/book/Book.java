@@ -42,6 +42,7 @@ final class Book {
     final DeliveredFloors deliveredFloors = new DeliveredFloors();
     final TrimmedFills trimmedFills = new TrimmedFills();
     final ReliefReservations reliefReservations = new ReliefReservations(this);
+    final PartSlotLimits partSlotLimits = new PartSlotLimits(this);
     final FillCloser fillCloser = new FillCloser(this);
     final MarketMaker maker;
     final Offers offers;
@@ -215,7 +216,8 @@ final class Book {
 
     /** Returns whether base load overloads this feeder or an ancestor, so that no fill may rise even against an opposite one. */
     boolean isOverloaded(int row) {
-        return boundary.isOverloaded(row, positions.getWatts(row));
+        return boundary.isOverloaded(row, positions.getWatts(row))
+                || partSlotLimits.getCapacityWatts(row) < Math.min(0, positions.getWatts(row));
     }
 
     long computeLowestFloor(int row) {
@@ -294,6 +296,7 @@ final class Book {
                 quotes,
                 positions,
                 fillCloser,
+                partSlotLimits,
                 reliefReservations,
                 supply,
                 changedRows,

@@ -4,6 +4,7 @@ import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.List;
+import org.gridmarket.core.IntegerMath;
 import org.gridmarket.core.network.Direction;
 import org.gridmarket.core.order.EventType;
 import org.gridmarket.core.order.OrderTable;
@@ -171,9 +172,16 @@ final class Crosser {
         return releases.subList(0, Math.min(releases.size(), MAX_TRADES_PER_STEP));
     }
 
+    private long getFreeWatts(int row) {
+        return IntegerMath.clamp(
+                book.partSlotLimits.getCapacityWatts(row) - book.positions.getFloor(row),
+                0,
+                book.offers.getFreeWatts(row));
+    }
+
     private void crossGroups(List<Reduction> buys, List<Reduction> sells, int slot, long start) {
-        long freeImportWatts = book.offers.getFreeWatts(Horizon.toRow(slot, Direction.IMPORT));
-        long freeExportWatts = book.offers.getFreeWatts(Horizon.toRow(slot, Direction.EXPORT));
+        long freeImportWatts = getFreeWatts(Horizon.toRow(slot, Direction.IMPORT));
+        long freeExportWatts = getFreeWatts(Horizon.toRow(slot, Direction.EXPORT));
         long sellWatts = Reduction.sumWatts(sells, Long.MAX_VALUE);
         for (int step = 0; step < MAX_RELEASE_SEARCH_STEPS && sellWatts > 0; step++) {
             long buyWatts = Reduction.sumWatts(buys, sellWatts + freeExportWatts);

@@ -5,6 +5,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.function.IntToLongFunction;
 import org.gridmarket.core.IntegerMath;
+import org.gridmarket.core.allowance.RecoveryPhase;
 import org.gridmarket.core.migration.DiscardedTurns;
 import org.gridmarket.core.order.EventType;
 import org.gridmarket.core.order.FillKind;
@@ -68,12 +69,19 @@ final class Curtailer {
         if (!isActive() || book.workspace.curtailmentBudget.isExhausted()) {
             return false;
         }
+        book.partSlotLimits.beginCurtailment();
+        curtailRows();
+        book.partSlotLimits.finishCurtailment();
+        return true;
+    }
+
+    private void curtailRows() {
         due = !crossExcess()
                 || (hasRemainder() && !crossRemainders())
                 || !curtailExcess(sumRemainderWatts(hasRemainder() ? listRemainders() : List.of()));
         if (due) {
             // What remains waits for the budget, and needs no headroom from elsewhere yet.
-            return true;
+            return;
         }
         long[] remainderWatts = sumRemainderWatts(listRemainders());
         blocked = false;
@@ -88,7 +96,6 @@ final class Curtailer {
                 book.offers.refresh(Horizon.toSlot(row));
             }
         }
-        return true;
     }
 
     /** Curtails the opposite fills that must go together. Like the next two steps, it returns false if the budget ends first. */
@@ -164,7 +171,8 @@ final class Curtailer {
             long watts = book.readSchedule(order).getReliefWatts(getStartSecond(row));
             long oppositeWatts = book.positions.getReliefWatts(oppositeRow);
             long flowWatts = oppositeWatts - book.positions.getReliefWatts(row);
-            long limitWatts = Math.min(book.boundary.getCapacity().getWatts(oppositeRow), getLimitWatts(oppositeRow));
+            long limitWatts =
+                    Math.min(book.boundary.getCapacity().getWatts(oppositeRow), getReliefLimitWatts(oppositeRow));
             watts = Math.min(watts - Math.max(0, limitWatts - flowWatts), oppositeWatts);
             if (watts > 0) {
                 if (book.workspace.curtailmentBudget.isExhausted()) {
@@ -196,11 +204,31 @@ final class Curtailer {
 
     /** Checks {@code row} after its boundary changed, which is the only way that an excess arises. */
     void checkRow(int row) {
-        due |= getOwnExcessWatts(row) > 0;
+        due = due
+                || getOwnExcessWatts(row) > 0
+                || (arePartSlotLimitsDue() && book.partSlotLimits.measureExcessWatts(row) > 0);
     }
 
     private long getOwnExcessWatts(int row) {
-        return getWattsAboveLimit(row, book.positions.getWatts(row));
+        return Math.max(
+                getWattsAboveLimit(row, book.positions.getWatts(row)),
+                getPartSlotExcessWatts(row, horizon.getTradingSecond(), Long.MAX_VALUE, 0));
+    }
+
+    private long getPartSlotExcessWatts(int row, long startSecond, long endSecond, long addedWatts) {
+        return arePartSlotLimitsDue() ? book.partSlotLimits.getExcessWatts(row, startSecond, endSecond, addedWatts) : 0;
+    }
+
+    private boolean arePartSlotLimitsDue() {
+        return book.boundary.getCapacity().isCurtailmentDue()
+                && book.boundary.getRecoveryPhase() != RecoveryPhase.SYNCHRONIZING;
+    }
+
+    /** Returns the limit of the fills that give relief, which cover every part of their slot. */
+    private long getReliefLimitWatts(int row) {
+        return arePartSlotLimitsDue() && !book.partSlotLimits.getLimits(row).isEmpty()
+                ? Math.min(getLimitWatts(row), book.partSlotLimits.getCapacityWatts(row))
+                : getLimitWatts(row);
     }
 
     private long getWattsAboveLimit(int row, long watts) {
@@ -217,9 +245,9 @@ final class Curtailer {
     /** Returns the power to curtail in both rows so that the opposite limit allows the removal of the rest of {@code row}. */
     private long computeCrossedWatts(int row) {
         int oppositeRow = Horizon.toOppositeRow(row);
-        long oppositeLimit = getLimitWatts(oppositeRow);
+        long oppositeLimit = getReliefLimitWatts(oppositeRow);
 
-        if (getLimitWatts(row) > oppositeLimit || getLimitWatts(row) + oppositeLimit >= 0) {
+        if (getReliefLimitWatts(row) > oppositeLimit || getReliefLimitWatts(row) + oppositeLimit >= 0) {
             return 0;
         }
         return Math.min(
@@ -276,7 +304,10 @@ final class Curtailer {
                 + schedule.getWatts(fill);
         int oppositeRow = Horizon.toOppositeRow(row);
         long awaitedWatts = blocked ? Math.max(getOwnExcessWatts(oppositeRow), remainderWatts[oppositeRow]) : 0;
-        return getWattsAboveLimit(row, watts + awaitedWatts);
+        long startSecond = Math.max(schedule.getStart(fill), horizon.getTradingSecond());
+        return Math.max(
+                getWattsAboveLimit(row, watts + awaitedWatts),
+                getPartSlotExcessWatts(row, startSecond, schedule.getEnd(fill), awaitedWatts));
     }
 
     private boolean holdsExcess(int order, long[] remainderWatts) {
@@ -292,6 +323,7 @@ final class Curtailer {
     /** @param curtailFill curtails the fill at an index of the schedule, and returns the power that it took */
     private void curtailOrder(int order, IntToLongFunction curtailFill) {
         trader.begin(order);
+        book.partSlotLimits.storeSchedule(order);
         int fillCount = schedule.size();
         boolean curtailed = false;
         for (int fill = fillCount - 1; fill >= 0; fill--) {
@@ -306,6 +338,7 @@ final class Curtailer {
                 }
             }
         }
+        book.partSlotLimits.storeSchedule(order);
         trader.commitAndEmitChanges(order, book.isOfRemovedDevice(order) ? EventType.RELEASED : EventType.CURTAILED);
         if (curtailed) {
             book.workspace.curtailmentBudget.consume(1 + fillCount);

@@ -404,9 +404,12 @@ final class CurveBuilder {
         ReleasePlan plan = book.workspace.releasePlan;
         plan.compute(orders, order, schedule);
         for (int fill = 0; fill < schedule.size(); fill++) {
-            int watts = plan.getReleasedWatts(schedule, fill);
+            int slot = horizon.getSlot(schedule.getStart(fill));
+            int row = Horizon.toRow(slot, orders.getDirection(order).getOpposite());
+            int watts = (int) Math.min(
+                    plan.getReleasedWatts(schedule, fill),
+                    book.partSlotLimits.getCapacityWatts(row) - book.positions.getWatts(row));
             if (schedule.givesRelief(fill) && watts > 0) {
-                int slot = horizon.getSlot(schedule.getStart(fill));
                 demand.addRelease(slot, watts);
                 // A release stops at the minimum power until the headroom allows all the rest.
                 boolean atMinimum = schedule.getWatts(fill) == orders.getMinWatts(order);

@@ -333,6 +333,11 @@ public final class Feeder implements Allocator {
     }
 
     @Override
+    public long computePartSlotExcessWatts(int row) {
+        return book.partSlotLimits.measureExcessWatts(row);
+    }
+
+    @Override
     public int getPosition(int row) {
         return book.positions.getWatts(row);
     }

@@ -7,6 +7,7 @@ import java.util.List;
 import org.gridmarket.core.IntegerMath;
 import org.gridmarket.core.Units;
 import org.gridmarket.core.allowance.Boundary;
+import org.gridmarket.core.allowance.PartSlotLimit;
 import org.gridmarket.core.network.Direction;
 import org.gridmarket.core.order.Command;
 import org.gridmarket.core.order.OrderTable;
@@ -417,7 +418,7 @@ final class Matcher {
     private long computeMaxWatts(int order, int segment) {
         int row = getSegmentRow(order);
         long headroom = Math.max(0, book.offers.getHeadroom(row, orders.getLevel(order)));
-        int unusedWatts = homeBookings.getMaxWatts(segments.getSlot()) - getPeakWatts(segment);
+        int unusedWatts = computeUsableWatts(row, segment);
         int heldWatts = segments.getHeldWatts(segment);
         int sharedWatts = getSharedWatts(segment);
         long maxWatts = heldWatts + Math.min(unusedWatts, headroom + sharedWatts);
@@ -427,6 +428,18 @@ final class Matcher {
         return evaluator.namesQuote() || sharedWatts > 0
                 ? maxWatts
                 : heldWatts + room.limitWatts(order, row, heldWatts, unusedWatts, headroom);
+    }
+
+    /** Returns the power that the order's maximum and the limits inside the slot let the segment add. */
+    private int computeUsableWatts(int row, int segment) {
+        int unusedWatts = homeBookings.getMaxWatts(segments.getSlot()) - getPeakWatts(segment);
+        if (book.partSlotLimits.getLimits(row).isEmpty()) {
+            return unusedWatts;
+        }
+        long start = segments.getStart(segment);
+        long capacityWatts = book.partSlotLimits.getCapacityWatts(row, start, start + segments.getSeconds(segment));
+        long headroom = capacityWatts - book.positions.getFloor(row) + getSharedWatts(segment);
+        return (int) Math.min(unusedWatts, Math.max(0, headroom));
     }
 
     /** Returns the power that a part-slot segment can add inside the headroom that the order's other such fills hold. */
@@ -500,7 +513,7 @@ final class Matcher {
                 continue;
             }
             if (gapStart < schedule.getStart(fill)) {
-                segments.add(gapStart, schedule.getStart(fill), 0);
+                addGap(order, gapStart, schedule.getStart(fill));
             }
             if (!isExcluded(order, fill, gapStart, end) && schedule.getWatts(fill) < homeBookings.getMaxWatts(slot)) {
                 segments.add(schedule.getStart(fill), schedule.getEnd(fill), schedule.getWatts(fill));
@@ -508,7 +521,32 @@ final class Matcher {
             gapStart = Math.max(gapStart, schedule.getEnd(fill));
         }
         if (gapStart < gapEnd) {
-            segments.add(gapStart, gapEnd, 0);
+            addGap(order, gapStart, gapEnd);
+        }
+    }
+
+    /** Adds {@code [start, end)}, split at the limits inside the slot that do not leave the order its maximum power. */
+    private void addGap(int order, long start, long end) {
+        int row = getSegmentRow(order);
+        long gapStart = start;
+        for (PartSlotLimit limit : book.partSlotLimits.getLimits(row)) {
+            long headroom = limit.capacityWatts() - book.positions.getFloor(row);
+            if (limit.overlaps(gapStart, end)
+                    && headroom < homeBookings.getMaxWatts(segments.getSlot())
+                    && segments.canSplit()) {
+                long limitStart = Math.max(gapStart, limit.startSecond());
+                long limitEnd = Math.min(end, limit.endSecond());
+                if (gapStart < limitStart) {
+                    segments.add(gapStart, limitStart, 0);
+                }
+                if (limit.capacityWatts() > 0 || headroom > 0) {
+                    segments.add(limitStart, limitEnd, 0);
+                }
+                gapStart = limitEnd;
+            }
+        }
+        if (gapStart < end) {
+            segments.add(gapStart, end, 0);
         }
     }
 
@@ -598,7 +636,24 @@ final class Matcher {
         int maxWatts = homeBookings.getMaxWatts(slot);
         boolean addsWholeWh =
                 Units.computeEnergyWh(maxWatts, end - start) > Units.computeEnergyWh(lowestWatts, end - start);
-        return addsWholeWh ? Math.max(0, Math.min(completeWatts - heldWatts, maxWatts - lowestWatts)) : 0;
+        long watts = addsWholeWh ? Math.max(0, Math.min(completeWatts - heldWatts, maxWatts - lowestWatts)) : 0;
+        return limitByPartSlotLimits(order, slot, watts);
+    }
+
+    /** Returns the most of {@code watts} that one segment of the order can add under the limits inside {@code slot}. */
+    private long limitByPartSlotLimits(int order, int slot, long watts) {
+        int row = Horizon.toRow(slot, orders.getDirection(order));
+        if (book.partSlotLimits.getLimits(row).isEmpty()) {
+            return watts;
+        }
+        collectSegments(order, slot);
+        long usableWatts = 0;
+        for (int segment = 0; segment < segments.size(); segment++) {
+            if (segments.getSeconds(segment) >= MIN_REQUEST_SECONDS) {
+                usableWatts = Math.max(usableWatts, computeUsableWatts(row, segment));
+            }
+        }
+        return Math.min(watts, usableWatts);
     }
 
     /**

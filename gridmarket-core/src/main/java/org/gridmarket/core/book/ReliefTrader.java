@@ -315,7 +315,7 @@ final class ReliefTrader implements ReliefExecutor {
             long usedWatts = request.step().isReserving() && !selling
                     ? Math.max(book.positions.getFloor(row), boundary.getAllowance(row))
                     : book.positions.getFloor(row);
-            return local ? Long.MAX_VALUE : limitWatts - usedWatts;
+            return local ? Long.MAX_VALUE : Math.min(limitWatts, book.partSlotLimits.getCapacityWatts(row)) - usedWatts;
         }
 
         private int getRow(ReliefLot lot) {

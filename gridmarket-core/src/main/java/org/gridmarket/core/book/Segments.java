@@ -8,7 +8,10 @@ import org.gridmarket.core.order.Schedule;
  * fills or a gap between them. It is scratch space.
  */
 final class Segments {
-    private static final int CAPACITY = 2 * Schedule.MAX_SIZE + 1;
+    /** The most segments at which limits inside the slot still split a gap. */
+    private static final int MAX_SPLIT_COUNT = 32;
+
+    private static final int CAPACITY = 2 * Schedule.MAX_SIZE + 3 + MAX_SPLIT_COUNT;
 
     private final long[] startSeconds = new long[CAPACITY];
     private final int[] seconds = new int[CAPACITY];
@@ -25,6 +28,10 @@ final class Segments {
 
     int size() {
         return size;
+    }
+
+    boolean canSplit() {
+        return size < MAX_SPLIT_COUNT;
     }
 
     void add(long startSecond, long endSecond, int watts) {

@@ -218,7 +218,10 @@ final class Trader {
         long limit = kind == FillKind.CURTAILMENT
                 ? book.boundary.getUnwindLimit(row, book.positions.isEmpty(row))
                 : book.boundary.getTradingLimit(row);
-        return Math.max(0, limit - book.positions.getWatts(row));
+        long partSlotWatts = kind == FillKind.CURTAILMENT
+                ? book.partSlotLimits.getUnwindWatts(row)
+                : book.partSlotLimits.getCapacityWatts(row) - book.positions.getWatts(row);
+        return Math.max(0, Math.min(limit - book.positions.getWatts(row), partSlotWatts));
     }
 
     /** Returns whether a sibling or an opposite order of the same home may be queued. It reads none of them. */

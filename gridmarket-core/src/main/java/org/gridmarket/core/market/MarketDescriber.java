@@ -120,7 +120,9 @@ final class MarketDescriber {
                 // A larger overload later must not hide the present one.
                 break;
             }
-            if (hasExcessCommitments || capacity.getWatts(row) < 0) {
+            if (hasExcessCommitments
+                    || capacity.getWatts(row) < 0
+                    || !capacity.getPartSlotLimits(row).isEmpty()) {
                 long positionWatts = Math.min(allocator.getPosition(row), hasExcessCommitments ? Long.MAX_VALUE : 0);
                 long watts = capacity.getBaseWatts(row) + positionWatts - capacity.getLimitWatts(row);
                 if (watts > (largest == null ? 0 : largest.excessWatts())) {
@@ -137,7 +139,7 @@ final class MarketDescriber {
         for (int row = 0; row < horizon.getRowCount(); row++) {
             long flowWatts = capacity.getBaseWatts(row) + allocator.getPosition(row);
             if (flowWatts > 0) {
-                long limitWatts = capacity.getLimitWatts(row);
+                long limitWatts = capacity.getRowLimitWatts(row);
                 peakPermille = Math.max(
                         peakPermille,
                         limitWatts == 0 ? MAX_LOADING_PERMILLE : flowWatts * IntegerMath.PERMILLE / limitWatts);

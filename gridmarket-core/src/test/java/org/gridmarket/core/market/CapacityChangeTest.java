@@ -230,7 +230,8 @@ class CapacityChangeTest {
 
         assertThat(grid.place("a", buy(50_000).withSlots(0, 4)).changes())
                 .extracting(RecordedEvent.Change::watts)
-                .containsExactly(9000L, 3000L, 7000L, 3000L, 9000L);
+                .containsExactly(9000L, 3000L, 7000L, 9000L, 9000L);
+        assertThat(grid.getNode("feeder").getFlowWatts(toSlotMillis(3))).isLessThanOrEqualTo(3000);
     }
 
     @ParameterizedTest

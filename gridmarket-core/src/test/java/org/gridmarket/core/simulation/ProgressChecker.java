@@ -413,8 +413,9 @@ final class ProgressChecker {
         long headroomWatts = Long.MAX_VALUE;
         for (NodeModel node : grid.getNode(feederId).listPath()) {
             MarketDetail.Flow flow = getSlot(node.getId(), slot).getFlow(direction);
-            long capacityWatts =
-                    node.getId().equals(RandomWorkload.ROOT_ID) ? flow.targetWatts() : flow.capacityWatts();
+            long capacityWatts = node.getId().equals(RandomWorkload.ROOT_ID)
+                    ? Math.min(flow.targetWatts(), flow.capacityWatts())
+                    : flow.capacityWatts();
             headroomWatts =
                     Math.min(headroomWatts, capacityWatts - sumFloorWatts(node.getId(), feederId, slot, direction));
         }
@@ -474,8 +475,12 @@ final class ProgressChecker {
                 grid.enrolDevice(TestGrid.createDevice(marketId + "-probe", marketId));
                 RecordedEvent decision = grid.place(
                         marketId + "-probe", buy(50_000).withPower(100_000).withWindow(0, endMillis));
+                // The capacity is the slot's lowest, and the feeder sells more outside a limit that covers only a part
+                // of it.
+                boolean hasStep = grid.getNode(marketId).hasLimitStep(grid.getMarketMillis(), endMillis);
                 Invariant.CUT_OFF_FEEDER_TRADES.check(
-                        decision.filledWh() == expectedWh, () -> "expected " + expectedWh + " Wh, got " + decision);
+                        hasStep ? decision.filledWh() >= expectedWh - 1 : decision.filledWh() == expectedWh,
+                        () -> "expected " + expectedWh + " Wh, got " + decision);
             }
         });
     }

@@ -1,0 +1,134 @@
+package org.gridmarket.core.book;
+
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.List;
+import org.gridmarket.core.allowance.PartSlotLimit;
+import org.gridmarket.core.order.Schedule;
+import org.gridmarket.core.time.Horizon;
+
+/**
+ * Keeps a feeder's flow within the limits that start or end inside a slot. The position counts every fill for its whole slot, so it
+ * bounds the flow in such a period, and new trades use that bound. A curtailment first deducts the fills that lie <i>outside</i> the
+ * period, which takes a scan of the orders.
+ */
+final class PartSlotLimits {
+    private final Book book;
+
+    /** During a curtailment, by row and then by limit, the part of the position that lies outside the limit's period. */
+    private final Int2ObjectMap<long[]> outsideWattsByRow = new Int2ObjectOpenHashMap<>(0);
+
+    PartSlotLimits(Book book) {
+        this.book = book;
+    }
+
+    List<PartSlotLimit> getLimits(int row) {
+        return book.boundary.getCapacity().getPartSlotLimits(row);
+    }
+
+    /** Returns the lowest capacity that such a limit gives {@code row} in {@code [startSecond, endSecond)}, or one that no flow reaches. */
+    long getCapacityWatts(int row, long startSecond, long endSecond) {
+        long watts = Integer.MAX_VALUE;
+        for (PartSlotLimit limit : getLimits(row)) {
+            watts = limit.overlaps(startSecond, endSecond) ? Math.min(watts, limit.capacityWatts()) : watts;
+        }
+        return watts;
+    }
+
+    /** Does the same for the rest of the slot. */
+    long getCapacityWatts(int row) {
+        return getCapacityWatts(row, book.horizon.getTradingSecond(), Long.MAX_VALUE);
+    }
+
+    /** Returns the most by which the flow of {@code row} exceeds a limit, or 0. */
+    long measureExcessWatts(int row) {
+        if (getLimits(row).isEmpty() || book.positions.getWatts(row) <= getCapacityWatts(row)) {
+            return 0;
+        }
+        return computeExcessWatts(row, measureOutsideWatts(row), book.horizon.getTradingSecond(), Long.MAX_VALUE, 0);
+    }
+
+    /** Must precede the methods below. Until {@link #finishCurtailment}, each changed schedule needs {@link #storeSchedule}. */
+    void beginCurtailment() {
+        for (int row = 0; row < book.horizon.getRowCount(); row++) {
+            if (!getLimits(row).isEmpty()) {
+                outsideWattsByRow.put(row, measureOutsideWatts(row));
+            }
+        }
+    }
+
+    void finishCurtailment() {
+        outsideWattsByRow.clear();
+    }
+
+    /** Returns the excess in {@code [startSecond, endSecond)} that curtailments in {@code row} can remove, with {@code addedWatts} more flow. */
+    long getExcessWatts(int row, long startSecond, long endSecond, long addedWatts) {
+        return outsideWattsByRow.containsKey(row)
+                ? computeExcessWatts(row, outsideWattsByRow.get(row), startSecond, endSecond, addedWatts)
+                : 0;
+    }
+
+    /** Returns the flow that a curtailment in the other direction may add. A negative capacity applies only while its period has fills. */
+    long getUnwindWatts(int row) {
+        long watts = Integer.MAX_VALUE;
+        List<PartSlotLimit> limits = getLimits(row);
+        for (int index = 0; index < limits.size(); index++) {
+            PartSlotLimit limit = limits.get(index);
+            long outsideWatts = outsideWattsByRow.get(row)[index];
+            boolean isDrained = book.positions.sumSoldWatts(row) == outsideWatts;
+            long capacityWatts = isDrained ? Math.max(0, limit.capacityWatts()) : limit.capacityWatts();
+            if (limit.endSecond() > book.horizon.getTradingSecond()) {
+                watts = Math.min(watts, capacityWatts + outsideWatts - book.positions.getWatts(row));
+            }
+        }
+        return watts;
+    }
+
+    /** Stores the workspace's schedule as that of {@code order}, so that the measurement matches the position again. */
+    void storeSchedule(int order) {
+        if (!outsideWattsByRow.isEmpty()) {
+            outsideWattsByRow.forEach((row, outsideWatts) -> addOutsideWatts(order, row, outsideWatts, -1));
+            book.orders.storeSchedule(order, book.workspace.schedule);
+            outsideWattsByRow.forEach((row, outsideWatts) -> addOutsideWatts(order, row, outsideWatts, 1));
+        }
+    }
+
+    private long computeExcessWatts(int row, long[] outsideWatts, long startSecond, long endSecond, long addedWatts) {
+        long watts = 0;
+        List<PartSlotLimit> limits = getLimits(row);
+        for (int index = 0; index < limits.size(); index++) {
+            if (limits.get(index).overlaps(startSecond, endSecond)) {
+                long aboveWatts = book.positions.getWatts(row)
+                        + addedWatts
+                        - limits.get(index).capacityWatts();
+                watts = Math.max(watts, Math.min(aboveWatts, book.positions.sumSoldWatts(row)) - outsideWatts[index]);
+            }
+        }
+        return watts;
+    }
+
+    private long[] measureOutsideWatts(int row) {
+        long[] outsideWatts = new long[getLimits(row).size()];
+        for (int order = 0; order < book.orders.getRowCount(); order++) {
+            addOutsideWatts(order, row, outsideWatts, 1);
+        }
+        return outsideWatts;
+    }
+
+    private void addOutsideWatts(int order, int row, long[] outsideWatts, int sign) {
+        if (!book.orders.isLive(order) || book.orders.getDirection(order) != Horizon.toDirection(row)) {
+            return;
+        }
+        Schedule schedule = book.workspace.otherSchedule;
+        book.orders.loadSchedule(order, schedule);
+        int slot = Horizon.toSlot(row);
+        int slotWatts = schedule.getPeakWatts(book.horizon.getStartSecond(slot), book.horizon.getEndSecond(slot));
+        for (int index = 0; index < outsideWatts.length; index++) {
+            PartSlotLimit limit = getLimits(row).get(index);
+            long startSecond = Math.max(limit.startSecond(), book.horizon.getTradingSecond());
+            int insideWatts =
+                    startSecond < limit.endSecond() ? schedule.getPeakWatts(startSecond, limit.endSecond()) : 0;
+            outsideWatts[index] += (long) sign * (slotWatts - insideWatts);
+        }
+    }
+}
