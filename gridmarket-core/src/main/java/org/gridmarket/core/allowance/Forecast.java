@@ -43,7 +43,7 @@ public final class Forecast {
 
     Forecast transfer(Codec codec) {
         Forecast result = new Forecast(range.transfer(codec));
-        DiscardedTurns.skipPendingForecast(codec);
+        DiscardedTurns.skipPendingForecast(codec, () -> LoadRange.EMPTY.transfer(codec));
         return codec.isReading() ? result : this;
     }
 }

@@ -6,8 +6,8 @@ import org.gridmarket.core.network.Direction;
 import org.gridmarket.core.state.Codec;
 
 /** The lowest and highest base load by half hour. It is immutable. */
-public final class LoadRange {
-    public static final LoadRange EMPTY = new LoadRange(HalfHourSeries.ZERO, HalfHourSeries.ZERO);
+final class LoadRange {
+    static final LoadRange EMPTY = new LoadRange(HalfHourSeries.ZERO, HalfHourSeries.ZERO);
 
     private final HalfHourSeries lowWatts;
     private final HalfHourSeries highWatts;
@@ -45,7 +45,7 @@ public final class LoadRange {
         return lowWatts.getAllocatedBytesWith(highWatts);
     }
 
-    public LoadRange transfer(Codec codec) {
+    LoadRange transfer(Codec codec) {
         if (codec.getVersion() == 1) {
             long firstPeriod = codec.transfer(0L);
             return new LoadRange(

@@ -56,7 +56,7 @@ final class Child {
         return getSummary(row, Summary.FLOOR) - getSummary(row, Summary.REQUIRED);
     }
 
-    /** Returns whether those fills lack an allowance, which happens only after lost entries or an upgrade. */
+    /** Returns whether those fills lack an allowance, which happens only after lost entries. */
     boolean hasUnreservedFlow(int row) {
         return getCommittedWatts(row) > getAllowance(row);
     }

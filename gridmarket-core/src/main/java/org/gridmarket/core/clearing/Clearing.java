@@ -39,6 +39,7 @@ public final class Clearing implements Allocator {
     private final BiConsumer<String, Update> network;
     private final CurveSums sums;
     private final Reservations reservations;
+    private final TwoSidedSlots twoSidedSlots;
     private final ReliefRouter relief;
     private final SupplyBalancer balancer;
 
@@ -69,7 +70,8 @@ public final class Clearing implements Allocator {
         this.network = network;
         horizon = boundary.getHorizon();
         sums = new CurveSums(horizon.getRowCount());
-        reservations = new Reservations(boundary, this, sums);
+        twoSidedSlots = new TwoSidedSlots(boundary, this);
+        reservations = new Reservations(boundary, this);
         schedule = new RowSchedule(horizon.getRowCount());
         balancer = new SupplyBalancer(boundary);
 
@@ -96,7 +98,7 @@ public final class Clearing implements Allocator {
         escrow = new Escrow(boundary, children, sums, relief);
         pledges = new Pledges(children, sums, grossRows, this::invalidate);
         summaries = new SummaryWriter(boundary, children, sums, escrow);
-        signals = new SignalWriter(boundary, quotes, children, sums, escrow, reservations);
+        signals = new SignalWriter(boundary, quotes, children, sums, escrow, reservations, twoSidedSlots);
     }
 
     Child[] getChildren() {
@@ -295,7 +297,7 @@ public final class Clearing implements Allocator {
             schedule.requestClearing(row);
         }
         summaries.writeRow(row, sum, reviewing);
-        if (!boundary.isRoot() && !relief.isLocked(row)) {
+        if (!boundary.isRoot() && !relief.isLocked(row) && twoSidedSlots.getSafeWatts(row) == Long.MIN_VALUE) {
             summaries.releaseRecalled(row, sum);
         }
     }
@@ -312,7 +314,7 @@ public final class Clearing implements Allocator {
     }
 
     private void grantRow(int row) {
-        reservations.resolveTwoSidedSlot(row);
+
         if (!relief.blocksGrants(row)) {
             signals.grantRow(row);
         }
@@ -325,6 +327,7 @@ public final class Clearing implements Allocator {
 
     @Override
     public void allocate() {
+        twoSidedSlots.trackExcess();
         for (Child child : children) {
             if (child.pollDeferredGrants()) {
                 schedule.requestAllGrants();
@@ -411,5 +414,6 @@ public final class Clearing implements Allocator {
             }
         }
         reservations.transfer(codec);
+        twoSidedSlots.transfer(codec);
     }
 }

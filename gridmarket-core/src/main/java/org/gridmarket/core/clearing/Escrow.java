@@ -56,9 +56,12 @@ final class Escrow {
         return limit < 0 && isDrained(row) ? 0 : limit;
     }
 
-    /** Grants toward the children's targets. A floor above an allowance, which a curtailment waits for, goes first. */
-    void grant(int row) {
-        long safeLimit = boundary.getUnwindLimit(row, isDrained(row));
+    /** Grants toward the children's targets. A floor above an allowance, which a curtailment waits for, goes first.
+     *
+     * @param minSafeWatts a sum of allowances that floors may reach above the capacity
+     */
+    void grant(int row, long minSafeWatts) {
+        long safeLimit = Math.max(minSafeWatts, boundary.getUnwindLimit(row, isDrained(row)));
         if (grantUpTo(row, true, safeLimit, safeLimit) && !boundary.isHeld()) {
             grantUpTo(row, false, relief.limitGrants(row, boundary.getTradingLimit(row)), safeLimit);
         }

@@ -14,7 +14,8 @@ import org.gridmarket.core.time.Horizon;
  * <p>The opposite row is then <i>gross</i>: every child holds at least 0 in it. So every fill that relies on a pledge can be
  * removed without a grant, after which the pledge can be returned. No two markets ever need to commit together.
  *
- * <p>An upgrade or a recovery can leave pledges in both rows. Their fills stay firm, and neither row is gross until one has none.
+ * <p>An upgrade or a recovery can leave pledges in both rows. Neither row is gross until one has none. Meanwhile a curtailment
+ * advances only by the headroom of both rows together, and waits if there is none.
  */
 final class Pledges {
     private final Child[] children;
@@ -66,20 +67,6 @@ final class Pledges {
         if (canNet(row)) {
             selectRow(row);
         } else {
-            returnPledge(child, row);
-        }
-    }
-
-    /** Makes {@code row} gross, whatever the headroom. The caller must treat an excess as a derating. */
-    void returnAllPledges(int row) {
-        for (Child child : children) {
-            returnPledge(child, row);
-        }
-        setGross(row, true);
-    }
-
-    private void returnPledge(Child child, int row) {
-        if (child.getAllowance(row) < 0) {
             child.getLink().addOutgoingLong(row, Signal.GRANTED, -child.getAllowance(row));
             onRowChanged.accept(row);
         }

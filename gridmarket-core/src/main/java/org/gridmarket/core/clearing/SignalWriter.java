@@ -16,6 +16,7 @@ final class SignalWriter {
     private final TargetPlanner planner;
     private final CurtailmentPlanner curtailmentPlanner;
     private final Escrow escrow;
+    private final TwoSidedSlots twoSidedSlots;
     private final Reservations reservations;
 
     private final Boundary boundary;
@@ -31,12 +32,14 @@ final class SignalWriter {
             Child[] children,
             CurveSums sums,
             Escrow escrow,
-            Reservations reservations) {
+            Reservations reservations,
+            TwoSidedSlots twoSidedSlots) {
         this.boundary = boundary;
         this.quotes = quotes;
         this.children = children;
         this.sums = sums;
         this.escrow = escrow;
+        this.twoSidedSlots = twoSidedSlots;
         this.reservations = reservations;
 
         horizon = boundary.getHorizon();
@@ -123,7 +126,7 @@ final class SignalWriter {
 
     void grantRow(int row) {
         if (boundary.isOpen(row)) {
-            escrow.grant(row);
+            escrow.grant(row, twoSidedSlots.getSafeWatts(row));
         }
     }
 
@@ -171,7 +174,10 @@ final class SignalWriter {
         return boundary.mustCurtailAll(row)
                 || (capacityWatts < 0
                         && escrow.getCurtailmentLimit(row) <= capacityWatts
-                        && curtailmentPlanner.sumLowestFloors(row) > capacityWatts);
+                        && Math.max(
+                                        curtailmentPlanner.sumLowestFloors(row),
+                                        -boundary.getCapacity().getWatts(Horizon.toOppositeRow(row)))
+                                > capacityWatts);
     }
 
     /** Feeders hold back part of their own allowances, but rebalancing would hand that part to siblings to sell. */

@@ -1,7 +1,6 @@
 package org.gridmarket.core.migration;
 
 import java.util.TreeMap;
-import org.gridmarket.core.allowance.LoadRange;
 import org.gridmarket.core.state.Codec;
 import org.gridmarket.core.state.Table;
 import org.gridmarket.core.time.Horizon;
@@ -30,9 +29,9 @@ public final class DiscardedTurns {
     }
 
     /** Skips the pending part of a forecast, and the version at which it was last reserved. */
-    public static void skipPendingForecast(Codec codec) {
+    public static void skipPendingForecast(Codec codec, Runnable skipRange) {
         if (codec.getVersion() <= 3) {
-            LoadRange.EMPTY.transfer(codec);
+            skipRange.run();
             codec.transfer(0L);
         }
     }

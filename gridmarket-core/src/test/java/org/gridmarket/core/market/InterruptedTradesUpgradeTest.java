@@ -142,14 +142,18 @@ class InterruptedTradesUpgradeTest {
                 .containsExactly(10_000L, -10_000L);
     }
 
-    /** Neither fill can go first within the new limits. */
+    /** Neither fill can go first within the outage, so they are curtailed in steps that fit the old limits. */
     @Test
     void outageAboveNettingOnBothSidesCurtailsAndRefundsBothFills() throws IOException {
         ReleasedShards shards = readTwoSidedNetting();
         shards.runTicks(1);
 
         shards.apply(new Operation.SetLimit("substation", toSlotMillis(1), toSlotMillis(2), 0, 0));
-        shards.runTicks(SETTLING_TICK_COUNT);
+        for (int tick = 0; tick < SETTLING_TICK_COUNT; tick++) {
+            shards.runTicks(1);
+            assertThat(sumPowerWatts(shards, "a", 1) + sumPowerWatts(shards, "c", 1))
+                    .isBetween(-2000L, 2000L);
+        }
 
         for (String deviceId : List.of("a", "c")) {
             List<RecordedEvent.Change> changes = shards.getEvents().stream()

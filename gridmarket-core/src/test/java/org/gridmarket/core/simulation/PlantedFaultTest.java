@@ -49,7 +49,8 @@ class PlantedFaultTest {
     @Test
     void unwindingCatchesPledgesOnBothSides() {
         assertThatThrownBy(() -> PlantedFault.PLEDGES_ON_BOTH_SIDES.callWithFault(UnwindSeeds.class, outputDirectory))
-                .hasMessageStartingWith(Invariant.FLOW_WITHIN_LIMITS.name());
+                .hasMessageMatching("(?s)(" + Invariant.CHANGES_BECOME_EFFECTIVE + "|" + Invariant.CURTAILMENTS_END
+                        + "|" + Invariant.UNUSED_OBLIGATIONS_LIFTED + ").*");
     }
 
     public static final class UnwindSeeds implements Callable<Integer> {
