@@ -113,7 +113,9 @@ public final class Capacity {
     private List<PartSlotLimit> listPeriods(int row) {
         long endMillis = horizon.getStartMillis(Horizon.toSlot(row) + 1);
         long millis = getRemainingStartMillis(row);
-        if (node.kind() != NodeKind.FEEDER || limits.findNextStepMillis(millis) >= endMillis) {
+        if (node.kind() != NodeKind.FEEDER
+                || publishedLoads.isUnknown()
+                || limits.findNextStepMillis(millis) >= endMillis) {
             return List.of();
         }
         List<PartSlotLimit> periods = new ArrayList<>();
