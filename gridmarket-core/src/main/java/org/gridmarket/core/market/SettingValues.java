@@ -10,9 +10,9 @@ import org.gridmarket.core.pricing.SlotSupply;
 /** A market's present values of what one operation writes. */
 public sealed interface SettingValues {
     /**
- * The limits around a change.
- *
- * @param limits the limits that the operation adds, shortens or removes
+     * The limits around a change.
+     *
+     * @param limits the limits that the operation adds, shortens or removes
      * @param lowestWatts for each direction of the operation, the lowest limit or rating in its period
      */
     record LimitValues(List<ScheduledLimit> limits, Map<Direction, Long> lowestWatts) implements SettingValues {}

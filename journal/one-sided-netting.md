@@ -1,0 +1,78 @@
+# Netting on one side of a slot
+
+## Problem
+
+A buy and a sell on two feeders could each rely on the other. Under limits of 1 kW each way, both could reach 50 kW. Removing either first
+breaks a limit, and two shards cannot commit together. Release 0.2.0 answered with five mechanisms: turns as large as the headroom, capacity retained from before a
+derating, joint commits on one shard, deadlock detection with three timers, and automatic moves. Deratings could still stay pending, curtailment could cycle when signals took over 3 s,
+and after 5 s a parent curtailed gold in place of bronze.
+
+`UnwindingSimulation` fills a slot with offsetting orders, narrows random limits, and cancels everything. On 0.2.0 without moves, 47 of 3,000 seeds fail: 29 keep a cancelled fill,
+16 still emit events after 150 s, and 2 keep a derating pending.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Keep the five mechanisms | Each earlier fix needed another exception. The state that they handle has no safe exit between shards |
+| No netting between feeders | In a prototype it served 53% of the optimal buys where import binds, against 97% |
+| Pledges in one row of a slot | Chosen. That prototype served 97 to 98% where one direction binds, 93% where both do, and 55% where both are a quarter as wide |
+
+**Why every state unwinds.** Say a parent holds pledges for import. Every child then holds at least 0 for export, so each buyer can be cut to zero
+without a grant. That frees the import with which the parent returns the pledges, and then the sellers can go. A child with two allowances of at least 0 unwinds inside
+them, by induction on the depth.
+
+## Choices inside the engine
+
+- **A gross row is a way of reading summaries.** `Child` clamps the curve at 0 and `CurveSums` is rebuilt when the side changes, so no planner knows of the rule.
+  A pledge that was in flight during the change is granted back by the input that receives it.
+- **Only a pledge is owed.** A curtailment can also request opposite headroom above zero. Cutting siblings for that would wait on their pledges, and could
+  close a cycle across two levels. Such a request gets unsold headroom or a mandatory target, and the child then cuts its own fills.
+- **A cut below zero uses only the opposite allowance that the feeder holds.** It needs no grant, so level order never delays a derating.
+- **An outage is a capacity of at most −1 W in both rows.** The rule for overloads then drains both, with no new signal. Views show 0.
+- The old limit needs no record. Allowances that are out stay usable, and returning a pledge never needs a sum above zero.
+
+## Wrong guesses
+
+| Guess | What happened | Repair |
+|---|---|---|
+| A request above zero may count on a sibling's ordered cut | That cut waited for a drain, which waited for the request: 2 of 1,600 seeds of `FaultSimulation` | It is judged by the present floors |
+| The first pledge to arrive may choose the side | After each cut of 4 W, queued demand took the side back: 1 of 3,000 seeds | The side is chosen with the targets, and passes to a row that needs it to fit |
+| A parent may report only its net demand | At the gate it got too little for its gross flow. Needless pledges held the side, and delayed cancels | `GROSS_POINT`, which spare headroom fills first |
+| A relief recall may go below zero, since the parent returns that | One level down it was accepted, and took the grant of a pending release in every tick | It stops at 0 |
+| Two lowest limits of 0 in a slot are an outage | They can apply at different instants | Both must be 0 at one instant |
+| Opposite fills are rarely curtailed together | An outage does it to all: 480,000 events in one tick | Steps of 2,048 orders, under the budget |
+
+## Results
+
+Percent of the hindsight optimum, from `tools/evaluate_allocation.py --seeds 7101`. The new build also has one supply position for each shard, and relief without locks.
+
+| Case | 0.2.0 | One side |
+|---|---|---|
+| `rural-day` | 98.1 | 97.9 |
+| `rural-fortnight` | 98.2 | 98.2 |
+| `city-day` | 93.3 | 93.2 |
+| `suburb-day` | 97.3 | 97.3 |
+| `export-day` | 94.8 | 94.7 |
+| `evening-peak` | 98.0 | 97.9 |
+
+The cost shows where both limits are tight. Below a substation that may export nothing, a sell for a sibling's buy takes the export side, so import cannot net too, and
+no relief is sold between feeders.
+
+## Slots that were stored with pledges on both sides
+
+**No rule can finish every derating there.** Take limits of 1 W each way, in effect, with 10 kW bought on one shard and 10 kW sold on another. Each commit changes one feeder, so a
+safe one moves the flow by at most 2 W. With a capacity of 0 each way, none is safe.
+
+Each option ran 1,000 seeds that trade on 0.2.0, stop during faults and continue on the new engine. These grids are far tighter than real ones.
+
+| Option | Seeds above an effective limit | Seeds with a pending derating |
+|---|---|---|
+| Take the side of the first pledge, and return the others as they change | 7 | 14 |
+| Keep both. If curtailments wait for each other with under 1 kW, reserve one side above its limit | 20 | 0 |
+| The same, with under 1 W | 17 | 0, and 1 creeps |
+| Keep both, and step only within the new limits | 0 | 16 |
+| Keep both, and step within the allowances that were out when the derating began (`TwoSidedSlots`) | 0 | 8, and 1 creeps |
+
+The last was chosen, because no step may exceed an effective limit. Curtailing every such slot at the upgrade was not built: it takes firm fills that no derating
+needs, and where it has no safe step, its excess would hold up all later changes of that market. The state ends with the last slot that was open at the upgrade.

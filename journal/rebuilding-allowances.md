@@ -1,0 +1,36 @@
+# Rebuilding allowances from committed flows
+
+## Problem
+
+After a restore or a forced recovery, a market can hold fills whose allowance it had released. In 0.2.0 it hid them from its parent and curtailed down to its own allowance.
+Two feeders that had lost opposite cancels then broke a limit, because each cut without the other. A substation that had lost its allowance could reconcile for ever, and
+the root showed no excess. Exceptions for deadlocks and for capped floors had grown around that.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| The parent grants the committed flow, whatever its limit, and curtails by level | A sibling loses an acknowledged fill to one that its owner had cancelled. Grants would also need a path around `Escrow`'s check |
+| Rebuild the whole tree in one round | One cut-off feeder would stop every recovery |
+| The child reports the flow as its floor | Chosen. It needs no new message |
+
+A floor above an allowance already means a request. The parent counts it against its capacity, so the excess shows and no change is confirmed. It grants what is unsold, and
+asks its own parent for more. If the flow does not fit, the child without an allowance is cut first. A lost sell leaves a broken pledge, which is owed, so the fills that relied on it go.
+A new link has totals of zero, so the same path can reserve the flow of a feeder under another parent.
+
+The two ends still exchange their granted and released totals first. Without them, a parent would not know what a healthy child is still selling.
+
+## Waiting for the siblings
+
+A cut of recovered fills is safe only if no sibling relies on them, and a sibling may have lost entries too. The parent therefore orders it once every child has answered a signal
+sent after the report. Link freshness was not enough, since a feeder counts as fresh for 1.5 s after it is cut off. The price is that the excess stays, and is shown, while a sibling
+is unreachable. A parent waits for its own children only, so a cut-off cousin that has also lost entries is not covered.
+
+## Wrong guess
+
+Two markets of one shard lose the same entries, so their link skipped the exchange. A move can make a link local while it is still synchronizing, and a second
+recovery then dropped its rows for good (seed 644 of the mixed simulation). Every link now synchronizes, which also removed the separate path for reinstated markets.
+
+## Tests
+
+`RecoveryTest` rolls shards back at random, and has the two cases above. Both were expected failures. One-sided netting alone fixed the substation's.
