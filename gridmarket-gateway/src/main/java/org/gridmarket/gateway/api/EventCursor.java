@@ -1,6 +1,5 @@
 package org.gridmarket.gateway.api;
 
-import com.google.common.collect.Iterables;
 import java.util.concurrent.CompletableFuture;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -52,7 +51,7 @@ record EventCursor(long sequence, long epochId) {
         return new EventCursor(
                 page.events().isEmpty()
                         ? page.lastSequence()
-                        : Iterables.getLast(page.events()).getSequence(),
+                        : page.events().get(page.events().size() - 1).getSequence(),
                 page.epochId());
     }
 
