@@ -297,8 +297,24 @@ public final class Clearing implements Allocator {
             schedule.requestClearing(row);
         }
         summaries.writeRow(row, sum, reviewing);
-        if (!boundary.isRoot() && !relief.isLocked(row) && twoSidedSlots.getSafeWatts(row) == Long.MIN_VALUE) {
-            summaries.releaseRecalled(row, sum);
+        releaseRecalled(row, sum.get(Summary.FLOOR));
+    }
+
+    /** Releases the recalled allowance that no child holds or waits for. */
+    private void releaseRecalled(int row, long floor) {
+        if (!boundary.isRoot()
+                && boundary.getAllowance(row) > boundary.getTarget(row)
+                && !relief.isLocked(row)
+                && twoSidedSlots.getSafeWatts(row) == Long.MIN_VALUE) {
+            boundary.releaseUnused(row, Math.max(escrow.sumAllowances(row), floor));
+        }
+    }
+
+    /** Moves the allowance that a curtailment elsewhere may wait for. The next relief round can lock {@code row} before a tick does that. */
+    void serveCurtailments(int row) {
+        if (boundary.isOpen(row) && hasAllForecasts()) {
+            escrow.grantFloors(row);
+            releaseRecalled(row, boundary.getLink().getOutgoing(row, Summary.FLOOR));
         }
     }
 

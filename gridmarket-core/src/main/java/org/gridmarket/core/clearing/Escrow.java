@@ -67,6 +67,11 @@ final class Escrow {
         }
     }
 
+    void grantFloors(int row) {
+        long safeLimit = boundary.getUnwindLimit(row, isDrained(row));
+        grantUpTo(row, true, safeLimit, safeLimit);
+    }
+
     /** Grants while the allowances sum to at most {@code limit}, and returns whether any was below its target. */
     private boolean grantUpTo(int row, boolean floorsOnly, long limit, long safeLimit) {
         boolean belowTarget = false;

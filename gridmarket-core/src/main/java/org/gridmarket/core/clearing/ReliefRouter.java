@@ -463,7 +463,15 @@ final class ReliefRouter implements ReliefExecutor {
 
     private void closeRound() {
         invalidateLockedRows();
+        int[] rows = lockedRowIds.stream()
+                .mapToInt(horizon::findTradingRow)
+                .filter(row -> row >= 0)
+                .toArray();
         lockedRowIds.clear();
+        for (int row : rows) {
+            clearing.serveCurtailments(row);
+            clearing.serveCurtailments(Horizon.toOppositeRow(row));
+        }
         exhaustedRowIds.clear();
         removeClosedParticipants();
         quotes.invalidate();

@@ -55,13 +55,6 @@ final class SummaryWriter {
         }
     }
 
-    /** Releases the recalled allowance that no child holds. {@code sum} must be capped. */
-    void releaseRecalled(int row, Curve sum) {
-        if (boundary.getAllowance(row) > boundary.getTarget(row)) {
-            boundary.releaseUnused(row, Math.max(escrow.sumAllowances(row), sum.get(Summary.FLOOR)));
-        }
-    }
-
     /** Allowance above this market's capacity can unblock no curtailment below it, and an ancestor may need it back. */
     private void capFloor(int row, Curve sum) {
         long floor = sum.get(Summary.FLOOR);

@@ -3,6 +3,8 @@ package org.gridmarket.core.simulation;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class UnwindingSimulationTest {
     static final int SEED_COUNT = Integer.getInteger("seedCount", 300);
@@ -14,5 +16,12 @@ class UnwindingSimulationTest {
                     .as("seed %d", seed)
                     .doesNotThrowAnyException();
         }
+    }
+
+    /** In these seeds, one relief round follows another without a tick in between. A change of the rules can shift them. */
+    @ParameterizedTest
+    @ValueSource(longs = {10_833, 22_444})
+    void reliefRoundsDoNotHoldUpARecall(long seed) {
+        assertThatCode(new UnwindingSimulation(seed)::runSteps).doesNotThrowAnyException();
     }
 }
