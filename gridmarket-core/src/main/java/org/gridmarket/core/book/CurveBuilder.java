@@ -34,7 +34,7 @@ final class CurveBuilder {
     private final Horizon horizon;
     private final Matcher matcher;
     private final ReliefQuoter reliefQuoter;
-    private final WaitingReductions reductions;
+    private final Releaser releaser;
     private final QueuedDemand demand;
     private final DeviceRequests deviceRequests;
     private final Curve curve;
@@ -47,8 +47,8 @@ final class CurveBuilder {
 
     private boolean reviewing;
 
-    CurveBuilder(Book book, Matcher matcher, ReliefQuoter reliefQuoter, WaitingReductions reductions) {
-        this.reductions = reductions;
+    CurveBuilder(Book book, Matcher matcher, ReliefQuoter reliefQuoter, Releaser releaser) {
+        this.releaser = releaser;
         this.book = book;
         this.matcher = matcher;
         this.reliefQuoter = reliefQuoter;
@@ -69,6 +69,12 @@ final class CurveBuilder {
     /** Reports the position of {@code row} without reading the queue. */
     void publishPosition(int row) {
         publishRecalledSales(row);
+        if (book.boundary.mustCurtailBelowZero(row)) {
+            // The order may rest on an outdated figure, and the parent must then cut elsewhere.
+            book.boundary
+                    .getLink()
+                    .setOutgoing(row, Summary.LOWEST_FLOOR, IntegerMath.saturate(book.computeLowestFloor(row)));
+        }
         if (!book.hasReportedQueue(row) && isOutdated(row)) {
             demand.clear(Horizon.toSlot(row) + 1);
             publishCurve(row);
@@ -86,6 +92,7 @@ final class CurveBuilder {
             link.setOutgoing(row, column, Math.max(floor, link.getOutgoing(row, column)));
         }
         link.setOutgoing(row, Summary.POSITION, book.positions.getWatts(row));
+        link.setOutgoing(row, Summary.REQUIRED, book.positions.getRequiredWatts(row));
         for (int level = 0; level < Summary.SERVICE_LEVEL_COUNT; level++) {
             link.setOutgoing(row, Summary.SOLD + level, IntegerMath.saturate(book.positions.getSoldWatts(row, level)));
         }
@@ -146,7 +153,8 @@ final class CurveBuilder {
     }
 
     private boolean hasUnreportedSales(int row) {
-        boolean differs = false;
+        boolean differs =
+                book.boundary.getLink().getOutgoing(row, Summary.LOWEST_FLOOR) != book.computeLowestFloor(row);
         for (int level = 0; level < Summary.SERVICE_LEVEL_COUNT; level++) {
             differs |= book.boundary.getLink().getOutgoing(row, Summary.SOLD + level)
                     != book.positions.getSoldWatts(row, level);
@@ -340,9 +348,7 @@ final class CurveBuilder {
         boolean loaded = false;
         for (int slot = firstSlot; slot < endSlot; slot++) {
             int row = Horizon.toRow(slot, orders.getDirection(order));
-            if (slots.get(slot)
-                    && (book.maker.computeCostAtLevel(row, 0) <= orders.getMaxCost(order)
-                            || book.slices.hasFillDemand(order, row))) {
+            if (slots.get(slot) && book.maker.computeCostAtLevel(row, 0) <= orders.getMaxCost(order)) {
                 if (!loaded) {
                     loaded = true;
                     deviceRequests.loadOrder(book, order);
@@ -364,12 +370,6 @@ final class CurveBuilder {
     private void addRequest(AllocationPolicy.Ranker ranker, int order, int slot, long watts, int stepWatts) {
         int row = Horizon.toRow(slot, orders.getDirection(order));
         int rentLevel = book.maker.findHighestAcceptedLevel(row, orders.getMaxCost(order));
-        if (rentLevel < 0 && book.slices.hasFillDemand(order, row)) {
-            // The order uses up the slice after each round, and requests depth only for the headroom that it has.
-            int sliceSpread = book.maker.computeCostAtLevel(row, 0)
-                    - orders.getDirection(order).getSign() * book.slices.getCrossingPrice(slot);
-            rentLevel = Math.max(0, book.maker.findHighestAcceptedLevel(row, orders.getMaxCost(order) + sliceSpread));
-        }
         if (stepWatts == 0 || rentLevel < 0) {
             return;
         }
@@ -404,9 +404,12 @@ final class CurveBuilder {
         ReleasePlan plan = book.workspace.releasePlan;
         plan.compute(orders, order, schedule);
         for (int fill = 0; fill < schedule.size(); fill++) {
-            int watts = plan.getReleasedWatts(schedule, fill);
+            int slot = horizon.getSlot(schedule.getStart(fill));
+            int row = Horizon.toRow(slot, orders.getDirection(order).getOpposite());
+            int watts = (int) Math.min(
+                    plan.getReleasedWatts(schedule, fill),
+                    book.partSlotLimits.getCapacityWatts(row) - book.positions.getWatts(row));
             if (schedule.givesRelief(fill) && watts > 0) {
-                int slot = horizon.getSlot(schedule.getStart(fill));
                 demand.addRelease(slot, watts);
                 // A release stops at the minimum power until the headroom allows all the rest.
                 boolean atMinimum = schedule.getWatts(fill) == orders.getMinWatts(order);
@@ -420,7 +423,7 @@ final class CurveBuilder {
 
     /** Releases that the {@link Crosser} can pair with opposite ones need headroom only for the difference. */
     private void addCrossingSteps(int slot, Direction direction) {
-        List<Reduction> releases = reductions.listReleases(slot);
+        List<Reduction> releases = releaser.listReleases(slot);
         List<Reduction> oppositeReleases = releases.stream()
                 .filter(release -> release.direction() == direction)
                 .toList();
@@ -437,6 +440,8 @@ final class CurveBuilder {
         curve.add(Summary.CAPACITY, Limits.MAX_FLEXIBLE_WATTS);
         curve.add(Summary.FLOOR, book.positions.getFloor(row));
         curve.add(Summary.POSITION, book.positions.getWatts(row));
+        curve.add(Summary.REQUIRED, book.positions.getRequiredWatts(row));
+        curve.add(Summary.LOWEST_FLOOR, book.computeLowestFloor(row));
         curve.add(Summary.MIN_STEP, demand.getMinStepWatts(slot));
         curve.add(Summary.GOLD_STEP, demand.getGoldStepWatts(slot));
         curve.add(Summary.MEAN_WATTS, book.maker.getMeanWatts(row));

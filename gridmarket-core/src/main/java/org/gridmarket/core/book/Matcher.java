@@ -7,12 +7,12 @@ import java.util.List;
 import org.gridmarket.core.IntegerMath;
 import org.gridmarket.core.Units;
 import org.gridmarket.core.allowance.Boundary;
+import org.gridmarket.core.allowance.PartSlotLimit;
 import org.gridmarket.core.network.Direction;
 import org.gridmarket.core.order.Command;
 import org.gridmarket.core.order.OrderTable;
 import org.gridmarket.core.order.Schedule;
 import org.gridmarket.core.order.ServiceLevel;
-import org.gridmarket.core.supply.MarginalCosts;
 import org.gridmarket.core.time.Horizon;
 import org.gridmarket.core.view.Explanation;
 
@@ -20,12 +20,6 @@ import org.gridmarket.core.view.Explanation;
 final class Matcher {
     /** In a shorter interval, a grant of 100 W gives no whole Wh, and would idle while other feeders queue. */
     static final int MIN_REQUEST_SECONDS = 36;
-
-    /** An order pays a supply spread of up to 4p per kWh to fill at its command, and in total between 25p and GBP 1. */
-    private static final long COMMAND_SPREAD_PER_WH = 4000;
-
-    private static final long MIN_COMMAND_SPREAD = 25_000_000;
-    private static final long MAX_COMMAND_SPREAD = 100_000_000;
 
     private static final long NOT_RESERVED = -1;
 
@@ -41,21 +35,16 @@ final class Matcher {
     private final Segments segments;
     private final HomeBookings homeBookings;
     private final SlotEvaluator evaluator;
+    private final HoldbackWait holdbackWait;
+    private final MinimumPowerRoom room;
 
-    /** The energy of the order being filled that waits for a balancing round. */
+    /** The energy of the order being filled that it has committed to a relief round. */
+    private long committedWh;
+
+    /** The energy of that order that waits for held-back headroom in cheaper slots. */
     private long waitingWh;
 
-    /** The energy of that order that a relief round has locked. */
-    private long lockedWh;
-
-    /** The energy of that order in the current slot that waits, or that its limit price has stopped. */
-    private long slotDemandWh;
-
-    /** The supply spread that an order at its command may still pay instead of waiting for depth, or -1. */
-    private long spreadBudget = -1;
-
-    /** The most that this order can lose by comparing its slots on the slice. Above the budget, it waits for depth in all. */
-    private long comparedSpread;
+    private boolean isAtCommand;
 
     /** The fills that {@link #fillAtQuote} executes, if whole seconds or tranche edges need a plan. */
     private final List<PlannedFill> plannedFills = new ArrayList<>();
@@ -74,6 +63,8 @@ final class Matcher {
         segments = book.workspace.segments;
         homeBookings = book.workspace.homeBookings;
         evaluator = new SlotEvaluator(book);
+        room = new MinimumPowerRoom(book);
+        holdbackWait = new HoldbackWait(book, room);
     }
 
     /** Fills what it can of the order in the open transaction. */
@@ -83,17 +74,12 @@ final class Matcher {
         }
     }
 
-    /** Fills the order at its command. If its advance limit allows a whole fill, it pays a small spread rather than wait for depth. */
     void fillAtCommand(int order) {
-        if (orders.getUnfilledWh(order) > 0) {
-            book.depthWait.resetTimeout(order);
-            long advanceLimitWh = book.policy.computeAdvanceLimitWh(order);
-            spreadBudget = advanceLimitWh >= orders.getEnergyWh(order)
-                    ? IntegerMath.clamp(
-                            COMMAND_SPREAD_PER_WH * orders.getUnfilledWh(order), MIN_COMMAND_SPREAD, MAX_COMMAND_SPREAD)
-                    : -1;
-            fillSegments(order, Command.NO_QUOTE, advanceLimitWh, false);
-            spreadBudget = -1;
+        isAtCommand = true;
+        fill(order);
+        isAtCommand = false;
+        if (room.finishOrder()) {
+            book.markWindowImproved(order, ScanPriority.PROMPT);
         }
     }
 
@@ -137,21 +123,30 @@ final class Matcher {
         }
     }
 
-    /** Fills the order while others wait, so that it yields part slots at the gate too. */
-    void fillAheadOfOthers(int order) {
+    /**
+     * Fills the order while others wait, so that it yields part slots at the gate too. Returns whether it has left room for one of them.
+     */
+    boolean fillAheadOfOthers(int order, MinimumPowerRoom.NextMinimum nextMinimum) {
+        room.setNextMinimum(nextMinimum);
         fillSegments(order, Command.NO_QUOTE, book.policy.computeAdvanceLimitWh(order), true);
+        return room.finishOrder();
     }
 
     private void fillSegments(int order, long quoteVersion, long advanceLimitWh, boolean othersWait) {
-        waitingWh = 0;
-        comparedSpread = 0;
-        book.depthWait.releaseHeadroom(order);
-        lockedWh = book.reliefReservations.sumLockedWh(order);
+        committedWh = book.reliefReservations.sumCommittedWh(order);
         long advanceWh = advanceLimitWh - orders.getFilledWh(order);
         collectSlots(order, quoteVersion, advanceWh <= 0, othersWait);
+        boolean hasAlternatives = slots.size() > 1;
+        boolean mayWait = quoteVersion == Command.NO_QUOTE && book.policy.hasHoldback();
         while (!slots.isEmpty() && needsMore(order)) {
             int slot = slots.pollCheapest();
-            if (evaluator.lacksFillMemory(slot)) {
+            if (mayWait) {
+                room.setHasAlternatives(isAtCommand && hasAlternatives);
+                waitingWh = Math.min(
+                        holdbackWait.computeWaitingWh(order, slots.getPolledCost(), trader.getOldQueuedWh()),
+                        computeUnreservedWh(order) + waitingWh - slots.getPolledReservedWh());
+            }
+            if (evaluator.lacksFillMemory(slot) || !needsMore(order)) {
                 continue;
             }
             book.prefetchSlot(slot);
@@ -169,14 +164,8 @@ final class Matcher {
                 slots.retainSlots(other -> !isLimitedByAdvanceShare(order, other));
             }
         }
-        if (waitingWh > 0) {
-            book.depthWait.limitTimeout(order, waitingWh);
-        }
-        if (waitingWh > 0) {
-            // The awaited slot may be full when the wait ends, so the next pass must consider the order's other slots
-            // too.
-            book.markWindowImproved(order, ScanPriority.NONE);
-        }
+        waitingWh = 0;
+        room.setHasAlternatives(false);
         if (needsMore(order) && book.lacksFillMemory(order, book.getEndSlot(order) - 1)) {
             // No row changes when memory becomes free.
             book.markWindowImproved(order, ScanPriority.ROUTINE);
@@ -209,7 +198,7 @@ final class Matcher {
         }
     }
 
-    /** Returns the energy that is filled, waiting or reserved. An order that names a quote reserves only in its plan. */
+    /** Returns the energy that is filled or reserved. An order that names a quote reserves only in its plan. */
     private long servePolledSlot(int order, long advanceWh) {
         long reservedWh = segments.size() == 0 || evaluator.namesQuote()
                 ? NOT_RESERVED
@@ -229,33 +218,27 @@ final class Matcher {
         }
         // The segments of one slot share its headroom, so only the first is certain.
         long availableWh = computeAvailableWh(0, computeMaxWatts(order, 0), maxWh);
-        if (availableWh <= 0 || book.maker.isFlat(getSegmentRow(order), availableWh)) {
+        int row = getSegmentRow(order);
+        if (availableWh <= 0 || availableWh <= book.energy.findTrancheEndWh(row, 0)) {
             return NOT_RESERVED;
         }
-        if (spreadBudget >= 0 && !slots.wasReturned()) {
-            comparedSpread += Math.max(0, book.maker.computeSpread(getSegmentRow(order), availableWh));
-            spreadBudget = comparedSpread > spreadBudget ? -1 : spreadBudget;
-        }
-        boolean waits = waitsForDepth(order, 0, availableWh);
-        MarginalCosts costs = book.maker.getMarginalCosts(getSegmentRow(order), waits);
-        long energyWh = waits ? limitByCostAfterRound(order, availableWh) : limitByCost(order, availableWh);
+        long energyWh = limitByCost(order, availableWh);
         // Less energy would take the same headroom, so this part counts at its mean cost.
         long minWh = Math.min(energyWh, Math.max(1, computeMinWh(order, 0)));
-        if (!slots.wasReturned() && minWh > 0 && costs.computeSlippage(0, minWh) > 0) {
-            slots.returnPolledSlot(costs.computeSlippage(0, minWh), 0);
+        if (!slots.wasReturned() && minWh > 0 && book.energy.computeSlippage(row, 0, minWh) > 0) {
+            slots.returnPolledSlot(book.energy.computeSlippage(row, 0, minWh), 0);
             return 0;
         }
-        long cheapWh = Math.max(minWh, costs.findTrancheEndWh(slots.getPolledReservedWh()));
+        long cheapWh = Math.max(minWh, book.energy.findTrancheEndWh(row, slots.getPolledReservedWh()));
         if (cheapWh >= energyWh) {
             return NOT_RESERVED;
         }
-        slots.returnPolledSlot(costs.computeSlippage(cheapWh, cheapWh + 1), cheapWh);
+        slots.returnPolledSlot(book.energy.computeSlippage(row, cheapWh, cheapWh + 1), cheapWh);
         return cheapWh;
     }
 
-    /** Fills the collected segments, and returns the energy that was filled or waits for depth. */
+    /** Fills the collected segments, and returns the energy that was filled. */
     private long fillSlot(int order, long advanceWh) {
-        slotDemandWh = 0;
         long energyWh = 0;
         for (int segment = 0;
                 segment < segments.size()
@@ -277,62 +260,31 @@ final class Matcher {
     }
 
     private long computeUnreservedWh(int order) {
-        return orders.getUnfilledWh(order) - waitingWh - lockedWh - slots.getTotalReservedWh();
+        return orders.getUnfilledWh(order) - committedWh - waitingWh - slots.getTotalReservedWh();
     }
 
     private boolean needsMore(int order) {
-        return orders.getUnfilledWh(order) > waitingWh + lockedWh && !schedule.isFull();
+        return orders.getUnfilledWh(order) > committedWh + waitingWh && !schedule.isFull();
     }
 
     private boolean isLimitedByAdvanceShare(int order, int slot) {
         return book.offers.isLimitedByAdvanceShare(Horizon.toRow(slot, orders.getDirection(order)));
     }
 
-    /** Returns the energy that was filled or waits for depth. */
+    /** Returns the energy that was filled. */
     private long fillSegment(int order, int segment, long maxWh) {
         long maxWatts = computeMaxWatts(order, segment);
-        long availableWh = computeAvailableWh(segment, maxWatts, maxWh);
-        long energyWh = limitByCost(order, availableWh);
-        long deferredWh = deferExcess(order, segment, energyWh);
-        energyWh -= deferredWh;
-        if (energyWh + deferredWh < availableWh) {
-            deferredWh += deferBeyondLimitPrice(order, segment, energyWh + deferredWh, availableWh);
+        long energyWh = limitByCost(order, computeAvailableWh(segment, maxWatts, maxWh));
+        if (energyWh == 0) {
+            return 0;
         }
-        waitingWh += deferredWh;
-        if (deferredWh > 0 && segments.getSlot() == 0 && getSecondsAfterWait(segment) > 0) {
-            // The fill that waits is rounded apart from the one that executes now.
-            book.depthWait.reserveHeadroom(
-                    order, Units.computePowerWatts(deferredWh + 1, getSecondsAfterWait(segment)));
+        int watts = computeFillWatts(segment, energyWh, maxWatts);
+        if (orders.isBelowMinimum(order, watts)) {
+            return fillStartOfSegment(order, segment, energyWh, maxWatts);
         }
-        boolean lacksDepth = energyWh < availableWh;
-        if (lacksDepth) {
-            requestDepth(order, availableWh - energyWh, energyWh);
-        }
-        if (energyWh > 0) {
-            int seconds = segments.getSeconds(segment);
-            int watts = computeFillWatts(segment, energyWh, maxWatts);
-            if (orders.isBelowMinimum(order, watts)) {
-                long filledWh = fillStartOfSegment(order, segment, energyWh, maxWatts);
-                if (lacksDepth && filledWh < energyWh) {
-                    // A round would otherwise take away the depth that this fill has left unused.
-                    requestDepth(order, energyWh - filledWh, 0);
-                }
-                return filledWh + deferredWh;
-            }
-            trader.increase(order, segments.getSlot(), segments.getStart(segment), seconds, watts, false);
-        }
-        return energyWh + deferredWh;
-    }
-
-    /** Adds {@code missingWh} to the order's demand in the present slot, in which it is about to fill {@code fillingWh}. */
-    private void requestDepth(int order, long missingWh, long fillingWh) {
-        slotDemandWh += missingWh;
-        book.slices.requestFillDepth(
-                order,
-                getSegmentRow(order),
-                slotDemandWh + fillingWh,
-                fillingWh,
-                evaluator.getMaxCost(segments.getSlot()));
+        trader.increase(
+                order, segments.getSlot(), segments.getStart(segment), segments.getSeconds(segment), watts, false);
+        return energyWh;
     }
 
     /** Returns the power at which the segment holds {@code energyWh} more. */
@@ -344,55 +296,6 @@ final class Matcher {
                 (totalWh == Units.computeEnergyWh(maxWatts, seconds)
                         ? maxWatts
                         : Units.computePowerWatts(totalWh, seconds));
-    }
-
-    /** Returns the part of {@code energyWh} that waits for depth: all of it, if the rest would be below the minimum power. */
-    private long deferExcess(int order, int segment, long energyWh) {
-        int row = getSegmentRow(order);
-        long spread = spreadBudget < 0 ? 0 : Math.max(0, book.maker.computeSpread(row, energyWh));
-        boolean paysSpread = spread <= spreadBudget;
-        spreadBudget -= paysSpread ? spread : 0;
-        long excessWh = book.depthWait.deferExcess(
-                order, row, energyWh, !paysSpread && !evaluator.namesQuote() && canWait(order, segment, energyWh));
-        return excessWh > 0 && energyWh - excessWh < computeMinWh(order, segment) ? energyWh : excessWh;
-    }
-
-    /** Returns the energy after {@code acceptedWh} that waits, instead of taking a dearer slot, because only the slice is too dear for it. */
-    private long deferBeyondLimitPrice(int order, int segment, long acceptedWh, long availableWh) {
-        if (!waitsForDepth(order, segment, availableWh)) {
-            return 0;
-        }
-        long energyWh = limitByCostAfterRound(order, availableWh);
-        return energyWh > acceptedWh && book.depthWait.deferExcess(order, getSegmentRow(order), energyWh, true) > 0
-                ? energyWh - acceptedWh
-                : 0;
-    }
-
-    /** Returns whether a fill of {@code energyWh} would wait for a round instead of paying a spread. */
-    private boolean waitsForDepth(int order, int segment, long energyWh) {
-        return !evaluator.namesQuote()
-                && book.depthWait.canAwaitRound(order)
-                && book.maker.computeSpread(getSegmentRow(order), energyWh) > spreadBudget
-                && canWait(order, segment, energyWh);
-    }
-
-    /** The running slot's energy perishes. A fill there waits only to avoid a large spread, and if more power can make up for the wait. */
-    private boolean canWait(int order, int segment, long energyWh) {
-        // Without a share, the slots' costs do not show which is cheapest.
-        if (segments.getSlot() > 0 || !book.slices.hasShare()) {
-            return true;
-        }
-        // A parent grants no margin for the timeout, and its recall of that margin does not end a wait.
-        int seconds =
-                book.depthWait.hasReservation(order) ? segments.getSeconds(segment) : getSecondsAfterWait(segment);
-        return book.maker.computeSpread(getSegmentRow(order), energyWh) > MIN_COMMAND_SPREAD
-                && energyWh
-                        <= Units.computeEnergyWh(
-                                computeMaxWatts(order, segment) - segments.getHeldWatts(segment), seconds);
-    }
-
-    private int getSecondsAfterWait(int segment) {
-        return segments.getSeconds(segment) - DepthWait.MARKET_TIMEOUT_MILLIS / 1000;
     }
 
     /** Returns the energy below which a fill would be shorter than the segment, and still take its headroom. */
@@ -443,11 +346,6 @@ final class Matcher {
         long unfilledWh = orders.getEnergyWh(order) - filledWh;
         if (unfilledWh <= 0) {
             return true;
-        }
-        for (int slot = book.getFirstSlot(order); slot < book.getEndSlot(order); slot++) {
-            if (book.slices.isSuspended(slot)) {
-                return false;
-            }
         }
         collectSlots(order, quoteVersion, advanceLimitWh <= filledWh, false);
         // Up to this power a second gives at most one Wh, so a shorter fill can deliver any remainder.
@@ -519,12 +417,29 @@ final class Matcher {
 
     private long computeMaxWatts(int order, int segment) {
         int row = getSegmentRow(order);
-        long headroom = Math.max(
-                0, book.offers.getHeadroom(row, orders.getLevel(order)) - book.depthWait.sumReservedWatts(row, order));
-        int unusedWatts = homeBookings.getMaxWatts(segments.getSlot()) - getPeakWatts(segment);
+        long headroom = Math.max(0, book.offers.getHeadroom(row, orders.getLevel(order)));
+        int unusedWatts = computeUsableWatts(row, segment);
         int heldWatts = segments.getHeldWatts(segment);
-        long maxWatts = heldWatts + Math.min(unusedWatts, headroom + getSharedWatts(segment));
-        return orders.isBelowMinimum(order, maxWatts) ? heldWatts : maxWatts;
+        int sharedWatts = getSharedWatts(segment);
+        long maxWatts = heldWatts + Math.min(unusedWatts, headroom + sharedWatts);
+        if (orders.isBelowMinimum(order, maxWatts)) {
+            return heldWatts;
+        }
+        return evaluator.namesQuote() || sharedWatts > 0
+                ? maxWatts
+                : heldWatts + room.limitWatts(order, row, heldWatts, unusedWatts, headroom);
+    }
+
+    /** Returns the power that the order's maximum and the limits inside the slot let the segment add. */
+    private int computeUsableWatts(int row, int segment) {
+        int unusedWatts = homeBookings.getMaxWatts(segments.getSlot()) - getPeakWatts(segment);
+        if (book.partSlotLimits.getLimits(row).isEmpty()) {
+            return unusedWatts;
+        }
+        long start = segments.getStart(segment);
+        long capacityWatts = book.partSlotLimits.getCapacityWatts(row, start, start + segments.getSeconds(segment));
+        long headroom = capacityWatts - book.positions.getFloor(row) + getSharedWatts(segment);
+        return (int) Math.min(unusedWatts, Math.max(0, headroom));
     }
 
     /** Returns the power that a part-slot segment can add inside the headroom that the order's other such fills hold. */
@@ -549,11 +464,6 @@ final class Matcher {
         return energyWh <= 0
                 ? 0
                 : book.maker.limitByCost(getSegmentRow(order), energyWh, evaluator.getMaxCost(segments.getSlot()));
-    }
-
-    private long limitByCostAfterRound(int order, long energyWh) {
-        return book.maker.limitByCostAfterRound(
-                getSegmentRow(order), energyWh, evaluator.getMaxCost(segments.getSlot()));
     }
 
     private int getSegmentRow(int order) {
@@ -603,7 +513,7 @@ final class Matcher {
                 continue;
             }
             if (gapStart < schedule.getStart(fill)) {
-                segments.add(gapStart, schedule.getStart(fill), 0);
+                addGap(order, gapStart, schedule.getStart(fill));
             }
             if (!isExcluded(order, fill, gapStart, end) && schedule.getWatts(fill) < homeBookings.getMaxWatts(slot)) {
                 segments.add(schedule.getStart(fill), schedule.getEnd(fill), schedule.getWatts(fill));
@@ -611,7 +521,32 @@ final class Matcher {
             gapStart = Math.max(gapStart, schedule.getEnd(fill));
         }
         if (gapStart < gapEnd) {
-            segments.add(gapStart, gapEnd, 0);
+            addGap(order, gapStart, gapEnd);
+        }
+    }
+
+    /** Adds {@code [start, end)}, split at the limits inside the slot that do not leave the order its maximum power. */
+    private void addGap(int order, long start, long end) {
+        int row = getSegmentRow(order);
+        long gapStart = start;
+        for (PartSlotLimit limit : book.partSlotLimits.getLimits(row)) {
+            long headroom = limit.capacityWatts() - book.positions.getFloor(row);
+            if (limit.overlaps(gapStart, end)
+                    && headroom < homeBookings.getMaxWatts(segments.getSlot())
+                    && segments.canSplit()) {
+                long limitStart = Math.max(gapStart, limit.startSecond());
+                long limitEnd = Math.min(end, limit.endSecond());
+                if (gapStart < limitStart) {
+                    segments.add(gapStart, limitStart, 0);
+                }
+                if (limit.capacityWatts() > 0 || headroom > 0) {
+                    segments.add(limitStart, limitEnd, 0);
+                }
+                gapStart = limitEnd;
+            }
+        }
+        if (gapStart < end) {
+            segments.add(gapStart, end, 0);
         }
     }
 
@@ -701,7 +636,24 @@ final class Matcher {
         int maxWatts = homeBookings.getMaxWatts(slot);
         boolean addsWholeWh =
                 Units.computeEnergyWh(maxWatts, end - start) > Units.computeEnergyWh(lowestWatts, end - start);
-        return addsWholeWh ? Math.max(0, Math.min(completeWatts - heldWatts, maxWatts - lowestWatts)) : 0;
+        long watts = addsWholeWh ? Math.max(0, Math.min(completeWatts - heldWatts, maxWatts - lowestWatts)) : 0;
+        return limitByPartSlotLimits(order, slot, watts);
+    }
+
+    /** Returns the most of {@code watts} that one segment of the order can add under the limits inside {@code slot}. */
+    private long limitByPartSlotLimits(int order, int slot, long watts) {
+        int row = Horizon.toRow(slot, orders.getDirection(order));
+        if (book.partSlotLimits.getLimits(row).isEmpty()) {
+            return watts;
+        }
+        collectSegments(order, slot);
+        long usableWatts = 0;
+        for (int segment = 0; segment < segments.size(); segment++) {
+            if (segments.getSeconds(segment) >= MIN_REQUEST_SECONDS) {
+                usableWatts = Math.max(usableWatts, computeUsableWatts(row, segment));
+            }
+        }
+        return Math.min(watts, usableWatts);
     }
 
     /**
@@ -736,6 +688,6 @@ final class Matcher {
     }
 
     void collectHotObjects(List<Object> objects) {
-        Collections.addAll(objects, this, evaluator);
+        Collections.addAll(objects, this, evaluator, holdbackWait, room);
     }
 }

@@ -161,10 +161,8 @@ final class Trader {
         int slot = horizon.getSlot(schedule.getStart(fill));
         int energyWh = (int) Units.computeEnergyWh(watts, seconds) - schedule.getEnergyWh(fill);
         long paidAmount = removePaidEnergy(order, fill, -energyWh);
-        long maxAmount = computeMaxReleaseAmount(order, slot, energyWh, -paidAmount);
-        long value = postTrade(order, slot, energyWh, -paidAmount, maxAmount, false, 0);
-        long amount = IntegerMath.clamp(value, -paidAmount, maxAmount);
-        book.releaseCredits.addMargin(order, horizon.toEpochSlot(slot), amount - value);
+        long value = postTrade(order, slot, energyWh, -paidAmount, Long.MAX_VALUE, false, 0);
+        long amount = Math.max(value, -paidAmount);
         int sign = orders.getDirection(order).getSign();
         event.addChange(
                 FillKind.RELEASE,
@@ -199,29 +197,6 @@ final class Trader {
         }
     }
 
-    /**
-     * Releases {@code watts} of a fill at {@code price} against equal releases on other feeders, and {@code surplusWatts} more on the
-     * slice. The caller moves the allowances.
-     */
-    void releaseJointly(int order, int fill, int watts, int surplusWatts, int price) {
-        int slot = horizon.getSlot(schedule.getStart(fill));
-        int sign = orders.getDirection(order).getSign();
-        int newWatts = schedule.getWatts(fill) - watts - surplusWatts;
-        int energyWh = computeChangeWh(fill, newWatts);
-        int crossedImportWh = sign * computeChangeWh(fill, newWatts + surplusWatts);
-        long minAmount = -removePaidEnergy(order, fill, -energyWh);
-        long[] oldAccounts = book.beginPosting(slot);
-        long crossedValue = (long) crossedImportWh * price;
-        long value = crossedValue + book.maker.trade(slot, sign * energyWh - crossedImportWh, false);
-        book.ledger.postSupplySpread(slot, crossedValue - book.maker.tradeEnergy(slot, crossedImportWh));
-        long amount = Math.max(value, minAmount);
-        book.ledger.postDevice(slot, orders.getDirection(order), amount);
-        book.ledger.postReleaseMargin(slot, amount - value);
-        book.emitPosting(slot, oldAccounts, sign * energyWh);
-        book.releaseCredits.addMargin(order, horizon.toEpochSlot(slot), amount - value);
-        updateFill(order, slot, fill, newWatts, FillKind.RELEASE, amount, amount - value, minAmount);
-    }
-
     /** Curtails {@code watts} of a fill against an equal curtailment of opposite fills, so that it needs no headroom. */
     void curtailCrossed(int order, int fill, int watts) {
         change(
@@ -241,9 +216,12 @@ final class Trader {
                 horizon.getSlot(schedule.getStart(fill)),
                 orders.getDirection(order).getOpposite());
         long limit = kind == FillKind.CURTAILMENT
-                ? book.boundary.getTurnLimit(row, book.positions.isEmpty(row))
+                ? book.boundary.getUnwindLimit(row, book.positions.isEmpty(row))
                 : book.boundary.getTradingLimit(row);
-        return Math.max(0, limit - book.positions.getWatts(row));
+        long partSlotWatts = kind == FillKind.CURTAILMENT
+                ? book.partSlotLimits.getUnwindWatts(row)
+                : book.partSlotLimits.getCapacityWatts(row) - book.positions.getWatts(row);
+        return Math.max(0, Math.min(limit - book.positions.getWatts(row), partSlotWatts));
     }
 
     /** Returns whether a sibling or an opposite order of the same home may be queued. It reads none of them. */
@@ -255,8 +233,10 @@ final class Trader {
                         && orders.getIndex().getOrderCount(orders.getHome(order), opposite) > 0);
     }
 
+    /** The fills of a removed device are released, even where they must make way as in a curtailment. */
     private void change(int order, int slot, int fill, int newWatts, FillKind kind, boolean crossed) {
-        change(order, slot, fill, newWatts, kind, crossed, 0);
+        boolean isRelease = kind == FillKind.CURTAILMENT && book.isOfRemovedDevice(order);
+        change(order, slot, fill, newWatts, isRelease ? FillKind.RELEASE : kind, crossed, 0);
     }
 
     /** @param surplusWh the part of a crossed change's energy that has no opposite */
@@ -268,42 +248,14 @@ final class Trader {
         if (kind == FillKind.FILL && !crossed) {
             recordMarginalCosts(order, slot, fill, energyWh);
         }
-        long maxAmount = switch (kind) {
-            case FILL -> Long.MAX_VALUE;
-            case RELEASE -> crossed ? Long.MAX_VALUE : computeMaxReleaseAmount(order, slot, energyWh, minAmount);
-            case CURTAILMENT -> minAmount;
-        };
-        long unpaidSpread = kind == FillKind.CURTAILMENT ? reverseSpread(order, slot, -energyWh) : 0;
-        long value = postTrade(order, slot, energyWh, minAmount, maxAmount, crossed, surplusWh) - unpaidSpread;
+        long maxAmount = kind == FillKind.CURTAILMENT ? minAmount : Long.MAX_VALUE;
+        long value = postTrade(order, slot, energyWh, minAmount, maxAmount, crossed, surplusWh);
         long amount = IntegerMath.clamp(value, minAmount, maxAmount);
-        if (kind == FillKind.RELEASE) {
-            book.releaseCredits.addMargin(order, horizon.toEpochSlot(slot), amount - value);
-        }
         if (kind == FillKind.FILL && crossed) {
             recordUniformCost(order, fill, energyWh, amount);
         }
         updateFill(
                 order, slot, fill, newWatts, kind, amount, amount - value, kind == FillKind.FILL ? amount : minAmount);
-    }
-
-    /**
-     * Offsets and returns the spread that a curtailment of {@code energyWh} is about to post, because no device pays it. A cut that an
-     * ancestor orders keeps the spread of a valid slice: other feeders cut too, and the supplier's correction for that takes the spread.
-     */
-    private long reverseSpread(int order, int slot, int energyWh) {
-        int row = Horizon.toRow(slot, orders.getDirection(order));
-        boolean ordered = book.boundary.isTargetMandatory(row)
-                || book.boundary.mustCurtailAll(row)
-                || book.boundary.isAncestorDeadlocked(row);
-        long spread = book.maker.computeSpread(Horizon.toOppositeRow(row), energyWh);
-        if (spread == 0 || (ordered && !(spread < 0 && book.slices.awaitsLevel(slot)))) {
-            return 0;
-        }
-        long[] oldAccounts = book.beginPosting(slot);
-        book.ledger.postSupplySpread(slot, -spread);
-        book.ledger.postReleaseMargin(slot, spread);
-        book.emitPosting(slot, oldAccounts, 0);
-        return spread;
     }
 
     /** Takes {@code energyWh} out of the fill's prices, and returns what the device paid for it. */
@@ -331,13 +283,6 @@ final class Trader {
         schedule.getPrices().addEnergy(fill, (int) (amount / Math.max(1, energyWh)), energyWh);
     }
 
-    /** Returns the amount of a release of {@code -energyWh} after the order's {@linkplain ReleaseCredits credit}, if it has one. */
-    private long computeMaxReleaseAmount(int order, int slot, int energyWh, long minAmount) {
-        long credit = book.releaseCredits.getCredit(order, horizon.toEpochSlot(slot));
-        int row = Horizon.toRow(slot, orders.getDirection(order).getOpposite());
-        return credit == 0 ? Long.MAX_VALUE : Math.max(minAmount, book.maker.computeValue(row, -energyWh) - credit);
-    }
-
     /** Trades {@code energyWh} more for the order, and returns its value. The device pays that, clamped to the two amounts. */
     private long postTrade(
             int order, int slot, int energyWh, long minAmount, long maxAmount, boolean crossed, int surplusWh) {
@@ -352,13 +297,13 @@ final class Trader {
         long amount = IntegerMath.clamp(value, minAmount, maxAmount);
         book.ledger.postDevice(slot, direction, amount);
         book.ledger.postReleaseMargin(slot, amount - value);
-        book.emitPosting(slot, oldAccounts, importWh);
+        book.emitPosting(slot, oldAccounts, importWh, false);
         return value;
     }
 
     /**
      * Adds {@code watts} over the rest of the slot of {@code congestedRow} at the price of {@code lot}.
-     * The lot's other side may never trade, so the energy moves the slice. The caller checks the headroom.
+     * The caller checks the headroom.
      *
      * @param depth the depth of the market whose rent account pays the sellers and charges the buyers
      */
@@ -373,16 +318,35 @@ final class Trader {
         long amount = Math.max(value, (long) book.workspace.homeBookings.getCostFloor(slot) * energyWh);
         long[] oldAccounts = book.beginPosting(slot);
         book.ledger.postDevice(slot, orders.getDirection(order), amount);
-        // The supplier's amount is provisional until a round has seen both sides, and its correction goes to the
-        // spread.
-        long energyAmount = (long) importWh * lot.energyPrice();
-        book.ledger.postSupplySpread(slot, energyAmount - book.maker.tradeEnergy(slot, importWh));
+        long energyAmount = book.energy.tradeRelief(slot, importWh, lot.energyPrice());
         book.ledger.postRent(slot, depth, value - energyAmount);
         book.ledger.postReleaseMargin(slot, amount - value);
-        book.emitPosting(slot, oldAccounts, importWh);
+        book.emitPosting(slot, oldAccounts, importWh, true);
         recordUniformCost(order, fill, energyWh, amount);
         updateFill(order, slot, fill, newWatts, FillKind.FILL, amount, amount - value, amount);
         orders.extendUnsettledUntil(order, horizon.getEndSecond(slot));
+    }
+
+    /**
+     * Charges the order for {@code energyWh} of relief that has been sold in {@code congestedRow} and has no buyer: the premium, and any
+     * loss from reversing the purchase on the supply curve. The event has it as a release of no power.
+     */
+    void chargePremium(int order, int congestedRow, long energyWh, ReliefLot lot, int depth) {
+        int slot = Horizon.toSlot(congestedRow);
+        long[] oldAccounts = book.beginPosting(slot);
+        long loss = book.energy.unwindRelief(
+                slot, Horizon.toDirection(congestedRow).getSign() * (int) energyWh, lot.energyPrice());
+        long amount = lot.computePremium(congestedRow) * energyWh + Math.max(0, loss);
+        book.ledger.postDevice(slot, Direction.IMPORT, amount);
+        book.ledger.postRent(slot, depth, amount - loss);
+        book.emitPosting(slot, oldAccounts, 0, false);
+        book.offers.refresh(slot);
+        if (amount > 0) {
+            long endSecond = horizon.getEndSecond(slot);
+            event.addChange(
+                    FillKind.RELEASE, endSecond - horizon.getRemainingSeconds(slot), endSecond, 0, 0, amount, 0);
+            orders.extendUnsettledUntil(order, endSecond);
+        }
     }
 
     private int computeChangeWh(int fill, int newWatts) {
@@ -463,6 +427,11 @@ final class Trader {
         }
         orders.setQueued(order, queued);
         recordQueueChange(order);
+    }
+
+    /** Returns the energy that the order had queued when the open transaction began. */
+    int getOldQueuedWh() {
+        return oldQueuedWh;
     }
 
     private int getQueuedWh(int order) {

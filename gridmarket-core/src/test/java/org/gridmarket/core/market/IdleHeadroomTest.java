@@ -7,7 +7,6 @@ import static org.gridmarket.core.fixture.TestOrder.buy;
 import static org.gridmarket.core.fixture.TestOrder.sell;
 
 import java.util.List;
-import org.gridmarket.core.fixture.ExpectedFailure;
 import org.gridmarket.core.fixture.GridBuilder;
 import org.gridmarket.core.fixture.TestGrid;
 import org.gridmarket.core.fixture.TestOrder;
@@ -99,30 +98,14 @@ class IdleHeadroomTest {
         assertThat(grid.getFlowWatts("third", 0)).isEqualTo(3000);
     }
 
+    /** "small" has a shard of its own, with a fifth of the curve. */
     @Test
-    void orderThatWaitedForDepthInASlotThatIsNowFullBooksAnother() {
-        TestGrid grid = GridBuilder.describeTree(100_000, 100_000, 10_000).build();
-        grid.publishSupply(
-                "gsp", toSlotMillis(1), toSlotMillis(2), new Tranche(1000, 10_000), new Tranche(90_000, 400_000));
-        grid.setPrice("gsp", 2, 80_000);
-        grid.runPriceRounds();
-        assertThat(grid.place("a", buy(4000).withSlots(1, 2)).filledWh()).isEqualTo(2500);
-
-        grid.apply(new Operation.SetLimit("left", toSlotMillis(1), toSlotMillis(2), 5000, 10_000));
-        grid.runTicks(60);
-
-        assertThat(grid.sumEnergyWh("a")).isEqualTo(4000);
-    }
-
-    /** The share of "small" follows its rating of 10 W, so its slice has only the depth that it requests. */
-    @Test
-    void orderThatUsesUpItsSliceAfterEachRoundRequestsHeadroom() {
+    void orderThatUsesUpItsShardsDepthAfterEachRoundRequestsHeadroom() {
         TestGrid grid = GridBuilder.describeTree(100_000, 8000, 200_000)
-                .addNode("small", "substation", 10)
+                .addNode("small", "substation", 100_000)
                 .addDevices("small", "e")
                 .assignShard("small", 1)
                 .build();
-        grid.setLimits("small", 8000, 8000);
         grid.publishSupply(
                 "gsp", toSlotMillis(0), toSlotMillis(1), new Tranche(1000, 20_000), new Tranche(90_000, 400_000));
         grid.runPriceRounds();
@@ -156,12 +139,12 @@ class IdleHeadroomTest {
         grid.finishAudit();
     }
 
-    /** Base load takes the whole import limit, and lies 43 Wh above the tranche whose price the sell refuses. */
-    @Test
-    @ExpectedFailure("each turn of the two feeders is at most the depth up to the tranche edge")
-    void sellAndBuyThatNeedEachOtherFillWithinAMinuteNearATrancheEdge() {
+    /** Base load takes the whole import limit, and lies 43 Wh above the tranche whose price the sell refuses. They fill in steps of that depth. */
+    @ParameterizedTest
+    @CsvSource({"1, 400", "4, 1600"})
+    void sellAndBuyThatNeedEachOtherFillInStepsNearATrancheEdge(int shardCount, int tickCount) {
         TestGrid grid = GridBuilder.describeTree(10_000, 100_000, 100_000)
-                .assignShards(4)
+                .assignShards(shardCount)
                 .build();
         CapacityChangeTest.setBaseLoad(grid, "gsp", 10_000);
         grid.publishSupply(
@@ -170,12 +153,13 @@ class IdleHeadroomTest {
 
         grid.place("a", buy(3500));
         grid.place("c", sell(3500).withLimitPrice(5000));
-        grid.runTicks(240);
+        grid.runTicks(tickCount);
 
         assertThat(grid.sumEnergyWh("a")).isEqualTo(3500);
+        assertThat(grid.listEvents("c")).allMatch(event -> event.sumAmounts() == event.sumEnergyWh() * 20_000);
     }
 
-    /** The substation sleeps while its link to the supply point times out, in a slot that a new curve has suspended. */
+    /** The substation sleeps while its link to the supply point times out. */
     @ParameterizedTest
     @ValueSource(ints = {1, 2})
     void feederBelowACutOffSubstationFillsAtItsCommand(int connectedTickCount) {

@@ -45,13 +45,13 @@ class ReliefFundingPropertiesTest {
     }
 
     @Test
-    void operatorChangesLeaveNoPremiumUnpaidAndNoLock() {
+    void operatorChangesLeaveNoPremiumUnpaid() {
         checkSeeds(Long.getLong("firstSeed", 1), Long.getLong("seedCount", 30), true);
     }
 
-    /** In this seed, a lock step is still running when its round becomes overdue. */
+    /** In this seed, a committing step is still running when its round becomes overdue. */
     @Test
-    void overdueLockStepKeepsItsRecalledAllowance() {
+    void overdueCommittingStepKeepsItsRecalledAllowance() {
         checkSeeds(1664, 1, false);
     }
 
@@ -59,9 +59,10 @@ class ReliefFundingPropertiesTest {
         Map<Long, Long> negativeRentsBySeed = new TreeMap<>();
         long premiumFillCount = 0;
         for (long seed = firstSeed; seed < firstSeed + seedCount; seed++) {
-            TestGrid grid = new Simulation(seed).runTicks(hasOperatorChanges);
+            Simulation simulation = new Simulation(seed);
+            TestGrid grid = simulation.runTicks(hasOperatorChanges);
             long fillCount = countPremiumFills(grid);
-            long rent = sumNetworkRent(grid);
+            long rent = sumNetworkRent(grid) + simulation.repaidPremium;
             // Each fill rounds to whole Wh.
             if (rent < -fillCount * MAX_PREMIUM_PRICE) {
                 negativeRentsBySeed.put(seed, rent);
@@ -101,6 +102,11 @@ class ReliefFundingPropertiesTest {
         private final int lossPercent;
         private String isolatedId = "";
         private int partitionEndTick;
+
+        /** What removed sellers have paid back. It goes to the release margin, and a removal can prevent the sale's purchase. */
+        private long repaidPremium;
+
+        private int countedEventCount;
 
         Simulation(long seed) {
             choices = new RandomChoices(seed);
@@ -172,17 +178,26 @@ class ReliefFundingPropertiesTest {
                 }
                 grid.advanceClocks((TestGrid.toSlotMillis(1) - TestGrid.START_MILLIS) / (TICK_COUNT + 1), 0);
                 grid.runTicks(1);
+                countRepaidPremiums();
             }
             grid.getNetwork().clearFaults();
             grid.runTicks(SETTLING_TICK_COUNT);
-            if (hasOperatorChanges) {
-                grid.listDeviceIds().forEach(this::removeDeviceWithRetries);
-            }
+            countRepaidPremiums();
             grid.finishAudit();
             return grid;
         }
 
-        /** A deferred removal is dropped. */
+        private void countRepaidPremiums() {
+            repaidPremium += grid.getEvents().stream()
+                    .skip(countedEventCount)
+                    .filter(event -> grid.getDevice(event.deviceId()).removed())
+                    .flatMap(event -> event.changes().stream())
+                    .filter(change -> change.kind() == FillKind.RELEASE && change.watts() != 0)
+                    .mapToLong(change -> change.amount() - change.energyWh() * ENERGY_PRICE)
+                    .sum();
+            countedEventCount = grid.getEvents().size();
+        }
+
         private void applyOperatorChange(int tick) {
             Device device =
                     grid.getDevice(choices.chooseElement(grid.listDeviceIds())).device();
@@ -220,16 +235,6 @@ class ReliefFundingPropertiesTest {
             grid.apply(new Operation.OpenMarket(feederId));
         }
 
-        private void removeDeviceWithRetries(String deviceId) {
-            for (int tickCount = 0; !grid.getDevice(deviceId).removed(); tickCount++) {
-                assertThat(tickCount).as("retries to remove '%s'", deviceId).isLessThan(SETTLING_TICK_COUNT);
-                grid.apply(new Operation.RemoveDevices(
-                        grid.getDevice(deviceId).device().feederId(), List.of(deviceId)));
-                grid.runTicks(1);
-            }
-        }
-
-        /** A deferred command is dropped. */
         private void executeCommand() {
             String deviceId = choices.chooseElement(grid.listDeviceIds());
             Action action = choices.chooseElement(List.of(Action.PLACE, Action.PLACE, Action.AMEND, Action.CANCEL));

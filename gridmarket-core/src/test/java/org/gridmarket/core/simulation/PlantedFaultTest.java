@@ -46,6 +46,23 @@ class PlantedFaultTest {
                 .hasMessageContaining("after the steps");
     }
 
+    @Test
+    void unwindingCatchesPledgesOnBothSides() {
+        assertThatThrownBy(() -> PlantedFault.PLEDGES_ON_BOTH_SIDES.callWithFault(UnwindSeeds.class, outputDirectory))
+                .hasMessageMatching("(?s)(" + Invariant.CHANGES_BECOME_EFFECTIVE + "|" + Invariant.CURTAILMENTS_END
+                        + "|" + Invariant.UNUSED_OBLIGATIONS_LIFTED + ").*");
+    }
+
+    public static final class UnwindSeeds implements Callable<Integer> {
+        @Override
+        public Integer call() {
+            for (int seed = 1; seed <= UnwindingSimulationTest.SEED_COUNT; seed++) {
+                new UnwindingSimulation(seed).runSteps();
+            }
+            return UnwindingSimulationTest.SEED_COUNT;
+        }
+    }
+
     public static final class SimulateSeeds implements Callable<List<String>> {
         @Override
         public List<String> call() {
