@@ -14,7 +14,7 @@ public interface Allocator {
         }
     }
 
-    /** Adopts the supply curves and the slice signal of the boundary's link, and sets the energy prices. */
+    /** Adopts the supply curves and the supply signal of the boundary's link, and sets the energy prices. */
     void applySupply(Boundary.PriceListener listener);
 
     /** Reconsiders every row, because the lead times or the rules changed. */
@@ -37,6 +37,11 @@ public interface Allocator {
 
     /** Returns whether the subtree has no fill in {@code row}, and can make none while the row is overloaded. */
     boolean isDrained(int row);
+
+    /** Returns the most by which the fills in {@code row} exceed a {@link PartSlotLimit}, or 0. */
+    default long computePartSlotExcessWatts(int row) {
+        return 0;
+    }
 
     /** Returns the committed flexible flow in {@code row}. */
     int getPosition(int row);

@@ -31,10 +31,6 @@ final class LoadRange {
         return other.getEndMillis() == 0 ? this : combine(other, Long::sum, Long::sum);
     }
 
-    LoadRange minus(LoadRange other) {
-        return combine(other, Math::subtractExact, Math::subtractExact);
-    }
-
     /** Returns the range that covers both this one and {@code other}. */
     LoadRange spanWith(LoadRange other) {
         return combine(other, Math::min, Math::max);

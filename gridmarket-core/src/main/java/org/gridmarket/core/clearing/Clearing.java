@@ -7,7 +7,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.BiConsumer;
-import java.util.function.Predicate;
 import org.gridmarket.core.allowance.Allocator;
 import org.gridmarket.core.allowance.Boundary;
 import org.gridmarket.core.allowance.Curve;
@@ -18,13 +17,14 @@ import org.gridmarket.core.allowance.ReliefQuote;
 import org.gridmarket.core.allowance.Signal;
 import org.gridmarket.core.allowance.Summary;
 import org.gridmarket.core.allowance.Update;
+import org.gridmarket.core.migration.DiscardedTurns;
 import org.gridmarket.core.network.Direction;
 import org.gridmarket.core.policy.ColdStart;
 import org.gridmarket.core.pricing.QuoteHistory;
 import org.gridmarket.core.relief.ReliefExecutor;
 import org.gridmarket.core.state.Bits;
 import org.gridmarket.core.state.Codec;
-import org.gridmarket.core.supply.SliceBalancer;
+import org.gridmarket.core.supply.SupplyBalancer;
 import org.gridmarket.core.time.Horizon;
 import org.jspecify.annotations.Nullable;
 
@@ -38,19 +38,22 @@ public final class Clearing implements Allocator {
     private final QuoteHistory quotes;
     private final BiConsumer<String, Update> network;
     private final CurveSums sums;
+    private final Reservations reservations;
+    private final TwoSidedSlots twoSidedSlots;
     private final ReliefRouter relief;
-    private final SliceBalancer slices;
-    private final DeadlockTimer deadlockTimer;
+    private final SupplyBalancer balancer;
+
     private final Curve sum = new Curve();
     private final Map<String, Child> childrenById = new LinkedHashMap<>();
 
     // These are sized for the children, and are replaced when one is added.
     private Child[] children;
     private Escrow escrow;
-    private DeadlockDetector deadlocks;
+    private Pledges pledges;
     private SummaryWriter summaries;
     private SignalWriter signals;
 
+    private final BitSet grossRows = new BitSet();
     private final BitSet rowsToReport = new BitSet();
     private final RowSchedule schedule;
     private boolean headerChanged = true;
@@ -67,9 +70,11 @@ public final class Clearing implements Allocator {
         this.network = network;
         horizon = boundary.getHorizon();
         sums = new CurveSums(horizon.getRowCount());
+        twoSidedSlots = new TwoSidedSlots(boundary, this);
+        reservations = new Reservations(boundary, this);
         schedule = new RowSchedule(horizon.getRowCount());
-        slices = new SliceBalancer(boundary);
-        deadlockTimer = new DeadlockTimer(horizon);
+        balancer = new SupplyBalancer(boundary);
+
         relief = new ReliefRouter(boundary, this, sums, network);
         linkChildren(List.of());
     }
@@ -86,14 +91,14 @@ public final class Clearing implements Allocator {
     }
 
     private void linkChildren(List<String> childIds) {
-        childIds.forEach(childId -> childrenById.computeIfAbsent(childId, id -> new Child(id, horizon)));
+        childIds.forEach(childId -> childrenById.computeIfAbsent(childId, id -> new Child(id, horizon, grossRows)));
         children = childrenById.values().toArray(Child[]::new);
-        slices.setChildren(Arrays.stream(children).map(Child::getLink).toArray(Link[]::new));
+        balancer.setChildren(Arrays.stream(children).map(Child::getLink).toArray(Link[]::new));
         periodReportsChanged = true;
         escrow = new Escrow(boundary, children, sums, relief);
-        deadlocks = new DeadlockDetector(boundary, children, sums, escrow);
-        summaries = new SummaryWriter(boundary, children, sums, escrow, deadlocks);
-        signals = new SignalWriter(boundary, quotes, children, sums, escrow, deadlocks);
+        pledges = new Pledges(children, sums, grossRows, this::invalidate);
+        summaries = new SummaryWriter(boundary, children, sums, escrow);
+        signals = new SignalWriter(boundary, quotes, children, sums, escrow, reservations, twoSidedSlots);
     }
 
     Child[] getChildren() {
@@ -106,6 +111,10 @@ public final class Clearing implements Allocator {
 
     Escrow getEscrow() {
         return escrow;
+    }
+
+    Pledges getPledges() {
+        return pledges;
     }
 
     public ReliefExecutor getReliefExecutor() {
@@ -141,54 +150,8 @@ public final class Clearing implements Allocator {
 
     /** Returns whether any descendant has promised more than its capacity. */
     public boolean hasExcessBelow() {
-        return signals.hasExcessBelow();
-    }
-
-    /** Returns whether releases below this market wait for headroom in both directions of {@code slot}. */
-    public boolean hasOppositeReleases(int slot) {
-        int row = Horizon.toRow(slot, Direction.IMPORT);
-        return hasDeniedRelease(row) && hasDeniedRelease(Horizon.toOppositeRow(row));
-    }
-
-    /** Returns whether curtailments below this market wait for each other in {@code slot}. */
-    public boolean hasOppositeCurtailments(int slot) {
-        return boundary.getLink().getOutgoing(Horizon.toRow(slot, Direction.IMPORT), Summary.DEADLOCK_COUNT) > 0;
-    }
-
-    /** Returns the reachable children with a release that waits for headroom in {@code row}. */
-    public List<String> listReleasingChildIds(int row) {
-        return listReachableChildIds(child -> child.hasDeniedRelease(row));
-    }
-
-    /** Returns the reachable children with a curtailment that waits for headroom in {@code row}. */
-    public List<String> listCurtailingChildIds(int row) {
-        return listReachableChildIds(child -> child.hasWaitingCurtailment(row));
-    }
-
-    private List<String> listReachableChildIds(Predicate<Child> filter) {
         return Arrays.stream(children)
-                .filter(filter)
-                .map(Child::getLink)
-                .filter(Link::isFresh)
-                .map(Link::getPeerId)
-                .toList();
-    }
-
-    private boolean hasDeniedRelease(int row) {
-        return sums.hasPendingRelease(row) && Arrays.stream(children).anyMatch(child -> child.hasDeniedRelease(row));
-    }
-
-    /** Returns whether the capacity is known, and no relief round needs the allowances of {@code slot}. */
-    public boolean canMoveAllowances(int slot) {
-        return hasAllForecasts() && !relief.isLocked(Horizon.toRow(slot, Direction.IMPORT));
-    }
-
-    /** Grants {@code wattsByChildId} whatever the targets. The caller must give this market an allowance of {@code totalWatts}. */
-    public void grantWatts(int row, Map<String, Long> wattsByChildId, long totalWatts) {
-        Map<Child, Long> wattsByChild = new LinkedHashMap<>();
-        wattsByChildId.forEach((childId, watts) -> wattsByChild.put(getChild(childId), watts));
-        escrow.grantWatts(row, wattsByChild, totalWatts);
-        wattsByChild.keySet().forEach(child -> child.getLink().flush(network));
+                .anyMatch(child -> child.getLink().getIncomingHeader(Summary.Header.HAS_EXCESS) != 0);
     }
 
     public void receiveSummary(Link link, Update update) {
@@ -203,8 +166,8 @@ public final class Clearing implements Allocator {
         headerChanged = true;
         forecastChanged |= update.hasForecast();
         periodReportsChanged |= update.hasPeriodReport();
-        if (update.hasSliceReport()) {
-            slices.recordChildReport();
+        if (update.hasSupplyReport()) {
+            balancer.recordChildReport();
         }
     }
 
@@ -213,6 +176,7 @@ public final class Clearing implements Allocator {
         private final Child child;
         private long oldAllowance;
         private boolean wasRationed;
+        private boolean wasUnreserved;
 
         RowChange(Child child) {
             this.child = child;
@@ -221,6 +185,7 @@ public final class Clearing implements Allocator {
         void removeOldRow(int row) {
             oldAllowance = child.getAllowance(row);
             wasRationed = isRationed(row);
+            wasUnreserved = child.hasUnreservedFlow(row);
             sums.subtractCurve(child, row);
         }
 
@@ -236,8 +201,12 @@ public final class Clearing implements Allocator {
             } else {
                 schedule.markDrifted(row);
             }
-            if (child.getAllowance(row) != oldAllowance) {
+            if (child.getAllowance(row) != oldAllowance || child.getLink().isRecovering()) {
+                pledges.receiveRelease(child, row);
                 schedule.requestGrants(row);
+            }
+            if (child.hasUnreservedFlow(row)) {
+                reservations.receiveUnreservedFlow(!wasUnreserved);
             }
         }
 
@@ -272,15 +241,9 @@ public final class Clearing implements Allocator {
         schedule.requestClearing(row);
     }
 
-    /** Returns whether every child is reachable and no round is open in the current slot. */
-    public boolean canBalanceSlices() {
-        return listUnreachableChildIds().isEmpty()
-                && !boundary.getLink().getSliceSignal().round().isPreparing(horizon.toEpochSlot(0));
-    }
-
     @Override
     public void applySupply(Boundary.PriceListener listener) {
-        slices.applySignal(listener);
+        balancer.applySignal(listener);
     }
 
     @Override
@@ -296,6 +259,7 @@ public final class Clearing implements Allocator {
     public void closeSlot() {
         sums.closeSlot();
         schedule.closeSlot();
+        Bits.shiftDown(grossRows, Horizon.ROWS_PER_SLOT);
         Bits.shiftDown(rowsToReport, Horizon.ROWS_PER_SLOT);
         for (Child child : children) {
             child.getLink().closeSlot();
@@ -304,19 +268,14 @@ public final class Clearing implements Allocator {
 
     @Override
     public void report() {
-        slices.report();
-        for (int row = rowsToReport.nextSetBit(0); row >= 0; row = rowsToReport.nextSetBit(row + 1)) {
-            if (deadlocks.affectsOppositeRow(row)) {
-                invalidate(row);
-                invalidate(Horizon.toOppositeRow(row));
-            }
-        }
+        balancer.report();
+
         for (int row = rowsToReport.nextSetBit(0); row >= 0; row = rowsToReport.nextSetBit(row + 1)) {
             reportRow(row);
             // A curtailment's targets depend on which children are cut off, and no row's input shows when that changes.
             rowsToReport.set(row, boundary.isOpen(row) && signals.exceedsCurtailmentLimit(row));
         }
-        deadlockTimer.setWaitingRows(rowsToReport.stream().filter(row -> sums.get(row, Summary.DEADLOCK_COUNT) > 0));
+
         schedule.promoteDriftedRows();
         reviewing = false;
         if (headerChanged) {
@@ -338,8 +297,24 @@ public final class Clearing implements Allocator {
             schedule.requestClearing(row);
         }
         summaries.writeRow(row, sum, reviewing);
-        if (!boundary.isRoot() && !relief.isLocked(row)) {
-            summaries.releaseRecalled(row, sum);
+        releaseRecalled(row, sum.get(Summary.FLOOR));
+    }
+
+    /** Releases the recalled allowance that no child holds or waits for. */
+    private void releaseRecalled(int row, long floor) {
+        if (!boundary.isRoot()
+                && boundary.getAllowance(row) > boundary.getTarget(row)
+                && !relief.isLocked(row)
+                && twoSidedSlots.getSafeWatts(row) == Long.MIN_VALUE) {
+            boundary.releaseUnused(row, Math.max(escrow.sumAllowances(row), floor));
+        }
+    }
+
+    /** Moves the allowance that a curtailment elsewhere may wait for. The next relief round can lock {@code row} before a tick does that. */
+    void serveCurtailments(int row) {
+        if (boundary.isOpen(row) && hasAllForecasts()) {
+            escrow.grantFloors(row);
+            releaseRecalled(row, boundary.getLink().getOutgoing(row, Summary.FLOOR));
         }
     }
 
@@ -351,17 +326,24 @@ public final class Clearing implements Allocator {
     }
 
     private void clearRow(int row) {
-        signals.clearRow(row, schedule.needsGrants(row) && !relief.blocksGrants(row), deadlockTimer.hasExpired(row));
+        signals.clearRow(row, schedule.needsGrants(row) && !relief.blocksGrants(row));
     }
 
     private void grantRow(int row) {
+
         if (!relief.blocksGrants(row)) {
             signals.grantRow(row);
+        }
+        if (relief.hasOpenRound(row)) {
+            pledges.selectRow(row);
+        } else if (!relief.hasOpenRound(Horizon.toOppositeRow(row)) && !schedule.needsClearing(row)) {
+            pledges.updateSelection(row, boundary.getBudget(Horizon.toOppositeRow(row)));
         }
     }
 
     @Override
     public void allocate() {
+        twoSidedSlots.trackExcess();
         for (Child child : children) {
             if (child.pollDeferredGrants()) {
                 schedule.requestAllGrants();
@@ -391,14 +373,14 @@ public final class Clearing implements Allocator {
                 return 0;
             }
         }
-        return rowsToReport.isEmpty() && schedule.isEmpty() && !headerChanged && !slices.isReportDue()
+        return rowsToReport.isEmpty() && schedule.isEmpty() && !headerChanged && !balancer.isReportDue()
                 ? Long.MAX_VALUE
                 : 0;
     }
 
     @Override
     public long getExposure(int row) {
-        return escrow.sumAllowances(row);
+        return reservations.sumReservedWatts(row);
     }
 
     @Override
@@ -417,6 +399,9 @@ public final class Clearing implements Allocator {
         if (codec.isReading()) {
             linkChildren(childIds);
         }
+        if (codec.getVersion() > 3) {
+            codec.transferBits(grossRows);
+        }
         for (Child child : children) {
             child.transfer(codec);
             for (int row = 0; codec.isReading() && row < horizon.getRowCount(); row++) {
@@ -428,7 +413,7 @@ public final class Clearing implements Allocator {
             codec.transfer(new long[0]);
         }
 
-        slices.transfer(codec);
+        balancer.transfer(codec);
         codec.transferBits(rowsToReport);
         schedule.transfer(codec);
         headerChanged = codec.transfer(headerChanged);
@@ -437,6 +422,14 @@ public final class Clearing implements Allocator {
         if (codec.getVersion() > 1) {
             relief.transfer(codec);
         }
-        deadlockTimer.transfer(codec);
+        DiscardedTurns.skipDeadlockTimers(codec);
+        for (int row = 0; codec.getVersion() == 3 && row < horizon.getRowCount(); row++) {
+            if (relief.hasOpenRound(row)) {
+                // The sellers' pledges may be in flight.
+                pledges.selectRow(row);
+            }
+        }
+        reservations.transfer(codec);
+        twoSidedSlots.transfer(codec);
     }
 }

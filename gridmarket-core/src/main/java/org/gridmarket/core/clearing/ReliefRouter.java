@@ -44,7 +44,7 @@ final class ReliefRouter implements ReliefExecutor {
     private List<Long> lockedRowIds = new ArrayList<>();
     /** The round's rows in which an exact recall has returned too little, so that further offers must fit what it did return. */
     private List<Long> exhaustedRowIds = new ArrayList<>();
-    /** Whether the running {@link ReliefStep#LOCK_ASK} is still recalling the sellers' allowance. */
+    /** Whether the running {@link ReliefStep#COMMIT_ASK} is still recalling the sellers' allowance. */
     private boolean recalling;
 
     private long deadlineMillis;
@@ -69,6 +69,11 @@ final class ReliefRouter implements ReliefExecutor {
                 && (lockedRowIds.contains(horizon.toRowId(row))
                         || lockedRowIds.contains(horizon.toRowId(Horizon.toOppositeRow(row))))
                 && boundary.allowsRelief(row, clearing);
+    }
+
+    /** Returns whether sellers may still pledge in the congested {@code row}. */
+    boolean hasOpenRound(int row) {
+        return isLocked(row) && lockedRowIds.contains(horizon.toRowId(row));
     }
 
     boolean blocksGrants(int row) {
@@ -118,7 +123,7 @@ final class ReliefRouter implements ReliefExecutor {
     }
 
     @Override
-    public void expireLocks() {
+    public void checkTimeout() {
         if (isOverdue()) {
             invalidateLockedRows();
         }
@@ -220,8 +225,12 @@ final class ReliefRouter implements ReliefExecutor {
             if (!lockedRowIds.contains(lot.rowId())) {
                 lockedRowIds.add(lot.rowId());
             }
+            int row = horizon.findTradingRow(lot.rowId());
+            if (row >= 0 && request.step().isSellerStep()) {
+                clearing.getPledges().selectRow(row);
+            }
         }
-        recalling = request.step() == ReliefStep.LOCK_ASK;
+        recalling = request.step() == ReliefStep.COMMIT_ASK;
         if (recalling || request.step() == ReliefStep.RECALL) {
             sendRequests(request.withLots(
                     ReliefStep.RECALL, ReliefLot.mapWatts(request.lots(), lot -> computeRecallWatts(request, lot))));
@@ -257,9 +266,41 @@ final class ReliefRouter implements ReliefExecutor {
                 divideLot(request, lot, row, lotsByChildId);
             }
         }
+        Map<String, List<ReliefLot>> unusableLotsByChildId = divideUnusableLots(request);
+        unusableLotsByChildId.keySet().forEach(childId -> lotsByChildId.putIfAbsent(childId, List.of()));
         deadlineMillis = horizon.getClock().getRealMillis() + STEP_TIMEOUT_MILLIS;
-        lotsByChildId.forEach((childId, lots) ->
-                addParticipant(childId).sendRequest(request.withLots(request.step(), lots), network));
+        lotsByChildId.forEach((childId, lots) -> addParticipant(childId)
+                .sendRequest(
+                        request.withLots(request.step(), lots)
+                                .withUnusableLots(unusableLotsByChildId.getOrDefault(childId, List.of())),
+                        network));
+    }
+
+    /** Divides the sold relief that no bid can use between the children, in proportion to the offers that they have not sold. */
+    private Map<String, List<ReliefLot>> divideUnusableLots(ReliefCall request) {
+        List<ReliefLot> lots = request.step() == ReliefStep.BUY && request.depth() == boundary.getDepth()
+                ? ReliefLot.mapWatts(request.lots(), lot -> lot.watts() - sumUsableWatts(request, lot))
+                : request.unusableLots();
+        Map<String, List<ReliefLot>> lotsByChildId = new LinkedHashMap<>();
+        for (ReliefLot lot : lots) {
+            List<String> childIds = List.copyOf(participantsById.keySet());
+            long[] watts = lot.divideWatts(participantsById.values().stream()
+                    .mapToLong(participant -> ReliefLot.findWatts(participant.listUnsoldLots(), lot.rowId())));
+            for (int index = 0; index < watts.length; index++) {
+                if (watts[index] > 0) {
+                    lotsByChildId
+                            .computeIfAbsent(childIds.get(index), id -> new ArrayList<>())
+                            .add(lot.withWatts(watts[index]));
+                }
+            }
+        }
+        return lotsByChildId;
+    }
+
+    private long sumUsableWatts(ReliefCall request, ReliefLot lot) {
+        return ReliefShare.selectShares(request, lot, listReservedShares(lot, ReliefStep.BUY)).stream()
+                .mapToLong(ReliefShare::maxWatts)
+                .sum();
     }
 
     private ReliefParticipant addParticipant(String childId) {
@@ -287,7 +328,7 @@ final class ReliefRouter implements ReliefExecutor {
                     .forEach(share -> wattsByChild.merge(share.child(), share.maxWatts(), Long::sum));
         }
         Map<Child, BidLimits> limitsByChild =
-                step == ReliefStep.LOCK_BID ? ReliefShare.divideLimits(lot.bidLimits(), shares) : Map.of();
+                step == ReliefStep.COMMIT_BID ? ReliefShare.divideLimits(lot.bidLimits(), shares) : Map.of();
         wattsByChild.forEach((child, watts) -> lotsByChildId
                 .computeIfAbsent(child.getLink().getPeerId(), id -> new ArrayList<>())
                 .add(lot.withWatts(watts).withBidLimits(limitsByChild.getOrDefault(child, lot.bidLimits()))));
@@ -298,6 +339,9 @@ final class ReliefRouter implements ReliefExecutor {
 
     /** Returns the part of {@code lot} that this market can carry in the step of {@code request}. */
     private long computeMaxWatts(ReliefCall request, ReliefLot lot, int row) {
+        if (request.step().isSellerStep() && !clearing.getPledges().canNet(row)) {
+            return 0;
+        }
         int oppositeRow = Horizon.toOppositeRow(row);
         // In its own round, the market's sellers and buyers make room for each other.
         boolean ownRound = request.depth() == boundary.getDepth();
@@ -312,10 +356,10 @@ final class ReliefRouter implements ReliefExecutor {
                         yield ownRound
                                 ? lot.watts()
                                 : (long) boundary.getCapacity().getWatts(oppositeRow)
-                                        - clearing.getPosition(oppositeRow);
+                                        - sums.get(oppositeRow, Summary.FLOOR);
                     }
-                    case BID, LOCK_BID -> ownRound ? lot.watts() : getGrantableWatts(request, row);
-                    case LOCK_ASK -> getGrantableWatts(request, oppositeRow);
+                    case BID, COMMIT_BID -> ownRound ? lot.watts() : getGrantableWatts(request, row);
+                    case COMMIT_ASK -> getGrantableWatts(request, oppositeRow);
                     case SELL -> getFreeWatts(oppositeRow);
                     case BUY, CLOSE -> getFreeWatts(row);
                 });
@@ -328,7 +372,7 @@ final class ReliefRouter implements ReliefExecutor {
             case RECALL ->
                 ReliefShare.sortShares(
                         Arrays.stream(clearing.getChildren()).map(child -> computeRecallShare(child, row)));
-            case LOCK_ASK, LOCK_BID, SELL, BUY -> listReservedShares(lot, step);
+            case COMMIT_ASK, COMMIT_BID, SELL, BUY -> listReservedShares(lot, step);
             case CLOSE -> List.of();
         };
     }
@@ -362,9 +406,9 @@ final class ReliefRouter implements ReliefExecutor {
     }
 
     @Override
-    public boolean hasLocks() {
+    public boolean hasCommitments() {
         return participantsById.values().stream()
-                .flatMap(ReliefParticipant::streamReservedLots)
+                .flatMap(ReliefParticipant::streamOpenLots)
                 .anyMatch(lot -> horizon.findTradingRow(lot.rowId()) >= 0);
     }
 
@@ -419,7 +463,15 @@ final class ReliefRouter implements ReliefExecutor {
 
     private void closeRound() {
         invalidateLockedRows();
+        int[] rows = lockedRowIds.stream()
+                .mapToInt(horizon::findTradingRow)
+                .filter(row -> row >= 0)
+                .toArray();
         lockedRowIds.clear();
+        for (int row : rows) {
+            clearing.serveCurtailments(row);
+            clearing.serveCurtailments(Horizon.toOppositeRow(row));
+        }
         exhaustedRowIds.clear();
         removeClosedParticipants();
         quotes.invalidate();

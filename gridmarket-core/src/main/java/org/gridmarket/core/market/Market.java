@@ -30,6 +30,7 @@ import org.gridmarket.core.relief.ReliefCoordinator;
 import org.gridmarket.core.settlement.Posting;
 import org.gridmarket.core.state.Codec;
 import org.gridmarket.core.supply.ClosingCorrections;
+import org.gridmarket.core.supply.FeederSupply;
 import org.gridmarket.core.time.Horizon;
 import org.jspecify.annotations.Nullable;
 
@@ -48,6 +49,7 @@ final class Market {
     private final ClosingCorrections corrections;
     private final QuoteHistory quotes;
     private final Allocator allocator;
+    private final @Nullable FeederSupply feederSupply;
     private final ReliefCoordinator relief;
     private final BiConsumer<String, Update> network;
 
@@ -87,6 +89,7 @@ final class Market {
         allocator = node.kind() == NodeKind.FEEDER
                 ? new Feeder(pathIds, boundary, quotes, context.workspace, FairSharePolicy::new)
                 : new Clearing(boundary, quotes, network);
+        feederSupply = allocator instanceof Feeder feeder ? feeder.getSupply() : null;
         relief = new ReliefCoordinator(
                 boundary,
                 allocator,
@@ -156,6 +159,7 @@ final class Market {
     /** Must precede every change: saves the market for a running snapshot, and makes the next tick visit it. */
     void prepareForChange() {
         saveForSnapshot();
+        refreshPrices();
         wake();
     }
 
@@ -172,10 +176,8 @@ final class Market {
     /** Decides a command at a feeder. Unlike other changes, most commands leave nothing for the next tick to do. */
     CommandOutcome decide(int device, Command command) {
         saveForSnapshot();
+        refreshPrices();
         Feeder feeder = (Feeder) allocator;
-        if (feeder.getReliefExecutor().deferCommand(device, command)) {
-            return CommandOutcome.DEFERRED;
-        }
         wakeMillis = Math.min(wakeMillis, feeder.decide(device, command));
         nextScanMillis = feeder.getNextScanMillis();
         return CommandOutcome.DECIDED;
@@ -190,9 +192,6 @@ final class Market {
         saveForSnapshot();
         nextHeartbeatMillis = 0;
         for (int count = 0; count < horizon.getSlotCount() && horizon.hasCurrentSlotEnded(); count++) {
-            if (allocator instanceof Clearing clearing && !clearing.canBalanceSlices()) {
-                context.output.onUnbalancedSlot(node.id(), horizon.getStartMillis(0));
-            }
             allocator.closeSlot();
             corrections.closeSlot();
             boundary.closeSlot();
@@ -238,10 +237,24 @@ final class Market {
     }
 
     private void updateSupply() {
-        supply.updateBoundary(allocator, this::applyPriceChange);
+        boolean curvesChanged = supply.updateBoundary(allocator, this::applyPriceChange);
         if (boundary.isRoot() && !isFeeder()) {
-            corrections.updatePeriods();
+            corrections.updatePeriods(curvesChanged);
         }
+    }
+
+    /** Adopts the prices that other feeders of the shard have moved. It must precede anything that trades or quotes. */
+    void refreshPrices() {
+        if (feederSupply != null && feederSupply.isOutdated()) {
+            saveForSnapshot();
+            if (feederSupply.refresh(this::applyPriceChange)) {
+                wake();
+            }
+        }
+    }
+
+    String getRootId() {
+        return ancestorIds.isEmpty() ? node.id() : ancestorIds.get(0);
     }
 
     private void applyForecastChange() {
@@ -250,12 +263,7 @@ final class Market {
     }
 
     void applyCapacityChange() {
-        boundary.getCapacity().recompute(row -> {
-            allocator.invalidate(row);
-            if (boundary.mustCurtailBelowZero(Horizon.toOppositeRow(row))) {
-                allocator.invalidate(Horizon.toOppositeRow(row));
-            }
-        });
+        boundary.getCapacity().recompute(allocator::invalidate);
     }
 
     /** Returns this market's end of the link to {@code peerId}, which is its parent or a child. */
@@ -280,9 +288,6 @@ final class Market {
         if (link != boundary.getLink()) {
             ((Clearing) allocator).receiveSummary(link, update);
             return;
-        }
-        if (open && allocator instanceof Feeder feeder) {
-            feeder.fillBeforeRecall(update);
         }
         BitSet changedRows = boundary.receive(update);
         allocator.applySupply(this::applyPriceChange);
@@ -350,7 +355,7 @@ final class Market {
                 : link.getIncomingHeader(Signal.Header.RESERVED_FORECAST_VERSION);
         boolean hadExcess = capacity.hasExcess();
         boolean hasExcessBelow = allocator instanceof Clearing clearing && clearing.hasExcessBelow();
-        if (capacity.confirmChanges(this::computeExcessWatts, reservedVersion, hasExcessBelow)) {
+        if (capacity.confirmChanges(this::computeExcessWatts, reservedVersion)) {
             if (allocator instanceof Clearing clearing) {
                 clearing.updateForecasts();
             }
@@ -362,9 +367,8 @@ final class Market {
         link.setOutgoingHeader(
                 Summary.Header.HAS_EXCESS,
                 hasExcessBelow || hasRemainder || capacity.hasExcess() || isRecovering() ? 1 : 0);
-        // No row's input shows when a curtailment is due, or when retained capacity may be lent to one.
-        boolean curtailing = hadExcess || (hasExcessBelow && capacity.isRetaining());
-        for (int row = 0; curtailing && row < horizon.getRowCount(); row++) {
+        // No row's input shows when a curtailment is due.
+        for (int row = 0; hadExcess && row < horizon.getRowCount(); row++) {
             allocator.invalidate(row);
         }
     }
@@ -372,6 +376,7 @@ final class Market {
     /** The downward half of a tick. A parent on the same shard has already signalled. */
     void allocate() {
         saveForSnapshot();
+        refreshPrices();
         allocator.allocate();
         quotes.record();
         if (relief.startTick()) {
@@ -397,7 +402,8 @@ final class Market {
                     saveForSnapshot();
                     link.flush(network);
                 } else {
-                    // No input shows that the parent is unreachable, and the children's trades wait until they know.
+                    // No input shows that the parent is unreachable, and the children keep headroom for a grant until
+                    // they know.
                     report();
                 }
             }
@@ -405,18 +411,10 @@ final class Market {
         }
     }
 
-    /** Returns the allowance of {@code row} above {@code keptWatts} to the parent, without waiting for a tick. */
-    void returnAllowance(int row, long keptWatts) {
-        if (boundary.getAllowance(row) > keptWatts) {
-            boundary.releaseDownTo(row, keptWatts);
-            allocator.invalidate(row);
-            boundary.getLink().flush(network);
-        }
-    }
-
     void advanceRelief() {
         nextHeartbeatMillis = 0;
         saveForSnapshot();
+        refreshPrices();
         if (relief.advanceRounds()) {
             wake();
         }
@@ -429,6 +427,7 @@ final class Market {
     void runScans() {
         prepareForChange();
         allocator.report();
+        refreshPrices();
         allocator.allocate();
     }
 
@@ -452,10 +451,11 @@ final class Market {
             market.applyForecastChange();
             market.wake();
         }
-        if (reader.getVersion() < 3) {
-            // Earlier rules allowed fills below a node that base load overloads.
+        if (reader.getVersion() < 4) {
+            // Earlier rules allowed fills in an outage, and grants above a pending capacity.
             market.boundary.getCapacity().requestCheck();
-            // Their summaries have no minimum powers, which a review reports.
+            // A review reports the minimum powers that earlier summaries lack, and retries the trades that waited for
+            // supply.
             market.nextReviewMillis = Math.min(market.nextReviewMillis, context.clock.getMarketMillis());
             market.wake();
         }

@@ -91,7 +91,7 @@ public final class MarketShard {
         context.clock.beginRecovery(epoch);
         for (String marketId : marketIds) {
             setUnconfirmedEpoch(markets.get(marketId), epoch);
-            MarketRecovery.beginSeparateRecovery(markets.get(marketId), markets);
+            MarketRecovery.beginRecovery(markets.get(marketId));
         }
     }
 
@@ -176,13 +176,9 @@ public final class MarketShard {
         return deviceIndex.getMarket(location).decide(device, command);
     }
 
-    /**
-     * Applies {@code operation}, or throws {@link InvalidInputException} and applies none of it.
-     *
-     * @return false if none of it was applied, because it removes a device with a relief lock. The caller must repeat it
-     */
-    public boolean apply(Operation operation) {
-        return operationHandler.apply(operation);
+    /** Applies {@code operation}, or throws {@link InvalidInputException} and applies none of it. */
+    public void apply(Operation operation) {
+        operationHandler.apply(operation);
     }
 
     /**
@@ -212,6 +208,12 @@ public final class MarketShard {
             }
         }
         context.runScheduledRelief();
+    }
+
+    /** Must directly precede the encoding of markets that are then removed, so that each feeder takes its part of the shard's load. */
+    public void prepareDeparture() {
+        wakeAllMarkets();
+        markets.equalizeLoads();
     }
 
     /** Returns the encoding of one market, equal on all replicas, for a handoff or a comparison. */

@@ -1,6 +1,7 @@
 package org.gridmarket.core.book;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.gridmarket.core.fixture.Capacities.setCapacities;
 import static org.gridmarket.core.fixture.TestGrid.toSlotMillis;
 import static org.gridmarket.core.fixture.TestOrder.buy;
 
@@ -67,6 +68,16 @@ class MassEventTest {
     }
 
     @Test
+    void outageCurtailsOffsettingFillsInSteps() {
+        TestGrid grid = createCrossingBook(ORDER_COUNT);
+        grid.runTicks(100);
+
+        grid.setLimits("feeder", 0, 0);
+
+        assertEventsOccurInSteps(grid, 100, SLOT_COUNT * ORDER_COUNT);
+    }
+
+    @Test
     void cancelsOfUnequalFixedPowersCrossInSteps() {
         TestGrid grid = GridBuilder.describeFeeder(10 * ORDER_WATTS)
                 .addDevices("feeder", listDeviceIds(0, ORDER_COUNT))
@@ -87,7 +98,7 @@ class MassEventTest {
             grid.execute(
                     new Command(Integer.toString(device), 1, Action.PLACE, TestGrid.ORDER_ID, terms, Command.NO_QUOTE));
         }
-        grid.setLimits("feeder", 0, 0);
+        setCapacities(grid, "feeder", 0, 0);
         grid.runPriceRounds();
         for (String deviceId : listDeviceIds(0, ORDER_COUNT)) {
             grid.cancel(deviceId);
@@ -148,7 +159,7 @@ class MassEventTest {
     }
 
     private static TestGrid createCrossingBook(int orderCount) {
-        TestGrid grid = GridBuilder.describeFeeder(0)
+        TestGrid grid = GridBuilder.describeFeederWithoutHeadroom()
                 .addDevices("feeder", listDeviceIds(0, orderCount))
                 .build();
         grid.setChecksEnabled(false);

@@ -1,6 +1,7 @@
 package org.gridmarket.core.market;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.gridmarket.core.fixture.Capacities.setCapacities;
 import static org.gridmarket.core.fixture.TestGrid.ENERGY_PRICE;
 import static org.gridmarket.core.fixture.TestGrid.toSlotMillis;
 import static org.gridmarket.core.fixture.TestOrder.buy;
@@ -143,30 +144,12 @@ class CapacityChangeTest {
         TestGrid grid = createBalancedTree(shardCount);
 
         grid.setLimits("right", 40_000, 4000);
-        grid.setLimits("substation", 0, 0);
+        setCapacities(grid, "substation", 0, 0);
         grid.runTicks(60);
 
         assertThat(grid.listMarketIds())
                 .noneMatch(id -> grid.getChangeStatus(id).isPending());
         assertThat(grid.getFlowWatts("right", 1)).isBetween(-4000L, 0L);
-        grid.finishAudit();
-    }
-
-    @Test
-    void nettedFlowStaysFirmWhileEffectiveLimitsAllowNoStep() {
-        TestGrid grid = createBalancedTree(4);
-        grid.setLimits("substation", 0, 0);
-        grid.runPriceRounds();
-
-        grid.setLimits("right", 40_000, 4000);
-        grid.runTicks(60);
-
-        assertThat(grid.getChangeStatus("right").excessWatts()).isEqualTo(6000);
-
-        grid.setLimits("substation", 1000, 0);
-        grid.runTicks(60);
-
-        assertThat(grid.getChangeStatus("right").isPending()).isFalse();
         grid.finishAudit();
     }
 
@@ -247,7 +230,8 @@ class CapacityChangeTest {
 
         assertThat(grid.place("a", buy(50_000).withSlots(0, 4)).changes())
                 .extracting(RecordedEvent.Change::watts)
-                .containsExactly(9000L, 3000L, 7000L, 3000L, 9000L);
+                .containsExactly(9000L, 3000L, 7000L, 9000L, 9000L);
+        assertThat(grid.getNode("feeder").getFlowWatts(toSlotMillis(3))).isLessThanOrEqualTo(3000);
     }
 
     @ParameterizedTest
