@@ -1,11 +1,12 @@
 package org.gridmarket.core.allowance;
 
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Objects;
 import org.gridmarket.core.IntegerMath;
 import org.gridmarket.core.Limits;
 import org.gridmarket.core.config.Parameter;
+import org.gridmarket.core.migration.LegacySlices;
+import org.gridmarket.core.network.Direction;
 import org.gridmarket.core.network.NetworkNode;
 import org.gridmarket.core.state.Codec;
 import org.gridmarket.core.state.Table;
@@ -29,8 +30,6 @@ public final class Boundary {
     /** The {@link Summary#DRAINED_VERSION} of a row that may still have fills. */
     private static final int NOT_DRAINED = -1;
 
-    private static final int NO_MIN_TARGET = Integer.MIN_VALUE;
-
     private final Horizon horizon;
     private final Table rows;
     private final Capacity capacity;
@@ -40,9 +39,6 @@ public final class Boundary {
     private int unconfirmedEpoch;
     private RecoveryPhase recoveryPhase = RecoveryPhase.NONE;
 
-    /** By row of the running slot, the target that applies while a feeder defers a lower one. */
-    private int[] minTargets = {NO_MIN_TARGET, NO_MIN_TARGET};
-
     public Boundary(NetworkNode node, int depth, Horizon horizon) {
         this.horizon = horizon;
         this.depth = depth;
@@ -51,7 +47,7 @@ public final class Boundary {
         link = Link.createToParent(Objects.requireNonNullElse(node.parentId(), ""), horizon);
         ratingWatts = Math.max(node.importLimitWatts(), node.exportLimitWatts());
         if (isRoot()) {
-            link.setSliceSignal(SliceSignal.WHOLE);
+            link.setSupplySignal(SupplySignal.WHOLE);
         }
     }
 
@@ -89,7 +85,7 @@ public final class Boundary {
 
     /** Returns whether every link up to the root is fresh, as far as this market knows. */
     public boolean canReachRoot() {
-        return isRoot() || (link.isFresh() && !link.getSliceSignal().cutOff());
+        return isRoot() || (link.isFresh() && !link.getSupplySignal().cutOff());
     }
 
     public RecoveryPhase getRecoveryPhase() {
@@ -124,6 +120,11 @@ public final class Boundary {
         return rows.get(row, Row.ENERGY_PRICE);
     }
 
+    /** Returns the net energy that a feeder's fills import in {@code slot}. */
+    public int getNetImportWh(int slot) {
+        return rows.get(Horizon.toRow(slot, Direction.IMPORT), Row.NET_WH);
+    }
+
     public int getRentLevel(int row) {
         return Signal.getRentLevel(rows.get(row, Row.TERMS));
     }
@@ -151,11 +152,6 @@ public final class Boundary {
     /** Returns what the market can expect to hold once grants and releases have caught up with its target. */
     public int getBudget(int row) {
         return Math.min(getTarget(row), capacity.getWatts(row));
-    }
-
-    /** Returns whether curtailments wait for each other at an ancestor, and so need all the headroom of {@code row}. */
-    public boolean isAncestorDeadlocked(int row) {
-        return (rows.get(row, Row.TERMS) & Signal.DEADLOCKED) != 0;
     }
 
     /** Returns whether relief does not cover an ancestor's negative capacity in {@code row}. */
@@ -219,14 +215,16 @@ public final class Boundary {
         return !isHeld()
                 && isOpen(row)
                 && isOpen(oppositeRow)
-                && (terms & (Signal.MANDATORY | Signal.DEADLOCKED)) == 0
+                && (terms & Signal.MANDATORY) == 0
                 && recoveryPhase == RecoveryPhase.NONE;
     }
 
     /** Returns by how much the promises in {@code row} exceed its capacity. An overload by base load alone is no excess. */
     public long computeExcessWatts(int row, Allocator allocator) {
         long capacityWatts = capacity.getWatts(row);
-        return allocator.getExposure(row) - (capacityWatts < 0 && allocator.isDrained(row) ? 0 : capacityWatts);
+        long watts = allocator.getExposure(row) - (capacityWatts < 0 && allocator.isDrained(row) ? 0 : capacityWatts);
+        long partSlotWatts = allocator.computePartSlotExcessWatts(row);
+        return partSlotWatts > 0 ? Math.max(watts, partSlotWatts) : watts;
     }
 
     /** Returns the exposure up to which the market may sell or grant. */
@@ -239,17 +237,12 @@ public final class Boundary {
         return capByAllowance(row, capacity.getWatts(row));
     }
 
-    /** Returns the exposure up to which a curtailment in the other direction may remove relief. */
-    public long getTurnLimit(int row, boolean drained) {
-        return capByAllowance(row, capacity.getTurnWatts(row, drained));
-    }
-
-    /** Returns the turn limit with the {@linkplain Capacity#getRetainedWatts retained capacity}, for a deadlocked slot. */
-    public long getDeadlockLimit(int row, boolean drained, long reliefWatts) {
-        long turnLimit = getTurnLimit(row, drained);
-        return recoveryPhase == RecoveryPhase.NONE
-                ? Math.max(turnLimit, capByAllowance(row, capacity.getRetainedWatts(row, reliefWatts)))
-                : turnLimit;
+    /**
+     * Returns the exposure up to which a curtailment in the other direction may remove relief. Relief must cover a negative capacity
+     * unless the row is {@linkplain Allocator#isDrained drained}.
+     */
+    public long getUnwindLimit(int row, boolean drained) {
+        return capByAllowance(row, drained ? Math.max(0, capacity.getWatts(row)) : capacity.getWatts(row));
     }
 
     private long capByAllowance(int row, long watts) {
@@ -258,20 +251,21 @@ public final class Boundary {
                 : Math.min(getAllowance(row), watts);
     }
 
-    /** Returns the flow above which the market must curtail now. A negative one applies until the row has no fill. */
-    public long getCurtailmentLimit(int row) {
+    /**
+     * Returns the flow above which the market must curtail now. A negative one applies until the row has no fill.
+     *
+     * @param lowestFloor the {@link Summary#LOWEST_FLOOR}, at which a mandatory target below zero stops
+     */
+    public long getCurtailmentLimit(int row, long lowestFloor) {
         if (recoveryPhase == RecoveryPhase.SYNCHRONIZING) {
             return Long.MAX_VALUE;
         }
         long ownLimit = capacity.isCurtailmentDue() ? capacity.getWatts(row) : Long.MAX_VALUE;
-        if (recoveryPhase == RecoveryPhase.RECONCILING) {
-            ownLimit = Math.min(Math.max(0, getAllowance(row)), capacity.getWatts(row));
-        }
+
         if (!isTargetMandatory(row)) {
             return ownLimit;
         }
-        int target = getTarget(row);
-        return Math.min(ownLimit, Math.max(target, mustCurtailBelowZero(row) ? capLowestFloor(row, target) : 0));
+        return Math.min(ownLimit, Math.max(getTarget(row), mustCurtailBelowZero(row) ? lowestFloor : 0));
     }
 
     public boolean isTargetMandatory(int row) {
@@ -280,22 +274,6 @@ public final class Boundary {
 
     public boolean mustCurtailBelowZero(int row) {
         return (rows.get(row, Row.TERMS) & Signal.BELOW_ZERO) != 0;
-    }
-
-    /**
-     * Limits a {@link Summary#LOWEST_FLOOR} of {@code row} to the flow that the opposite capacity can carry. A recovering
-     * market cannot request the allowance for any.
-     */
-    long capLowestFloor(int row, long watts) {
-        if (recoveryPhase != RecoveryPhase.NONE) {
-            return 0;
-        }
-        return Math.min(0, Math.max(watts, -capacity.getWatts(Horizon.toOppositeRow(row))));
-    }
-
-    /** Reports the {@link Summary#LOWEST_FLOOR} of a feeder whose opposite fills give {@code reliefWatts}. */
-    public void reportLowestFloor(int row, long reliefWatts) {
-        link.setOutgoing(row, Summary.LOWEST_FLOOR, IntegerMath.saturate(capLowestFloor(row, -reliefWatts)));
     }
 
     /** Returns the demand above which this market, and not an ancestor, is the constraint. */
@@ -324,11 +302,11 @@ public final class Boundary {
             return true;
         }
         if (column == Summary.FLOOR && watts > getAllowance(row)) {
-            // A curtailment waits for a grant, and a recovering parent grants only up to the floor.
+            // A curtailment waits for a grant, or fills have lost their allowance.
             return true;
         }
-        if (column == Summary.POSITION && link.getOutgoing(row, Summary.FLOOR) > reportedWatts) {
-            // The parent reads the difference as a curtailment still to come, and would order it a second time.
+        if (link.getOutgoing(row, Summary.REQUIRED) > 0) {
+            // The parent counts on a curtailment still to come, and would order it a second time.
             return true;
         }
         if (watts <= 0 && reportedWatts <= 0 && target > 0 && getRentLevel(row) == 0) {
@@ -341,14 +319,9 @@ public final class Boundary {
                 || (watts > target && reportedWatts <= target);
     }
 
-    /** Returns the power above which unused allowance goes back. A deadlock recalls all, or a curtailed fill would return. */
-    public long getRecallLimit(int row) {
-        return isAncestorDeadlocked(row) ? -Limits.MAX_FLEXIBLE_WATTS : getTarget(row);
-    }
-
-    /** Returns the allowance above both the recall limit and {@code exposure} to the parent. */
+    /** Returns the allowance above both the target and {@code exposure} to the parent. */
     public void releaseUnused(int row, long exposure) {
-        releaseDownTo(row, Math.max(getRecallLimit(row), exposure));
+        releaseDownTo(row, Math.max(getTarget(row), exposure));
     }
 
     /** Returns the allowance above {@code keptWatts}, which must cover the exposure, to the parent. */
@@ -357,7 +330,7 @@ public final class Boundary {
         if (releasedWatts > 0 && !isRoot() && recoveryPhase != RecoveryPhase.SYNCHRONIZING) {
             link.addOutgoingLong(row, Summary.RELEASED, releasedWatts);
             copyFromLink(row);
-            // An outdated floor above the allowance would read as a request to curtail the siblings.
+            // An outdated floor above the allowance would read as flow that the parent must reserve.
             link.setOutgoing(row, Summary.FLOOR, (int) Math.min(link.getOutgoing(row, Summary.FLOOR), keptWatts));
         }
     }
@@ -369,38 +342,6 @@ public final class Boundary {
         changed |= link.setIncoming(row, Signal.TERMS, Signal.packTerms(0, Summary.SERVICE_LEVEL_COUNT, 0));
         copyFromLink(row);
         return changed;
-    }
-
-    /** Returns whether {@code signal} will lower the target of {@code row} below {@code watts}, without a curtailment or a stop of sales. */
-    public boolean isRecalledBy(Update signal, int row, long watts) {
-        return link.peekIncoming(signal, row, Signal.TARGET) < Math.min(watts, getTarget(row))
-                && !isRestrictedBy(signal, row);
-    }
-
-    /** Returns whether {@code signal} orders a curtailment or stops the sales in {@code row}. */
-    public boolean isRestrictedBy(Update signal, int row) {
-        return (link.peekIncoming(signal, row, Signal.TERMS)
-                        & (Signal.MANDATORY | Signal.DEADLOCKED | Signal.OVERLOADED))
-                != 0;
-    }
-
-    /** Returns whether {@link #clearMinTarget} will lower the target of {@code row} below {@code watts}. */
-    public boolean isRecalled(int row, long watts) {
-        return link.getIncoming(row, Signal.TARGET) < Math.min(watts, getTarget(row));
-    }
-
-    /** Keeps the target of {@code row}, which is in the running slot, from falling below {@code watts} with the next signals. */
-    public void setMinTarget(int row, long watts) {
-        minTargets[row] = (int) watts;
-    }
-
-    public boolean hasMinTarget(int row) {
-        return minTargets[row] != NO_MIN_TARGET;
-    }
-
-    public void clearMinTarget(int row) {
-        minTargets[row] = NO_MIN_TARGET;
-        copyFromLink(row);
     }
 
     /** Receives a signal, and returns the rows that it changes. */
@@ -417,17 +358,19 @@ public final class Boundary {
         return changedRows;
     }
 
-    /** Sets the energy prices of the next Wh imported and exported in {@code slot}. */
-    public void setEnergyPrices(int slot, int importPrice, int exportPrice, PriceListener listener) {
+    /** Sets the energy prices of the next Wh imported and exported in {@code slot}, and returns whether they changed. */
+    public boolean setEnergyPrices(int slot, int importPrice, int exportPrice, PriceListener listener) {
         int importRow = slot * Horizon.ROWS_PER_SLOT;
         int exportRow = Horizon.toOppositeRow(importRow);
         int oldPrice = getEnergyPrice(importRow);
         int exportChange = exportPrice - getEnergyPrice(exportRow);
-        if (importPrice != oldPrice || exportChange != 0) {
+        boolean changed = importPrice != oldPrice || exportChange != 0;
+        if (changed) {
             rows.set(importRow, Row.ENERGY_PRICE, importPrice);
             rows.set(exportRow, Row.ENERGY_PRICE, exportPrice);
             listener.onPriceChange(slot, importPrice - oldPrice == exportChange ? oldPrice : NO_PRICE, importPrice);
         }
+        return changed;
     }
 
     private void copyAllFromLink() {
@@ -441,12 +384,10 @@ public final class Boundary {
                 row,
                 Row.ALLOWANCE,
                 link.getIncomingLong(row, Signal.GRANTED) - link.getOutgoingLong(row, Summary.RELEASED));
-        int minTarget = row < minTargets.length ? minTargets[row] : NO_MIN_TARGET;
-        rows.set(row, Row.TARGET, Math.max(minTarget, link.getIncoming(row, Signal.TARGET)));
+        rows.set(row, Row.TARGET, link.getIncoming(row, Signal.TARGET));
 
         rows.set(row, Row.TERMS, link.getIncoming(row, Signal.TERMS));
-        boolean suspended =
-                recoveryPhase != RecoveryPhase.NONE || isAncestorDeadlocked(row) || isAncestorOverloaded(row);
+        boolean suspended = recoveryPhase != RecoveryPhase.NONE || isAncestorOverloaded(row);
         rows.set(
                 row,
                 Row.GRANTED_LIMIT,
@@ -457,7 +398,6 @@ public final class Boundary {
 
     public void closeSlot() {
         rows.shiftRows(Horizon.ROWS_PER_SLOT);
-        Arrays.fill(minTargets, NO_MIN_TARGET);
         capacity.closeSlot();
         link.closeSlot();
     }
@@ -468,12 +408,13 @@ public final class Boundary {
     }
 
     public void transfer(Codec codec) {
-        rows.transfer(codec, Row.VERSION_1_COLUMN_COUNT);
+        rows.transferColumns(codec, Row.COLUMN_COUNT + LegacySlices.countRowColumns(codec));
         capacity.transfer(codec);
         link.transfer(codec);
         recoveryPhase = recoveryPhase.transfer(codec);
-        if (codec.getVersion() > 2) {
-            minTargets = codec.transferDeltas(minTargets);
+        if (codec.getVersion() == 3) {
+            LegacySlices.skipDeferredRecalls(codec);
+            copyAllFromLink();
         }
         if (codec.getVersion() > 3) {
             unconfirmedEpoch = codec.transfer(unconfirmedEpoch);

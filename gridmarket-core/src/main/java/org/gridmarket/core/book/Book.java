@@ -3,7 +3,6 @@ package org.gridmarket.core.book;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
-import org.gridmarket.core.RowMapping;
 import org.gridmarket.core.allowance.Boundary;
 import org.gridmarket.core.config.MemoryPressure;
 import org.gridmarket.core.order.DeviceTable;
@@ -18,7 +17,8 @@ import org.gridmarket.core.pricing.RentCurve;
 import org.gridmarket.core.settlement.Ledger;
 import org.gridmarket.core.state.Bits;
 import org.gridmarket.core.state.Codec;
-import org.gridmarket.core.supply.FeederSlices;
+import org.gridmarket.core.supply.EnergyPricer;
+import org.gridmarket.core.supply.FeederSupply;
 import org.gridmarket.core.time.Horizon;
 import org.jspecify.annotations.Nullable;
 
@@ -35,15 +35,14 @@ final class Book {
     final UnsettledOrderIds unsettledIds = new UnsettledOrderIds();
     final AllocationPolicy policy;
     final Positions positions;
-    final RecentCurtailments recentCurtailments = new RecentCurtailments();
+
     final Ledger ledger;
-    final FeederSlices slices;
-    final DepthWait depthWait = new DepthWait(this);
-    final DepthWait releaseWait = new DepthWait(this);
-    final ReleaseCredits releaseCredits = new ReleaseCredits();
+    final FeederSupply supply;
+    final EnergyPricer energy;
     final DeliveredFloors deliveredFloors = new DeliveredFloors();
     final TrimmedFills trimmedFills = new TrimmedFills();
     final ReliefReservations reliefReservations = new ReliefReservations(this);
+    final PartSlotLimits partSlotLimits = new PartSlotLimits(this);
     final FillCloser fillCloser = new FillCloser(this);
     final MarketMaker maker;
     final Offers offers;
@@ -80,17 +79,10 @@ final class Book {
         policy = policyFactory.createPolicy(boundary, devices, orders);
         positions = new Positions(boundary.getRows());
         ledger = new Ledger(horizon, pathIds);
-        slices = new FeederSlices(boundary, new BalancingHandler(this));
-        maker = new MarketMaker(boundary, ledger, slices);
+        supply = new FeederSupply(boundary, ledger);
+        energy = new EnergyPricer(boundary, ledger, supply);
+        maker = new MarketMaker(boundary, ledger, energy);
         offers = new Offers(boundary, maker, quotes, positions, orders, policy, queueTimer);
-        orders.setRowListener(this::updateOrderRows);
-    }
-
-    private void updateOrderRows(RowMapping mapping) {
-        releaseCredits.updateOrderRows(mapping);
-        depthWait.updateOrderRows(mapping);
-        releaseWait.updateOrderRows(mapping);
-        slices.updateOrderRows(mapping);
     }
 
     /** Returns the first second of the order's window that can still be traded. */
@@ -154,6 +146,11 @@ final class Book {
         return 1L << (orders.getHome(order) % Long.SIZE);
     }
 
+    /** Returns whether the removal of its device has cancelled the order. */
+    boolean isOfRemovedDevice(int order) {
+        return orders.isCancelled(order) && devices.isRemoved(orders.getDevice(order));
+    }
+
     OrderStatus getStatus(int order) {
         if (orders.isCancelled(order)) {
             return OrderStatus.CANCELLED;
@@ -206,9 +203,9 @@ final class Book {
         return workspace.output.acceptsPostings() ? ledger.copyAccounts(slot) : null;
     }
 
-    void emitPosting(int slot, long @Nullable [] oldAccounts, int importWh) {
+    void emitPosting(int slot, long @Nullable [] oldAccounts, int importWh, boolean relief) {
         if (oldAccounts != null) {
-            workspace.output.onPosting(ledger.createPosting(slot, oldAccounts, importWh));
+            workspace.output.onPosting(ledger.createPosting(slot, oldAccounts, importWh, relief));
         }
     }
 
@@ -219,13 +216,22 @@ final class Book {
 
     /** Returns whether base load overloads this feeder or an ancestor, so that no fill may rise even against an opposite one. */
     boolean isOverloaded(int row) {
-        return boundary.isOverloaded(row, positions.getWatts(row));
+        return boundary.isOverloaded(row, positions.getWatts(row))
+                || partSlotLimits.getCapacityWatts(row) < Math.min(0, positions.getWatts(row));
+    }
+
+    long computeLowestFloor(int row) {
+        return positions.computeLowestFloor(row, boundary.getTradingLimit(Horizon.toOppositeRow(row)));
+    }
+
+    long getCurtailmentLimit(int row) {
+        return boundary.getCurtailmentLimit(row, boundary.mustCurtailBelowZero(row) ? computeLowestFloor(row) : 0);
     }
 
     void markRowChanged(int row) {
         changedRows.set(row);
         curveTimer.request(ScanPriority.ROUTINE);
-        if (Math.max(boundary.getAllowance(row), positions.getFloor(row)) > boundary.getRecallLimit(row)
+        if (Math.max(boundary.getAllowance(row), positions.getFloor(row)) > boundary.getTarget(row)
                 || boundary.isAncestorOverloaded(row)) {
             urgentRows.set(row);
         }
@@ -233,10 +239,6 @@ final class Book {
 
     void closeSlot() {
         fillCloser.closeSlot();
-        slices.closeSlot();
-        depthWait.closeSlot();
-        releaseWait.closeSlot();
-        releaseCredits.closeSlot(horizon.toEpochSlot(0));
         Bits.shiftDown(changedRows, Horizon.ROWS_PER_SLOT);
         Bits.shiftDown(urgentRows, Horizon.ROWS_PER_SLOT);
         for (QueueChanges changes : queueChanges) {
@@ -265,12 +267,7 @@ final class Book {
         unsettledIds.transfer(codec);
         policy.transfer(codec);
         ledger.transfer(codec);
-        slices.transfer(codec);
-        depthWait.transfer(codec);
-        if (codec.getVersion() > 2) {
-            releaseWait.transfer(codec);
-        }
-        releaseCredits.transfer(codec);
+        supply.transfer(codec);
         deliveredFloors.transfer(codec);
         trimmedFills.transfer(codec);
         maker.transfer(codec);
@@ -299,9 +296,9 @@ final class Book {
                 quotes,
                 positions,
                 fillCloser,
+                partSlotLimits,
                 reliefReservations,
-                slices,
-                depthWait,
+                supply,
                 changedRows,
                 urgentRows,
                 curveTimer,

@@ -4,8 +4,7 @@ import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.List;
-import org.gridmarket.core.Units;
-import org.gridmarket.core.allowance.Row;
+import org.gridmarket.core.IntegerMath;
 import org.gridmarket.core.network.Direction;
 import org.gridmarket.core.order.EventType;
 import org.gridmarket.core.order.OrderTable;
@@ -62,12 +61,9 @@ final class Crosser {
         nextSlot = findSlot(Math.max(nextSlot, Horizon.toSlot(horizon.getFirstTradingRow())));
         while (nextSlot >= 0 && !budget.isExhausted()) {
             stepTradeCount = 0;
-            int oldNetWh = getNetWh(nextSlot);
             crossSlot(nextSlot);
             budget.consume(orders.getRowCount() + stepTradeCount * TRADE_COST);
-            if (getNetWh(nextSlot) != oldNetWh) {
-                // Each side rounds to whole Wh, and the difference can pass a tranche edge.
-                book.slices.recordTrade(nextSlot);
+            if (book.energy.finishCrossing(nextSlot)) {
                 book.offers.refresh(nextSlot);
             }
             nextSlot = findSlot(isStepFull() ? nextSlot : nextSlot + 1);
@@ -79,10 +75,6 @@ final class Crosser {
 
     private boolean isStepFull() {
         return stepTradeCount >= MAX_TRADES_PER_STEP;
-    }
-
-    private int getNetWh(int slot) {
-        return book.boundary.getRows().get(Horizon.toRow(slot, Direction.IMPORT), Row.NET_WH);
     }
 
     private int findSlot(int firstSlot) {
@@ -180,17 +172,20 @@ final class Crosser {
         return releases.subList(0, Math.min(releases.size(), MAX_TRADES_PER_STEP));
     }
 
+    private long getFreeWatts(int row) {
+        return IntegerMath.clamp(
+                book.partSlotLimits.getCapacityWatts(row) - book.positions.getFloor(row),
+                0,
+                book.offers.getFreeWatts(row));
+    }
+
     private void crossGroups(List<Reduction> buys, List<Reduction> sells, int slot, long start) {
-        long freeImportWatts = book.offers.getFreeWatts(Horizon.toRow(slot, Direction.IMPORT));
-        long freeExportWatts = book.offers.getFreeWatts(Horizon.toRow(slot, Direction.EXPORT));
+        long freeImportWatts = getFreeWatts(Horizon.toRow(slot, Direction.IMPORT));
+        long freeExportWatts = getFreeWatts(Horizon.toRow(slot, Direction.EXPORT));
         long sellWatts = Reduction.sumWatts(sells, Long.MAX_VALUE);
         for (int step = 0; step < MAX_RELEASE_SEARCH_STEPS && sellWatts > 0; step++) {
             long buyWatts = Reduction.sumWatts(buys, sellWatts + freeExportWatts);
-            if (sellWatts <= buyWatts + freeImportWatts
-                    && buyWatts > 0
-                    && awaitDepth(sells.get(0).order(), slot, start, sellWatts - buyWatts)) {
-                return;
-            } else if (sellWatts <= buyWatts) {
+            if (sellWatts <= buyWatts) {
                 releaseGroup(sells, start, sellWatts, sellWatts);
                 releaseGroup(buys, start, buyWatts, sellWatts);
                 return;
@@ -216,17 +211,6 @@ final class Crosser {
             groupWatts = Reduction.sumWatts(releases, oppositeWatts + minWatts - 1);
         }
         return minWatts;
-    }
-
-    /** Returns whether the groups wait, because their difference of {@code importWatts} trades on the slice. */
-    private boolean awaitDepth(int order, int slot, long start, long importWatts) {
-        int row = Horizon.toRow(slot, importWatts > 0 ? Direction.IMPORT : Direction.EXPORT);
-        long energyWh = Units.computeEnergyWh(Math.abs(importWatts), horizon.getEndSecond(slot) - start);
-        boolean waiting = energyWh > 0 && releaser.deferExcess(order, row, energyWh) > 0;
-        if (waiting) {
-            book.slices.requestReleaseDepth(order, row, energyWh);
-        }
-        return waiting;
     }
 
     /**
@@ -295,11 +279,10 @@ final class Crosser {
         if (!orders.isQueued(order)
                 || book.boundary.isHeld()
                 || book.isOverloaded(row)
-                || book.recentCurtailments.hasSlot(slot)
                 || isCurtailing(row)
                 || isCurtailing(Horizon.toOppositeRow(row))
-                || book.reliefReservations.conflictsWithLock(order, slot)
-                || book.reliefReservations.sumLockedWh(order) > 0
+                || book.reliefReservations.conflictsWithCommitment(order, slot)
+                || book.reliefReservations.sumCommittedWh(order) > 0
                 || !book.coversRestOfSlot(order, slot)
                 || book.maker.computeBoundaryCost(row) > orders.getMaxCost(order)) {
             return 0;
@@ -313,8 +296,7 @@ final class Crosser {
     /** A curtailment can take opposite fills together. Crossing them again would undo it, and it would repeat without end. */
     private boolean isCurtailing(int row) {
         return book.boundary.isTargetMandatory(row)
-                || book.positions.getFloor(row)
-                        > Math.min(book.positions.getWatts(row), book.boundary.getCurtailmentLimit(row));
+                || book.positions.getFloor(row) > Math.min(book.positions.getWatts(row), book.getCurtailmentLimit(row));
     }
 
     private void execute(int order, int slot, long start, int importWatts) {

@@ -5,6 +5,8 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.function.IntToLongFunction;
 import org.gridmarket.core.IntegerMath;
+import org.gridmarket.core.allowance.RecoveryPhase;
+import org.gridmarket.core.migration.DiscardedTurns;
 import org.gridmarket.core.order.EventType;
 import org.gridmarket.core.order.FillKind;
 import org.gridmarket.core.order.OrderTable;
@@ -14,20 +16,27 @@ import org.gridmarket.core.state.Codec;
 import org.gridmarket.core.time.Horizon;
 
 /**
- * Takes fills back, lowest rank first, where the position exceeds a lowered limit or a mandatory target. The energy is
+ * Takes fills back, by service level and then lowest rank first, where the position exceeds a lowered limit or a mandatory target. The energy is
  * refunded and returns to the queue.
  *
- * <p>If flow elsewhere relies on the fills, the feeder raises its floor in the opposite direction instead. Its ancestors
- * then curtail that flow and grant the headroom, and a later tick finishes the curtailment here.
+ * <p>If the cut lacks headroom in the opposite direction, the feeder raises its floor there instead. Its parent returns a pledge, after
+ * curtailing the flow that relies on it. It grants more than that if it is unsold, and otherwise answers with a mandatory target.
  *
  * <p>A negative limit applies only while its row has fills. If the limits of a slot's two rows exclude each other, opposite
  * fills are curtailed together until the row with the lower limit can be emptied.
  *
- * <p>A turn can leave a fill below its order's minimum power. The device cannot follow that <i>remainder</i>, so it is curtailed too.
+ * <p>A cut that gets only part of that headroom can leave a fill below its order's minimum power. The device cannot follow that <i>remainder</i>, so it is curtailed too.
+ * A removed device follows none of its fills, so they are all remainders.
  */
 final class Curtailer {
     /** A limit that no position reaches, in either direction, and whose sum with another one cannot overflow. */
     private static final long UNREACHABLE_WATTS = 1L << 40;
+
+    /** Opposite fills are curtailed together in steps of this many orders of one side, between which the budget can end. */
+    private static final int ORDERS_PER_CROSSING_STEP = 2048;
+
+    /** Ranking this many orders costs as much as curtailing one fill. */
+    private static final int RANKED_ORDERS_PER_UNIT = 8;
 
     private record Remainder(int order, int row, int watts) {}
 
@@ -50,35 +59,29 @@ final class Curtailer {
         schedule = book.workspace.schedule;
     }
 
-    /** Returns whether a curtailment is due, waits for headroom or still blocks crossing and relief. */
+    /** Returns whether a curtailment is due or waits for headroom. */
     boolean isActive() {
-        return due || blocked || !book.recentCurtailments.isEmpty();
+        return due || blocked;
     }
 
     /** Curtails what is due if the shard's budget allows, and returns whether the parent needs a new summary at once. */
     boolean curtail() {
-        if (book.recentCurtailments.removeExpired(horizon.getClock().getRealMillis())
-                && (hasRemainder() || orders.getReleasePendingCount() > 0)) {
-            book.offers.markImproved(0, horizon.getSlotCount(), ScanPriority.PROMPT);
-        }
-        if (!(due || blocked) || book.workspace.curtailmentBudget.isExhausted()) {
+        if (!isActive() || book.workspace.curtailmentBudget.isExhausted()) {
             return false;
         }
-        due = false;
-        for (int row = horizon.getFirstTradingRow(); row < horizon.getRowCount(); row++) {
-            long crossedWatts = computeCrossedWatts(row);
-            if (crossedWatts > 0) {
-                curtailCrossed(row, crossedWatts);
-                curtailCrossed(Horizon.toOppositeRow(row), crossedWatts);
-            }
-        }
-        if (hasRemainder()) {
-            crossRemainders();
-        }
-        curtailExcess(sumRemainderWatts(hasRemainder() ? listRemainders() : List.of()));
+        book.partSlotLimits.beginCurtailment();
+        curtailRows();
+        book.partSlotLimits.finishCurtailment();
+        return true;
+    }
+
+    private void curtailRows() {
+        due = !crossExcess()
+                || (hasRemainder() && !crossRemainders())
+                || !curtailExcess(sumRemainderWatts(hasRemainder() ? listRemainders() : List.of()));
         if (due) {
             // What remains waits for the budget, and needs no headroom from elsewhere yet.
-            return true;
+            return;
         }
         long[] remainderWatts = sumRemainderWatts(listRemainders());
         blocked = false;
@@ -93,24 +96,39 @@ final class Curtailer {
                 book.offers.refresh(Horizon.toSlot(row));
             }
         }
+    }
+
+    /** Curtails the opposite fills that must go together. Like the next two steps, it returns false if the budget ends first. */
+    private boolean crossExcess() {
+        for (int row = horizon.getFirstTradingRow(); row < horizon.getRowCount(); row++) {
+            for (long watts = computeCrossedWatts(row); watts > 0; watts = computeCrossedWatts(row)) {
+                if (book.workspace.curtailmentBudget.isExhausted()) {
+                    return false;
+                }
+                long cutWatts = curtailHolders(row, watts, ORDERS_PER_CROSSING_STEP);
+                if (cutWatts == 0) {
+                    break;
+                }
+                curtailHolders(Horizon.toOppositeRow(row), cutWatts, Integer.MAX_VALUE);
+            }
+        }
         return true;
     }
 
-    /** Sets {@link #due} if the budget ends first. */
-    private void curtailExcess(long[] remainderWatts) {
+    private boolean curtailExcess(long[] remainderWatts) {
         RankedOrders holders = book.workspace.rankedOrders;
-        holders.select(book, order -> orders.isLive(order) && holdsExcess(order, remainderWatts));
+        holders.selectByLevel(book, order -> orders.isLive(order) && holdsExcess(order, remainderWatts));
         for (int index = holders.size() - 1; index >= 0; index--) {
             int order = holders.get(index);
             if (book.workspace.curtailmentBudget.isExhausted() && holdsExcess(order, remainderWatts)) {
-                due = true;
-                return;
+                return false;
             }
             curtailOrder(
                     order,
                     fill -> trader.reduce(
                             order, fill, getExcessWatts(order, fill, remainderWatts), FillKind.CURTAILMENT));
         }
+        return true;
     }
 
     /** Returns the power of {@code remainders} by row. */
@@ -127,7 +145,7 @@ final class Curtailer {
     private List<Remainder> listRemainders() {
         List<Remainder> remainders = new ArrayList<>();
         for (int order = 0; order < orders.getRowCount(); order++) {
-            if (orders.isLive(order) && orders.getMinWatts(order) > 0) {
+            if (orders.isLive(order) && (orders.getMinWatts(order) > 0 || book.isOfRemovedDevice(order))) {
                 book.readSchedule(order);
                 for (int fill = 0; fill < schedule.size(); fill++) {
                     if (isRemainder(order, fill)) {
@@ -143,11 +161,8 @@ final class Curtailer {
         return Horizon.toRow(horizon.getSlot(schedule.getStart(fill)), orders.getDirection(order));
     }
 
-    /**
-     * Curtails each remainder together with as much of the feeder's opposite fills: all of it where no turn is possible, and
-     * otherwise the part for which the feeder's capacity or mandatory target has no room.
-     */
-    private void crossRemainders() {
+    /** Curtails the part of each remainder for which the feeder's capacity or mandatory target has no room, with as much of opposite fills. */
+    private boolean crossRemainders() {
         for (Remainder remainder : listRemainders()) {
             int order = remainder.order();
             int row = remainder.row();
@@ -155,18 +170,19 @@ final class Curtailer {
             // An earlier remainder may have crossed this one.
             long watts = book.readSchedule(order).getReliefWatts(getStartSecond(row));
             long oppositeWatts = book.positions.getReliefWatts(oppositeRow);
-            if (book.offers.findCrossingSlot(Horizon.toSlot(row)) != Horizon.toSlot(row)) {
-                long flowWatts = oppositeWatts - book.positions.getReliefWatts(row);
-                long limitWatts =
-                        Math.min(book.boundary.getCapacity().getWatts(oppositeRow), getLimitWatts(oppositeRow));
-                watts -= Math.max(0, limitWatts - flowWatts);
-            }
-            watts = Math.min(watts, oppositeWatts);
+            long flowWatts = oppositeWatts - book.positions.getReliefWatts(row);
+            long limitWatts =
+                    Math.min(book.boundary.getCapacity().getWatts(oppositeRow), getReliefLimitWatts(oppositeRow));
+            watts = Math.min(watts - Math.max(0, limitWatts - flowWatts), oppositeWatts);
             if (watts > 0) {
+                if (book.workspace.curtailmentBudget.isExhausted()) {
+                    return false;
+                }
                 curtailCrossed(order, row, watts);
-                curtailCrossed(oppositeRow, watts);
+                curtailHolders(oppositeRow, watts, Integer.MAX_VALUE);
             }
         }
+        return true;
     }
 
     private long getStartSecond(int row) {
@@ -176,17 +192,43 @@ final class Curtailer {
     /** A fill below the minimum that an amendment has raised is only a pending release, which curtails no one else. */
     private boolean isRemainder(int order, int fill) {
         return schedule.givesRelief(fill)
-                && orders.isBelowMinimum(order, schedule.getWatts(fill))
-                && (!orders.isReleasePending(order) || remainderRows.get(getRow(order, fill)));
+                && (book.isOfRemovedDevice(order)
+                        || (orders.isBelowMinimum(order, schedule.getWatts(fill))
+                                && (!orders.isReleasePending(order) || remainderRows.get(getRow(order, fill)))));
+    }
+
+    /** Makes the next tick look for the remainders of removed devices. */
+    void requestCheck() {
+        due = true;
     }
 
     /** Checks {@code row} after its boundary changed, which is the only way that an excess arises. */
     void checkRow(int row) {
-        due |= getOwnExcessWatts(row) > 0 || book.boundary.isAncestorDeadlocked(row);
+        due = due
+                || getOwnExcessWatts(row) > 0
+                || (arePartSlotLimitsDue() && book.partSlotLimits.measureExcessWatts(row) > 0);
     }
 
     private long getOwnExcessWatts(int row) {
-        return getWattsAboveLimit(row, book.positions.getWatts(row));
+        return Math.max(
+                getWattsAboveLimit(row, book.positions.getWatts(row)),
+                getPartSlotExcessWatts(row, horizon.getTradingSecond(), Long.MAX_VALUE, 0));
+    }
+
+    private long getPartSlotExcessWatts(int row, long startSecond, long endSecond, long addedWatts) {
+        return arePartSlotLimitsDue() ? book.partSlotLimits.getExcessWatts(row, startSecond, endSecond, addedWatts) : 0;
+    }
+
+    private boolean arePartSlotLimitsDue() {
+        return book.boundary.getCapacity().isCurtailmentDue()
+                && book.boundary.getRecoveryPhase() != RecoveryPhase.SYNCHRONIZING;
+    }
+
+    /** Returns the limit of the fills that give relief, which cover every part of their slot. */
+    private long getReliefLimitWatts(int row) {
+        return arePartSlotLimitsDue() && !book.partSlotLimits.getLimits(row).isEmpty()
+                ? Math.min(getLimitWatts(row), book.partSlotLimits.getCapacityWatts(row))
+                : getLimitWatts(row);
     }
 
     private long getWattsAboveLimit(int row, long watts) {
@@ -197,18 +239,15 @@ final class Curtailer {
     private long getLimitWatts(int row) {
         return book.boundary.mustCurtailAll(row)
                 ? -UNREACHABLE_WATTS
-                : Math.min(book.boundary.getCurtailmentLimit(row), UNREACHABLE_WATTS / 2);
+                : Math.min(book.getCurtailmentLimit(row), UNREACHABLE_WATTS / 2);
     }
 
     /** Returns the power to curtail in both rows so that the opposite limit allows the removal of the rest of {@code row}. */
     private long computeCrossedWatts(int row) {
         int oppositeRow = Horizon.toOppositeRow(row);
-        long oppositeLimit = getLimitWatts(oppositeRow);
-        if (book.boundary.mustCurtailAll(row) && book.boundary.isAncestorDeadlocked(row)) {
-            // The grant for the opposite row may never come.
-            oppositeLimit = Math.min(oppositeLimit, book.boundary.getAllowance(oppositeRow));
-        }
-        if (getLimitWatts(row) > oppositeLimit || getLimitWatts(row) + oppositeLimit >= 0) {
+        long oppositeLimit = getReliefLimitWatts(oppositeRow);
+
+        if (getReliefLimitWatts(row) > oppositeLimit || getReliefLimitWatts(row) + oppositeLimit >= 0) {
             return 0;
         }
         return Math.min(
@@ -216,39 +255,22 @@ final class Curtailer {
                 book.positions.getReliefWatts(oppositeRow) - Math.max(0, oppositeLimit));
     }
 
-    /** Returns the power of the fills that give relief in {@code row} whose curtailment waits for headroom. */
-    int getWaitingWatts(int row) {
-        return due
-                ? 0
-                : (int) Math.min(getRequiredWatts(Horizon.toOppositeRow(row)), book.positions.getReliefWatts(row));
-    }
-
-    private int getRequiredWatts(int row) {
-        return (int) (book.positions.getFloor(row) - book.positions.getWatts(row));
-    }
-
-    /** Curtails exactly {@code watts} of that power, remainders first, against an equal curtailment on other feeders. */
-    void curtailWaiting(int row, int watts) {
-        long keptWatts = book.positions.getReliefWatts(row) - watts;
-        for (Remainder remainder : listRemainders()) {
-            if (remainder.row() == row && book.positions.getReliefWatts(row) > keptWatts) {
-                curtailCrossed(remainder.order(), row, book.positions.getReliefWatts(row) - keptWatts);
-            }
-        }
-        curtailCrossed(row, book.positions.getReliefWatts(row) - keptWatts);
-        int oppositeRow = Horizon.toOppositeRow(row);
-        book.positions.setRequiredWatts(oppositeRow, getRequiredWatts(oppositeRow) - watts);
-        book.offers.refresh(Horizon.toSlot(row));
-    }
-
-    /** Curtails exactly {@code watts} of the fills that give relief in {@code row}, whatever the headroom. */
-    private void curtailCrossed(int row, long watts) {
+    /** Curtails up to {@code watts} of the fills that give relief in {@code row}, whatever the headroom, and returns how much. */
+    private long curtailHolders(int row, long watts, int maxOrderCount) {
         RankedOrders holders = book.workspace.rankedOrders;
-        holders.select(book, order -> orders.isLive(order) && orders.getDirection(order) == Horizon.toDirection(row));
-        long keptWatts = book.positions.getReliefWatts(row) - watts;
-        for (int index = holders.size() - 1; index >= 0 && book.positions.getReliefWatts(row) > keptWatts; index--) {
-            curtailCrossed(holders.get(index), row, book.positions.getReliefWatts(row) - keptWatts);
+        holders.selectByLevel(
+                book,
+                order -> orders.isLive(order)
+                        && orders.getDirection(order) == Horizon.toDirection(row)
+                        && book.readSchedule(order).getReliefWatts(getStartSecond(row)) > 0);
+        book.workspace.curtailmentBudget.consume(orders.getRowCount() / RANKED_ORDERS_PER_UNIT);
+        long oldWatts = book.positions.getReliefWatts(row);
+        long cutWatts = 0;
+        for (int count = 1; count <= Math.min(holders.size(), maxOrderCount) && cutWatts < watts; count++) {
+            curtailCrossed(holders.get(holders.size() - count), row, watts - cutWatts);
+            cutWatts = oldWatts - book.positions.getReliefWatts(row);
         }
+        return cutWatts;
     }
 
     /** Curtails up to {@code maxWatts} of the order's fill that gives relief in {@code row}, whatever the headroom. */
@@ -270,7 +292,7 @@ final class Curtailer {
         if (row < horizon.getFirstTradingRow()) {
             return 0;
         }
-        if (isRemainder(order, fill) || (!schedule.givesRelief(fill) && book.boundary.isAncestorDeadlocked(row))) {
+        if (isRemainder(order, fill)) {
             return schedule.getWatts(fill);
         }
         if (schedule.givesRelief(fill)) {
@@ -282,7 +304,10 @@ final class Curtailer {
                 + schedule.getWatts(fill);
         int oppositeRow = Horizon.toOppositeRow(row);
         long awaitedWatts = blocked ? Math.max(getOwnExcessWatts(oppositeRow), remainderWatts[oppositeRow]) : 0;
-        return getWattsAboveLimit(row, watts + awaitedWatts);
+        long startSecond = Math.max(schedule.getStart(fill), horizon.getTradingSecond());
+        return Math.max(
+                getWattsAboveLimit(row, watts + awaitedWatts),
+                getPartSlotExcessWatts(row, startSecond, schedule.getEnd(fill), awaitedWatts));
     }
 
     private boolean holdsExcess(int order, long[] remainderWatts) {
@@ -298,6 +323,7 @@ final class Curtailer {
     /** @param curtailFill curtails the fill at an index of the schedule, and returns the power that it took */
     private void curtailOrder(int order, IntToLongFunction curtailFill) {
         trader.begin(order);
+        book.partSlotLimits.storeSchedule(order);
         int fillCount = schedule.size();
         boolean curtailed = false;
         for (int fill = fillCount - 1; fill >= 0; fill--) {
@@ -306,14 +332,14 @@ final class Curtailer {
             long cutWatts = curtailFill.applyAsLong(fill);
             if (cutWatts > 0) {
                 curtailed = true;
-                book.recentCurtailments.addSlot(
-                        Horizon.toSlot(row), horizon.getClock().getRealMillis());
+
                 if (orders.isBelowMinimum(order, heldWatts - cutWatts)) {
                     remainderRows.set(row);
                 }
             }
         }
-        trader.commitAndEmitChanges(order, EventType.CURTAILED);
+        book.partSlotLimits.storeSchedule(order);
+        trader.commitAndEmitChanges(order, book.isOfRemovedDevice(order) ? EventType.RELEASED : EventType.CURTAILED);
         if (curtailed) {
             book.workspace.curtailmentBudget.consume(1 + fillCount);
             orders.setDeferred(order, false);
@@ -323,7 +349,6 @@ final class Curtailer {
 
     void closeSlot() {
         Bits.shiftDown(remainderRows, Horizon.ROWS_PER_SLOT);
-        book.recentCurtailments.closeSlot();
     }
 
     void transfer(Codec codec) {
@@ -331,7 +356,7 @@ final class Curtailer {
         blocked = codec.transfer(blocked);
         if (codec.getVersion() > 2) {
             codec.transferBits(remainderRows);
-            book.recentCurtailments.transfer(codec);
         }
+        DiscardedTurns.skipRecentCurtailments(codec);
     }
 }

@@ -7,8 +7,8 @@ import org.gridmarket.core.allowance.Allocator;
 import org.gridmarket.core.allowance.Boundary;
 import org.gridmarket.core.allowance.Link;
 import org.gridmarket.core.allowance.Summary;
-import org.gridmarket.core.allowance.Update;
 import org.gridmarket.core.config.Parameter;
+import org.gridmarket.core.migration.LegacySlices;
 import org.gridmarket.core.network.Direction;
 import org.gridmarket.core.order.Command;
 import org.gridmarket.core.order.DeviceTable;
@@ -16,7 +16,7 @@ import org.gridmarket.core.policy.AllocationPolicy;
 import org.gridmarket.core.pricing.QuoteHistory;
 import org.gridmarket.core.relief.ReliefExecutor;
 import org.gridmarket.core.state.Codec;
-import org.gridmarket.core.supply.PeriodReporter;
+import org.gridmarket.core.supply.FeederSupply;
 import org.gridmarket.core.time.Horizon;
 import org.gridmarket.core.time.ShardClock;
 
@@ -32,16 +32,14 @@ public final class Feeder implements Allocator {
     private final OrderCloser closer;
     private final CommandHandler commandHandler;
     private final QueueServer queueServer;
-    private final RecallHandler recallHandler;
     private final Crosser crosser;
     private final ReliefQuoter reliefQuoter;
     private final ReliefTrader reliefTrader;
     private final Curtailer curtailer;
-    private final WaitingReductions reductions;
+
     private final CurveBuilder curveBuilder;
     private final Enrolment enrolment;
     private final BookQueries queries;
-    private final PeriodReporter periodReporter;
 
     /** The objects that nearly every command reads, for the {@link CommandPrefetcher}. */
     final Object[] hotObjects;
@@ -69,16 +67,14 @@ public final class Feeder implements Allocator {
         closer = new OrderCloser(book, trader);
         commandHandler = new CommandHandler(book, trader, matcher, releaser, closer);
         queueServer = new QueueServer(book, trader, matcher, releaser, closer);
-        recallHandler = new RecallHandler(book, queueServer, this::invalidate);
         crosser = new Crosser(book, trader, matcher, releaser);
         curtailer = new Curtailer(book, trader);
         reliefQuoter = new ReliefQuoter(book, matcher);
-        reliefTrader = new ReliefTrader(book, this, trader, matcher, reliefQuoter, this::requestCurvesNow);
-        reductions = new WaitingReductions(book, trader, releaser, curtailer);
-        curveBuilder = new CurveBuilder(book, matcher, reliefQuoter, reductions);
-        enrolment = new Enrolment(book);
+        reliefTrader = new ReliefTrader(book, this, trader, closer, matcher, reliefQuoter, this::requestCurvesNow);
+
+        curveBuilder = new CurveBuilder(book, matcher, reliefQuoter, releaser);
+        enrolment = new Enrolment(book, commandHandler, curtailer);
         queries = new BookQueries(book, pathIds);
-        periodReporter = new PeriodReporter(boundary, book.ledger, book.slices);
         List<Object> objects = new ArrayList<>(List.of(commandHandler, trader, releaser, closer, curtailer));
         matcher.collectHotObjects(objects);
         book.collectHotObjects(objects);
@@ -102,16 +98,16 @@ public final class Feeder implements Allocator {
         return book.devices;
     }
 
+    public FeederSupply getSupply() {
+        return book.supply;
+    }
+
     public Enrolment getEnrolment() {
         return enrolment;
     }
 
     public ReliefExecutor getReliefExecutor() {
         return reliefTrader;
-    }
-
-    public WaitingReductions getReductions() {
-        return reductions;
     }
 
     public BookQueries getQueries() {
@@ -129,13 +125,6 @@ public final class Feeder implements Allocator {
         curveTimer.request(ScanPriority.ROUTINE);
         boolean mayUnblock = book.orders.getReleasePendingCount() > 0 || book.offers.findCrossingSlot(0) >= 0;
         return mayUnblock || book.quotes.hasChanges() ? 0 : getIdleUntilMillis();
-    }
-
-    /** Protects the headroom that waiting fills have reserved from a recall in {@code signal}. It must precede the signal's receipt. */
-    public void fillBeforeRecall(Update signal) {
-        if (book.depthWait.hasReservations() || recallHandler.isDeferring()) {
-            Direction.BOTH.forEach(direction -> recallHandler.previewSignal(signal, direction));
-        }
     }
 
     @Override
@@ -158,8 +147,7 @@ public final class Feeder implements Allocator {
 
     @Override
     public void applySupply(Boundary.PriceListener listener) {
-        book.slices.applySignal(listener);
-        periodReporter.applySignal();
+        book.supply.applySignal(listener);
     }
 
     /** Notes that every price of {@code slot} has moved by {@code change}. */
@@ -177,6 +165,12 @@ public final class Feeder implements Allocator {
             queueTimer.request(book.boundary.isAncestorBinding(row) ? ScanPriority.ELEVATED : ScanPriority.PROMPT);
         }
         curtailer.checkRow(row);
+        int oppositeRow = Horizon.toOppositeRow(row);
+        if (!book.positions.isEmpty(row) && !book.positions.isEmpty(oppositeRow)) {
+            // The headroom of this row bounds a cut below zero in the opposite one.
+            curtailer.checkRow(oppositeRow);
+            book.markRowChanged(oppositeRow);
+        }
         crosser.recordChange();
 
         book.markRowChanged(row);
@@ -201,7 +195,6 @@ public final class Feeder implements Allocator {
         }
         releaser.retryAll();
         curveBuilder.review();
-        book.slices.review();
 
         book.offers.markImproved(0, horizon.getSlotCount(), ScanPriority.IMMEDIATE);
         requestCurvesNow();
@@ -228,11 +221,12 @@ public final class Feeder implements Allocator {
     @Override
     public void closeSlot() {
         long endSecond = horizon.getEndSecond(0);
+        reliefTrader.closeSlot();
         closer.accrueDenialsOfSlot();
         closer.expireOrders(endSecond);
         book.policy.closeSlot();
         hasClosedSlot = true;
-        periodReporter.closeSlot();
+        book.supply.closeSlot();
         book.ledger.closeSlot(book.workspace.output::onSettled);
 
         book.offers.closeSlot();
@@ -252,16 +246,13 @@ public final class Feeder implements Allocator {
         for (int row = book.urgentRows.nextSetBit(0); row >= 0; row = book.urgentRows.nextSetBit(row + 1)) {
             book.boundary.releaseUnused(row, book.positions.getFloor(row));
             curveBuilder.publishPosition(row);
-            if (book.boundary.mustCurtailBelowZero(row)) {
-                // The order may rest on an outdated figure, and the parent must then cut elsewhere.
-                book.boundary.reportLowestFloor(row, book.positions.getReliefWatts(Horizon.toOppositeRow(row)));
-            }
+
             if (book.boundary.isAncestorOverloaded(row)) {
                 book.boundary.reportDrained(row, isDrained(row));
             }
         }
         book.urgentRows.clear();
-        book.slices.report();
+        book.supply.report();
         if (canBuildCurves()) {
             curveTimer.start(book.orders.getQueuedCount());
             nextCurveMillis = clock.getRealMillis()
@@ -288,32 +279,25 @@ public final class Feeder implements Allocator {
     public void allocate() {
         book.policy.refreshForecast();
         if (curtailer.curtail()) {
+            // A cancelled order ends with its last fill.
+            releaser.retryAll();
             requestCurvesNow();
         }
-        book.releaseWait.retryIfExpired();
         queueServer.servePendingReleases();
-        book.depthWait.retryIfExpired();
         if (canServeQueue()) {
             queueTimer.start(book.orders.getQueuedCount());
             queueServer.serveOrders();
-            book.slices.returnUnusedDepth();
-            book.depthWait.finishPass();
             if (curveBuilder.hasIdleHeadroom()) {
                 curveTimer.request(ScanPriority.PROMPT);
             }
         }
-        Direction.BOTH.forEach(recallHandler::endExpiredDeferral);
         crosser.crossQueues();
-        book.releaseWait.finishPass();
     }
 
     @Override
     public long getIdleUntilMillis() {
         boolean busy = curtailer.isActive()
-                || book.slices.isReportDue()
-                || book.depthWait.isWaiting()
-                || book.releaseWait.isWaiting()
-                || recallHandler.isDeferring()
+                || book.supply.isReportDue()
                 || releaser.isRetryDue()
                 || crosser.hasUnfinishedSweep()
                 || !book.urgentRows.isEmpty();
@@ -349,6 +333,11 @@ public final class Feeder implements Allocator {
     }
 
     @Override
+    public long computePartSlotExcessWatts(int row) {
+        return book.partSlotLimits.measureExcessWatts(row);
+    }
+
+    @Override
     public int getPosition(int row) {
         return book.positions.getWatts(row);
     }
@@ -356,9 +345,9 @@ public final class Feeder implements Allocator {
     @Override
     public void transfer(Codec codec) {
         book.transfer(codec);
-        periodReporter.transfer(codec);
+        LegacySlices.skipUpgradeCorrections(codec);
         releaser.transfer(codec);
-        recallHandler.transfer(codec);
+        LegacySlices.skipDeferredRecalls(codec);
         closer.transfer(codec);
         curtailer.transfer(codec);
         crosser.transfer(codec);

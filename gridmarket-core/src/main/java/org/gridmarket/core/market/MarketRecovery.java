@@ -7,16 +7,15 @@ import java.util.stream.Stream;
 import org.gridmarket.core.allowance.Boundary;
 import org.gridmarket.core.allowance.Link;
 import org.gridmarket.core.allowance.RecoveryPhase;
-import org.gridmarket.core.allowance.Signal;
-import org.gridmarket.core.allowance.Summary;
 import org.gridmarket.core.time.Horizon;
 
 /**
  * Returns a market to trading after its shard lost committed entries, by a restore or a forced recovery.
  *
- * <p>A parent first waits to be told of every child, because the lost entries may have added one. The market then learns the granted and released totals from its parent and every child. It then brings its
- * exposure inside the allowance that remains. It resumes only after its parent has: if both lost the same release, only
- * an ancestor can see that the headroom is now held twice.
+ * <p>A parent first waits to be told of every child, because the lost entries may have added one. The market then learns the granted
+ * and released totals from its parent and every child. Its summaries report its committed flow, which its parent reserves or
+ * curtails as in any derating. It resumes only after its parent has: if both lost the same release, only an ancestor can see that
+ * the headroom is now held twice.
  */
 final class MarketRecovery {
     private MarketRecovery() {}
@@ -31,26 +30,9 @@ final class MarketRecovery {
         enterPhase(market, RecoveryPhase.SYNCHRONIZING);
     }
 
-    /** Starts the recovery of a market that alone has lost entries, so that it also synchronizes with the peers on its shard. */
-    static void beginSeparateRecovery(Market market, MarketRegistry registry) {
-        listLinks(market).forEach(link -> link.setLocalPeer(null));
-        beginRecovery(market);
-        registry.updateLinks(market);
-    }
-
     /** Runs on each tick of a recovering market, just before it sends its summary. */
     static void continueRecovery(Market market) {
-        advancePhase(market);
-        if (market.isRecovering()) {
-            // The children's totals can exceed a capacity that has not fallen, if the lost entries had raised it.
-            // A check left due after the recovery would defer curtailments for one tick, and no input would renew them.
-            market.getBoundary().getCapacity().requestCheck();
-        }
-    }
-
-    private static void advancePhase(Market market) {
         Boundary boundary = market.getBoundary();
-        capFloors(boundary);
         List<Link> links = listLinks(market);
         for (Link link : links) {
             if (!link.isRecovering()) {
@@ -63,6 +45,8 @@ final class MarketRecovery {
             return;
         }
         if (boundary.getRecoveryPhase() == RecoveryPhase.SYNCHRONIZING) {
+            // The children's totals can exceed a capacity that has not fallen, if the lost entries had raised it.
+            boundary.getCapacity().requestCheck();
             enterPhase(market, RecoveryPhase.RECONCILING);
         } else if (!boundary.getLink().isPeerRecovering() && isWithinSafeLimits(market)) {
             links.forEach(Link::finishRecovery);
@@ -75,43 +59,12 @@ final class MarketRecovery {
         market.getAllocator().review();
     }
 
-    /** A floor above the allowance would make the parent curtail the siblings, although the excess is here. */
-    private static void capFloors(Boundary boundary) {
-        Link link = boundary.getLink();
-        for (int row = 0; row < boundary.getHorizon().getRowCount(); row++) {
-            long floorWatts = Math.min(link.getOutgoing(row, Summary.FLOOR), Math.max(0, boundary.getAllowance(row)));
-            link.setOutgoing(row, Summary.FLOOR, (int) floorWatts);
-        }
-    }
-
     private static boolean isWithinSafeLimits(Market market) {
         Horizon horizon = market.getBoundary().getHorizon();
         return IntStream.range(horizon.getFirstTradingRow(), horizon.getRowCount())
                 .allMatch(row -> market.getAllocator().getExposure(row)
                                 <= market.getBoundary().getAllowance(row)
-                        && (market.computeExcessWatts(row) <= 0 || hasDeadlockedChange(market, row)));
-    }
-
-    /**
-     * Returns whether the curtailments in the slot of {@code row} wait for each other, and {@code row} exceeds only a pending capacity or
-     * allows no sale. Retained capacity and a {@link JointReduction} can end that deadlock, and a recovering market uses neither.
-     */
-    private static boolean hasDeadlockedChange(Market market, int row) {
-        Boundary boundary = market.getBoundary();
-        return (boundary.isAncestorDeadlocked(row) || boundary.getLink().getOutgoing(row, Summary.DEADLOCK_COUNT) > 0)
-                && (market.getAllocator().getExposure(row)
-                                <= boundary.getCapacity().getConfirmedWatts(row)
-                        || hasRestrictedSales(market, row));
-    }
-
-    /** Returns whether every child is told to curtail or to stop its sales in {@code row}, and resuming would not lift that order. */
-    private static boolean hasRestrictedSales(Market market, int row) {
-        return market.getBoundary().getCapacity().isCurtailmentDue()
-                && market.listChildIds().stream()
-                        .map(childId -> Objects.requireNonNull(market.findLink(childId)))
-                        .allMatch(link -> (link.getOutgoing(row, Signal.TERMS)
-                                        & (Signal.MANDATORY | Signal.DEADLOCKED | Signal.OVERLOADED))
-                                != 0);
+                        && market.computeExcessWatts(row) <= 0);
     }
 
     private static List<Link> listLinks(Market market) {

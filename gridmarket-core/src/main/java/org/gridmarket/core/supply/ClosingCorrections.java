@@ -6,15 +6,16 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import org.gridmarket.core.allowance.BalancingRound;
 import org.gridmarket.core.allowance.Boundary;
 import org.gridmarket.core.allowance.CurvePeriods;
 import org.gridmarket.core.allowance.Link;
 import org.gridmarket.core.allowance.PeriodReport;
+import org.gridmarket.core.allowance.RecoveryPhase;
 import org.gridmarket.core.allowance.SlotValues;
 import org.gridmarket.core.allowance.Summary.Header;
 import org.gridmarket.core.allowance.SupplyCurves;
 import org.gridmarket.core.config.Parameter;
+import org.gridmarket.core.migration.supply.VersionTwoPayments;
 import org.gridmarket.core.settlement.Money;
 import org.gridmarket.core.settlement.Posting;
 import org.gridmarket.core.settlement.SettlementRow;
@@ -22,8 +23,8 @@ import org.gridmarket.core.state.Codec;
 import org.gridmarket.core.time.Horizon;
 
 /**
- * A root's postings between the supply spread and the supplier, for the trades that no balancing round has corrected before their
- * curve was replaced or their slot closed. No feeder can tell whether those have taken the tree across a tranche edge. The root
+ * A root's postings between the supplier and the supply spread. The feeders pay the supplier what their devices pay, which exceeds the
+ * merit-order cost where shards have traded in different tranches. The root
  * divides each slot into {@link CurvePeriods}, and settles each of them when the {@link PeriodReport} of every feeder has it.
  */
 public final class ClosingCorrections {
@@ -55,25 +56,33 @@ public final class ClosingCorrections {
         link = boundary.getLink();
     }
 
-    /** Must follow each change of the link's curves or round at a root that is no feeder. */
-    public void updatePeriods() {
-        SupplyCurves curves = link.getCurves();
-        BalancingRound round = link.getSliceSignal().round();
+    /** Must follow each update of the link's curves at a root that is no feeder. */
+    public void updatePeriods(boolean curvesChanged) {
         boolean skippedIds = lastPeriodId != link.getPeriods().lastId();
-        long newId = lastPeriodId + 1;
+        if (!curvesChanged && !skippedIds) {
+            return;
+        }
+        startPeriods(++lastPeriodId, skippedIds);
+        link.setPeriods(new CurvePeriods(
+                lastPeriodId,
+                getSettledEpochSlot(),
+                collectIds(ClosingCorrections::getLast),
+                collectIds(periods -> periods.get(0))));
+    }
+
+    /** Starts a period in each slot whose steps have changed, or in all that have had an edge. */
+    private void startPeriods(long id, boolean inAllSlots) {
+        SupplyCurves curves = link.getCurves();
         for (int slot = 0; slot < horizon.getSlotCount(); slot++) {
             long epochSlot = horizon.toEpochSlot(slot);
             if (curves.countTranches(epochSlot) > 1 || periodsByEpochSlot.containsKey(epochSlot)) {
                 List<CurvePeriod> periods = periodsByEpochSlot.computeIfAbsent(epochSlot, key -> new ArrayList<>());
-                if (skippedIds || periods.isEmpty() || getLast(periods).isEndedBy(curves, round)) {
-                    periods.add(new CurvePeriod(newId, epochSlot));
-                    lastPeriodId = newId;
+                if (inAllSlots
+                        || periods.isEmpty()
+                        || !curves.hasSameSteps(getLast(periods).curves(), epochSlot)) {
+                    periods.add(new CurvePeriod(id, epochSlot, curves.copySlot(epochSlot), 0));
                 }
-                getLast(periods).applySignal(curves, round);
             }
-        }
-        if (lastPeriodId != link.getPeriods().lastId()) {
-            publishPeriods();
         }
     }
 
@@ -88,14 +97,6 @@ public final class ClosingCorrections {
         return periods.get(periods.size() - 1);
     }
 
-    private void publishPeriods() {
-        link.setPeriods(new CurvePeriods(
-                lastPeriodId,
-                getFinalEpochSlot(),
-                collectIds(ClosingCorrections::getLast),
-                collectIds(periods -> periods.get(0))));
-    }
-
     private SlotValues collectIds(Function<List<CurvePeriod>, CurvePeriod> selectPeriod) {
         if (periodsByEpochSlot.isEmpty()) {
             return SlotValues.ZEROS;
@@ -103,13 +104,18 @@ public final class ClosingCorrections {
         long firstEpochSlot = periodsByEpochSlot.firstKey();
         long[] ids = new long[(int) (periodsByEpochSlot.lastKey() - firstEpochSlot + 1)];
         periodsByEpochSlot.forEach((epochSlot, periods) -> ids[(int) (epochSlot - firstEpochSlot)] =
-                selectPeriod.apply(periods).getId());
+                selectPeriod.apply(periods).id());
         return SlotValues.copyOf(firstEpochSlot, ids);
     }
 
     /** Returns the epoch slot before which the whole tree has closed all slots. */
     private long getFinalEpochSlot() {
         return link.getOutgoingHeader(Header.FINAL_SECOND) / horizon.getSlotSeconds();
+    }
+
+    private long getSettledEpochSlot() {
+        return Math.min(
+                getFinalEpochSlot(), periodsByEpochSlot.isEmpty() ? Long.MAX_VALUE : periodsByEpochSlot.firstKey());
     }
 
     public void closeSlot() {
@@ -124,15 +130,19 @@ public final class ClosingCorrections {
                 startSecond / Horizon.SECONDS_PER_DAY - horizon.getRules().get(Parameter.SETTLEMENT_RETENTION_DAYS);
         amountsBySlot.headMap(firstDay * Horizon.SECONDS_PER_DAY).clear();
         // The feeders must also discard the accounts of final slots while no period starts.
-        link.setPeriods(link.getPeriods().withFirstEpochSlot(getFinalEpochSlot()));
+        link.setPeriods(link.getPeriods().withFirstEpochSlot(getSettledEpochSlot()));
     }
 
     /** Posts the corrections of the periods that have ended at every feeder. It must follow each change of the market's summary. */
     public void settleEndedPeriods() {
+        if (boundary.getRecoveryPhase() != RecoveryPhase.NONE) {
+            // A summary can show a slot as final before the child has sent the lost accounts again.
+            return;
+        }
         PeriodReport report = link.getPeriodReport();
         periodsByEpochSlot.forEach((epochSlot, periods) -> {
             while (hasFirstPeriodEnded(epochSlot, periods)) {
-                long amount = periods.remove(0).computeCorrection(report.listAccounts(epochSlot), report.feederCount());
+                long amount = periods.remove(0).computeCorrection(report.listAccounts(epochSlot));
                 // Only a root that has lost entries can have a slot whose accounts are discarded.
                 if (amount != 0 && epochSlot >= report.firstEpochSlot()) {
                     postCorrection(epochSlot * horizon.getSlotSeconds(), amount);
@@ -146,14 +156,14 @@ public final class ClosingCorrections {
         return epochSlot < getFinalEpochSlot()
                 ? !periods.isEmpty()
                 : periods.size() > 1
-                        && periods.get(1).getId() <= link.getPeriodReport().lastPeriodId();
+                        && periods.get(1).id() <= link.getPeriodReport().lastPeriodId();
     }
 
     private void postCorrection(long startSecond, long amount) {
         amountsBySlot.merge(startSecond, amount, Long::sum);
         amountsBySlot.remove(startSecond, 0L);
         totalAmount += amount;
-        onPosting.accept(new Posting(marketId, startSecond * 1000, 0, 0, amount, List.of(-amount), -amount));
+        onPosting.accept(new Posting(marketId, startSecond * 1000, 0, 0, amount, List.of(-amount), -amount, false));
         if (startSecond < horizon.getStartSecond(0)) {
             onSettled.accept(createRow(startSecond, amount));
         }
@@ -186,10 +196,15 @@ public final class ClosingCorrections {
             codec.transferMap(
                     periodsByEpochSlot,
                     List.of(),
-                    periods -> codec.transferList(periods, new CurvePeriod(0, 0), period -> period.transfer(codec)));
+                    periods -> codec.transferList(periods, CurvePeriod.BLANK, period -> period.transfer(codec)));
             lastPeriodId = codec.transfer(lastPeriodId);
             codec.transferMap(amountsBySlot, 0L, amount -> codec.transfer((long) amount));
             totalAmount = codec.transfer(totalAmount);
         }
+        if (codec.getVersion() == 2 && boundary.isRoot()) {
+            startPeriods(VersionTwoPayments.PERIOD_ID, true);
+        }
+        // Earlier versions changed the curves without a new id, so the next update starts new periods.
+        lastPeriodId += codec.getVersion() < 4 && boundary.isRoot() ? 1 : 0;
     }
 }

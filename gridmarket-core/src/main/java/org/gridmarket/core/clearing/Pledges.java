@@ -1,0 +1,108 @@
+package org.gridmarket.core.clearing;
+
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.function.IntConsumer;
+import org.gridmarket.core.allowance.Signal;
+import org.gridmarket.core.allowance.Summary;
+import org.gridmarket.core.time.Horizon;
+
+/**
+ * Keeps a parent's pledges in one row of each slot. A <i>pledge</i> is a child's negative allowance: it guarantees opposite
+ * flow, on which siblings may rely.
+ *
+ * <p>The opposite row is then <i>gross</i>: every child holds at least 0 in it. So every fill that relies on a pledge can be
+ * removed without a grant, after which the pledge can be returned. No two markets ever need to commit together.
+ *
+ * <p>An upgrade or a recovery can leave pledges in both rows. Neither row is gross until one has none. Meanwhile a curtailment
+ * advances only by the headroom of both rows together, and waits if there is none.
+ */
+final class Pledges {
+    private final Child[] children;
+    private final CurveSums sums;
+    private final BitSet grossRows;
+    private final IntConsumer onRowChanged;
+
+    /** @param grossRows the parent's state, by which each {@link Child} reads its summary */
+    Pledges(Child[] children, CurveSums sums, BitSet grossRows, IntConsumer onRowChanged) {
+        this.children = children;
+        this.sums = sums;
+        this.grossRows = grossRows;
+        this.onRowChanged = onRowChanged;
+    }
+
+    boolean canNet(int row) {
+        return !grossRows.get(row);
+    }
+
+    /** Makes {@code row} the slot's netting row, unless the opposite one nets. */
+    void selectRow(int row) {
+        int oppositeRow = Horizon.toOppositeRow(row);
+        if (canNet(row) && canNet(oppositeRow) && !hasPledge(oppositeRow)) {
+            setGross(oppositeRow, true);
+        }
+    }
+
+    private boolean hasPledge(int row) {
+        return Arrays.stream(children).anyMatch(child -> child.getAllowance(row) < 0);
+    }
+
+    /** Returns whether both rows of the slot of {@code row} have pledges. */
+    boolean isTwoSided(int row) {
+        int oppositeRow = Horizon.toOppositeRow(row);
+        return canNet(row) && canNet(oppositeRow) && hasPledge(row) && hasPledge(oppositeRow);
+    }
+
+    /**
+     * Must follow each change of the totals of {@code child}. A new pledge in a gross row is returned before anything can rely on it.
+     * One that a recovery has found may be relied on already.
+     */
+    void receiveRelease(Child child, int row) {
+        if (child.getAllowance(row) >= 0) {
+            return;
+        }
+        if (child.getLink().isRecovering()) {
+            setGross(row, false);
+        }
+        if (canNet(row)) {
+            selectRow(row);
+        } else {
+            child.getLink().addOutgoingLong(row, Signal.GRANTED, -child.getAllowance(row));
+            onRowChanged.accept(row);
+        }
+    }
+
+    /**
+     * Must follow the clearing of {@code row}. The row nets while it has or requests a pledge. After that the opposite row goes first if
+     * its sold power needs netting to fit {@code oppositeBudget}, because new demand in this row would otherwise undo each cut there.
+     */
+    void updateSelection(int row, long oppositeBudget) {
+        int oppositeRow = Horizon.toOppositeRow(row);
+        if (hasOrRequestsPledge(row)) {
+            selectRow(row);
+        } else if (!canNet(oppositeRow)) {
+            long grossWatts = sums.get(oppositeRow, Summary.FLOOR);
+            setGross(oppositeRow, false);
+            if (grossWatts > Math.max(oppositeBudget, sums.get(oppositeRow, Summary.FLOOR))) {
+                selectRow(oppositeRow);
+            }
+        }
+    }
+
+    private boolean hasOrRequestsPledge(int row) {
+        for (Child child : children) {
+            if (child.getTarget(row) < 0 || child.getAllowance(row) < 0) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private void setGross(int row, boolean gross) {
+        if (grossRows.get(row) != gross) {
+            grossRows.set(row, gross);
+            sums.rebuildRow(children, row);
+            onRowChanged.accept(row);
+        }
+    }
+}
