@@ -2,22 +2,27 @@ package org.gridmarket.cli.operator;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** A command whose change is pending until the flow fits and every ancestor has reserved it. */
 abstract class CapacityCommand extends ChangeCommand {
     static final long POLL_INTERVAL_MILLIS = 200;
+    private static final int DEFAULT_WAIT_SECONDS = 10;
 
     @Option(
             names = "--wait-seconds",
-            defaultValue = "10",
             paramLabel = "N",
-            description = "Exits with 1 if the change is still pending after this time (default: 10).")
-    private int waitSeconds;
+            description =
+                    "Exits with 1 if the change is still pending after this time (default: 10, or no wait for a file).")
+    @Nullable
+    Integer waitSeconds;
 
     final long computeDeadlineNanos() {
-        return System.nanoTime() + TimeUnit.SECONDS.toNanos(waitSeconds);
+        return System.nanoTime()
+                + TimeUnit.SECONDS.toNanos(Objects.requireNonNullElse(waitSeconds, DEFAULT_WAIT_SECONDS));
     }
 
     /** Waits for the change that {@code response} answers, prints it with its latest status, and returns whether it is effective. */

@@ -58,7 +58,7 @@ public final class UploadCommands {
         @Mixin
         CsvOptions csvOptions = new CsvOptions();
 
-        /** @param pendingMarketCount null in a dry run */
+        /** @param pendingMarketCount null unless the command waits */
         private record Summary(
                 String status,
                 long marketCount,
@@ -124,18 +124,18 @@ public final class UploadCommands {
             }
             Set<String> marketIds =
                     publications.stream().map(Operation.OnMarket::marketId).collect(Collectors.toSet());
-            long pendingCount = isDryRun || !(publications.get(0) instanceof Operation.SetBaseLoad)
-                    ? 0
-                    : awaitMarkets(client, marketIds);
+            boolean waits = waitSeconds != null && !isDryRun;
+            long pendingCount = waits ? awaitMarkets(client, marketIds) : 0;
+            String waitStatus = pendingCount > 0 ? "pending" : "effective";
             LongSummaryStatistics starts = summarizeStarts(publications);
             Summary summary = new Summary(
-                    isDryRun ? "dry_run" : pendingCount > 0 ? "pending" : "effective",
+                    waits ? waitStatus : isDryRun ? "dry_run" : "stored",
                     marketIds.size(),
                     starts.getCount(),
                     Instant.ofEpochMilli(starts.getMin()),
                     Instant.ofEpochMilli(starts.getMax()),
                     summarizeStarts(outdated).getCount(),
-                    isDryRun ? null : pendingCount);
+                    waits ? pendingCount : null);
             printResponse(Json.parse(Json.encode(summary).getBytes(StandardCharsets.UTF_8)));
             return outdated.isEmpty() && pendingCount == 0;
         }
