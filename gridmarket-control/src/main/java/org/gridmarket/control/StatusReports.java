@@ -21,9 +21,9 @@ import org.gridmarket.protocol.control.NodeStatus;
 import org.gridmarket.protocol.control.ReplicaReport;
 import org.gridmarket.protocol.control.ShardAssignment;
 import org.gridmarket.protocol.control.ShardStatus;
-import org.gridmarket.replication.ReplicaDirectories;
 import org.gridmarket.replication.ReplicaStatus;
 import org.gridmarket.replication.ReplicatedLog;
+import org.gridmarket.replication.storage.RecoveryEpochs;
 import org.gridmarket.shard.ShardLeader;
 
 /** Builds a node's status, and combines the statuses of all nodes into the cluster's. */
@@ -122,7 +122,7 @@ public final class StatusReports {
             return "it decides nothing until the other shards have listed their markets";
         }
 
-        boolean hasRecovered = ReplicaDirectories.countRecoveries(leader.getTerm()) > 0;
+        boolean hasRecovered = RecoveryEpochs.getEpoch(leader.getTerm()) > 0;
         if (!hasRecovered && !view.hasRecovered()) {
             return "";
         }
@@ -141,19 +141,13 @@ public final class StatusReports {
             }
         }
         int count = leader.getState().query(shard -> shard.queries().countRecoveringMarkets());
-        List<String> incompleteIds =
-                leader.getState().query(shard -> shard.handoff().listIncompleteMarketIds());
-        List<String> losses = new ArrayList<>();
-        if (!incompleteIds.isEmpty()) {
-            losses.add("replay lacks trades that markets " + incompleteIds + " made before a lost move");
+        if (count > 0) {
+            return count + " markets are reconciling their allowances";
         }
-        leader.getState()
+        return leader.getState()
                 .query(shard -> shard.handoff().getSettlementGaps().describeGap(0, Long.MAX_VALUE))
-                .ifPresent(losses::add);
-        if (count == 0 && !losses.isEmpty()) {
-            return String.join(", and ", losses) + LOST_TRADES;
-        }
-        return count == 0 ? "" : count + " markets are reconciling their allowances";
+                .map(gap -> gap + LOST_TRADES)
+                .orElse("");
     }
 
     private static ReplicaReport describeReplica(int shardId, ReplicaStatus status) {

@@ -39,6 +39,7 @@ public final class Clearing implements Allocator {
     private final BiConsumer<String, Update> network;
     private final CurveSums sums;
     private final Reservations reservations;
+    private final TwoSidedSlots twoSidedSlots;
     private final ReliefRouter relief;
     private final SupplyBalancer balancer;
 
@@ -69,7 +70,8 @@ public final class Clearing implements Allocator {
         this.network = network;
         horizon = boundary.getHorizon();
         sums = new CurveSums(horizon.getRowCount());
-        reservations = new Reservations(boundary, this, sums);
+        twoSidedSlots = new TwoSidedSlots(boundary, this);
+        reservations = new Reservations(boundary, this);
         schedule = new RowSchedule(horizon.getRowCount());
         balancer = new SupplyBalancer(boundary);
 
@@ -96,7 +98,7 @@ public final class Clearing implements Allocator {
         escrow = new Escrow(boundary, children, sums, relief);
         pledges = new Pledges(children, sums, grossRows, this::invalidate);
         summaries = new SummaryWriter(boundary, children, sums, escrow);
-        signals = new SignalWriter(boundary, quotes, children, sums, escrow, reservations);
+        signals = new SignalWriter(boundary, quotes, children, sums, escrow, reservations, twoSidedSlots);
     }
 
     Child[] getChildren() {
@@ -295,8 +297,24 @@ public final class Clearing implements Allocator {
             schedule.requestClearing(row);
         }
         summaries.writeRow(row, sum, reviewing);
-        if (!boundary.isRoot() && !relief.isLocked(row)) {
-            summaries.releaseRecalled(row, sum);
+        releaseRecalled(row, sum.get(Summary.FLOOR));
+    }
+
+    /** Releases the recalled allowance that no child holds or waits for. */
+    private void releaseRecalled(int row, long floor) {
+        if (!boundary.isRoot()
+                && boundary.getAllowance(row) > boundary.getTarget(row)
+                && !relief.isLocked(row)
+                && twoSidedSlots.getSafeWatts(row) == Long.MIN_VALUE) {
+            boundary.releaseUnused(row, Math.max(escrow.sumAllowances(row), floor));
+        }
+    }
+
+    /** Moves the allowance that a curtailment elsewhere may wait for. The next relief round can lock {@code row} before a tick does that. */
+    void serveCurtailments(int row) {
+        if (boundary.isOpen(row) && hasAllForecasts()) {
+            escrow.grantFloors(row);
+            releaseRecalled(row, boundary.getLink().getOutgoing(row, Summary.FLOOR));
         }
     }
 
@@ -312,7 +330,7 @@ public final class Clearing implements Allocator {
     }
 
     private void grantRow(int row) {
-        reservations.resolveTwoSidedSlot(row);
+
         if (!relief.blocksGrants(row)) {
             signals.grantRow(row);
         }
@@ -325,6 +343,7 @@ public final class Clearing implements Allocator {
 
     @Override
     public void allocate() {
+        twoSidedSlots.trackExcess();
         for (Child child : children) {
             if (child.pollDeferredGrants()) {
                 schedule.requestAllGrants();
@@ -411,5 +430,6 @@ public final class Clearing implements Allocator {
             }
         }
         reservations.transfer(codec);
+        twoSidedSlots.transfer(codec);
     }
 }

@@ -55,6 +55,7 @@ final class MixedSimulation {
     private CheckedGrid checkedGrid;
     private RecoveryInjector recoveries;
     private long realMillis;
+    private int readEventCount;
 
     MixedSimulation(long seed, Set<Feature> disabledFeatures, boolean tracing) {
         random = new RandomChoices(seed);
@@ -135,6 +136,7 @@ final class MixedSimulation {
         if (features.contains(Feature.MESSAGE_FAULTS)) {
             grid.getNetwork().setPolicy(injector);
         }
+        readEventCount = grid.getEvents().size();
         int maxGapMillis = random.chooseInt(100, 600, 600, 1500);
         for (int count = random.drawInt(15, 70); count > 0; count--) {
             int percentile = random.drawInt(0, 99);
@@ -191,6 +193,24 @@ final class MixedSimulation {
                     grid.applyInput(shard, MarketShard::advancePriceRound);
                 }
             }
+            withdrawBidsAfterSales();
+        }
+    }
+
+    /** At times cancels every order that could buy the relief which has just been sold, before its purchase can arrive. */
+    private void withdrawBidsAfterSales() {
+        while (readEventCount < grid.getEvents().size()) {
+            RecordedEvent event = grid.getEvents().get(readEventCount++);
+            for (RecordedEvent.Change change : event.changes()) {
+                int slot = Slots.toSlot(change.startMillis());
+                if (ledger.slots.get(slot).earnsPremium(change) && random.drawChance(25)) {
+                    listChangeableOrders().stream()
+                            .filter(order -> order.getDirection().getSign() * change.watts() < 0
+                                    && order.filledWh < order.terms.energyWh()
+                                    && order.countWindowSeconds(slot, 0) > 0)
+                            .forEach(checkedGrid::cancelOrder);
+                }
+            }
         }
     }
 
@@ -214,8 +234,16 @@ final class MixedSimulation {
         List<OrderLedger> orders = listChangeableOrders();
         long nowMillis = grid.getLatestMarketMillis();
         boolean namesQuote = random.drawChance(8);
+        String deviceId = random.chooseElement(List.copyOf(ledger.devicesById.keySet()));
+        if (features.containsAll(List.of(Feature.RELIEF, Feature.SELLS))
+                && !orders.isEmpty()
+                && random.drawChance(20)) {
+            OrderLedger bidder = random.chooseElement(orders);
+            int slot = Slots.toSlot(Math.max(nowMillis, bidder.terms.deadlineMillis() - 1));
+            checkedGrid.placeOrder(deviceId, workload.drawReliefOffer(bidder.getDirection(), slot), false);
+            return;
+        }
         if (orders.isEmpty() || random.drawChance(62)) {
-            String deviceId = random.chooseElement(List.copyOf(ledger.devicesById.keySet()));
             checkedGrid.placeOrder(deviceId, workload.drawTerms(workload.drawSide(), nowMillis), namesQuote);
             return;
         }

@@ -41,6 +41,8 @@ final class MoneyChecker {
             mayAddMargin[slot] |= change.kind() != FillKind.FILL || ledger.hasOppositeHomeFill(order, slot);
             if (change.kind() == FillKind.FILL) {
                 checkFillPrice(change, accounts, order);
+            } else if (change.watts() == 0 && change.amount() > 0) {
+                findings.addCount("premiums of withdrawn orders");
             }
         }
         event.changes().stream()
@@ -58,10 +60,7 @@ final class MoneyChecker {
                 change.amount() >= Math.min(lowestAmount, highestAmount)
                         && change.amount() <= Math.max(lowestAmount, highestAmount),
                 () -> order + " got " + change + " at prices of " + accounts.publishedPrices);
-        long ordinaryAmount = Math.max(
-                change.energyWh() * accounts.publishedPrices.getMin(),
-                change.energyWh() * accounts.publishedPrices.getMax());
-        if (change.amount() > ordinaryAmount) {
+        if (accounts.earnsPremium(change)) {
             findings.addCount("fills with a relief premium");
         }
     }
