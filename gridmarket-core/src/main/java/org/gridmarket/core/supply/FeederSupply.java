@@ -3,6 +3,7 @@ package org.gridmarket.core.supply;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Objects;
 import org.gridmarket.core.IntegerMath;
 import org.gridmarket.core.allowance.Boundary;
 import org.gridmarket.core.allowance.Link;
@@ -168,7 +169,7 @@ public final class FeederSupply {
                 : position.isOlderThan(linkCurves, link.getPeriods())) {
             position.setCurves(linkCurves, link.getPeriods());
         }
-        if (link.getSupplySignal() != appliedSignal) {
+        if (!Objects.equals(link.getSupplySignal(), appliedSignal)) {
             applyTransfers(link.getSupplySignal());
         }
         if (isOutdated()) {
