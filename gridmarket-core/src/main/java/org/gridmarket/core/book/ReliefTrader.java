@@ -301,7 +301,7 @@ final class ReliefTrader implements ReliefExecutor {
                 return 0;
             }
             int slot = Horizon.toSlot(congestedRow);
-            if (request.step().isReserving() && (book.positions.hasWaitingCurtailment(slot))) {
+            if (request.step().isReserving() && book.positions.hasWaitingCurtailment(slot)) {
                 return 0;
             }
             boolean opposite = selling || request.step() == ReliefStep.RECALL;
