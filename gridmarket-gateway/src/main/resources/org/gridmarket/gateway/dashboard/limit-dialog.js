@@ -68,7 +68,11 @@ async function loadSchedule(marketId) {
       powers.join(", ") + (source === "operator" ? "" : ` (${source})`),
       formatDateTimeWithYear(start),
       end ? formatDateTimeWithYear(end) : "No end",
-      createElement("button", { type: "button", "data-key": `${limitId} ${start}`, "data-limit-id": limitId }, "Remove"),
+      createElement(
+        "button",
+        { type: "button", "data-key": `${limitId} ${start}`, "data-limit-id": limitId },
+        "Remove",
+      ),
     ];
   });
   const ratings = `import ${formatPower(schedule.normalImportLimitKw)}, export ${formatPower(schedule.normalExportLimitKw)}`;
@@ -146,7 +150,10 @@ async function changeLimits(send, result) {
     for (const inputId of ["limit-import", "limit-export", "limit-reason"]) {
       getInput(inputId).value = "";
     }
-    showOutcome(`The limit is ${result}.${lowerLimitIds?.length ? " A lower limit still applies in its period." : ""}`, "");
+    showOutcome(
+      `The limit is ${result}.${lowerLimitIds?.length ? " A lower limit still applies in its period." : ""}`,
+      "",
+    );
     pollSchedule();
   } catch (error) {
     const outcome = isOutcomeUnknown(error) ? "may or may not be" : "is not";
