@@ -59,7 +59,7 @@ final class HoldbackWait {
                 continue;
             }
             int bookedWatts = getBookedWatts(slot);
-            long unusedWatts = book.workspace.homeBookings.getMaxWatts(slot) - bookedWatts;
+            int unusedWatts = book.workspace.homeBookings.getMaxWatts(slot) - bookedWatts;
             if (unusedWatts > 0 && book.boundary.isOpen(row) && book.workspace.homeBookings.getCostFloor(slot) < cost) {
                 long freeWatts = book.offers.getFreeWatts(row);
                 long watts = Math.min(unusedWatts, freeWatts);
