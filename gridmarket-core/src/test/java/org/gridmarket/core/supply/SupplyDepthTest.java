@@ -292,20 +292,55 @@ class SupplyDepthTest {
     }
 
     /** A round that closes without a child's answer must be followed by another, although that answer has arrived meanwhile. */
-    @Test
-    void shardsAreBalancedWheneverAPartitionEnds() {
+    @ParameterizedTest
+    @ValueSource(ints = {0, 300})
+    void shardsAreBalancedWheneverAPartitionEnds(int delayMillis) {
         for (int tickCount = 4; tickCount < 24; tickCount++) {
             TestGrid grid = describeTree(1).assignShard("right", 1).build();
             publishSupply(grid, "gsp", 8000);
             grid.getNetwork().isolateMarket("right");
             grid.place("a", buy(3000));
             grid.runTicks(tickCount);
-            grid.getNetwork().setPolicy(message -> List.of(300));
+            grid.getNetwork().setPolicy(message -> List.of(delayMillis));
             grid.runTicks(40);
 
             assertThat(grid.getQuote("left").slots().get(1).price())
                     .as("after %d ticks", tickCount)
                     .isEqualTo(LOW_PRICE);
         }
+    }
+
+    /** The cancel can fall between the opening of a round and the answer, when the level is out of date. */
+    @Test
+    void roundMovesNoPriceOnOneShard() {
+        for (int tickCount = 0; tickCount < 4; tickCount++) {
+            TestGrid grid = buildTree(1);
+            grid.place("a", buy(5000));
+            grid.runTicks(tickCount);
+            grid.cancel("a");
+
+            for (int tick = 0; tick < 4; tick++) {
+                grid.runTicks(1);
+                assertThat(grid.getQuote("right").slots().get(1).price()).isEqualTo(LOW_PRICE);
+            }
+        }
+    }
+
+    /** 1 kWh of the low price is left. Every message is lost from {@code tickCount} ticks after the feeder was added. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3, 4})
+    void newFeederTakesItsShareTogetherWithItsPartOfTheLoad(int tickCount) {
+        TestGrid grid = buildTree(4);
+        grid.place("a", buy(3000));
+        grid.runPriceRounds();
+        NetworkNode node = new NetworkNode("new", "substation", NodeKind.FEEDER, 200_000, 200_000);
+        grid.addMarket(new Operation.AddMarket(node, List.of("gsp", "substation"), List.of()), 0);
+        grid.apply(new Operation.AddChild("substation", "new"));
+        grid.apply(new Operation.OpenMarket("new"));
+        grid.runTicks(tickCount);
+        grid.getNetwork().setPolicy(message -> List.of());
+        grid.runTicks(1);
+
+        assertThat(grid.place("d", sell(1000)).sumAmounts()).isEqualTo(-1000L * LOW_PRICE);
     }
 }
