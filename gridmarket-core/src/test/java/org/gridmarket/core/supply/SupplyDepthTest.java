@@ -10,6 +10,7 @@ import static org.gridmarket.core.supply.GridAccounts.sumSettlement;
 import java.util.List;
 import org.gridmarket.core.fixture.GridBuilder;
 import org.gridmarket.core.fixture.TestGrid;
+import org.gridmarket.core.market.MarketShard;
 import org.gridmarket.core.market.Operation;
 import org.gridmarket.core.network.BaseLoad;
 import org.gridmarket.core.network.NetworkNode;
@@ -310,19 +311,19 @@ class SupplyDepthTest {
         }
     }
 
-    /** The cancel can fall between the opening of a round and the answer, when the level is out of date. */
+    /** A feeder can answer a round between two ticks, when a cancel has made its level out of date. */
     @Test
     void roundMovesNoPriceOnOneShard() {
-        for (int tickCount = 0; tickCount < 4; tickCount++) {
+        for (int tickCount = 0; tickCount < 8; tickCount++) {
             TestGrid grid = buildTree(1);
             grid.place("a", buy(5000));
             grid.runTicks(tickCount);
             grid.cancel("a");
+            grid.place("b", buy(1000).withLimitPrice(0));
+            grid.advanceClocks(0, MarketShard.TICK_MILLIS - 1);
+            grid.applyInput(grid.getShard("gsp"), MarketShard::advancePriceRound);
 
-            for (int tick = 0; tick < 4; tick++) {
-                grid.runTicks(1);
-                assertThat(grid.getQuote("right").slots().get(1).price()).isEqualTo(LOW_PRICE);
-            }
+            assertThat(grid.place("c", buy(3000)).sumAmounts()).isEqualTo(3000L * LOW_PRICE);
         }
     }
 
