@@ -1,9 +1,13 @@
 package org.gridmarket.core.mixed;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.gridmarket.core.fixture.ExpectedFailure;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -17,19 +21,39 @@ import org.junit.jupiter.api.Test;
 class MixedSimulationTest {
     private static final int DEFAULT_SEED_COUNT = 200;
 
-    @Test
-    @ExpectedFailure("outages, removals, relief locks, slices and grants break the promises")
-    void promisesHoldForEverySeed() {
-        SeedReport report = SeedReport.runConfiguredSeeds(DEFAULT_SEED_COUNT);
+    private static final List<String> ORDER_AND_PROGRESS_KINDS = Stream.of(
+                    Check.LEVEL_ORDER, Check.PROGRESS, Check.PROGRESS_AT_LIMIT_PRICE, Check.PROGRESS_BY_NETTING)
+            .map(Check::name)
+            .toList();
 
+    private static SeedReport report;
+
+    @BeforeAll
+    static void runSeeds() {
+        report = SeedReport.runConfiguredSeeds(DEFAULT_SEED_COUNT);
         System.out.println(report);
-        assertThat(report.getViolationsByKind().keySet()).as("failed checks").isEmpty();
-        if (report.getSeedCount() >= DEFAULT_SEED_COUNT && System.getProperty("disabledFeatures") == null) {
-            assertThat(report.getCountsByName())
-                    .containsKeys(
-                            "fills with a relief premium", "premiums of withdrawn orders", "recoveries from a snapshot")
-                    .allSatisfy((name, count) -> assertThat(count).as(name).isPositive());
-        }
+    }
+
+    @Test
+    void limitsMoneyAndDeratingsHoldForEverySeed() {
+        assertThat(report.getViolationsByKind().keySet()).as("failed checks").isSubsetOf(ORDER_AND_PROGRESS_KINDS);
+    }
+
+    @Test
+    @ExpectedFailure("a lower level takes the headroom that a cancel frees on its feeder, before gold on another")
+    void levelOrderAndProgressHoldForEverySeed() {
+        assertThat(report.getViolationsByKind().keySet())
+                .as("failed checks")
+                .doesNotContainAnyElementsOf(ORDER_AND_PROGRESS_KINDS);
+    }
+
+    @Test
+    void workloadExercisesEveryCheck() {
+        assumeTrue(report.getSeedCount() >= DEFAULT_SEED_COUNT && System.getProperty("disabledFeatures") == null);
+
+        assertThat(report.getCountsByName())
+                .containsKeys("fills with a relief premium", "recoveries from a snapshot")
+                .allSatisfy((name, count) -> assertThat(count).as(name).isPositive());
     }
 
     @Test

@@ -35,6 +35,9 @@ enum PlantedFault {
     /** A parent accepts pledges in both rows of a slot. */
     PLEDGES_ON_BOTH_SIDES("clearing/Pledges.java", "setGross\\(oppositeRow, true\\)", "setGross(oppositeRow, false)"),
 
+    /** A trade leaves its shard's position on the supply curve, so the cheapest tranche never ends. */
+    TRADE_MOVES_NO_PRICE("supply/EnergyPricer.java", "crossed \\? 0 : importWh", "0"),
+
     /** The snapshot holds zeros in place of the homes' history. */
     HISTORY_DROPPED_FROM_SNAPSHOT(
             "policy/HomeAccounts.java",

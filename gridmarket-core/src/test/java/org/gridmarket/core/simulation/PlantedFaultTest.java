@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import org.gridmarket.core.fixture.Invariant;
+import org.gridmarket.core.mixed.FailedChecks;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -36,6 +37,16 @@ class PlantedFaultTest {
         System.out.println(
                 fault + " breaks " + expectedInvariant + " in " + caughtCount + " of " + SEED_COUNT + " seeds");
         assertThat(caughtCount).isPositive();
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "REGRANT_BEFORE_RELEASE, LIMITS",
+        "TRADE_MOVES_NO_PRICE, SOLVENCY",
+        "ONE_UNIT_MONEY_ERROR, MONEY_IDENTITY"
+    })
+    void mixedSimulationCatchesFault(PlantedFault fault, String expectedCheck) throws Exception {
+        assertThat(fault.callWithFault(FailedChecks.class, outputDirectory)).contains(expectedCheck);
     }
 
     @Test
