@@ -104,7 +104,11 @@ final class MoneyChecker {
                     .releaseMargin()
                     .subtract(accounts.settlement.releaseMargin())
                     .longValueExact();
+            boolean changed = !accounts.settlement.equals(totals[slot]);
             accounts.settlement = totals[slot];
+            if (changed) {
+                traceAccounts(slot, accounts);
+            }
             if (accounts.changeCount > 0) {
                 checkIdentity(slot, accounts);
                 checkMargin(slot, accounts, addedMargin);
@@ -117,6 +121,19 @@ final class MoneyChecker {
             }
         }
         Arrays.fill(mayAddMargin, false);
+    }
+
+    private void traceAccounts(int slot, SlotAccounts accounts) {
+        findings.trace(() -> "    slot %d: supplier and spread above the cost %d, release margin %d, rent %d"
+                .formatted(
+                        slot,
+                        accounts.settlement
+                                        .paidToSupply()
+                                        .add(accounts.settlement.supplySpread())
+                                        .longValueExact()
+                                - accounts.computeTotalCost(),
+                        accounts.settlement.releaseMargin(),
+                        accounts.settlement.computeNetworkRent()));
     }
 
     private void checkIdentity(int slot, SlotAccounts accounts) {
