@@ -5,6 +5,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.function.IntToLongFunction;
 import org.gridmarket.core.IntegerMath;
+import org.gridmarket.core.Limits;
 import org.gridmarket.core.allowance.RecoveryPhase;
 import org.gridmarket.core.migration.DiscardedTurns;
 import org.gridmarket.core.order.EventType;
@@ -34,6 +35,9 @@ final class Curtailer {
 
     /** Opposite fills are curtailed together in steps of this many orders of one side, between which the budget can end. */
     private static final int ORDERS_PER_CROSSING_STEP = 2048;
+
+    /** One side of a step goes first, and the position between the two must fit an int. */
+    private static final long MAX_CROSSING_STEP_WATTS = (long) Integer.MAX_VALUE - Limits.MAX_FLEXIBLE_WATTS;
 
     /** Ranking this many orders costs as much as curtailing one fill. */
     private static final int RANKED_ORDERS_PER_UNIT = 8;
@@ -105,7 +109,7 @@ final class Curtailer {
                 if (book.workspace.curtailmentBudget.isExhausted()) {
                     return false;
                 }
-                long cutWatts = curtailHolders(row, watts, ORDERS_PER_CROSSING_STEP);
+                long cutWatts = curtailHolders(row, Math.min(watts, MAX_CROSSING_STEP_WATTS), ORDERS_PER_CROSSING_STEP);
                 if (cutWatts == 0) {
                     break;
                 }
@@ -246,7 +250,6 @@ final class Curtailer {
     private long computeCrossedWatts(int row) {
         int oppositeRow = Horizon.toOppositeRow(row);
         long oppositeLimit = getReliefLimitWatts(oppositeRow);
-
         if (getReliefLimitWatts(row) > oppositeLimit || getReliefLimitWatts(row) + oppositeLimit >= 0) {
             return 0;
         }

@@ -110,9 +110,16 @@ final class SignalWriter {
                 : Signal.MANDATORY;
     }
 
-    /** Floors lag, so only releases show that a cut is done. A target lifted sooner can start an endless cycle of refills. */
+    /**
+     * Floors lag, so a cut is done only once its allowance has been released, and has reached the curtailment that waits for it. A target
+     * lifted sooner can start an endless cycle of refills.
+     */
     private boolean isCurtailmentUnfinished(int row, long limit) {
-        return hasMandatoryTargets(row) && escrow.sumAllowances(row) > limit;
+        return hasMandatoryTargets(row)
+                && (escrow.sumAllowances(row) > limit
+                        || Arrays.stream(children)
+                                .anyMatch(child ->
+                                        child.getLink().isFresh() && child.getSummary(row, Summary.REQUIRED) > 0));
     }
 
     private boolean hasMandatoryTargets(int row) {

@@ -27,11 +27,9 @@ final class SummaryWriter {
 
     /** Caps {@code sum}, and writes it if {@code exact} or past the deadband. */
     void writeRow(int row, Curve sum, boolean exact) {
-
         if (boundary.isAncestorOverloaded(row)) {
             boundary.reportDrained(row, escrow.isDrained(row));
         }
-
         capFloor(row, sum);
         if (boundary.isTargetMandatory(row)) {
             excludeCutOffChildren(row, sum);

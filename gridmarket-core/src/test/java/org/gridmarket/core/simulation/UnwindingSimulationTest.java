@@ -24,4 +24,10 @@ class UnwindingSimulationTest {
     void reliefRoundsDoNotHoldUpARecall(long seed) {
         assertThatCode(new UnwindingSimulation(seed)::runSteps).doesNotThrowAnyException();
     }
+
+    /** In this seed, the cut for a pledge is three links from the market that orders it, and its order can refill at once. */
+    @Test
+    void cutIsNotLiftedBeforeItsHeadroomHasBeenPassedOn() {
+        assertThatCode(new UnwindingSimulation(150_099)::runSteps).doesNotThrowAnyException();
+    }
 }
