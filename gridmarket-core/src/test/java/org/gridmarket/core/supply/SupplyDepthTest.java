@@ -10,6 +10,7 @@ import static org.gridmarket.core.supply.GridAccounts.sumSettlement;
 import java.util.List;
 import org.gridmarket.core.fixture.GridBuilder;
 import org.gridmarket.core.fixture.TestGrid;
+import org.gridmarket.core.market.MarketShard;
 import org.gridmarket.core.market.Operation;
 import org.gridmarket.core.network.BaseLoad;
 import org.gridmarket.core.network.NetworkNode;
@@ -292,20 +293,55 @@ class SupplyDepthTest {
     }
 
     /** A round that closes without a child's answer must be followed by another, although that answer has arrived meanwhile. */
-    @Test
-    void shardsAreBalancedWheneverAPartitionEnds() {
+    @ParameterizedTest
+    @ValueSource(ints = {0, 300})
+    void shardsAreBalancedWheneverAPartitionEnds(int delayMillis) {
         for (int tickCount = 4; tickCount < 24; tickCount++) {
             TestGrid grid = describeTree(1).assignShard("right", 1).build();
             publishSupply(grid, "gsp", 8000);
             grid.getNetwork().isolateMarket("right");
             grid.place("a", buy(3000));
             grid.runTicks(tickCount);
-            grid.getNetwork().setPolicy(message -> List.of(300));
+            grid.getNetwork().setPolicy(message -> List.of(delayMillis));
             grid.runTicks(40);
 
             assertThat(grid.getQuote("left").slots().get(1).price())
                     .as("after %d ticks", tickCount)
                     .isEqualTo(LOW_PRICE);
         }
+    }
+
+    /** A feeder can answer a round between two ticks, when a cancel has made its level out of date. */
+    @Test
+    void roundMovesNoPriceOnOneShard() {
+        for (int tickCount = 0; tickCount < 8; tickCount++) {
+            TestGrid grid = buildTree(1);
+            grid.place("a", buy(5000));
+            grid.runTicks(tickCount);
+            grid.cancel("a");
+            grid.place("b", buy(1000).withLimitPrice(0));
+            grid.advanceClocks(0, MarketShard.TICK_MILLIS - 1);
+            grid.applyInput(grid.getShard("gsp"), MarketShard::advancePriceRound);
+
+            assertThat(grid.place("c", buy(3000)).sumAmounts()).isEqualTo(3000L * LOW_PRICE);
+        }
+    }
+
+    /** 1 kWh of the low price is left. Every message is lost from {@code tickCount} ticks after the feeder was added. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3, 4})
+    void newFeederTakesItsShareTogetherWithItsPartOfTheLoad(int tickCount) {
+        TestGrid grid = buildTree(4);
+        grid.place("a", buy(3000));
+        grid.runPriceRounds();
+        NetworkNode node = new NetworkNode("new", "substation", NodeKind.FEEDER, 200_000, 200_000);
+        grid.addMarket(new Operation.AddMarket(node, List.of("gsp", "substation"), List.of()), 0);
+        grid.apply(new Operation.AddChild("substation", "new"));
+        grid.apply(new Operation.OpenMarket("new"));
+        grid.runTicks(tickCount);
+        grid.getNetwork().setPolicy(message -> List.of());
+        grid.runTicks(1);
+
+        assertThat(grid.place("d", sell(1000)).sumAmounts()).isEqualTo(-1000L * LOW_PRICE);
     }
 }
