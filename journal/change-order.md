@@ -63,6 +63,20 @@ stopped a node for 5 s with plain calls in its socket. When it resumed, they low
 
 The log has each change's time, so the age only selects a version, and everything after that read is free of clocks. A publication gets a version only if its market has changed since it arrived.
 
+### Uploading 9,000 forecasts
+
+The aim was 10 s. Three nodes, each with all 9,312 markets, and the client shared four cores. Nearly 90% of a node's samples were in ticks, not in applying the forecasts: a change of a
+supply point's base load reprices all its feeders, and each request then waited behind such a tick.
+
+| Version | Until stored | Until effective |
+|---|---|---|
+| Rows in file order, 17 requests for each shard, the engine with a slice for each feeder | Not measured | 33 to 52 s |
+| Packed half hours and requests grouped by root, 5 requests for each shard, the engine with one supply position | 11 to 21 s | 19 to 25 s |
+| The same with six requests in flight for each shard. Dropped | 14 to 21 s | 13 s, one run |
+
+The engine changed between the first two rows, so the gain of the packing alone is unknown. Requests in flight did not help, because the cores were full: an upload costs each node about 20 s of CPU, and the
+client 4 s before its first request. A cell with its documented share of 2,250 feeders took 4 to 8 s.
+
 ### Token secrets
 
 The ticket carried the seed from which a repeated `CreateToken` got the same secret. The secret is now an HMAC, under the caller's own token, of the name, the key and the

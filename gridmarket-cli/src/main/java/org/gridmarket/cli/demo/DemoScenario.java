@@ -114,12 +114,7 @@ public final class DemoScenario implements Scenario {
         return new TimedOperation(
                 generated.getStartMillis(),
                 new Operation.SetLimit(
-                        node.id(),
-                        start.toEpochMilli(),
-                        end.toEpochMilli(),
-                        limitWatts,
-                        node.exportLimitWatts(),
-                        /* replace= */ true));
+                        node.id(), start.toEpochMilli(), end.toEpochMilli(), limitWatts, node.exportLimitWatts()));
     }
 
     @Override

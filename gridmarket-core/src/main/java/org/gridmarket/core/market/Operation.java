@@ -348,17 +348,6 @@ public sealed interface Operation {
             this(marketId, startMillis, endMillis, importLimitWatts, exportLimitWatts, FileRow.NONE);
         }
 
-        /** The same row; {@code replace} is ignored. */
-        public SetLimit(
-                String marketId,
-                long startMillis,
-                long endMillis,
-                long importLimitWatts,
-                long exportLimitWatts,
-                boolean replace) {
-            this(marketId, startMillis, endMillis, importLimitWatts, exportLimitWatts);
-        }
-
         public SetLimit withRow(FileRow newRow) {
             return new SetLimit(marketId, startMillis, endMillis, importLimitWatts, exportLimitWatts, newRow);
         }

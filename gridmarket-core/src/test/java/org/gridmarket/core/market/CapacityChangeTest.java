@@ -222,9 +222,8 @@ class CapacityChangeTest {
     @Test
     void latestLimitWinsInsideItsIntervalAndMarginAppliesOnTop() {
         TestGrid grid = GridBuilder.describeFeeder(10_000).build();
-        grid.apply(new Operation.SetLimit(
-                "feeder", toSlotMillis(1), toSlotMillis(3) + 1, 4000, 4000, /* replace= */ true));
-        grid.apply(new Operation.SetLimit("feeder", toSlotMillis(2), toSlotMillis(3), 8000, 8000, /* replace= */ true));
+        grid.apply(new Operation.SetLimit("feeder", toSlotMillis(1), toSlotMillis(3) + 1, 4000, 4000));
+        grid.apply(new Operation.SetLimit("feeder", toSlotMillis(2), toSlotMillis(3), 8000, 8000));
         grid.apply(new Operation.SetMargin("feeder", 1000));
         grid.runPriceRounds();
 

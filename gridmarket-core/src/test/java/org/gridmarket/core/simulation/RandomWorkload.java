@@ -227,12 +227,7 @@ public final class RandomWorkload {
         switch (random.drawInt(0, 11)) {
             case 0, 1, 2, 3 ->
                 grid.apply(new Operation.SetLimit(
-                        nodeId,
-                        startMillis,
-                        endMillis,
-                        drawLimitWatts() / 2,
-                        drawLimitWatts() / 2,
-                        /* replace= */ true));
+                        nodeId, startMillis, endMillis, drawLimitWatts() / 2, drawLimitWatts() / 2));
             case 4 -> grid.apply(new Operation.SetMargin(nodeId, random.chooseInt(0, 300, 2000)));
             case 5, 6, 7 -> grid.apply(drawForecast(nodeId, nowMillis));
             case 8, 9 ->

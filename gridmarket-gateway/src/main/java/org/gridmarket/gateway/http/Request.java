@@ -127,11 +127,6 @@ public final class Request {
         return caller;
     }
 
-    /** Returns whether the caller has disconnected, or already has a response such as a timeout. */
-    boolean isAbandoned() {
-        return origin.isAbandoned().getAsBoolean();
-    }
-
     ChangeOrigin getOrigin() {
         return origin;
     }

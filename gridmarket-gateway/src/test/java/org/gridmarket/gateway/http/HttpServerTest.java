@@ -211,7 +211,7 @@ class HttpServerTest {
         CompletableFuture<Request> received = addBlockedRoute(new CompletableFuture<>());
         startServer(HttpLimits.DEFAULTS);
         Socket socket = send("POST /blocked HTTP/1.1\r\n\r\n");
-        BooleanSupplier isAbandoned = received.join()::isAbandoned;
+        BooleanSupplier isAbandoned = received.join().getOrigin().isAbandoned();
         assertThat(isAbandoned.getAsBoolean()).isFalse();
         socket.close();
         await().until(isAbandoned::getAsBoolean);
@@ -223,7 +223,7 @@ class HttpServerTest {
         CompletableFuture<Request> received = addBlockedRoute(response);
         startServer(HttpLimits.DEFAULTS);
         try (Socket socket = send("POST /blocked HTTP/1.1\r\n\r\n" + formatPost("/length", 50_000))) {
-            assertThat(received.join().isAbandoned()).isFalse();
+            assertThat(received.join().getOrigin().isAbandoned().getAsBoolean()).isFalse();
             response.complete(Response.json("done"));
             assertThat(readToEnd(socket)).contains("Connection: close").endsWith("\"done\"");
         }

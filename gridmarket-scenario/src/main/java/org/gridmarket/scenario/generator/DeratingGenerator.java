@@ -57,8 +57,7 @@ final class DeratingGenerator {
                         startMillis,
                         endMillis,
                         direction == Direction.IMPORT ? deratedWatts : node.importLimitWatts(),
-                        direction == Direction.EXPORT ? deratedWatts : node.exportLimitWatts(),
-                        /* replace= */ true));
+                        direction == Direction.EXPORT ? deratedWatts : node.exportLimitWatts()));
     }
 
     private long sumPeakBaseWatts(NetworkNode node, long startMillis, long endMillis) {
