@@ -319,7 +319,7 @@ class SupplyDepthTest {
             grid.place("a", buy(5000));
             grid.runTicks(tickCount);
             grid.cancel("a");
-            grid.place("b", buy(1000).withLimitPrice(0));
+            grid.place("d", buy(1000).withLimitPrice(0));
             grid.advanceClocks(0, MarketShard.TICK_MILLIS - 1);
             grid.applyInput(grid.getShard("gsp"), MarketShard::advancePriceRound);
 
