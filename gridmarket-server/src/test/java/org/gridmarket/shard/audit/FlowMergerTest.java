@@ -4,9 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.gridmarket.shard.TestGrid.FAR_SHARD;
 import static org.gridmarket.shard.TestGrid.ROOT_SHARD;
 
+import java.util.List;
+import java.util.Map;
 import org.gridmarket.core.audit.Check;
 import org.gridmarket.core.audit.Violations;
 import org.gridmarket.core.order.FillKind;
+import org.gridmarket.core.view.ChangeStatus;
 import org.gridmarket.shard.TestGrid;
 import org.junit.jupiter.api.Test;
 
@@ -31,6 +34,22 @@ class FlowMergerTest {
                 .isEqualTo(1);
         assertThat(mergeLogs(RELEASE_INDEX + 1, true).listExamples()).isEmpty();
         assertThat(mergeLogs(RELEASE_INDEX - 1, true).getCount(Check.LIMITS)).isEqualTo(1);
+    }
+
+    @Test
+    void findsAChangeThatStaysPending() {
+        Violations violations = new Violations();
+        FlowMerger merger = new FlowMerger(List.of(ROOT_SHARD), violations);
+        for (int index = 0; index <= PendingAudit.MAX_SAMPLE_COUNT; index++) {
+            FlowStep step = new FlowStep();
+            step.pendingSample = new PendingAudit.Sample(0, true, Map.of("near", new ChangeStatus(2, 1, 0, List.of())));
+            merger.getInput(ROOT_SHARD).add(step);
+        }
+        merger.getInput(ROOT_SHARD).end();
+
+        merger.mergeAll();
+
+        assertThat(violations.getCount(Check.PENDING_CHANGES)).isEqualTo(1);
     }
 
     private static long countOverloads(long sourceIndexOfSale) {
