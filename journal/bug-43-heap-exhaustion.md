@@ -1,5 +1,7 @@
 # One token's orders exhausted the heap of all three replicas
 
+[Backlogs](backlogs.md) has since replaced what this entry says of lagging followers, and their expected failures.
+
 - **Found by** an independent stress test.
 - **Symptom.** With 128 MiB heaps, all nodes exited after 656,232 accepted orders. None was refused.
 - **Cause.** The only cap was 64 orders for each device. Nothing compared the size of the markets with the heap.

@@ -1,5 +1,7 @@
 # A busy cell's restart takes over 90 s
 
+[Backlogs](backlogs.md) has since replaced what this entry says of lagging followers, and their expected failures.
+
 - **Found by:** `tools/measure_recovery.py cell work --devices 100000 --rate 6000 --warm-up-seconds 5 --duration-seconds 170`, which puts three nodes
   with 100 clients on one core. It is **still open** there.
 

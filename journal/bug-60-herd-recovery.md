@@ -1,5 +1,7 @@
 # Throughput fell under a herd
 
+[Backlogs](backlogs.md) has since replaced what this entry says of lagging followers, and their expected failures.
+
 - **Found by:** The herding scenario. On three cores, latency was normal after 12 s, and a quote was 1,135 ms old.
 
 | Cause | Fix | Test, and its result without the fix |

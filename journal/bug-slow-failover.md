@@ -1,5 +1,7 @@
 # Waits of over 2 s after a kill or slow writes
 
+[Backlogs](backlogs.md) has since replaced what this entry says of lagging followers, and their expected failures.
+
 - **Found by** `fault-check`, with seed 11 and all extra workloads, and in runs with `--moves`.
 
 | Wait | Evidence | Cause | State |

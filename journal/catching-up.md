@@ -1,5 +1,7 @@
 # Catching up after a restart
 
+[Backlogs](backlogs.md) has since replaced what this entry says of lagging followers, and their expected failures.
+
 ## Problem
 
 With 1.3 million devices, a restarted node needed 100 s to lead again, and an empty one up to 204 s to be ready. Both applied

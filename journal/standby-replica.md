@@ -1,5 +1,7 @@
 # The third replica executes only on spare CPU
 
+[Backlogs](backlogs.md) has since replaced what this entry says of lagging followers, and their expected failures.
+
 ## Problem
 
 Every command executed on three replicas. The [data-plane study](data-plane-study.md) fitted

@@ -44,8 +44,8 @@ public final class Enrolment {
         }
         for (Device device : newDevices) {
             if (deviceCountsByHomeId.merge(device.homeId(), 1, Integer::sum) > Limits.MAX_DEVICES_PER_HOME) {
-                throw new InvalidInputException(
-                        "home '" + device.homeId() + "' has more than " + Limits.MAX_DEVICES_PER_HOME + " devices");
+                throw new InvalidInputException("home '" + device.homeId() + "' has more than "
+                        + Limits.MAX_DEVICES_PER_HOME + " devices, including removed ones");
             }
         }
         for (Device device : newDevices) {

@@ -1,6 +1,7 @@
 package org.gridmarket.core.market;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
 import static org.gridmarket.core.fixture.TestGrid.ENERGY_PRICE;
 import static org.gridmarket.core.fixture.TestGrid.MINUTE_MILLIS;
@@ -9,10 +10,14 @@ import static org.gridmarket.core.fixture.TestOrder.buy;
 import static org.gridmarket.core.fixture.TestOrder.sell;
 
 import java.util.List;
+import java.util.stream.IntStream;
+import org.gridmarket.core.Limits;
 import org.gridmarket.core.fixture.GridBuilder;
 import org.gridmarket.core.fixture.RecordedEvent;
 import org.gridmarket.core.fixture.TestGrid;
 import org.gridmarket.core.fixture.TestOrder;
+import org.gridmarket.core.network.Device;
+import org.gridmarket.core.network.DeviceKind;
 import org.gridmarket.core.order.EventType;
 import org.gridmarket.core.order.FillKind;
 import org.gridmarket.core.order.OrderStatus;
@@ -50,6 +55,23 @@ class DeviceRemovalTest {
         assertThat(sumAmounts(grid, "a")).isEqualTo(2500L * ENERGY_PRICE);
         assertThat(grid.sumEnergyWh("b")).isEqualTo(5000);
         grid.finishAudit();
+    }
+
+    /** Its row keeps its sequences, so that none of its commands can execute twice. */
+    @Test
+    void removedDeviceCountsTowardsItsHomesLimitAndReturnsInItsOwnRow() {
+        TestGrid grid = GridBuilder.describeFeeder(10_000).build();
+        List<Device> devices = IntStream.rangeClosed(0, Limits.MAX_DEVICES_PER_HOME)
+                .mapToObj(index -> new Device("van-" + index, "depot", "feeder", DeviceKind.EV, 7000, 0))
+                .toList();
+        grid.apply(new Operation.EnrolDevices("feeder", devices.subList(1, devices.size())));
+        grid.place("van-1", buy(1000));
+        removeDevice(grid, "van-1");
+
+        assertThatThrownBy(() -> grid.apply(new Operation.EnrolDevices("feeder", devices.subList(0, 1))))
+                .hasMessageContaining("including removed ones");
+        grid.apply(new Operation.EnrolDevices("feeder", devices.subList(1, 2)));
+        assertThat(grid.getDevice("van-1").nextSequence()).isEqualTo(2);
     }
 
     @Test

@@ -1,0 +1,85 @@
+# Backlogs: what a leader may admit
+
+## Problem
+
+With a million devices on three one-core nodes, one herd or restart left the followers 4,000 to 6,500 entries behind for good, while status said `ok`.
+The next restart then left a shard without a leader for 17 to 61 s. There were four causes.
+
+| Cause | Evidence |
+|---|---|
+| The state machine ran on the Raft library's callback thread. Once its ring of 2,048 commits was full, votes and appends blocked too | Thread dumps, and no decision for 40 s after one kill |
+| Followers had nice 15, so they got only the CPU that remained | Their lag grew at an unchanged load |
+| A leader paused for the followers on its own node, counted entries, and never paused a tick | Expected failures in `SequencerTest` |
+| Only a starting replica or a standby copied a snapshot, and a starting one tried once | Replays from index 0 |
+
+## One apply loop
+
+| Option | Verdict |
+|---|---|
+| A larger ring | It moves the limit, and the library keeps every unapplied entry on the heap |
+| Hand over to the standby's worker at some lag | One blocked entry still blocks the library, and two threads still share the state machine |
+| The callbacks only record the committed position, and one loop applies entries in every role | Chosen. The standby became a case of that loop, and an install no longer waits for the state machine |
+
+The price is one more thread switch for each of a leader's entries.
+
+## Admission
+
+| Option | Verdict |
+|---|---|
+| Normal priority for a lagging follower, alone | It is enough on equal machines, and bounds nothing on a slower one |
+| A limit on the leader, alone | It frees CPU on the wrong node: a hot shard would starve another shard's follower, and so stop that shard |
+| Stop the leader at the limit | After a restart every follower is seconds behind, so it would stop for seconds |
+| Both, and beyond the limit three quarters of the follower's pace | Chosen |
+
+The first three were ruled out by argument. The unit is the leader's own CPU time, so nothing depends on what an entry costs. A leader keeps 30% of a core, so that
+two faulty followers cannot stop it. With one follower left the limit is off: that follower cannot be elected, and it has just begun to load a snapshot.
+
+This deleted the command pause, the short rounds during a catch-up, and their measurements of spare CPU.
+
+### Wrong guesses
+
+- **One allowance that grows by the larger of the two credits.** Progress arrives in bursts, so the leader got the minimum share between them and the pace on top.
+  With 300 ms ticks, the model's backlog reached 2.5 s in a minute. Two separate allowances keep it under 2 s.
+- **That priority above 0.5 s makes the preferred leader's priority needless.** It then stayed about 100 entries behind, and a shard returns only within 16. One node led two shards until the run ended.
+- **That a leader can afford a snapshot every 20 s of apply time.** One run had a p99 of 1.2 s for two seconds, at about that time. We suspect the nice 15 thread that held the state's fair lock.
+  With a snapshot forced every 700 entries the longest wait was only 344 ms, so that is not proven. A leader now encodes on its apply thread, which gave 208 ms, and waits for 60 s.
+
+## Refusals
+
+A gateway's refusal freed its slot in the client's window at once, so a backlog cycled through the window at the speed of a round trip. It now pauses the stream.
+In the run below, leaders still applied twice as many commands as clients got decisions for 30 s. That fits the 30 s timeout of the gateways, which held up to 262,144 commands each,
+so they now refuse large senders from 65,536. Refusing by the age of a token's oldest command was rejected: one shard with a full disk would have blocked its cancels everywhere.
+The shorter queue has a test, and its effect on a herd was not measured.
+
+## Measurements
+
+All ran on a shared 32-core virtual machine at a load average of 25 to 55, so the times are noisy.
+
+`bench --tls --devices 300000 --clients 100 --rate 6000,12000,18000 --duration-seconds 60`, seeds 4201 to 4203, alternately. This build had the leader's snapshots at 20 s.
+
+| Commands/s | p50 of 0.2.0, ms | p50 now | p99 of 0.2.0, ms | p99 now |
+|---|---|---|---|---|
+| 6,000 | 45, 45, 43 | 49, 47, 49 | 97, 97, 96 | 103, 97, 110 |
+| 12,000 | 54, 46, 53 | 56, 52, 54 | 113, 97, 110 | 115, 104, 113 |
+| 18,000 | 57, 54, 57 | 64, 55, 60 | 117, 105, 123 | **872**, 116, 124 |
+
+Latency is about 3 ms higher. The thread switch and the longer rounds at medium load were not separated. Filling the book, which saturates the cell, took 23 to 27 s instead of 18 to 20:
+that capacity had come from the followers. With a million devices, one run each gave a p99 of 157 ms before and 274 ms after at 10,000/s, but the first ran on an idle machine.
+
+| One run each, with 0.2.0's from an earlier day | 0.2.0 | Now |
+|---|---|---|
+| A million devices, a herd, and a kill at its start: follower's lag at the end, entries | 4,276 | 86 |
+| Its herd's p99, s | 138 | 85 |
+| Its refusals | 198,000 a second for 25 s | 32,414 in all |
+| A leader is killed while the other follower is 2,200 entries behind: outage, s | 5 to over 40 | 0.5 |
+| The same, but 30 busy processes share that follower's core | | **14** |
+
+The herd's run preceded the preferred leader's priority and the shorter gateway queue. Its status was not `ok` within 90 s, because the restarted node was still behind, and said so.
+
+## Not changed
+
+- **One home with 8,000 orders.** Other customers had a p99 of 451 ms in the 0.7 s in which they were placed, 203 ms in the next 5 s, and at most 128 ms afterwards, through a derating. That was one profiled run.
+  The profile showed no hot spot after the first second.
+- **Removed devices** keep their rows. Reusing one would restart its id's sequences, so an old command could execute twice, and the history's indexes and the audit rely on them too.
+  The rows count towards the memory limit, and towards the limits of their home and feeder.
+- **Fills far below full power** still take more memory than their order has reserved, until memory is full. A cap at all times would change the allocation.
