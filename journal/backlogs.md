@@ -34,13 +34,14 @@ The price is one more thread switch for each of a leader's entries.
 The first three were ruled out by argument. The unit is the leader's own CPU time, so nothing depends on what an entry costs. A leader keeps 30% of a core, so that
 two faulty followers cannot stop it. With one follower left the limit is off: that follower cannot be elected, and it has just begun to load a snapshot.
 
-This deleted the command pause, the short rounds during a catch-up, and their measurements of spare CPU.
+This deleted the command pause. The short rounds during a catch-up now apply only while no successor on the node is behind.
 
 ### Wrong guesses
 
 - **One allowance that grows by the larger of the two credits.** Progress arrives in bursts, so the leader got the minimum share between them and the pace on top.
   With 300 ms ticks, the model's backlog reached 2.5 s in a minute. Two separate allowances keep it under 2 s.
 - **That priority above 0.5 s makes the preferred leader's priority needless.** It then stayed about 100 entries behind, and a shard returns only within 16. One node led two shards until the run ended.
+- **That the short rounds had become needless.** A standby still applies a herd on spare CPU, and with rounds of 40 ms one of its collections takes a command past 100 ms. The measurements below were made without them.
 - **That a leader can afford a snapshot every 20 s of apply time.** One run had a p99 of 1.2 s for two seconds, at about that time. We suspect the nice 15 thread that held the state's fair lock.
   With a snapshot forced every 700 entries the longest wait was only 344 ms, so that is not proven. A leader now encodes on its apply thread, which gave 208 ms, and waits for 60 s.
 

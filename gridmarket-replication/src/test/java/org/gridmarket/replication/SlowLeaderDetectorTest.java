@@ -7,6 +7,7 @@ import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongFunction;
 import java.util.stream.LongStream;
+import org.gridmarket.core.fixture.ExpectedFailure;
 import org.gridmarket.replication.SlowLeaderDetector.Progress;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -40,7 +41,15 @@ class SlowLeaderDetectorTest {
         assertThat(findDetectionMillis(BLOCKED, STORING, false)).hasValue(500L);
     }
 
-    /** The lag is a command's wait so far. The transfer and the clients' reconnection need the other second of a failover. */
+    /** The transfer and the clients' reconnection need the other second of a failover. */
+    @Test
+    @ExpectedFailure("the lag rule needs 400 ms of lag, which a leader with slow writes reaches only gradually")
+    void detectsSlowlyGrowingLagWithinASecond() {
+        assertThat(findDetectionMillis(millis -> createProgress(millis / 28, 0), HEALTHY_FOLLOWER, false))
+                .hasValueSatisfying(millis -> assertThat(millis).isLessThanOrEqualTo(1000));
+    }
+
+    /** The lag is a command's wait so far. */
     @ParameterizedTest
     @ValueSource(longs = {22, 28, 40, 100})
     void detectsGrowingLagBeforeItReachesASecond(long entryMillis) {

@@ -15,6 +15,7 @@ import java.util.concurrent.ScheduledFuture;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.DoubleSupplier;
+import org.gridmarket.core.fixture.ExpectedFailure;
 import org.gridmarket.protocol.Rounds;
 import org.gridmarket.protocol.v1.log.MessageBatch;
 import org.gridmarket.protocol.v1.log.ScopedCommandBatch;
@@ -169,6 +170,33 @@ class SequencerTest {
 
         assertThat(log.maxFollowerBacklogMillis).isLessThan(2000);
         assertThat(TimeUnit.NANOSECONDS.toMillis(log.leaderNanos)).isBetween(27_000L, 31_000L);
+    }
+
+    /** The followers fill the core, and their garbage collections usually take up to 60 ms. */
+    @Test
+    void latencyIsNormalWhileFollowersApplyAHerd() {
+        assertNormalLatencyDuringCatchUp(60);
+    }
+
+    @Test
+    @ExpectedFailure(
+            "a follower that applies a herd can cause garbage collections of 89 ms, which stop its node's leader too")
+    void latencyIsNormalDuringTheLongestCollectionsAfterAHerd() {
+        assertNormalLatencyDuringCatchUp(89);
+    }
+
+    private void assertNormalLatencyDuringCatchUp(long collectionMillis) {
+        log.cpuUtilization = 1;
+        log.roundClock.setSpareUtilization(0.2);
+        log.tickCostMillis = 15;
+        runLoad(2000, 4);
+        maxLatencyMillis.clear();
+        for (int collection = 0; collection < 5; collection++) {
+            log.pauseProcess(collectionMillis);
+            runLoad(2210, 4);
+        }
+
+        assertThat(maxLatencyMillis.get("herd")).isLessThanOrEqualTo(100);
     }
 
     @Test
@@ -362,6 +390,11 @@ class SequencerTest {
             if (time.getMonotonicMillis() % 100 == 0) {
                 admission.update(leaderNanos, followerNanos, time.getMonotonicNanos());
             }
+        }
+
+        void pauseProcess(long pauseMillis) {
+            busyUntilNanos =
+                    Math.max(busyUntilNanos, time.getMonotonicNanos()) + TimeUnit.MILLISECONDS.toNanos(pauseMillis);
         }
 
         private long getTickNanos(Proposal proposal) {

@@ -19,6 +19,10 @@ final class RoundClock {
     private static final double[] DOUBLING_UTILIZATIONS = {0.4, 0.6, Double.MAX_VALUE};
     private static final double[] HALVING_UTILIZATIONS = {0, 0.2, 0.38};
 
+    /** While this much of the used CPU is spare, the node needs no longest round; see journal/bug-60-herd-recovery.md. */
+    private static final double MIN_SPARE_UTILIZATION = 0.1;
+
+    private double spareUtilization;
     private int doublingCount;
     private volatile Rounds rounds = new Rounds(0, MIN_INTERVAL_NANOS);
 
@@ -33,6 +37,11 @@ final class RoundClock {
                 current.originNanos() + System.nanoTime() - time.getMonotonicNanos(), current.intervalNanos());
     }
 
+    /** Sets the part of the next update's utilization that the present load does not need. */
+    void setSpareUtilization(double utilization) {
+        spareUtilization = utilization;
+    }
+
     /** @param commonMillis real time since an instant on which all nodes agree */
     void update(double cpuUtilization, long commonMillis, long nowNanos) {
         if (cpuUtilization > DOUBLING_UTILIZATIONS[doublingCount]) {
@@ -41,6 +50,9 @@ final class RoundClock {
             doublingCount--;
         }
         long phaseMillis = commonMillis % TimeUnit.NANOSECONDS.toMillis(MAX_INTERVAL_NANOS);
-        rounds = new Rounds(nowNanos - TimeUnit.MILLISECONDS.toNanos(phaseMillis), MIN_INTERVAL_NANOS << doublingCount);
+        long maxIntervalNanos = spareUtilization > MIN_SPARE_UTILIZATION ? MAX_INTERVAL_NANOS / 2 : MAX_INTERVAL_NANOS;
+        rounds = new Rounds(
+                nowNanos - TimeUnit.MILLISECONDS.toNanos(phaseMillis),
+                Math.min(maxIntervalNanos, MIN_INTERVAL_NANOS << doublingCount));
     }
 }

@@ -268,6 +268,11 @@ public final class ShardReplica {
         return leader == null && isElected();
     }
 
+    /** Returns whether this replica needs more than its node's spare CPU to stay ready for a failover. */
+    boolean isLaggingSuccessor() {
+        return log.isDone() && getLog().getBacklog().needsPriority() && !isStandby();
+    }
+
     private boolean isPreferredLeader() {
         return node.routing().getReplicaNodeIds(shardId).indexOf(node.nodeId()) == 0;
     }
@@ -367,7 +372,11 @@ public final class ShardReplica {
                 currentLeader.publish(index, entry, outcome);
             }
             recordLoad(index, outcome, System.nanoTime() - startNanos);
-            node.standbyPolicy().recordApply(isStandby(), BackgroundRunner.getThreadCpuNanos() - startCpuNanos);
+            long cpuNanos = BackgroundRunner.getThreadCpuNanos() - startCpuNanos;
+            node.standbyPolicy().recordApply(isStandby(), cpuNanos);
+            if (currentLeader != null) {
+                node.standbyPolicy().recordLeaderShare(cpuNanos);
+            }
         }
 
         /**
@@ -378,8 +387,7 @@ public final class ShardReplica {
             if (leader != null || isElected()) {
                 return true;
             }
-            boolean isBehind = log.isDone() && getLog().getBacklog().needsPriority();
-            return (isPreferredLeader() || (isBehind && !isStandby()))
+            return (isPreferredLeader() || isLaggingSuccessor())
                     && node.replicas().stream().noneMatch(ShardReplica::isTakingOver);
         }
 
