@@ -23,8 +23,8 @@ import org.gridmarket.core.time.Horizon;
  * and commits the rounds. No round waits for a child that is cut off.
  */
 public final class SupplyBalancer {
-    /** The least time between the openings of two rounds. Each makes a tick visit every feeder. */
-    private static final int ROUND_INTERVAL_MILLIS = 500;
+    /** The least time between two rounds on the same curves. Open offers worsen prices near an edge; see journal/supply-position.md. */
+    private static final int ROUND_INTERVAL_MILLIS = 2000;
 
     private final Boundary boundary;
     private final Horizon horizon;
@@ -38,6 +38,9 @@ public final class SupplyBalancer {
 
     /** Whether a root has been asked for a round since it last opened one. A late answer withdraws the request, but not the need. */
     private boolean roundDue;
+
+    /** The id of the periods, and so of the curves, with which a root opened its last round. */
+    private long roundPeriodId;
 
     public SupplyBalancer(Boundary boundary) {
         this.boundary = boundary;
@@ -249,7 +252,10 @@ public final class SupplyBalancer {
             roundDue |= levelsWh[slot] != round.levelsWh().get(epochSlot);
         }
         long nowMillis = horizon.getClock().getRealMillis();
-        if (roundDue && Math.abs(nowMillis - round.id()) >= ROUND_INTERVAL_MILLIS) {
+        // New curves can put the loads into different tranches, so they carry the level without a delay.
+        long intervalMillis = link.getPeriods().lastId() == roundPeriodId ? ROUND_INTERVAL_MILLIS : 1;
+        if (roundDue && Math.abs(nowMillis - round.id()) >= intervalMillis) {
+            roundPeriodId = link.getPeriods().lastId();
             roundDue = false;
             return new Round(nowMillis, true, SlotValues.copyOf(horizon.toEpochSlot(0), levelsWh));
         }
@@ -265,6 +271,7 @@ public final class SupplyBalancer {
         } else {
             reportDue = codec.transfer(reportDue);
             roundDue = codec.transfer(roundDue);
+            roundPeriodId = codec.transfer(roundPeriodId);
         }
     }
 }

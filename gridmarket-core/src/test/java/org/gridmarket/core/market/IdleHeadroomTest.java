@@ -141,7 +141,7 @@ class IdleHeadroomTest {
 
     /** Base load takes the whole import limit, and lies 43 Wh above the tranche whose price the sell refuses. They fill in steps of that depth. */
     @ParameterizedTest
-    @CsvSource({"1, 400", "4, 1600"})
+    @CsvSource({"1, 400", "4, 2400"})
     void sellAndBuyThatNeedEachOtherFillInStepsNearATrancheEdge(int shardCount, int tickCount) {
         TestGrid grid = GridBuilder.describeTree(10_000, 100_000, 100_000)
                 .assignShards(shardCount)

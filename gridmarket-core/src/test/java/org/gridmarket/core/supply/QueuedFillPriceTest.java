@@ -88,9 +88,9 @@ class QueuedFillPriceTest {
         grid.runTicks(40);
 
         grid.place("b", buy(5500).withPower(11_000).withLimitPrice(10_000));
-        grid.runTicks(shardCount == 1 ? 20 : 240);
+        grid.runTicks(shardCount == 1 ? 20 : 360);
 
-        assertThat(grid.sumEnergyWh("b")).isBetween(2001L - shardCount * shardCount, 2000L);
+        assertThat(grid.sumEnergyWh("b")).isBetween(2001L - (long) shardCount * shardCount, 2000L);
     }
 
     /** The derating arrives {@code tickCount} ticks after a fill across an edge. */
