@@ -132,7 +132,7 @@ class RecoveryCommandsTest {
 
             sendRestrictions(clusterDirectory);
             assertThat(runOn(clusterDirectory, 0, "cluster confirm-recovery"))
-                    .contains("north-1: rating", "import limit 0 kW", "kept: read-only", "--yes")
+                    .contains("south-1", "north-1: rating", "import limit 0 kW", "kept: read-only", "--yes")
                     .doesNotContain("leaked");
             assertThat(fetchCallerStatus(cluster, keptSecret)).isEqualTo(401);
             runOn(clusterDirectory, 0, "cluster confirm-recovery --yes");

@@ -13,6 +13,7 @@ import org.gridmarket.client.ClientOptions;
 import org.gridmarket.client.ClusterFile;
 import org.gridmarket.client.Futures;
 import org.gridmarket.client.GridClient;
+import org.gridmarket.control.StatusReports;
 import org.gridmarket.core.InvalidInputException;
 import org.gridmarket.core.view.MarketOverview;
 import org.gridmarket.protocol.control.ClusterStatus;
@@ -287,6 +288,9 @@ public final class ClusterCommand {
             output.println(quotingCount + " of " + markets.size() + " markets quote on "
                     + cluster.nodes().size() + " nodes at market time " + marketTime
                     + (quotingCount < markets.size() ? "; the others have no supply for an open slot." : "."));
+            ClusterMonitor.listProblems(Futures.await(ClusterMonitor.requestStatus(client))).stream()
+                    .filter(StatusReports::needsOperator)
+                    .forEach(problem -> output.println("Warning: " + problem));
             String httpUrl = cluster.nodes().get(0).httpUrl();
             output.println("HTTP API:  " + httpUrl);
             output.println("Dashboard: " + httpUrl + " ('gridmarket dashboard' prints an address that signs in)");

@@ -5,6 +5,7 @@ import java.io.PrintWriter;
 import java.math.BigDecimal;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -31,6 +32,7 @@ import picocli.CommandLine.Option;
 final class ConfirmRecoveryCommand extends ClusterAction {
     private static final Duration SHARD_TIMEOUT = Duration.ofSeconds(60);
     private static final int MAX_CONCURRENT_QUERIES = 32;
+    private static final int IDS_PER_LINE = 8;
 
     @Mixin
     private ClusterOption cluster;
@@ -64,30 +66,44 @@ final class ConfirmRecoveryCommand extends ClusterAction {
     }
 
     private static void printMarkets(PrintWriter output, GridClient client, Map<String, Integer> epochsByMarketId) {
-        if (!epochsByMarketId.isEmpty()) {
-            output.println("Markets that fill nothing, with their limits:");
-        }
+        List<String> restrictedLines = new ArrayList<>();
+        List<String> unrestrictedIds = new ArrayList<>();
         for (List<String> marketIds :
                 Iterables.partition(new TreeSet<>(epochsByMarketId.keySet()), MAX_CONCURRENT_QUERIES)) {
             new TreeMap<>(Futures.await(Futures.gather(marketIds, client.getQueries()::getMarket)))
-                    .values()
-                    .forEach(market -> printMarket(output, market));
+                    .forEach((marketId, market) -> {
+                        if (market.scheduledLimits().isEmpty() && market.marginWatts() == 0) {
+                            unrestrictedIds.add(marketId);
+                        } else {
+                            restrictedLines.addAll(describeMarket(market));
+                        }
+                    });
+        }
+        if (!unrestrictedIds.isEmpty()) {
+            output.println("Markets that will trade up to their ratings, with no limit and no margin:");
+            Iterables.partition(unrestrictedIds, IDS_PER_LINE)
+                    .forEach(ids -> output.println("  " + String.join(" ", ids)));
+        }
+        if (!restrictedLines.isEmpty()) {
+            output.println("Markets with a limit or a margin:");
+            restrictedLines.forEach(output::println);
         }
     }
 
-    private static void printMarket(PrintWriter output, MarketDetail market) {
+    private static List<String> describeMarket(MarketDetail market) {
         NetworkNode node = market.overview().node();
-        output.println("  " + node.id() + ": rating " + formatPower(node.importLimitWatts()) + " import, "
-                + formatPower(node.exportLimitWatts()) + " export, margin " + formatPower(market.marginWatts())
-                + (market.scheduledLimits().isEmpty() ? ", no other limit" : ""));
+        List<String> lines = new ArrayList<>();
+        lines.add("  " + node.id() + ": rating " + formatPower(node.importLimitWatts()) + " import, "
+                + formatPower(node.exportLimitWatts()) + " export, margin " + formatPower(market.marginWatts()));
         for (ScheduledLimit limit : market.scheduledLimits()) {
-            output.println(
+            lines.add(
                     "    " + limit.direction().name().toLowerCase(Locale.ROOT) + " limit " + formatPower(limit.watts())
                             + " (" + limit.limitId() + ") from " + Instant.ofEpochMilli(limit.startMillis())
                             + (limit.endMillis() < Limits.MAX_TIME_MILLIS
                                     ? " to " + Instant.ofEpochMilli(limit.endMillis())
                                     : ", with no end"));
         }
+        return lines;
     }
 
     private static void printTokens(PrintWriter output, List<TokenScope> tokens) {
