@@ -47,4 +47,7 @@ public interface Allocator {
     int getPosition(int row);
 
     void transfer(Codec codec);
+
+    /** Follows a change of the limits inside the slot of {@code row}, which can free headroom although the row's capacity stays. */
+    default void applyPartSlotLimits(int row) {}
 }

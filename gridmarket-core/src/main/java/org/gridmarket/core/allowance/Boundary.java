@@ -136,6 +136,12 @@ public final class Boundary {
                 : Signal.getOpenLevelCount(rows.get(row, Row.TERMS));
     }
 
+    /** Returns the flags by which ancestors keep the row for unmet claims. A market that is cut off cannot return its allowance, and has none. */
+    public int getClaimFlags(int row) {
+        int flags = rows.get(row, Row.TERMS) & (Signal.GOLD_ONLY | Signal.NO_BRONZE);
+        return flags != 0 && canReachRoot() ? flags : 0;
+    }
+
     public int getBindingDepth(int row) {
         return Signal.getBindingDepth(rows.get(row, Row.TERMS));
     }

@@ -300,8 +300,8 @@ public final class Capacity {
         forecastVersion = horizon.getClock().computeRecoveryVersion(forecastVersion);
     }
 
-    /** Recomputes every row, and passes the changed ones to {@code onChange}. */
-    public void recompute(IntConsumer onChange) {
+    /** Recomputes every row, and passes the changed ones to {@code onChange}, and also those with other part-slot limits to {@code onNewPeriods}. */
+    public void recompute(IntConsumer onChange, IntConsumer onNewPeriods) {
         limits.discardBefore(horizon.getClock().getMarketMillis());
         for (int row = 0; row < horizon.getRowCount(); row++) {
             List<PartSlotLimit> periods = listPeriods(row);
@@ -322,6 +322,9 @@ public final class Capacity {
                 checkDue |= newWatts < getWatts(row) || hasNewPeriods;
                 rows.set(row, Row.CAPACITY, newWatts);
                 onChange.accept(row);
+            }
+            if (hasNewPeriods) {
+                onNewPeriods.accept(row);
             }
         }
         knownRowCount = horizon.getRowCount();

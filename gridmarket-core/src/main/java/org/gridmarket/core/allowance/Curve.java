@@ -13,7 +13,9 @@ public final class Curve {
         Summary.CAPACITY,
         Summary.POSITION,
         Summary.OVERSIZED,
-        Summary.UNSTARTED
+        Summary.UNSTARTED,
+        Summary.GOLD_CLAIM,
+        Summary.SILVER_CLAIM
     };
 
     private final long[] columns = new long[COLUMN_COUNT];
@@ -74,6 +76,10 @@ public final class Curve {
         long cappedWatts = Math.max(0, columns[Summary.BAND_POINTS] - ceilingWatts);
         columns[Summary.OVERSIZED] = Math.max(0, columns[Summary.OVERSIZED] - cappedWatts);
         columns[Summary.UNSTARTED] = Math.max(0, columns[Summary.UNSTARTED] - cappedWatts);
+        long unsoldWatts = ceilingWatts - columns[Summary.FLOOR];
+        columns[Summary.GOLD_CLAIM] = Math.min(columns[Summary.GOLD_CLAIM], unsoldWatts);
+        columns[Summary.SILVER_CLAIM] =
+                Math.min(columns[Summary.SILVER_CLAIM], unsoldWatts - columns[Summary.GOLD_CLAIM]);
         for (int column = Summary.RENT_POINTS; column <= Summary.BAND_POINTS; column++) {
             columns[column] = Math.min(columns[column], ceilingWatts);
         }
@@ -95,8 +101,7 @@ public final class Curve {
             return true;
         }
         if (boundary.isAncestorBinding(row)
-                && (boundary.isWorthReporting(row, Summary.MIN_STEP, columns[Summary.MIN_STEP])
-                        || boundary.isWorthReporting(row, Summary.GOLD_STEP, columns[Summary.GOLD_STEP]))) {
+                && boundary.isWorthReporting(row, Summary.MIN_STEP, columns[Summary.MIN_STEP])) {
             return true;
         }
         for (int column = Summary.SOLD; fullySold && column < Summary.MEAN_WATTS; column++) {

@@ -524,22 +524,23 @@ public final class Link {
         markChanged();
     }
 
-    /** Before format version 3, summaries and signals have fewer columns. */
+    /** Summaries have fewer columns before format version 4, and signals before version 3. */
     private void transferRows(RowStore rows, boolean isSummary, Codec codec) {
-        if (codec.getVersion() > 2) {
+        if (codec.getVersion() > (isSummary ? 3 : 2)) {
             rows.transfer(codec);
             return;
         }
+        boolean isVersion3 = codec.getVersion() == 3;
+        int storedReleasedColumn = isVersion3 ? Summary.VERSION_3_RELEASED : Summary.VERSION_2_RELEASED;
         RowStore storedRows = isSummary
-                ? createSummaryStore(horizon, Summary.VERSION_2_COLUMN_COUNT)
+                ? createSummaryStore(
+                        horizon, isVersion3 ? Summary.VERSION_3_COLUMN_COUNT : Summary.VERSION_2_COLUMN_COUNT)
                 : new Table(horizon.getRowCount(), Signal.VERSION_2_COLUMN_COUNT);
         storedRows.transfer(codec);
         for (int row = 0; row < rows.getRowCount(); row++) {
             int[] values = new int[rows.getColumnCount()];
             for (int column = 0; column < storedRows.getColumnCount(); column++) {
-                int shift = isSummary && column >= Summary.VERSION_2_RELEASED
-                        ? Summary.RELEASED - Summary.VERSION_2_RELEASED
-                        : 0;
+                int shift = isSummary && column >= storedReleasedColumn ? Summary.RELEASED - storedReleasedColumn : 0;
                 values[column + shift] = storedRows.get(row, column);
             }
             rows.copyRowFrom(row, values, 0);

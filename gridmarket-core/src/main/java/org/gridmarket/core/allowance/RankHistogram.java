@@ -11,6 +11,9 @@ public final class RankHistogram {
     /** The rank of a release that waits for headroom. It has a band of its own. */
     public static final int RELEASE_RANK = Integer.MAX_VALUE;
 
+    /** The rank of a request that its order yields to all others. */
+    public static final int YIELDING_RANK = 1;
+
     /** Up to this size, an insertion into the sorted arrays is cheaper than one sort at the end. */
     private static final int MAX_INSERTION_SIZE = 64;
 
@@ -20,6 +23,14 @@ public final class RankHistogram {
     private boolean sorted = true;
     private boolean hasRelease;
     private long totalWatts;
+
+    /** Maps the rank of an order that cannot start to one below every order that can, on a logarithmic scale. */
+    public static int demoteRank(int rank) {
+        int mantissaBitCount = 3;
+        return YIELDING_RANK
+                + 1
+                + ((Float.floatToIntBits(Math.max(1, rank)) - Float.floatToIntBits(1)) >> (23 - mantissaBitCount));
+    }
 
     public void clear() {
         size = 0;

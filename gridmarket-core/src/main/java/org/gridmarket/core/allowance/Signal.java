@@ -23,6 +23,12 @@ public final class Signal {
     /** The flag in {@link #TERMS} that orders the child to curtail down to its target. */
     public static final int MANDATORY = 2;
 
+    /** The flag in {@link #TERMS} that keeps the row for gold, because an ancestor cannot meet every {@link Summary#GOLD_CLAIM}. */
+    public static final int GOLD_ONLY = 4;
+
+    /** The flag in {@link #TERMS} that closes the row to bronze, because an ancestor cannot meet every {@link Summary#SILVER_CLAIM}. */
+    public static final int NO_BRONZE = 1 << 10;
+
     /** The flag in {@link #TERMS} that stops all sales, because relief does not cover an ancestor's negative capacity. */
     public static final int OVERLOADED = 8;
 
@@ -63,7 +69,7 @@ public final class Signal {
     }
 
     static int getOpenLevelCount(int terms) {
-        return (terms >> 8) & 0xF;
+        return (terms >> 8) & 3;
     }
 
     static int getBindingDepth(int terms) {

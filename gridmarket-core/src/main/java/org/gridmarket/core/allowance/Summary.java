@@ -48,26 +48,34 @@ public final class Summary {
     /** The flow, at most 0, to which the subtree can curtail inside its opposite allowances, without cutting an opposite fill. */
     public static final int LOWEST_FLOOR = GROSS_POINT + 1;
 
-    /** The least allowance above the floor that the queue can use, or 0. */
+    /** The least allowance above the floor that the highest level with a claim can use or, without a claim, the queue. It is 0 without a queue. */
     public static final int MIN_STEP = LOWEST_FLOOR + 1;
 
-    /** Ahead of the ranked slots, the least allowance above the floor on which a gold order requests to start, or 0. */
-    public static final int GOLD_STEP = MIN_STEP + 1;
+    /**
+     * The power that gold orders could book now, each with at least its minimum power. Ahead of the ranked slots the bands have only
+     * their mean powers, because those decide whether a limit binds.
+     */
+    public static final int GOLD_CLAIM = MIN_STEP + 1;
 
     /** The part of {@link #BAND_POINTS} whose minimum powers exceed the unsold headroom, so that only relief can fill it. */
-    public static final int OVERSIZED = GOLD_STEP + 1;
+    public static final int OVERSIZED = GOLD_CLAIM + 1;
 
     /** The part of {@link #BAND_POINTS} whose orders hold less than their minimum powers. It includes {@link #OVERSIZED}. */
     public static final int UNSTARTED = OVERSIZED + 1;
 
+    /** Does for silver what {@link #GOLD_CLAIM} does for gold, ahead of the ranked slots. In those, silver and bronze share one ranking. */
+    public static final int SILVER_CLAIM = UNSTARTED + 1;
+
     /** The total allowance that the child has returned, a long. */
-    public static final int RELEASED = UNSTARTED + 1;
+    public static final int RELEASED = SILVER_CLAIM + 1;
 
     /** The {@link Signal#STOP_VERSION} under which the subtree was found to have no fill in the row and to sell none. */
     public static final int DRAINED_VERSION = RELEASED + 2;
 
     static final int VERSION_2_RELEASED = REQUIRED + 1;
     static final int VERSION_2_COLUMN_COUNT = VERSION_2_RELEASED + 2;
+    static final int VERSION_3_RELEASED = UNSTARTED + 1;
+    static final int VERSION_3_COLUMN_COUNT = VERSION_3_RELEASED + 3;
     static final int COLUMN_COUNT = DRAINED_VERSION + 1;
 
     private Summary() {}

@@ -17,6 +17,7 @@ import org.gridmarket.core.pricing.RentCurve;
 import org.gridmarket.core.settlement.Ledger;
 import org.gridmarket.core.state.Bits;
 import org.gridmarket.core.state.Codec;
+import org.gridmarket.core.state.Table;
 import org.gridmarket.core.supply.EnergyPricer;
 import org.gridmarket.core.supply.FeederSupply;
 import org.gridmarket.core.time.Horizon;
@@ -55,6 +56,9 @@ final class Book {
     /** The rows for the next summary: those that hold or need more than their target, or have freed headroom and no queue. */
     final BitSet urgentRows = new BitSet();
 
+    /** The maximum flow from which each row's curve was last built. */
+    final Table reportedMaxFlows;
+
     final ScanTimer curveTimer;
     final ScanTimer queueTimer;
 
@@ -74,6 +78,7 @@ final class Book {
         this.workspace = workspace;
         feederId = pathIds.get(pathIds.size() - 1);
         horizon = boundary.getHorizon();
+        reportedMaxFlows = new Table(horizon.getRowCount(), 1);
         curveTimer = new ScanTimer(horizon.getClock(), workspace.curveBudget);
         queueTimer = new ScanTimer(horizon.getClock(), workspace.queueBudget);
         policy = policyFactory.createPolicy(boundary, devices, orders);

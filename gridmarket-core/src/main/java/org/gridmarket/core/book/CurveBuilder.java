@@ -8,6 +8,7 @@ import org.gridmarket.core.Limits;
 import org.gridmarket.core.Units;
 import org.gridmarket.core.allowance.Curve;
 import org.gridmarket.core.allowance.Link;
+import org.gridmarket.core.allowance.RankHistogram;
 import org.gridmarket.core.allowance.Summary;
 import org.gridmarket.core.network.Direction;
 import org.gridmarket.core.order.OrderTable;
@@ -26,9 +27,6 @@ final class CurveBuilder {
 
     private static final int MAX_UNREPORTED_RELEASE_PERCENT = 20;
 
-    /** Below the rank of every order that does not yield the slot. */
-    private static final int YIELDING_RANK = 1;
-
     private final Book book;
     private final OrderTable orders;
     private final Horizon horizon;
@@ -41,9 +39,6 @@ final class CurveBuilder {
 
     /** The boundary values from which each row was last built. */
     private final Table inputs;
-
-    /** The maximum flow from which each row was last built. */
-    private final Table maxFlows;
 
     private boolean reviewing;
 
@@ -58,7 +53,6 @@ final class CurveBuilder {
         deviceRequests = book.workspace.deviceRequests;
         curve = book.workspace.curve;
         inputs = new Table(horizon.getRowCount(), 2);
-        maxFlows = new Table(horizon.getRowCount(), 1);
     }
 
     /** Makes the next {@link #publishCurves} write every row exactly. */
@@ -129,13 +123,6 @@ final class CurveBuilder {
                 slots.set(Horizon.toSlot(row));
             }
         }
-        // A gold order that can no longer start in one slot requests its step in a later one.
-        for (int slot = slots.nextSetBit(0); slot >= 0; slot = slots.nextSetBit(slot + 1)) {
-            if (book.boundary.getLink().getOutgoing(Horizon.toRow(slot, direction), Summary.GOLD_STEP) > 1) {
-                slots.set(slot, horizon.getSlotCount());
-                break;
-            }
-        }
         // An order that fills in another slot leaves this queue without changing this row.
         for (int slot = 0; slot < horizon.getSlotCount() && horizon.hasReachedGate(slot); slot++) {
             if (overstatesQueue(Horizon.toRow(slot, direction))) {
@@ -188,7 +175,7 @@ final class CurveBuilder {
         return book.boundary.isWorthReporting(row, Summary.FLOOR, book.positions.getFloor(row))
                 || inputs.get(row, ENERGY_PRICE) != book.boundary.getEnergyPrice(row)
                 || hasNewLimit(row)
-                || (book.hasReportedQueue(row) && maxFlows.get(row, 0) != book.boundary.getMaxFlow(row))
+                || (book.hasReportedQueue(row) && book.reportedMaxFlows.get(row, 0) != book.boundary.getMaxFlow(row))
                 || book.boundary.isWorthReporting(row, Summary.POSITION, book.positions.getWatts(row))
                 || (book.boundary.getTarget(row) <= book.positions.getWatts(row) && hasUnreportedSales(row));
     }
@@ -252,14 +239,10 @@ final class CurveBuilder {
         }
         long watts = Math.min(
                 orders.getUsableWatts(order), Units.computePowerWatts(orders.getUnfilledWh(order), windowSeconds));
-        if (orders.getMinWatts(order) > 1
-                && orders.getLevel(order) == ServiceLevel.GOLD.ordinal()
-                && matcher.outranksLowerLevels(order)) {
-            addGoldSteps(order);
-        }
         int maxCost = orders.getMaxCost(order);
         if (orders.hasSiblings(order)
                 || orders.getFilledWh(order) > 0
+                || (orders.isDeferred(order) && !hasUniformAdvanceLimit(order, slot, endSlot))
                 || orders.getMinWatts(order) > Math.max(1, minUnsoldWatts)) {
             addSpreadRequests(ranker, order, slots, slot, watts);
             return;
@@ -275,46 +258,59 @@ final class CurveBuilder {
         addUnfilledOrder(order, firstSlot, endSlot, watts);
     }
 
-    /**
-     * Requests the order's minimum power in the first slots in which it can start, until those complete it. In further slots, the lower
-     * levels of this feeder would get that power at the rank of gold.
-     */
-    private void addGoldSteps(int order) {
-        deviceRequests.loadOrder(book, order);
-        book.workspace.curveBudget.consume(ScanBudget.RANKING_COST);
-        int minWatts = orders.getMinWatts(order);
-        long unfilledWh = orders.getUnfilledWh(order);
-        for (int slot = book.getFirstSlot(order); slot < book.getEndSlot(order) && unfilledWh > 0; slot++) {
-            if (canStartAtAnyRent(order, slot)) {
-                unfilledWh -= Units.computeEnergyWh(
-                        minWatts,
-                        horizon.getEndSecond(slot)
-                                - Math.max(horizon.getStartSecond(slot), horizon.getTradingSecond()));
-                if (!horizon.isRanked(slot)) {
-                    demand.addGoldStep(slot, minWatts);
-                }
+    private boolean hasUniformAdvanceLimit(int order, int firstSlot, int endSlot) {
+        int level = getClaimingLevel(order, firstSlot);
+        for (int slot = firstSlot + 1; slot < endSlot; slot++) {
+            if (getClaimingLevel(order, slot) != level) {
+                return false;
             }
         }
-    }
-
-    private boolean canStartAtAnyRent(int order, int slot) {
-        int row = Horizon.toRow(slot, orders.getDirection(order));
-        return reliefQuoter.getUnsoldWatts(row) >= orders.getMinWatts(order)
-                && book.coversRestOfSlot(order, slot)
-                && !(orders.isDeferred(order) && book.offers.isLimitedByAdvanceShare(row))
-                && book.maker.computeCostAtLevel(row, RentCurve.TOP_LEVEL) <= orders.getMaxCost(order)
-                && matcher.computeMinIncreaseWatts(order, slot) == orders.getMinWatts(order)
-                && matcher.computeRequestedWatts(order, slot) > 0;
+        return true;
     }
 
     /** Adds the requests of an order without fills, in unranked slots in which it accepts every rent. */
     private void addUnfilledOrder(int order, int firstSlot, int endSlot, long watts) {
-        demand.addAtLevel(firstSlot, endSlot, orders.getLevel(order), watts, orders.getMinWatts(order));
-        if (orders.getMinWatts(order) > 1) {
-            demand.addUnstarted(firstSlot, endSlot, watts);
+        int stepWatts = Math.max(1, orders.getMinWatts(order));
+        if (firstSlot >= endSlot || watts == 0) {
+            return;
         }
-        if (firstSlot < endSlot && watts > 0) {
-            demand.addSteps(firstSlot, endSlot, Math.max(1, orders.getMinWatts(order)));
+        if (yieldsPartSlot(order, firstSlot) || yieldsPartSlot(order, endSlot - 1)) {
+            boolean isFirst = yieldsPartSlot(order, firstSlot);
+            addUnrankedRequest(order, isFirst ? firstSlot : endSlot - 1, watts, stepWatts, false);
+            demand.addUnstarted(
+                    isFirst ? firstSlot : endSlot - 1, isFirst ? firstSlot + 1 : endSlot, stepWatts > 1 ? watts : 0);
+            addUnfilledOrder(order, isFirst ? firstSlot + 1 : firstSlot, isFirst ? endSlot : endSlot - 1, watts);
+            return;
+        }
+        demand.addAtLevel(firstSlot, endSlot, orders.getLevel(order), watts);
+        demand.addUnstarted(firstSlot, endSlot, stepWatts > 1 ? watts : 0);
+        demand.addClaim(firstSlot, endSlot, getClaimingLevel(order, firstSlot), watts, stepWatts);
+    }
+
+    /** Returns whether the order would yield {@code slot} to any order that competes for it. */
+    private boolean yieldsPartSlot(int order, int slot) {
+        return book.policy.yieldsPartSlot(order, Horizon.toRow(slot, orders.getDirection(order)), true);
+    }
+
+    private int getClaimingLevel(int order, int slot) {
+        boolean mayBook = !orders.isDeferred(order)
+                || !book.offers.isLimitedByAdvanceShare(Horizon.toRow(slot, orders.getDirection(order)));
+        return mayBook && matcher.outranksLowerLevels(order) ? orders.getLevel(order) : QueuedDemand.UNCLAIMED;
+    }
+
+    /** An order that cannot book the slot now claims nothing, and gets only the headroom that no other order requests. */
+    private void addUnrankedRequest(int order, int slot, long watts, int stepWatts, boolean isOversized) {
+        if (isOversized || yieldsPartSlot(order, slot)) {
+            demand.addDemoted(slot, orders.getLevel(order), watts);
+            demand.addStep(slot, stepWatts);
+        } else {
+            demand.addAtLevel(slot, slot + 1, orders.getLevel(order), watts);
+            demand.addClaim(
+                    slot,
+                    slot + 1,
+                    watts == 0 ? QueuedDemand.UNCLAIMED : getClaimingLevel(order, slot),
+                    watts,
+                    stepWatts);
         }
     }
 
@@ -336,9 +332,7 @@ final class CurveBuilder {
             if (orders.getMaxCost(order) < book.workspace.topCosts[slot]) {
                 addRequest(ranker, order, slot, watts, stepWatts);
             } else {
-                demand.addStep(slot, stepWatts);
-                demand.addAtLevel(slot, slot + 1, orders.getLevel(order), watts, stepWatts);
-                countOversized(order, slot, watts);
+                addUnrankedRequest(order, slot, watts, stepWatts, countOversized(order, slot, watts));
             }
         }
     }
@@ -380,23 +374,28 @@ final class CurveBuilder {
         if (rentLevel < RentCurve.TOP_LEVEL) {
             demand.addPriceLimited(slot, rentLevel, watts);
         } else if (!horizon.isRanked(slot)) {
-            demand.addAtLevel(slot, slot + 1, orders.getLevel(order), watts, stepWatts);
-            countOversized(order, slot, watts);
+            addUnrankedRequest(order, slot, watts, stepWatts, countOversized(order, slot, watts));
         } else {
             book.workspace.curveBudget.consume(ScanBudget.RANKING_COST);
-            int rank = book.yieldsPartSlot(order, row) ? YIELDING_RANK : ranker.computeRank(order);
-            demand.addRanked(slot, rank, (int) watts);
-            countOversized(order, slot, watts);
+            boolean isOversized = countOversized(order, slot, watts);
+            int rank = book.yieldsPartSlot(order, row) ? RankHistogram.YIELDING_RANK : ranker.computeRank(order);
+            demand.addRanked(slot, isOversized ? Math.min(rank, RankHistogram.demoteRank(rank)) : rank, (int) watts);
+            if (!isOversized && rank >= RankHistogram.PRIORITY_RANK) {
+                demand.addClaim(slot, slot + 1, getClaimingLevel(order, slot), watts, stepWatts);
+            }
         }
     }
 
-    private void countOversized(int order, int slot, long watts) {
-        if (reliefQuoter.isOversized(order, Horizon.toRow(slot, orders.getDirection(order)))) {
+    /** Returns whether the order is oversized. */
+    private boolean countOversized(int order, int slot, long watts) {
+        boolean isOversized = reliefQuoter.isOversized(order, Horizon.toRow(slot, orders.getDirection(order)));
+        if (isOversized) {
             demand.addOversized(slot, watts);
         }
         if (reliefQuoter.isUnstarted(order, slot)) {
             demand.addUnstarted(slot, slot + 1, watts);
         }
+        return isOversized;
     }
 
     private void addPendingRelease(int order, BitSet slotsAtMinimum) {
@@ -434,6 +433,17 @@ final class CurveBuilder {
         }
     }
 
+    /** A claim with minimum powers includes the holdback on its allowance, without which they would not fit. */
+    private void addClaim(int slot, ServiceLevel level, int column) {
+        long watts = demand.getClaimWatts(slot, level);
+        if (watts > 0 && demand.getUnstartedWatts(slot) > 0) {
+            long flowWatts = Math.max(0, curve.get(Summary.FLOOR) + watts);
+            long openPermille = Math.max(1, book.policy.applyHoldback(IntegerMath.PERMILLE, slot, level.ordinal()));
+            watts -= Math.floorDiv(-flowWatts * IntegerMath.PERMILLE, openPermille) + flowWatts;
+        }
+        curve.add(column, watts);
+    }
+
     private void publishCurve(int row) {
         int slot = Horizon.toSlot(row);
         curve.clear();
@@ -443,7 +453,8 @@ final class CurveBuilder {
         curve.add(Summary.REQUIRED, book.positions.getRequiredWatts(row));
         curve.add(Summary.LOWEST_FLOOR, book.computeLowestFloor(row));
         curve.add(Summary.MIN_STEP, demand.getMinStepWatts(slot));
-        curve.add(Summary.GOLD_STEP, demand.getGoldStepWatts(slot));
+        addClaim(slot, ServiceLevel.GOLD, Summary.GOLD_CLAIM);
+        addClaim(slot, ServiceLevel.SILVER, Summary.SILVER_CLAIM);
         curve.add(Summary.MEAN_WATTS, book.maker.getMeanWatts(row));
         for (int level = 0; level < Summary.SERVICE_LEVEL_COUNT; level++) {
             curve.add(Summary.SOLD + level, book.positions.getSoldWatts(row, level));
@@ -461,7 +472,9 @@ final class CurveBuilder {
             queuedWatts += demand.getPriceLimitedWatts(slot, rentLevel);
             // The lowest point sets no rent, so it can cover a minimum power above the mean powers.
             long startingWatts = rentLevel == 0 && !horizon.isRanked(slot)
-                    ? Math.max(demand.getMinStepWatts(slot), demand.getGoldStepWatts(slot))
+                    ? Math.max(
+                            demand.getMinStepWatts(slot),
+                            curve.get(Summary.GOLD_CLAIM) + curve.get(Summary.SILVER_CLAIM))
                     : 0;
             curve.add(
                     Summary.RENT_POINTS + rentLevel,
@@ -482,7 +495,7 @@ final class CurveBuilder {
         }
         curve.publish(book.boundary, row, reviewing || horizon.isRanked(slot));
         inputs.set(row, OWN_LIMIT, book.boundary.getOwnLimit(row));
-        maxFlows.set(row, 0, book.boundary.getMaxFlow(row));
+        book.reportedMaxFlows.set(row, 0, book.boundary.getMaxFlow(row));
     }
 
     /**
@@ -508,14 +521,14 @@ final class CurveBuilder {
 
     void closeSlot() {
         inputs.shiftRows(Horizon.ROWS_PER_SLOT);
-        maxFlows.shiftRows(Horizon.ROWS_PER_SLOT);
+        book.reportedMaxFlows.shiftRows(Horizon.ROWS_PER_SLOT);
     }
 
     void transfer(Codec codec) {
         inputs.transfer(codec);
         reviewing = codec.transfer(reviewing);
         if (codec.getVersion() > 2) {
-            maxFlows.transfer(codec);
+            book.reportedMaxFlows.transfer(codec);
         }
     }
 }

@@ -333,6 +333,15 @@ public final class Feeder implements Allocator {
     }
 
     @Override
+    public void applyPartSlotLimits(int row) {
+        int slot = Horizon.toSlot(row);
+        releaser.retryAll();
+        book.offers.markImproved(slot, slot + 1, ScanPriority.PROMPT);
+        book.queueChanges[Horizon.toDirection(row).getIndex()].record(slot, slot + 1, 0);
+        requestCurvesNow();
+    }
+
+    @Override
     public long computePartSlotExcessWatts(int row) {
         return book.partSlotLimits.measureExcessWatts(row);
     }

@@ -188,6 +188,14 @@ final class Matcher {
         for (int index = 0; index < slotsBelowMinimum.size(); index++) {
             int slot = slotsBelowMinimum.getInt(index);
             int row = Horizon.toRow(slot, orders.getDirection(order));
+            if (hasBecomeOversized(order, row)) {
+                // The grant was for this order's rank, so the parent must divide it again.
+                book.boundary.releaseDownTo(row, book.positions.getFloor(row));
+                book.offers.refresh(slot);
+                book.markRowChanged(row);
+                book.curveTimer.request(ScanPriority.IMMEDIATE);
+                continue;
+            }
             // From the gate on, idle headroom would soon be lost.
             if (!horizon.hasReachedGate(slot)
                     && book.offers.getReachableWatts(row) >= orders.getMinWatts(order)
@@ -196,6 +204,16 @@ final class Matcher {
                 book.offers.reserveRow(row, orders.getLevel(order));
             }
         }
+    }
+
+    /** Returns whether the order's minimum power exceeds the ancestors' unsold headroom, but did not when it was reported. */
+    private boolean hasBecomeOversized(int order, int row) {
+        long neededFlow = book.positions.getFloor(row) + orders.getMinWatts(order);
+        return book.hasReportedQueue(row)
+                && book.boundary.isAncestorBinding(row)
+                && book.boundary.canReachRoot()
+                && book.boundary.getMaxFlow(row) < neededFlow
+                && book.reportedMaxFlows.get(row, 0) >= neededFlow;
     }
 
     /** Returns the energy that is filled or reserved. An order that names a quote reserves only in its plan. */
@@ -427,7 +445,8 @@ final class Matcher {
         }
         return evaluator.namesQuote() || sharedWatts > 0
                 ? maxWatts
-                : heldWatts + room.limitWatts(order, row, heldWatts, unusedWatts, headroom);
+                : heldWatts
+                        + room.limitWatts(order, row, heldWatts, unusedWatts, headroom, segments.getSeconds(segment));
     }
 
     /** Returns the power that the order's maximum and the limits inside the slot let the segment add. */
@@ -580,7 +599,10 @@ final class Matcher {
                 ? Units.computeEnergyWh(minWatts, seconds) - Units.computeEnergyWh(heldWatts, seconds)
                         <= orders.getUnfilledWh(order)
                 : Units.computeMaxSeconds(orders.getUnfilledWh(order), minWatts) > 0;
-        return hasEnergy && homeBookings.getMaxWatts(slot) - excludedWatts >= minWatts;
+        int increaseWatts = computeMinIncreaseWatts(order, slot);
+        return hasEnergy
+                && homeBookings.getMaxWatts(slot) - excludedWatts >= minWatts
+                && limitByPartSlotLimits(order, slot, increaseWatts) == increaseWatts;
     }
 
     /** Returns the power of an {@linkplain #isExcluded excluded} fill that gives relief in {@code slot}. A new fill goes on top of it. */

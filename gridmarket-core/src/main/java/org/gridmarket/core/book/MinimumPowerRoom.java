@@ -1,5 +1,6 @@
 package org.gridmarket.core.book;
 
+import org.gridmarket.core.Units;
 import org.gridmarket.core.order.OrderTable;
 import org.gridmarket.core.time.Horizon;
 import org.jspecify.annotations.Nullable;
@@ -52,15 +53,19 @@ final class MinimumPowerRoom {
     }
 
     /** Returns the part of {@code unusedWatts} that the order adds to its {@code heldWatts} in {@code row}. */
-    long limitWatts(int order, int row, int heldWatts, int unusedWatts, long headroom) {
+    long limitWatts(int order, int row, int heldWatts, int unusedWatts, long headroom, int seconds) {
         long watts = limitByHoldback(order, row, heldWatts, unusedWatts, headroom);
         hasLeftRoom |= watts < Math.min(unusedWatts, headroom) && book.horizon.hasReachedGate(Horizon.toSlot(row));
-        if (nextMinimum == null || watts == 0 || watts == headroom) {
+        if (nextMinimum == null || watts == 0) {
             return watts;
         }
-        long limitedWatts = leaveRoom(order, heldWatts, watts, headroom, nextMinimum.findWatts(row, headroom - watts));
-        hasLeftRoom |= limitedWatts < watts;
-        return limitedWatts;
+        long neededWatts = Math.max(
+                Units.computePowerWatts(orders.getUnfilledWh(order), seconds), orders.getMinWatts(order) - heldWatts);
+        long takenWatts = Math.min(watts, neededWatts);
+        int roomWatts = takenWatts == headroom ? 0 : nextMinimum.findWatts(row, headroom - takenWatts);
+        long limitedWatts = leaveRoom(order, heldWatts, takenWatts, headroom, roomWatts);
+        hasLeftRoom |= limitedWatts < takenWatts;
+        return limitedWatts < takenWatts ? limitedWatts : watts;
     }
 
     /** Held-back headroom is for orders that have not arrived, whose minimum power the order's own stands for. */

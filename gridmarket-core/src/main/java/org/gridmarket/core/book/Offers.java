@@ -8,6 +8,7 @@ import java.util.List;
 import org.gridmarket.core.IntegerMath;
 import org.gridmarket.core.allowance.Boundary;
 import org.gridmarket.core.allowance.Row;
+import org.gridmarket.core.allowance.Signal;
 import org.gridmarket.core.network.Direction;
 import org.gridmarket.core.order.OrderTable;
 import org.gridmarket.core.policy.AllocationPolicy;
@@ -290,6 +291,11 @@ final class Offers {
     private int countOpenLevels(int row) {
         int minWatts = horizon.hasReachedGate(Horizon.toSlot(row)) ? 1 : MIN_ADVANCE_WATTS;
         int count = boundary.isOpen(row) && !boundary.isHeld() ? boundary.getOpenLevelCount(row) : 0;
+        int claimFlags = boundary.getClaimFlags(row);
+        // An order that an opposite fill on this feeder offsets takes no headroom from a claim.
+        if (claimFlags != 0 && positions.getFloor(row) >= 0) {
+            count = Math.min(count, (claimFlags & Signal.GOLD_ONLY) != 0 ? 1 : 2);
+        }
         while (count > 0 && getHeadroom(row, count - 1) < minWatts) {
             count--;
         }

@@ -2,7 +2,6 @@ package org.gridmarket.core.book;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
 import org.gridmarket.core.allowance.RankHistogram;
 import org.gridmarket.core.allowance.Summary;
 import org.gridmarket.core.order.ServiceLevel;
@@ -11,11 +10,17 @@ import org.gridmarket.core.time.Horizon;
 
 /** The queued power of one direction by slot, sorted by the rent that it accepts and by rank. It is scratch space. */
 final class QueuedDemand {
+    /** Stands for the service level of a request that makes no claim. */
+    static final int UNCLAIMED = ServiceLevel.BRONZE.ordinal();
+
     /** By rent level below the top one, the demand that accepts that rent and no more. */
     private final long[][] priceLimitedWatts = new long[RentCurve.TOP_LEVEL][Horizon.MAX_SLOT_COUNT];
 
     /** By service level, the demand that accepts any rent, in unranked slots, as the change from the slot before. */
     private final long[][] levelWatts = new long[Summary.SERVICE_LEVEL_COUNT][Horizon.MAX_SLOT_COUNT + 1];
+
+    /** By service level and slot, the rest of that demand, which its orders cannot book now. */
+    private final long[][] demotedWatts = new long[Summary.SERVICE_LEVEL_COUNT][Horizon.MAX_SLOT_COUNT];
 
     private final long[] releaseWatts = new long[Horizon.MAX_SLOT_COUNT];
 
@@ -25,17 +30,15 @@ final class QueuedDemand {
     /** Its {@link Summary#UNSTARTED} part, as the change from the slot before. */
     private final long[] unstartedWatts = new long[Horizon.MAX_SLOT_COUNT + 1];
 
-    /** By slot, the least power on which a request can start, or 0. */
-    private final int[] minStepWatts = new int[Horizon.MAX_SLOT_COUNT];
+    /** By gold and silver, the claims as the change from the slot before. */
+    private final long[][] claimWatts = new long[UNCLAIMED][Horizon.MAX_SLOT_COUNT + 1];
 
-    /** By slot, the {@link Summary#GOLD_STEP}. */
-    private final int[] goldStepWatts = new int[Horizon.MAX_SLOT_COUNT];
+    /** By claiming level or {@link #UNCLAIMED}, and by slot, the least power on which a request can start, or 0. */
+    private final int[][] minStepWatts = new int[UNCLAIMED + 1][Horizon.MAX_SLOT_COUNT];
 
-    /** The slots in which a share below the gold step must stay, because another gold order or a pending release can use it. */
-    private final BitSet flexibleSlots = new BitSet();
-
-    /** A sparse table: by exponent and first slot, a step of {@code 2^exponent} slots, or 0. {@link #finish} empties it. */
-    private final int[][] rangeStepWatts = new int[floorLog2(Horizon.MAX_SLOT_COUNT) + 1][Horizon.MAX_SLOT_COUNT];
+    /** For each of those a sparse table: by exponent and first slot, a step of {@code 2^exponent} slots, or 0. {@link #finish} empties it. */
+    private final int[][][] rangeStepWatts =
+            new int[UNCLAIMED + 1][floorLog2(Horizon.MAX_SLOT_COUNT) + 1][Horizon.MAX_SLOT_COUNT];
 
     /** {@code slot, rank, watts} of each order that accepts any rent in a ranked slot. */
     private final IntArrayList rankedRequests = new IntArrayList();
@@ -50,9 +53,15 @@ final class QueuedDemand {
         Arrays.fill(releaseWatts, 0, slotCount, 0);
         Arrays.fill(oversizedWatts, 0, slotCount, 0);
         Arrays.fill(unstartedWatts, 0, slotCount, 0);
-        Arrays.fill(minStepWatts, 0, slotCount, 0);
-        Arrays.fill(goldStepWatts, 0, slotCount, 0);
-        flexibleSlots.clear();
+        for (long[] watts : claimWatts) {
+            Arrays.fill(watts, 0, slotCount, 0);
+        }
+        for (long[] watts : demotedWatts) {
+            Arrays.fill(watts, 0, slotCount, 0);
+        }
+        for (int[] watts : minStepWatts) {
+            Arrays.fill(watts, 0, slotCount, 0);
+        }
         rankedRequests.clear();
     }
 
@@ -60,12 +69,13 @@ final class QueuedDemand {
         priceLimitedWatts[rentLevel][slot] += watts;
     }
 
-    void addAtLevel(int firstSlot, int endSlot, int level, long watts, int stepWatts) {
+    void addAtLevel(int firstSlot, int endSlot, int level, long watts) {
         levelWatts[level][firstSlot] += watts;
         levelWatts[level][endSlot] -= watts;
-        if (level == ServiceLevel.GOLD.ordinal() && stepWatts <= 1 && watts > 0) {
-            flexibleSlots.set(firstSlot, endSlot);
-        }
+    }
+
+    void addDemoted(int slot, int level, long watts) {
+        demotedWatts[level][slot] += watts;
     }
 
     /** Turns the changes into totals. Call it once, after the last addition. */
@@ -74,16 +84,21 @@ final class QueuedDemand {
             accumulateChanges(watts, slotCount);
         }
         accumulateChanges(unstartedWatts, slotCount);
-        distributeSteps(slotCount);
+        for (long[] watts : claimWatts) {
+            accumulateChanges(watts, slotCount);
+        }
+        for (int level = 0; level <= UNCLAIMED; level++) {
+            distributeSteps(level, slotCount);
+        }
     }
 
-    private void distributeSteps(int slotCount) {
-        for (int exponent = 0; exponent < rangeStepWatts.length; exponent++) {
-            int[] watts = rangeStepWatts[exponent];
+    private void distributeSteps(int level, int slotCount) {
+        for (int exponent = 0; exponent < rangeStepWatts[level].length; exponent++) {
+            int[] watts = rangeStepWatts[level][exponent];
             int length = 1 << exponent;
             for (int firstSlot = 0; firstSlot + length <= slotCount; firstSlot++) {
                 for (int slot = firstSlot; watts[firstSlot] > 0 && slot < firstSlot + length; slot++) {
-                    addStep(slot, watts[firstSlot]);
+                    mergeStep(minStepWatts[level], slot, watts[firstSlot]);
                 }
                 watts[firstSlot] = 0;
             }
@@ -104,7 +119,6 @@ final class QueuedDemand {
 
     void addRelease(int slot, long watts) {
         releaseWatts[slot] += watts;
-        flexibleSlots.set(slot);
     }
 
     void addOversized(int slot, long watts) {
@@ -125,14 +139,18 @@ final class QueuedDemand {
     }
 
     void addStep(int slot, int watts) {
-        mergeStep(minStepWatts, slot, watts);
+        mergeStep(minStepWatts[UNCLAIMED], slot, watts);
     }
 
-    /** Adds a step to each slot of a range that is not empty, in constant time. */
-    void addSteps(int firstSlot, int endSlot, int watts) {
+    /** Adds a step to each slot of a range that is not empty, in constant time. A claim has at least that power. */
+    void addClaim(int firstSlot, int endSlot, int level, long requestedWatts, int stepWatts) {
+        if (level != UNCLAIMED) {
+            claimWatts[level][firstSlot] += Math.max(requestedWatts, stepWatts);
+            claimWatts[level][endSlot] -= Math.max(requestedWatts, stepWatts);
+        }
         int exponent = floorLog2(endSlot - firstSlot);
-        mergeStep(rangeStepWatts[exponent], firstSlot, watts);
-        mergeStep(rangeStepWatts[exponent], endSlot - (1 << exponent), watts);
+        mergeStep(rangeStepWatts[level][exponent], firstSlot, stepWatts);
+        mergeStep(rangeStepWatts[level][exponent], endSlot - (1 << exponent), stepWatts);
     }
 
     private static void mergeStep(int[] stepWatts, int index, int watts) {
@@ -143,16 +161,17 @@ final class QueuedDemand {
         return Integer.SIZE - 1 - Integer.numberOfLeadingZeros(value);
     }
 
+    /** Returns the {@link Summary#MIN_STEP}. */
     int getMinStepWatts(int slot) {
-        return minStepWatts[slot];
+        int level = 0;
+        while (level < UNCLAIMED && minStepWatts[level][slot] == 0) {
+            level++;
+        }
+        return minStepWatts[level][slot];
     }
 
-    void addGoldStep(int slot, int watts) {
-        mergeStep(goldStepWatts, slot, watts);
-    }
-
-    int getGoldStepWatts(int slot) {
-        return flexibleSlots.get(slot) ? 1 : goldStepWatts[slot];
+    long getClaimWatts(int slot, ServiceLevel level) {
+        return claimWatts[level.ordinal()][slot];
     }
 
     long getPriceLimitedWatts(int slot, int rentLevel) {
@@ -171,6 +190,7 @@ final class QueuedDemand {
         } else {
             for (int level = 0; level < Summary.SERVICE_LEVEL_COUNT; level++) {
                 histogram.add(book.policy.getLevelRank(level), levelWatts[level][slot]);
+                histogram.add(RankHistogram.demoteRank(book.policy.getLevelRank(level)), demotedWatts[level][slot]);
             }
         }
     }

@@ -39,8 +39,16 @@ final class Child {
             return value;
         }
         return switch (column) {
-            case Summary.MIN_STEP, Summary.GOLD_STEP ->
+            case Summary.MIN_STEP, Summary.GOLD_CLAIM ->
                 Math.max(0, value + Math.min(0, link.getIncoming(row, Summary.FLOOR)));
+            case Summary.SILVER_CLAIM ->
+                Math.max(
+                        0,
+                        value
+                                + Math.min(
+                                        0,
+                                        link.getIncoming(row, Summary.FLOOR)
+                                                + link.getIncoming(row, Summary.GOLD_CLAIM)));
             case Summary.OVERSIZED, Summary.UNSTARTED -> Math.min(value, getSummary(row, Summary.BAND_POINTS));
             default -> column <= Summary.FLOOR || column == Summary.LOWEST_FLOOR ? Math.max(0, value) : value;
         };
@@ -118,18 +126,30 @@ final class Child {
         return getSummary(row, Summary.TOP_BAND_RANK) == RankHistogram.RELEASE_RANK;
     }
 
-    /** Returns whether the target is below the demand at the highest rent, or too low for the queue to start. */
+    /** Returns whether the target is below the demand at the highest rent or the claims, or too low for the queue to start. */
     boolean hasUnmetDemand(int row) {
-        return Math.max(getSummary(row, Summary.BAND_POINTS), getStartingAllowance(row, Summary.MIN_STEP))
-                        > getTarget(row)
-                || getStartingAllowance(row, Summary.GOLD_STEP) > getTarget(row);
+        return Math.max(getSummary(row, Summary.BAND_POINTS), getStartingAllowance(row)) > getTarget(row)
+                || getClaimedAllowance(row, 2) > getTarget(row);
     }
 
-    /** Returns the floor plus the step in {@code stepColumn}, or the floor if that may exceed the capacity, which is reported as at least 0. */
-    long getStartingAllowance(int row, int stepColumn) {
+    /** Returns the floor plus the step, or the floor if that may exceed the capacity, which is reported as at least 0. */
+    long getStartingAllowance(int row) {
         long floor = getSummary(row, Summary.FLOOR);
-        long watts = floor + getSummary(row, stepColumn);
+        long watts = floor + getSummary(row, Summary.MIN_STEP);
         return getSummary(row, Summary.CAPACITY) >= Math.max(1, watts) ? watts : floor;
+    }
+
+    /** Returns the floor plus the pending releases and the claims of the first {@code levelCount} service levels. */
+    long getClaimedAllowance(int row, int levelCount) {
+        long watts = getSummary(row, hasPendingRelease(row) ? Summary.FLOOR - 1 : Summary.FLOOR)
+                + (levelCount > 0 ? getSummary(row, Summary.GOLD_CLAIM) : 0)
+                + (levelCount > 1 ? getSummary(row, Summary.SILVER_CLAIM) : 0);
+        return Math.min(watts, getSummary(row, Summary.RENT_POINTS));
+    }
+
+    /** Returns the highest service level that has a claim, or bronze. */
+    int findClaimingLevel(int row) {
+        return getSummary(row, Summary.GOLD_CLAIM) > 0 ? 0 : getSummary(row, Summary.SILVER_CLAIM) > 0 ? 1 : 2;
     }
 
     /** Returns whether the child has been ordered to curtail, or has a curtailment that waits for a grant. */

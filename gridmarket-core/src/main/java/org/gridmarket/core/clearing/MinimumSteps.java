@@ -1,5 +1,6 @@
 package org.gridmarket.core.clearing;
 
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.stream.IntStream;
 import org.gridmarket.core.allowance.Summary;
@@ -10,25 +11,19 @@ final class MinimumSteps {
 
     /** Returns the {@link Summary#MIN_STEP} of a parent of {@code children}. */
     static long mergeSteps(Child[] children, int row) {
+        int level = Arrays.stream(children)
+                .mapToInt(child -> child.findClaimingLevel(row))
+                .min()
+                .orElse(0);
         long stepWatts = 0;
         for (Child child : children) {
             long demandWatts = getDemandWatts(child, row) - child.getSummary(row, Summary.FLOOR);
-            if (demandWatts > 0) {
+            if (demandWatts > 0 && child.findClaimingLevel(row) == level) {
                 long childWatts = Math.max(1, child.getSummary(row, Summary.MIN_STEP));
                 // A child whose capacity is below its step can use no allowance.
                 childWatts = childWatts <= demandWatts ? childWatts : Integer.MAX_VALUE;
                 stepWatts = stepWatts == 0 ? childWatts : Math.min(stepWatts, childWatts);
             }
-        }
-        return stepWatts;
-    }
-
-    /** Returns the {@link Summary#GOLD_STEP} of a parent of {@code children}. */
-    static long mergeGoldSteps(Child[] children, int row) {
-        long stepWatts = 0;
-        for (Child child : children) {
-            long childWatts = child.getStartingAllowance(row, Summary.GOLD_STEP) - child.getSummary(row, Summary.FLOOR);
-            stepWatts = stepWatts == 0 || childWatts == 0 ? stepWatts + childWatts : Math.min(stepWatts, childWatts);
         }
         return stepWatts;
     }
@@ -75,14 +70,13 @@ final class MinimumSteps {
         return maxWatts - freeWatts;
     }
 
-    /** Returns whether the child's queue, or its gold, can start on {@code target}, but not on the share that it holds. */
+    /** Returns whether the child's queue can start on {@code target}, or its claims are met, but not by the share that it holds. */
     static boolean completesStep(Child child, int row, long target) {
-        long goldWatts = child.getStartingAllowance(row, Summary.GOLD_STEP);
-        return (computeUnusableWatts(child, row, child.getTarget(row)) > 0
-                        && computeUnusableWatts(child, row, target) == 0)
-                || (child.getSummary(row, Summary.GOLD_STEP) > 1
-                        && child.getTarget(row) < goldWatts
-                        && target >= goldWatts);
+        long oldTarget = child.getTarget(row);
+        return (computeUnusableWatts(child, row, oldTarget) > 0 && computeUnusableWatts(child, row, target) == 0)
+                || (child.getSummary(row, Summary.UNSTARTED) > 0
+                        && oldTarget < child.getClaimedAllowance(row, 2)
+                        && target >= child.getClaimedAllowance(row, 1));
     }
 
     private static long computeUnusableWatts(Child child, int row, long target) {
@@ -122,6 +116,6 @@ final class MinimumSteps {
         boolean hasRequests = child.getSummary(row, Summary.MIN_STEP) > 0 || child.hasQueue(row);
         return Math.max(
                 child.getSummary(row, hasRequests ? Summary.RENT_POINTS : Summary.FLOOR),
-                child.getStartingAllowance(row, Summary.MIN_STEP));
+                child.getStartingAllowance(row));
     }
 }

@@ -155,6 +155,10 @@ final class SignalWriter {
                 : openLevelCount < boundary.getOpenLevelCount(row);
         int terms = Signal.packTerms(
                 rentLevel, openLevelCount, binding ? boundary.getDepth() : boundary.getBindingDepth(row));
+        long unclaimedWatts = Math.max(0, ownLimit - sum.get(Summary.FLOOR)) - sum.get(Summary.GOLD_CLAIM);
+        terms |= boundary.getClaimFlags(row)
+                | (unclaimedWatts < 0 ? Signal.GOLD_ONLY : 0)
+                | (unclaimedWatts < sum.get(Summary.SILVER_CLAIM) ? Signal.NO_BRONZE : 0);
         if (rentLevel == RentCurve.TOP_LEVEL) {
             if (!boundary.isAncestorRationing(row) && fitsWithoutDemand(row, sum, Summary.OVERSIZED)) {
                 terms |= Signal.OVERSIZED_ONLY;

@@ -38,7 +38,6 @@ final class SummaryWriter {
         long stepWatts = sum.get(Summary.MIN_STEP);
         if (stepWatts > 0 && !boundary.isRoot()) {
             sum.add(Summary.MIN_STEP, MinimumSteps.mergeSteps(children, row) - stepWatts);
-            sum.add(Summary.GOLD_STEP, MinimumSteps.mergeGoldSteps(children, row) - sum.get(Summary.GOLD_STEP));
         }
         if (exact
                 || horizon.isRanked(Horizon.toSlot(row))

@@ -1,5 +1,8 @@
 package org.gridmarket.core.clearing;
 
+import java.util.Arrays;
+import java.util.function.ToLongFunction;
+import java.util.stream.LongStream;
 import org.gridmarket.core.Apportionment;
 import org.gridmarket.core.IntegerMath;
 import org.gridmarket.core.allowance.Curve;
@@ -36,14 +39,45 @@ final class TargetPlanner {
         Apportionment.interpolate(targets, upperBounds, budget);
         if (column > Summary.RENT_POINTS && sum.get(Summary.MIN_STEP) > 0) {
             if (!ranked) {
-                new StepReservations(children, row, targets, sum.get(Summary.FLOOR), Summary.MIN_STEP).raiseTargets();
-            }
-            if (!ranked && sum.get(Summary.GOLD_STEP) > 1) {
-                new StepReservations(children, row, targets, sum.get(Summary.FLOOR), Summary.GOLD_STEP).raiseTargets();
+                meetClaims(row, budget);
             }
             MinimumSteps.reassignShares(children, row, targets);
         }
         return targets;
+    }
+
+    /**
+     * Ahead of the ranked slots an order requests its mean power, on which it may be unable to start. This moves the targets to the
+     * claims of gold and then silver, and then from slack to the steps of the other queues.
+     */
+    private void meetClaims(int row, long budget) {
+        long[] lowerBounds = listWatts(child -> child.getClaimedAllowance(row, 0));
+        if (LongStream.of(lowerBounds).sum() >= budget) {
+            return;
+        }
+        for (int levelCount : new int[] {1, 2}) {
+            long[] claims = listWatts(child -> child.getClaimedAllowance(row, levelCount));
+            if (LongStream.of(claims).sum() >= budget) {
+                setTargets(lowerBounds, claims, budget);
+                return;
+            }
+            lowerBounds = claims;
+        }
+        long[] steps = listWatts(child -> Math.max(
+                child.getClaimedAllowance(row, 2),
+                Math.max(child.getSummary(row, Summary.BAND_POINTS), child.getStartingAllowance(row))));
+        long[] bounds = LongStream.of(steps).sum() <= budget ? steps : lowerBounds;
+        Arrays.setAll(upperBounds, index -> Math.max(targets[index], bounds[index]));
+        setTargets(bounds, upperBounds, budget);
+    }
+
+    private long[] listWatts(ToLongFunction<Child> getWatts) {
+        return Arrays.stream(children).mapToLong(getWatts).toArray();
+    }
+
+    private void setTargets(long[] lowWatts, long[] highWatts, long budget) {
+        System.arraycopy(lowWatts, 0, targets, 0, targets.length);
+        Apportionment.interpolate(targets, highWatts, budget);
     }
 
     /** Fills the empty queue of {@code sum}. Ranks cannot be summed ahead, so this visits every child. */

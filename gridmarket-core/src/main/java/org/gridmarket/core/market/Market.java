@@ -208,7 +208,7 @@ final class Market {
         prepareForChange();
         horizon.review();
         nextReviewMillis = horizon.getNextReviewMillis();
-        boundary.getCapacity().recompute(row -> {});
+        boundary.getCapacity().recompute(row -> {}, row -> {});
         allocator.review();
     }
 
@@ -263,7 +263,7 @@ final class Market {
     }
 
     void applyCapacityChange() {
-        boundary.getCapacity().recompute(allocator::invalidate);
+        boundary.getCapacity().recompute(allocator::invalidate, allocator::applyPartSlotLimits);
     }
 
     /** Returns this market's end of the link to {@code peerId}, which is its parent or a child. */

@@ -42,7 +42,7 @@ class CrossingTest {
         clock.issueQuoteVersion();
         Boundary boundary = new Boundary(
                 new NetworkNode("feeder", null, NodeKind.FEEDER, 1, 1), 0, new Horizon(new Rules(), clock));
-        boundary.getCapacity().recompute(row -> {});
+        boundary.getCapacity().recompute(row -> {}, row -> {});
         Workspace workspace = new Workspace(clock, event -> {
             if (event.getChangeCount() > 0) {
                 filledDeviceIds.add(event.getDeviceId());

@@ -9,7 +9,6 @@ import static org.gridmarket.core.market.CapacityChangeTest.setBaseLoad;
 
 import java.util.List;
 import org.gridmarket.core.config.Parameter;
-import org.gridmarket.core.fixture.ExpectedFailure;
 import org.gridmarket.core.fixture.GridBuilder;
 import org.gridmarket.core.fixture.TestGrid;
 import org.gridmarket.core.fixture.TestOrder;
@@ -187,8 +186,6 @@ class MinimumPowerAllowanceTest {
 
     @ParameterizedTest
     @CsvSource({"SILVER, BRONZE, a", "SILVER, BRONZE, c", "GOLD, GOLD, a", "GOLD, GOLD, c"})
-    @ExpectedFailure(
-            "a smaller order hides the minimum power of silver from a parent, and flexible gold hides that of gold")
     void flexibleOrderDoesNotHideAMinimumFromAnAncestor(
             ServiceLevel level, ServiceLevel flexibleLevel, String flexibleId) {
         TestGrid grid = createTreeWithoutImport();
@@ -198,7 +195,6 @@ class MinimumPowerAllowanceTest {
     }
 
     @Test
-    @ExpectedFailure("a pending release hides the minimum power of gold from a parent")
     void pendingReleaseDoesNotHideTheMinimumOfGoldFromAnAncestor() {
         TestGrid grid = createTreeWithoutImport();
         grid.place("c", sell(2000).withPower(1000).withSlots(8, 11));
@@ -210,7 +206,6 @@ class MinimumPowerAllowanceTest {
     }
 
     @Test
-    @ExpectedFailure("a summary has the least step of its gold orders, not the power that they need together")
     void smallerGoldStepDoesNotHideALargerOneFromAnAncestor() {
         TestGrid grid = createTreeWithoutImport();
         enrolVehicle(grid, "ev", "left");
@@ -220,7 +215,6 @@ class MinimumPowerAllowanceTest {
     }
 
     @Test
-    @ExpectedFailure("a parent ranks the request of an order whose minimum power exceeds its limit")
     void goldThatCannotStartGivesBronzeNoHeadroomAtItsRank() {
         TestGrid grid = GridBuilder.describeTree(100_000, 0, 100_000).build();
         grid.place("c", buy(2500).withSlots(0, 0).withLevel(ServiceLevel.SILVER));

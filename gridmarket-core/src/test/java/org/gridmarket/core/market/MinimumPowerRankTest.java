@@ -3,7 +3,6 @@ package org.gridmarket.core.market;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.gridmarket.core.fixture.TestOrder.buy;
 
-import org.gridmarket.core.fixture.ExpectedFailure;
 import org.gridmarket.core.fixture.GridBuilder;
 import org.gridmarket.core.fixture.TestGrid;
 import org.gridmarket.core.fixture.TestOrder;
@@ -18,7 +17,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 class MinimumPowerRankTest {
     @ParameterizedTest
     @ValueSource(ints = {0, 2})
-    @ExpectedFailure("a parent ranks the request of an order whose minimum power exceeds its limit")
     void oversizedGoldDoesNotRaiseTheRankOfBronzeOnItsFeeder(int slot) {
         TestGrid grid = createTreeWithoutImport();
         queueGold(grid, "gold", 7000, buy(3000).withSlots(slot, slot));
@@ -44,7 +42,6 @@ class MinimumPowerRankTest {
 
     @ParameterizedTest
     @CsvSource({"1380, 500, 3", "3600, 2000, 6"})
-    @ExpectedFailure("a summary has the least step of its gold orders, not the power that they need together")
     void twoGoldOrdersFillBeforeSilverOnAnotherFeeder(int minWatts, long energyWh, int lastSlot) {
         TestGrid grid = createTreeWithoutImport();
         grid.place("c", buy(22_000).withSlots(3, 6).withLevel(ServiceLevel.SILVER));

@@ -58,6 +58,18 @@ class PartSlotLimitTest {
     }
 
     @Test
+    void queuedOrderFillsWhenALimitInsideTheSlotRises() {
+        setLimits(10, 30, 1000, 20_000);
+        grid.place("a", buy(3000).withPower(6000).withSlots(1, 1));
+        grid.runPriceRounds();
+        assertThat(grid.getNode("left").getFlowWatts(toMillis(10))).isEqualTo(1000);
+
+        setLimits(10, 30, 4000, 20_000);
+
+        assertThat(listFlows()).containsExactly(6000L, 6000L, 4000L, 4000L, 4000L, 4000L);
+    }
+
+    @Test
     void limitCurtailsGoldInItsPeriodBeforeBronzeOutsideIt() {
         grid.place("a", buy(4000).withPower(8000).withLevel(ServiceLevel.GOLD));
         grid.place(

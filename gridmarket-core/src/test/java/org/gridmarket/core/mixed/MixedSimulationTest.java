@@ -6,7 +6,6 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
-import org.gridmarket.core.fixture.ExpectedFailure;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 
@@ -44,7 +43,6 @@ class MixedSimulationTest {
     }
 
     @Test
-    @ExpectedFailure("a lower level takes the headroom that a cancel frees on its feeder, before gold on another")
     void openChecksHoldForEverySeed() {
         assertThat(report.getViolationsByKind().keySet()).as("failed checks").doesNotContainAnyElementsOf(OPEN_KINDS);
     }

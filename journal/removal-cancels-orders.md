@@ -1,0 +1,19 @@
+# Removing a device cancels its orders
+
+## Problem
+
+A removed device kept its future fills. A failed seller's flow still counted as relief, so the buyers that relied on it could overload the network.
+A home that enrolled a replacement paid for both schedules.
+
+## Options
+
+| Option | Defect |
+|---|---|
+| Cancel as the device would | The part that others rely on stays firm as a pending release, but a removed device will not deliver it |
+| Curtail its fills | A curtailment refunds exactly what was paid, so a removal would be a free option on the price |
+| **Curtail the fills that rely on it, and release its own at a cancel's price** | The dependent homes lose firm energy, although no limit has fallen |
+
+The curtailer already removes what is left of a fill below its minimum power, dependents first. It treats every fill of a removed device as such a remainder, so the removal
+needs no new message, and waits for no other shard.
+
+An upgrade leaves the orders of devices that were removed earlier, because cancelling them would curtail other homes without an operator's action. A second removal cancels them.
