@@ -77,14 +77,6 @@ final class SnapshotPull {
                 LockSupport.parkNanos(POLL_INTERVAL.toNanos());
                 report = awaitWithOtherPeer(prober.requestSnapshot(sourceId, inquiry));
             }
-            if (report.getOfferedSnapshotIndex() > 0) {
-                LOG.info(
-                        "Group {} copies snapshot {} from {} instead of applying the entries after {}",
-                        context.groupId(),
-                        report.getOfferedSnapshotIndex(),
-                        sourceId,
-                        ownIndex);
-            }
             return report.getOfferedSnapshotIndex();
         } catch (CompletionException e) {
             logFailure(e);
@@ -94,6 +86,11 @@ final class SnapshotPull {
 
     /** Blocks until the storage has the snapshot, or the download has been abandoned. */
     void downloadSnapshot(long index) {
+        LOG.info(
+                "Group {} copies snapshot {} from {} instead of applying its entries",
+                context.groupId(),
+                index,
+                sourceId);
         SnapshotTransfer transfer = new SnapshotTransfer(context, SnapshotTransfer.formatUri(sourceId, index));
         transfer.start();
         try {
