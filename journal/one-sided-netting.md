@@ -40,10 +40,22 @@ them, by induction on the depth.
 | The first pledge to arrive may choose the side | After each cut of 4 W, queued demand took the side back: 1 of 3,000 seeds | The side is chosen with the targets, and passes to a row that needs it to fit |
 | A parent may report only its net demand | At the gate it got too little for its gross flow. Needless pledges held the side, and delayed cancels | `GROSS_POINT`, which spare headroom fills first |
 | A relief recall may go below zero, since the parent returns that | One level down it was accepted, and took the grant of a pending release in every tick | It stops at 0 |
+| A relief round locks its slot only briefly | Rounds without a trade followed each other with no tick between, and a recall never passed: 2 of 30,000 seeds | Closing a round releases, and grants for floors |
+| A cut may end when the floors fit | They lag. The order refilled before its feeder had released, without end: 1 of 60,000 seeds | It lasts until no reachable child waits for headroom |
 | Two lowest limits of 0 in a slot are an outage | They can apply at different instants | Both must be 0 at one instant |
 | Opposite fills are rarely curtailed together | An outage does it to all: 480,000 events in one tick | Steps of 2,048 orders, under the budget |
 
 ## Results
+
+`UnwindingSimulation` seeds 200,001 to 300,000 kept every limit and finished every derating. In 21, fills or releases still went on after 150 s. In five earlier seeds of that kind,
+base load overloaded a node and left at most 8 W of headroom in both directions together. No safe step is larger than that.
+
+An outage of the whole horizon, sent over HTTP to three local nodes on four cores, was effective after these times. Each is one run of `export-congestion`.
+
+| Devices | Feeder | Substation | Supply point |
+|---|---|---|---|
+| 2,000 | 1.1 s | 1.7 s | 2.7 s |
+| 40,000 | 1.2 s | 2.3 s | 2.8 s |
 
 Percent of the hindsight optimum, from `tools/evaluate_allocation.py --seeds 7101`. The new build also has one supply position for each shard, and relief without locks.
 
