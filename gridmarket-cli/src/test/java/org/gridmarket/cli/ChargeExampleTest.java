@@ -42,8 +42,9 @@ class ChargeExampleTest {
             case "/v1/clock" -> "{\"time\": \"2030-01-15T17:00:00+00:00\"}";
             case "/v1/devices/ev" -> "{\"nextSequence\": 1, \"maxImportKw\": 7}";
             case "/v1/devices/ev/commands" -> "{\"sequence\": 1}";
-            case "/v1/devices/ev/events?after=0" -> formatEvent(1, "queued", 0) + "data: {\"seq";
-            case "/v1/devices/ev/events?after=1" -> formatEvent(2, "filled", 30);
+            case "/v1/devices/ev/events?limit=1" -> "{\"epochId\": 7}";
+            case "/v1/devices/ev/events?after=0@7" -> formatEvent(1, "queued", 0) + "data: {\"seq";
+            case "/v1/devices/ev/events?after=1@7" -> formatEvent(2, "filled", 30);
             default -> throw new IOException("unexpected request " + exchange.getRequestURI());
         };
         try (exchange) {

@@ -135,7 +135,7 @@ final class TradingService extends TradingServiceGrpc.TradingServiceImplBase {
                     + request.getDeviceId()
                     + "' again; read its events from the start, and continue from each page's cursor, which has epoch id "
                     + page.getEpochId();
-        } else if (sequence > page.getLastSequence() && request.getEpochId() != 0) {
+        } else if (sequence > page.getLastSequence() && request.getEpochId() != page.getEpochId()) {
             problem = "device '" + request.getDeviceId() + "' does not have event " + sequence + " of the cursor";
         }
         if (problem != null) {
