@@ -1,7 +1,6 @@
 package org.gridmarket.core.mixed;
 
 import java.util.List;
-import org.gridmarket.core.fixture.PowerProfile;
 import org.gridmarket.core.fixture.RecordedEvent;
 import org.gridmarket.core.network.Direction;
 import org.gridmarket.core.order.FillKind;
@@ -79,16 +78,14 @@ final class LimitChecker {
                 || changes.stream().anyMatch(change -> change.kind() == FillKind.CURTAILMENT)) {
             return;
         }
-        PowerProfile addedImport = new PowerProfile();
-        changes.forEach(change -> addedImport.add(change.startMillis(), change.endMillis(), change.watts()));
+
         feeder.netImport.forEachStep(nowMillis, Slots.END_MILLIS, (millis, watts) -> {
-            long addedWatts = addedImport.getWatts(millis);
-            boolean hasFill = changes.stream()
-                    .anyMatch(change -> change.kind() == FillKind.FILL
-                            && change.startMillis() <= millis
-                            && millis < change.endMillis()
-                            && Long.signum(change.watts()) == Long.signum(watts));
-            if (hasFill && Long.signum(addedWatts) == Long.signum(watts)) {
+            long addedWatts = changes.stream()
+                    .filter(change -> change.startMillis() <= millis && millis < change.endMillis())
+                    .filter(change -> change.kind() == FillKind.FILL || change.watts() * watts < 0)
+                    .mapToLong(RecordedEvent.Change::watts)
+                    .sum();
+            if (addedWatts * watts > 0) {
                 Direction direction = watts > 0 ? Direction.IMPORT : Direction.EXPORT;
                 long capacityWatts = feeder.computeCapacityWatts(millis, direction);
                 findings.require(

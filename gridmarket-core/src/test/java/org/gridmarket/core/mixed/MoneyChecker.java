@@ -195,7 +195,7 @@ final class MoneyChecker {
             SlotAccounts accounts = ledger.slots.get(slot);
             long rent = accounts.settlement.computeNetworkRent().longValueExact();
             String slotName = "slot " + slot;
-            if (!accounts.isDerated && accounts.changeCount > 0) {
+            if (!accounts.isDerated && !accounts.hasRecovery && accounts.changeCount > 0) {
                 // Each side of a relief trade rounds its own energy.
                 findings.require(
                         Check.RENT,

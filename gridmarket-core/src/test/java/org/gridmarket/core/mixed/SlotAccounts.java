@@ -34,6 +34,7 @@ final class SlotAccounts {
     boolean isDerated;
 
     boolean hasCurtailment;
+    boolean hasRecovery;
 
     private List<Tranche> tranches = List.of();
     private long baseWatts;
