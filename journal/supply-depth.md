@@ -1,5 +1,7 @@
 # The depth of the energy price
 
+[One position for each shard](supply-position.md) has replaced this design.
+
 ## Problem
 
 A feeder sold its whole allowance at the price of the tranche in which the root's load last ended. With 1 kW at £50 and the rest at

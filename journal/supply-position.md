@@ -1,0 +1,76 @@
+# One supply position for each shard
+
+## Problem
+
+Each feeder traded on [its own slice](supply-depth.md) of the supply curve. A slice was so shallow that a quarter to a half of all trades left its tranche. Fills and
+releases therefore waited for depth, with three timeouts, reserved headroom, deferred recalls and suspended slots. That was about half of the engine's CPU time and caused eight
+known bugs, and homes still paid 3 to 7% above the merit order. The aim was wrong: a feeder that is cut off cannot know what its siblings bought.
+
+## Design
+
+The feeders of a shard commit together, so they trade on the sum of their slices, in sequence. Nothing waits. Rounds move load between shards with the
+old two-phase commit, without demands or offsets for single edges. `core/supply/package-info.java` has the protocol.
+
+| Question | Chosen | Rejected, on paper |
+|---|---|---|
+| Where the position is stored | Nowhere. It is a sum over the feeders, so snapshots and moves need no state of the shard | State of the shard, which needs an identity and a hand-off |
+| A new curve | All slots are always balanced, even those with one tranche, and a new curve opens a round at once with the last reported load | Resetting loads at each publication. Feeders of one shard get it at different times, and a sum of old and new loads is meaningless |
+| Feeders with different curves on one shard | All use the newest, ordered by period id | One position for each version |
+| A move | The shard first divides its load by share, which changes no price | Taking only the feeder's own trades, which gives one side cheap depth that nobody paid for |
+| A new feeder | A share moves with its part of the level. A feeder that is cut off keeps its share | Raising a share only after its release, which leaves the new feeder and a tree on one shard at the wrong price meanwhile |
+| Relief between shards | It moves no load | Moving it, which gives the seller's shard cheap depth |
+| The supplier | Gets what homes paid. The root corrects that exactly, once for each curve | A correction in each round, which needed a second cost function at every feeder |
+| Depth in quotes | The price shows it | A field for it. It changes with every trade of the shard, and quote streams send differences |
+
+## Measurements
+
+`CellBenchmark DEVICES SHARDS 21 mid:RATE:SECONDS close` prints the supply spread as a percentage of the supplier's amount. One run each; they are deterministic.
+
+| Devices | Shards | Commands/s for each shard | Seconds | 0.2.0 | Rounds every 0.5 s | **Every 2 s** |
+|---|---|---|---|---|---|---|
+| 1,000,000 | 3 | 15,000 | 20 | 5.52 | 0.24 | **0.19** |
+| 1,000,000 | 250, with 9 feeders each | 180 | 20 | 3.22 | 1.27 | **0.88** |
+| 100,000 | 3 | 333 | 330 | | 0.52 | **0.15** |
+| 100,000 | 3 | 333 | 1,850, across a gate | 6.61 | 3.08 | **0.81** |
+
+The target was 0.5% on three shards. **The long run misses it**, because the spread grows with turnover and the supplier's amount does not.
+
+**Wrong guess:** that faster rounds give better prices. Orders fill the cheap tranches, so many slots lie at an edge, and an open offer there raises the price of a buy
+and lowers that of a release. Without that guard, which is unsafe, the third row is −0.09. With no interval at all it stays 0.52. A longer interval slows
+limit orders, which get their shard's share of the rest of a tranche in each round. Intervals above 2 s were not tried.
+
+CPU time against 0.2.0, side by side on a busy machine: `CellBenchmark 1000000 3 SEED warm:15000:20 low:3333:20 high:50000:20 herd:33333:10`, seeds 21 to 23.
+The new build had rounds every 0.5 s, one-sided netting and relief without locks. It served 0.2 to 2.1 points more on seed 21.
+
+| Phase | 0.2.0, µs per command | New | Ratio |
+|---|---|---|---|
+| 3,333/s | 44.0, 41.2, 55.6 | 45.4, 36.1, 36.6 | 1.03, 0.88, 0.66 |
+| 50,000/s | 12.7, 14.6, 13.1 | 8.8, 10.4, 9.4 | 0.69, 0.71, 0.72 |
+| Herd | 35.5, 40.3, 34.2 | 11.6, 15.0, 13.1 | 0.33, 0.37, 0.38 |
+
+In 15 cases of `tools/evaluate_allocation.py` with seed 7101, the share of the optimum is equal in ten and 0.1 point lower in five. The share that is firm at once
+rose by up to 6 points. The change removed about 2,300 lines from the core, net of 230 that read old state.
+
+## What got worse
+
+- **A cancel beyond its shard's depth loses money.** With 20 feeders on three shards and base load 5 kWh above an edge, a cancel of 3.5 kWh in each of four slots gets £0.83 of £1.40 back.
+  0.2.0 waited for depth. Balancing only near an edge would avoid this case but not a slightly larger one, and would leave the shards unbalanced at every publication.
+- A limit order on a shard with a tiny share converges slowly, and stops when its share of the rest is under 1 Wh.
+- A change of curve, share or placement while shards are unbalanced can sell a tranche twice. One of 400 seeds of `MoneyPropertiesTest` did so for a new feeder.
+  An exact move is not possible with an open offer: its result arrives at the feeder, after that has left the shard for which it offered.
+- The first order of a new feeder can take a near slot, whose allowance arrives one tick before the others. The suspension used to hide that.
+
+## Failures
+
+| Symptom | Cause |
+|---|---|
+| A spread on one shard | It offered toward a level that was out of date. A shard with the whole tree now offers nothing |
+| Shards stayed unbalanced after a partition | A late answer withdrew the request for another round before the root had opened it |
+| No balancing over a link with a round trip of 1 s | The round waited only for fresh links, and now waits for responsive ones |
+| A restored root lost a correction | A heartbeat showed the slot as final before the accounts were sent again |
+| A relief sale without a buyer left the slot short | Its energy had a flat price. The buyer who withdraws now pays for reversing it on the curve |
+
+## Audit
+
+`SupplyAudit` allowed 1% over a tree. It now requires the exact cost in each final slot. A trade near a change of supply or base load may still be on either curve,
+because the logs do not say when the change reached its shard. Device payments have a new allowance for such trades, and none for curtailments.
