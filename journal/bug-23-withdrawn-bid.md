@@ -1,5 +1,7 @@
 # A bid could be withdrawn after the sale
 
+This describes release 0.2.0. [Its locks have since been removed](relief-without-locks.md), and `InterruptedReliefTest` replaced `ReliefLockTest`.
+
 - **Found by:** The project's records, and then two independent tests of the first fix.
 - **Symptom:** Homes gained £2.00 between shards, and network rent was negative.
 - **Cause:** The seller fills first, and nothing guaranteed that the buyer would follow. The first fix locked both homes for a lease of

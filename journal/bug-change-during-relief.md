@@ -1,5 +1,7 @@
 # An operator's change between a relief sale and its purchase left the premium unpaid
 
+This describes release 0.2.0. [Its locks have since been removed](relief-without-locks.md), and `InterruptedReliefTest` replaced `ReliefLockTest`.
+
 - **Found by** the project's records, a test of each tick of a round, and an independent test on a cluster.
 - **Symptom.** The seller got a premium of £2.00, no buyer filled, and the rent account paid.
 

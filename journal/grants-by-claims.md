@@ -42,4 +42,9 @@ The second row includes two fixes to [limits inside a slot](limits-inside-a-slot
 
 ## What remains
 
-Seeds 305, 746 and 971 of `MixedSimulationTest` break the order of levels, and in 790 and 971 an order waits beside headroom. In 971 gold lacks 104 W. They were not traced.
+Of 5,000 seeds of `MixedSimulationTest`, 10 break the order of levels, down from 78, and 12 fail another check. An independent test grouped them:
+
+- Headroom that a cancel frees is still booked by bronze on the same feeder, while gold waits on another.
+- Freed headroom that would complete a gold minimum goes to bronze.
+- With part-slot orders before the gate, a feeder holds a grant that it neither books nor returns.
+- A feeder keeps headroom for a pending release that does not fit, while a sibling's release would.
