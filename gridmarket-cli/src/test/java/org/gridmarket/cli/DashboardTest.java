@@ -98,7 +98,7 @@ class DashboardTest {
         browser.waitForText("#market", "requested for Tue 15 Jan 18:00", "Limit 100 kW");
         browser.clickElement("#members a[href*='home-2']");
         browser.waitForText("#market", "Buy 7 kWh by Tue 15 Jan 19:00", "Queued", "The order's limit price");
-        browser.waitForText("#market", "Home's buy shortfall", "Mean buy shortfall");
+        browser.waitForText("#market", "Home's buy shortfall", "starts at the mean", "Mean buy shortfall");
         browser.enterText("#search", "north-1", Keys.ENTER);
         browser.waitForText("#market", "north-1 Feeder");
 
