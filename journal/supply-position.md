@@ -49,7 +49,7 @@ The new build had rounds every 0.5 s, one-sided netting and relief without locks
 | Herd | 35.5, 40.3, 34.2 | 11.6, 15.0, 13.1 | 0.33, 0.37, 0.38 |
 
 In 15 cases of `tools/evaluate_allocation.py` with seed 7101, the share of the optimum is equal in ten and 0.1 point lower in five. The share that is firm at once
-rose by up to 6 points. The change removed about 2,300 lines from the core, net of 230 that read old state.
+rose by up to 6 points. The change removed about 2,300 lines from the core, net of 185 that read old state.
 
 ## What got worse
 
