@@ -44,7 +44,7 @@ pledge was returned in flight, and the buyer later filled at the energy price.
 
 ## What remains
 
-The binding market's rent account pays if a derating, a removal or the end of the slot prevents the purchase. [Each remedy breaks a promise](bug-change-during-relief.md).
+The binding market's rent account pays if a derating, a removal, a recovery or the end of the slot prevents the purchase. [Each remedy breaks a promise](bug-change-during-relief.md).
 The sale's posting debits that account, so the amount is that market's negative network rent in the slot. `InterruptedReliefTest` checks it exactly.
 
 ## Wrong guesses
