@@ -31,6 +31,12 @@ is unreachable. A parent waits for its own children only, so a cut-off cousin th
 Two markets of one shard lose the same entries, so their link skipped the exchange. A move can make a link local while it is still synchronizing, and a second
 recovery then dropped its rows for good (seed 644 of the mixed simulation). Every link now synchronizes, which also removed the separate path for reinstated markets.
 
+## Pledges on both sides
+
+A recovering parent cannot tell a pledge that was in flight from one that siblings already rely on, so it keeps both. A recovery can therefore leave a slot
+[two-sided](one-sided-netting.md#slots-that-were-stored-with-pledges-on-both-sides), even if it lost nothing. In 1 of 12,000 seeds of the mixed simulation (104,511), outages then stayed
+pending. Returning such a pledge wherever that fits the limit would make this rarer, and was not tried.
+
 ## Tests
 
 `RecoveryTest` rolls shards back at random, and has the two cases above. Both were expected failures. One-sided netting alone fixed the substation's.
