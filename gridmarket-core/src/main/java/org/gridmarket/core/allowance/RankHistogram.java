@@ -27,9 +27,10 @@ public final class RankHistogram {
     /** Maps the rank of an order that cannot start to one below every order that can, on a logarithmic scale. */
     public static int demoteRank(int rank) {
         int mantissaBitCount = 3;
-        return YIELDING_RANK
-                + 1
-                + ((Float.floatToIntBits(Math.max(1, rank)) - Float.floatToIntBits(1)) >> (23 - mantissaBitCount));
+        long positiveRank = Math.max(1, rank);
+        int exponent = Long.SIZE - 1 - Long.numberOfLeadingZeros(positiveRank);
+        int mantissa = (int) ((positiveRank << mantissaBitCount) >> exponent) - (1 << mantissaBitCount);
+        return YIELDING_RANK + 1 + (exponent << mantissaBitCount) + mantissa;
     }
 
     public void clear() {
