@@ -77,6 +77,20 @@ that capacity had come from the followers. With a million devices, one run each 
 
 The herd's run preceded the preferred leader's priority and the shorter gateway queue. Its status was not `ok` within 90 s, because the restarted node was still behind, and said so.
 
+### The cost in a herd
+
+`tools/run_failure_scenario.py herding work --seed 3111 --server-cores 3`, one run each, one after the other, at a load average of 55 to 125.
+
+| Build | Capacity, commands/s | Oldest quote, ms | Normal after, s |
+|---|---|---|---|
+| 0.2.0 | 118,451 | 576 | 20 |
+| This design, with 0.2.0's engine | About 43,000 | **1,736** | **Not in 30** |
+| This design, with the engine of 0.3.0 | 83,211 | **1,237** | **Not in 30** |
+
+A lower capacity is intended: 0.2.0 ended that herd 587 entries behind, and these about 105. The old quotes are not, and neither are the 1,236 MiB that one heap retained in the second row.
+In the third, the node that leads the hot shard stayed saturated, and the cell decided under 20,000/s for most of 20 s. **The cause is open.** The host's load, the admission limit's wait
+for ticks, and a follower that shares the leader's core were not separated.
+
 ## Not changed
 
 - **One home with 8,000 orders.** Other customers had a p99 of 451 ms in the 0.7 s in which they were placed, 203 ms in the next 5 s, and at most 128 ms afterwards, through a derating. That was one profiled run.
