@@ -3,9 +3,8 @@ package org.gridmarket.core.mixed;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
-import java.util.List;
 import java.util.Set;
-import java.util.stream.Stream;
+import org.gridmarket.core.fixture.ExpectedFailure;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 
@@ -20,15 +19,6 @@ import org.junit.jupiter.api.Test;
 class MixedSimulationTest {
     private static final int DEFAULT_SEED_COUNT = 200;
 
-    private static final List<String> OPEN_KINDS = Stream.of(
-                    Check.SOLVENCY,
-                    Check.LEVEL_ORDER,
-                    Check.PROGRESS,
-                    Check.PROGRESS_AT_LIMIT_PRICE,
-                    Check.PROGRESS_BY_NETTING)
-            .map(Check::name)
-            .toList();
-
     private static SeedReport report;
 
     @BeforeAll
@@ -38,13 +28,40 @@ class MixedSimulationTest {
     }
 
     @Test
-    void otherChecksHoldForEverySeed() {
-        assertThat(report.getViolationsByKind().keySet()).as("failed checks").isSubsetOf(OPEN_KINDS);
+    void promisesHoldForEverySeed() {
+        assertThat(report.getViolationsByKind().keySet()).as("failed checks").isEmpty();
     }
 
     @Test
-    void openChecksHoldForEverySeed() {
-        assertThat(report.getViolationsByKind().keySet()).as("failed checks").doesNotContainAnyElementsOf(OPEN_KINDS);
+    @ExpectedFailure("a lower level can book freed headroom before gold on another feeder")
+    void freedHeadroomGoesToGoldFirst() {
+        assertCheckHolds(Check.LEVEL_ORDER, 305, 746, 2883, 3770, 3833);
+    }
+
+    @Test
+    @ExpectedFailure("before the gate, a feeder can hold a grant that it neither books nor returns")
+    void unusedGrantIsReturned() {
+        assertCheckHolds(Check.PROGRESS, 971, 1264, 1833, 2332, 2409);
+    }
+
+    @Test
+    @ExpectedFailure("a recovery can accept pledges on both sides of a slot, which no safe step unwinds")
+    void outageFinishesAfterARecovery() {
+        assertCheckHolds(Check.DERATING, 104_511);
+    }
+
+    @Test
+    @ExpectedFailure("a recovered supply point has lost the curve of a period, so the supplier keeps its spread")
+    void supplierGetsTheCostAfterARecovery() {
+        assertCheckHolds(Check.SUPPLIER, 103_337);
+    }
+
+    private static void assertCheckHolds(Check check, long... seeds) {
+        for (long seed : seeds) {
+            assertThat(new MixedSimulation(seed, Set.of(), false).runPhases().getViolationsByKind())
+                    .as("seed %d", seed)
+                    .doesNotContainKey(check.name());
+        }
     }
 
     @Test
