@@ -42,4 +42,10 @@ In 1,000 random books of three to five orders, at least one of them gold with a 
 books. It fell in two, in which a second gold order arrived after the others had booked.
 
 - **Cost.** One more column in each summary. In a reserved slot, a lower level's command queues, and one that names a quote cannot use the slot. Throughput was not measured.
-- **Limits.** A smaller order could still hide a minimum power. [Claims](grants-by-claims.md) have since replaced the gold step and its reservation.
+- **Limits.** Silver has no step of its own in a summary, so a smaller order can hide its minimum. A gold order without a minimum, or a pending release, hides the gold step of its subtree while it waits.
+  The order then gets nothing while bronze on another substation books the headroom, as it did before these fixes. `flexibleOrderDoesNotHideAMinimumFromAnAncestor` and
+  `pendingReleaseDoesNotHideTheMinimumOfGoldFromAnAncestor` are expected failures.
+  An independent test found that a gold order with a smaller minimum hides a larger one in the same way, in 11 of 32 trees before and after the fixes. A summary has the least
+  gold step, not what the orders need together. `smallerGoldStepDoesNotHideALargerOneFromAnAncestor` is an expected failure. A [fix with the sum of the steps](bug-several-gold-steps.md) was dropped.
+
+[Claims](grants-by-claims.md) have since replaced the gold step and its reservation.

@@ -12,7 +12,17 @@ id and no order. They were called idempotent, which holds only when nothing exec
 HTTP clients sent no id, so the node supplied the order. A change was sent only after the shard had committed a ticket for it. The shard recorded what each
 change overwrote (kind, market, range of times or device hashes), and refused an older ticket where they overlapped.
 
-It worked for a node's own retries, and each further case needed more inference:
+None of the rejected options was built; each fails on a case that can be written down.
+
+| Option | Verdict |
+|---|---|
+| An id and a table of executed ids | Stops the repeat, but not a first execution that arrives late |
+| A deadline in each request | Needs agreed clocks, and a call can still be overtaken inside its 10 s |
+| Compare-and-set on a version per market | Of two concurrent calls it refuses whichever commits second, which can be the later derating. Concurrent supply for different slots would conflict too |
+| Order by market time alone | A simulated clock stands still during a load, and a derating would depend on the clocks |
+| **A ticket from the shard before the change is sent** | Kept |
+
+The ticket worked for a node's own retries, and each further case needed more inference:
 
 | Case | Added | What stayed wrong |
 |---|---|---|
