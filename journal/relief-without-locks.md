@@ -47,8 +47,14 @@ pledge was returned in flight, and the buyer later filled at the energy price.
 The binding market's rent account pays if a derating, a removal, a recovery or the end of the slot prevents the purchase. [Each remedy breaks a promise](bug-change-during-relief.md).
 The sale's posting debits that account, so the amount is that market's negative network rent in the slot. `InterruptedReliefTest` checks it exactly.
 
+For a removal this is an open bug. A removed device's fills stop counting at once, but the fills that rely on them are curtailed later. A purchase that arrives
+in between finds less headroom, or a slot in curtailment, and is not retried. That happens in 6 of 600 seeds of `ReliefFundingPropertiesTest`.
+If the removed device is the seller, its release repays the premium, but into the release margin.
+
 ## Wrong guesses
 
 - I expected the premium to be the whole loss. A sale of relief moves no load on the supply curve, so without its purchase the homes paid less than the
   merit-order cost. The mixed simulation found that once in about 4,000 seeds. The withdrawn order now also pays for reversing the energy.
 - I expected only bids to need a rule.
+- I expected only the seller's removal to prevent a purchase, so the property test credited what removed sellers repaid. That missed third devices, and
+  sellers that were enrolled again before their release. It also credited repayments for sales that had a buyer, which could hide another deficit.

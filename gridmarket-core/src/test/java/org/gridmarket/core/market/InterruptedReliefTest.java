@@ -14,6 +14,7 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.gridmarket.core.config.MarketParameters;
 import org.gridmarket.core.config.Parameter;
+import org.gridmarket.core.fixture.ExpectedFailure;
 import org.gridmarket.core.fixture.GridBuilder;
 import org.gridmarket.core.fixture.RecordedEvent;
 import org.gridmarket.core.fixture.TestGrid;
@@ -347,6 +348,35 @@ class InterruptedReliefTest {
             assertThat(grid.listEvents(deviceId).stream().skip(eventCount))
                     .noneMatch(event -> event.type() == EventType.FILLED);
         });
+    }
+
+    /** "buyer" holds 4 kW that the sale of "b" on its feeder offsets, and queues for another 6 kW. */
+    private static TestGrid createCongestedTreeWithOffset() {
+        TestGrid grid = GridBuilder.describeTree(400_000, 10_000, 20_000)
+                .set(Parameter.MAX_RELIEF_RENT, PREMIUM_PRICE)
+                .assignShards(4)
+                .build();
+        grid.enrolDevice(new Device("buyer", "home-buyer", "left", DeviceKind.BATTERY, 10_000, 10_000));
+        grid.place("b", sell(2000));
+        grid.runPriceRounds();
+        for (String deviceId : List.of("d", "buyer")) {
+            grid.place(deviceId, buy(5000));
+            grid.runPriceRounds();
+        }
+        return grid;
+    }
+
+    @Test
+    void offsetOnTheBuyersFeederLeavesThePremiumFunded() {
+        assertPremiumIsFunded(InterruptedReliefTest::createCongestedTreeWithOffset, grid -> {});
+    }
+
+    @Test
+    @ExpectedFailure("A removal between a sale of relief and its purchase leaves the premium to the rent account")
+    void removalOfAThirdDeviceLeavesThePremiumFunded() {
+        assertPremiumIsFunded(
+                InterruptedReliefTest::createCongestedTreeWithOffset,
+                grid -> grid.apply(new Operation.RemoveDevices("left", List.of("b"))));
     }
 
     @Test

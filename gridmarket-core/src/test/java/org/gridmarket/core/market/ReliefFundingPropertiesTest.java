@@ -4,12 +4,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.gridmarket.core.fixture.TestGrid.ENERGY_PRICE;
 
 import java.util.EnumSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.LongPredicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.gridmarket.core.config.Parameter;
 import org.gridmarket.core.fixture.GridBuilder;
+import org.gridmarket.core.fixture.RecordedEvent;
 import org.gridmarket.core.fixture.TestGrid;
 import org.gridmarket.core.fixture.TestOrder;
 import org.gridmarket.core.network.BaseLoad;
@@ -22,8 +27,6 @@ import org.gridmarket.core.order.Command;
 import org.gridmarket.core.order.FillKind;
 import org.gridmarket.core.order.OrderTerms;
 import org.gridmarket.core.order.Side;
-import org.gridmarket.core.settlement.Money;
-import org.gridmarket.core.settlement.SettlementRow;
 import org.gridmarket.core.simulation.RandomChoices;
 import org.junit.jupiter.api.Test;
 
@@ -62,7 +65,7 @@ class ReliefFundingPropertiesTest {
             Simulation simulation = new Simulation(seed);
             TestGrid grid = simulation.runTicks(hasOperatorChanges);
             long fillCount = countPremiumFills(grid);
-            long rent = sumNetworkRent(grid) + simulation.repaidPremium;
+            long rent = sumNetworkRent(grid, slotMillis -> true) + simulation.sumExemptPremiums();
             // Each fill rounds to whole Wh.
             if (rent < -fillCount * MAX_PREMIUM_PRICE) {
                 negativeRentsBySeed.put(seed, rent);
@@ -81,16 +84,11 @@ class ReliefFundingPropertiesTest {
                 .count();
     }
 
-    private static long sumNetworkRent(TestGrid grid) {
-        long rent = 0;
-        for (SettlementRow row : grid.listSettlement()) {
-            Money money = row.money();
-            rent += money.rent()
-                    .subtract(money.releaseMargin())
-                    .subtract(money.supplySpread())
-                    .longValueExact();
-        }
-        return rent;
+    private static long sumNetworkRent(TestGrid grid, LongPredicate slotMillisFilter) {
+        return grid.listSettlement().stream()
+                .filter(row -> slotMillisFilter.test(row.slotStartMillis()))
+                .mapToLong(row -> row.money().computeNetworkRent().longValueExact())
+                .sum();
     }
 
     /** One seed's run. It ends before slot 1, so every delayed purchase still covers its whole slot. */
@@ -103,10 +101,14 @@ class ReliefFundingPropertiesTest {
         private String isolatedId = "";
         private int partitionEndTick;
 
-        /** What removed sellers have paid back. It goes to the release margin, and a removal can prevent the sale's purchase. */
-        private long repaidPremium;
+        /** By device id, the orders that existed when the device was last removed. */
+        private final Map<String, Set<String>> removedOrderIdsByDeviceId = new HashMap<>();
 
-        private int countedEventCount;
+        /**
+         * By slot start, the largest rent deficit while a removed device's order held an offsetting fill in that slot. Such a removal can
+         * prevent a purchase: see {@link InterruptedReliefTest#removalOfAThirdDeviceLeavesThePremiumFunded}.
+         */
+        private final Map<Long, Long> exemptPremiumsBySlotMillis = new HashMap<>();
 
         Simulation(long seed) {
             choices = new RandomChoices(seed);
@@ -177,32 +179,76 @@ class ReliefFundingPropertiesTest {
                     applyOperatorChange(tick);
                 }
                 grid.advanceClocks((TestGrid.toSlotMillis(1) - TestGrid.START_MILLIS) / (TICK_COUNT + 1), 0);
-                grid.runTicks(1);
-                countRepaidPremiums();
+                runTick();
             }
             grid.getNetwork().clearFaults();
-            grid.runTicks(SETTLING_TICK_COUNT);
-            countRepaidPremiums();
+            for (int tick = 0; tick < SETTLING_TICK_COUNT; tick++) {
+                runTick();
+            }
             grid.finishAudit();
             return grid;
         }
 
-        private void countRepaidPremiums() {
-            repaidPremium += grid.getEvents().stream()
-                    .skip(countedEventCount)
-                    .filter(event -> grid.getDevice(event.deviceId()).removed())
-                    .flatMap(event -> event.changes().stream())
-                    .filter(change -> change.kind() == FillKind.RELEASE && change.watts() != 0)
-                    .mapToLong(change -> change.amount() - change.energyWh() * ENERGY_PRICE)
+        private void runTick() {
+            Set<Long> slotStarts = listSlotsWithRemovedFills();
+            grid.runTicks(1);
+            slotStarts.forEach(this::exemptRentDeficit);
+        }
+
+        private void removeDevice(Device device) {
+            removedOrderIdsByDeviceId.put(
+                    device.id(),
+                    grid.listEvents(device.id()).stream()
+                            .map(RecordedEvent::orderId)
+                            .collect(Collectors.toSet()));
+            listSlotsWithRemovedFills().forEach(this::exemptRentDeficit);
+            grid.apply(new Operation.RemoveDevices(device.feederId(), List.of(device.id())));
+        }
+
+        /** Returns the starts of the slots in which a removal has yet to release a fill that offsets the congestion. */
+        private Set<Long> listSlotsWithRemovedFills() {
+            record OrderSlot(String deviceId, String orderId, long slotMillis) {}
+            Map<OrderSlot, Long> wattsByOrderSlot = new HashMap<>();
+            for (RecordedEvent event : grid.getEvents()) {
+                if (removedOrderIdsByDeviceId
+                        .getOrDefault(event.deviceId(), Set.of())
+                        .contains(event.orderId())) {
+                    for (RecordedEvent.Change change : event.changes()) {
+                        long slotMillis = change.startMillis() - change.startMillis() % BaseLoad.PERIOD_MILLIS;
+                        wattsByOrderSlot.merge(
+                                new OrderSlot(event.deviceId(), event.orderId(), slotMillis),
+                                (long) change.watts(),
+                                Long::sum);
+                    }
+                }
+            }
+            return wattsByOrderSlot.entrySet().stream()
+                    .filter(entry ->
+                            entry.getValue() * congestedSide.getDirection().getSign() < 0)
+                    .map(entry -> entry.getKey().slotMillis())
+                    .collect(Collectors.toSet());
+        }
+
+        private void exemptRentDeficit(long slotMillis) {
+            exemptPremiumsBySlotMillis.merge(slotMillis, computeRentDeficit(slotMillis), Math::max);
+        }
+
+        private long computeRentDeficit(long slotMillis) {
+            return Math.max(0, -sumNetworkRent(grid, startMillis -> startMillis == slotMillis));
+        }
+
+        /** A deficit that a later purchase has paid exempts nothing. */
+        long sumExemptPremiums() {
+            return exemptPremiumsBySlotMillis.entrySet().stream()
+                    .mapToLong(entry -> Math.min(entry.getValue(), computeRentDeficit(entry.getKey())))
                     .sum();
-            countedEventCount = grid.getEvents().size();
         }
 
         private void applyOperatorChange(int tick) {
             Device device =
                     grid.getDevice(choices.chooseElement(grid.listDeviceIds())).device();
             switch (choices.drawInt(0, 19)) {
-                case 0, 1 -> grid.apply(new Operation.RemoveDevices(device.feederId(), List.of(device.id())));
+                case 0, 1 -> removeDevice(device);
                 case 2, 3 -> changeParameter();
                 case 4 -> {
                     if (choices.drawChance(15)) {
