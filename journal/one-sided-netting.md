@@ -87,4 +87,7 @@ Each option ran 1,000 seeds that trade on 0.2.0, stop during faults and continue
 | Keep both, and step within the allowances that were out when the derating began (`TwoSidedSlots`) | 0 | 8, and 1 creeps |
 
 The last was chosen, because no step may exceed an effective limit. Curtailing every such slot at the upgrade was not built: it takes firm fills that no derating
-needs, and where it has no safe step, its excess would hold up all later changes of that market. The state ends with the last slot that was open at the upgrade.
+needs, and where it has no safe step, its excess would hold up all later changes of that market. The state ends with its slot, and only a [recovery](rebuilding-allowances.md#pledges-on-both-sides) can create it again.
+
+All 8 pending seeds hold a two-sided slot from the upgrade. It is wrong that they all lack a safe step: in seed 609 the root's limits are 757 W and 0 W, a descendant is derated,
+and its buyer keeps 873 W although 757 W could go. `TwoSidedSlots` acts only at a market that has the excess itself. Why the descendant gets no step was not traced.
