@@ -21,6 +21,9 @@ public final class AdmissionLimit {
     /** At {@link #MIN_CORE_SHARE} it is repaid in 500 ms, so that quotes stay valid after an entry of any cost. */
     private static final long MAX_DEBT_NANOS = TimeUnit.MILLISECONDS.toNanos(150);
 
+    /** The end of the allowance, which only entries with a tick may use. It exceeds the commands in flight, and is below the credit. */
+    private static final long TICK_RESERVE_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
     // The leader's totals that its follower's progress allows, and that its minimum share allows.
     private long pacedNanos;
     private long guaranteedNanos;
@@ -40,7 +43,10 @@ public final class AdmissionLimit {
         pacedNanos += (long) (CATCH_UP_SHARE * Math.max(0, followerNanos - previousFollowerNanos));
         pacedNanos = Math.max(followerNanos + Backlog.LIMIT_NANOS, Math.min(pacedNanos, maxNanos));
         guaranteedNanos += (long) (MIN_CORE_SHARE * (nowNanos - previousUpdateNanos));
-        guaranteedNanos = Math.max(leaderNanos - MAX_DEBT_NANOS, Math.min(guaranteedNanos, maxNanos));
+        // Only work beyond the backlog limit is a debt. Otherwise a tick would wait for it whenever the follower
+        // stalls.
+        long debtNanos = Math.max(0, Math.min(leaderNanos - followerNanos - Backlog.LIMIT_NANOS, MAX_DEBT_NANOS));
+        guaranteedNanos = Math.max(leaderNanos - debtNanos, Math.min(guaranteedNanos, maxNanos));
         maxLeaderNanos = Math.max(pacedNanos, guaranteedNanos);
         previousFollowerNanos = followerNanos;
         previousUpdateNanos = nowNanos;
@@ -48,5 +54,10 @@ public final class AdmissionLimit {
 
     public boolean isReached(long leaderNanos) {
         return leaderNanos >= maxLeaderNanos;
+    }
+
+    /** Returns whether at most {@link #TICK_RESERVE_NANOS} of the allowance remain. */
+    public boolean isNear(long leaderNanos) {
+        return isReached(leaderNanos + TICK_RESERVE_NANOS);
     }
 }

@@ -49,6 +49,11 @@ final class FollowerPacing {
         return limit.isReached(cost.getTotalNanos());
     }
 
+    /** Takes no lock. */
+    boolean isLimitNear() {
+        return limit.isNear(cost.getTotalNanos());
+    }
+
     private void updateLimit() {
         List<String> followerIds = endpoint.listFollowerIds();
         List<String> respondingIds =

@@ -164,6 +164,10 @@ final class RaftNode<C> {
         return pacing.isLimitReached();
     }
 
+    boolean isNearBacklogLimit() {
+        return pacing.isLimitNear();
+    }
+
     CompletableFuture<Void> transferLeadership(String nodeId) {
         return transfers.transferTo(nodeId);
     }

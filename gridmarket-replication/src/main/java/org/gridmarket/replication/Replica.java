@@ -188,6 +188,12 @@ final class Replica<C> implements ReplicatedLog<C> {
     }
 
     @Override
+    public boolean isNearBacklogLimit() {
+        RaftNode<C> node = run.getNode();
+        return node != null && node.isNearBacklogLimit();
+    }
+
+    @Override
     public void overrideRejoinGate() {
         run.overrideRejoinGate();
     }

@@ -44,6 +44,9 @@ public interface ReplicatedLog<C> extends AutoCloseable {
      */
     boolean isTooFarAhead();
 
+    /** Returns whether {@link #isTooFarAhead} holds or soon will. The leader should then append only its periodic entries. */
+    boolean isNearBacklogLimit();
+
     /** Returns whether this replica has won the present term, even if it has not applied the earlier entries yet. */
     boolean isElected();
 

@@ -59,9 +59,11 @@ class LaggingFollowerTest extends ClusterFixture {
             cluster.commitValues(1);
             return leader.isTooFarAhead();
         });
+        cluster.waitFor(leader::isNearBacklogLimit);
 
         getStateMachine("b").applyPermission.complete(null);
         cluster.waitFor(() -> !leader.isTooFarAhead());
+        cluster.waitFor(() -> !leader.isNearBacklogLimit());
     }
 
     @Test

@@ -149,7 +149,7 @@ class SequencerTest {
         assertThat(TimeUnit.NANOSECONDS.toMillis(log.leaderNanos - startNanos)).isBetween(3700L, 4300L);
         assertThat(log.maxFollowerBacklogMillis).isLessThan(1500);
         assertThat(refusalCounts).containsOnlyKeys("herd");
-        assertThat(log.maxQuoteAgeMillis).isLessThan(1000);
+        assertThat(log.maxQuoteAgeMillis).isLessThan(500);
         assertThat(maxLatencyMillis.get("single")).isLessThan(750);
 
         log.followerSpeed = () -> 1;
@@ -158,6 +158,29 @@ class SequencerTest {
         runLoad(2000, 500);
 
         assertThat(TimeUnit.NANOSECONDS.toMillis(log.leaderNanos - startNanos)).isGreaterThan(1900);
+    }
+
+    /** The follower executes in one second of every two, so the leader alternates between its pace and the minimum share. */
+    @Test
+    void ticksKeepTheirIntervalWhileCommandsWaitForAFollower() {
+        log.followerSpeed = () -> time.getMonotonicMillis() / 1000 % 2 == 0 ? 0.8 : 0;
+        log.tickCostMillis = 20;
+        runLoad(30_000, 500);
+
+        assertThat(log.maxQuoteAgeMillis).isLessThan(500);
+        assertThat(log.maxFollowerBacklogMillis).isLessThan(1500);
+    }
+
+    /** Ticks alone use more than the minimum share. */
+    @Test
+    void decidesCommandsWhileTicksUseTheWholeAllowance() {
+        log.followerSpeed = () -> 0;
+        log.tickCostMillis = 110;
+        runLoad(10_000, 0);
+        offerBatch("single", 1);
+        runLoad(1000, 0);
+
+        assertThat(maxLatencyMillis).containsKey("single");
     }
 
     /** A follower needs as much CPU as its leader, and gets what the equally loaded leader on its own core leaves. */
@@ -360,6 +383,11 @@ class SequencerTest {
         @Override
         public boolean isTooFarAhead() {
             return admission.isReached(leaderNanos);
+        }
+
+        @Override
+        public boolean isNearBacklogLimit() {
+            return admission.isNear(leaderNanos);
         }
 
         @Override

@@ -87,6 +87,11 @@ final class Sequencer {
             return false;
         }
 
+        /** Returns whether inputs must wait for the next tick's entry, so that ticks do not have to wait for a follower. */
+        default boolean isNearBacklogLimit() {
+            return false;
+        }
+
         default MemoryState getMemoryState() {
             return MemoryState.MEMORY_OK;
         }
@@ -283,7 +288,9 @@ final class Sequencer {
         // Both stamps are read under the lock, so they are later than the arrival of every input in the entry.
         long nowNanos = time.getMonotonicNanos();
         OptionalLong marketMillis = environment.findMarketMillis();
-        if (marketMillis.isEmpty() || environment.isTooFarAhead()) {
+        boolean isTickDue = nowNanos >= getTickDueNanos();
+        boolean isTickRequired = environment.isNearBacklogLimit();
+        if (marketMillis.isEmpty() || environment.isTooFarAhead() || (isTickRequired && !isTickDue)) {
             retryNanos = nowNanos + RETRY_NANOS;
         }
         if (computeDueNanos() > nowNanos) {
@@ -291,8 +298,7 @@ final class Sequencer {
             return null;
         }
         // Commands are answered when their entry has been applied, so a long tick follows in an entry of its own.
-        boolean isTickDue = nowNanos >= getTickDueNanos();
-        tickDeferred = isTickDue && !tickDeferred && !commands.isEmpty() && policy.isTickLong();
+        tickDeferred = isTickDue && !isTickRequired && !tickDeferred && !commands.isEmpty() && policy.isTickLong();
         Proposal proposal = buildProposal(marketMillis.getAsLong(), nowNanos, isTickDue && !tickDeferred);
         nextEntryNanos = tickDeferred ? nowNanos : policy.findNextEntryNanos(environment.getRounds(), nowNanos);
         countInFlight(proposal, 1);

@@ -239,6 +239,11 @@ public final class ShardLeader {
         }
 
         @Override
+        public boolean isNearBacklogLimit() {
+            return replica.getLog().isNearBacklogLimit();
+        }
+
+        @Override
         public MemoryState getMemoryState() {
             return replica.getMemoryState();
         }
