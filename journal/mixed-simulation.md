@@ -1,0 +1,79 @@
+# Checking the market's features together
+
+## Problem
+
+Most known issues of 0.2.0 needed two features at once, such as relief with a minimum power, or an outage with netting. The
+[fault simulation](deterministic-simulation.md) passed 100,000 seeds on that engine. It checks money with the product's own audit, reads the
+markets' capacities and positions for progress, and checks neither level order nor queued orders before the gate.
+
+## Design
+
+`MixedSimulation`, in the package `mixed` of the core's tests, drives the same `TestGrid` and `FaultInjector`. `Check` lists the promises, and `IdleChecker` what may wait.
+
+| Question | Choice | Rejected, without building it |
+|---|---|---|
+| Whose formulas? | A ledger from the inputs and events, with its own merit order | The fixture's `NodeModel`, which changes with the engine. For a while both read limits of zero at different instants as an outage. Its checks still run too |
+| Which features in a seed? | A random subset of 23 | All at once. Nearly every slot would be derated or republished, and so be excluded from the exact checks |
+| What ends a seed? | Nothing but an exception or the fixture's checks. Each kind of violation is recorded once | The first violation. Removals failed 13% of seeds and would have hidden rarer kinds |
+| When is the supplier's amount known? | Between publications on an idle network | A model of when each shard receives a curve, which is the engine's formula again |
+| When is level order due? | After one change to an idle network, for gold. Silver and bronze share a ranking | At all times. A later arrival rightly finds the headroom sold |
+| Which recoveries? | Those that lose no fill. A shard without feeders returns to a snapshot | Lost fills, for which the promises do not hold |
+
+## Results
+
+Failing seeds by kind. The workload and the checks changed between the columns, so they compare only roughly.
+
+| Kind | 0.2.0, seeds 1 to 1,000 | 0.3.0, seeds 200,001 to 230,000 |
+|---|---|---|
+| Limits | 0 | 0 |
+| Fills in an outage, or of a removed device | 265 and 119 | 0 |
+| A command or removal that is not decided at once | 13 | 0 |
+| The supplier's amount, and solvency | 144 and 12 | 0 |
+| A derating that stays pending, or events without an end | 6 and 6 | 1, after a recovery |
+| A fill below its minimum power | 2 | 0 |
+| Level order, in serving and in curtailing | 14 and 1 | 60 and 1 |
+| An order that waits beside headroom | 9 | 51 |
+
+The target for order and progress was 10 in 100,000, and is missed by a factor of 37. [Grants by claims](grants-by-claims.md#what-remains) has the causes of those that were traced.
+Seeds 103,337 and 104,511 are expected failures. Seed 182 failed solvency after relief between shards, and has passed since grants were rewritten, which changed its timing. No fix is known for it.
+
+Planted faults, with the failing seeds of 300. `PlantedFaultTest` keeps the first three.
+
+| Fault | Check | Seeds |
+|---|---|---|
+| A parent regrants before the release | `LIMITS` | 110 |
+| A trade moves no price | `SOLVENCY` | 65 |
+| One posting is 10⁻⁸ pounds too high | `MONEY_IDENTITY` | 298 |
+| Limits of zero are no outage | `OUTAGE` | 81 |
+| A removal cancels nothing | `REMOVAL` | 41 |
+| Pledges on both sides | `DERATING` | 14 |
+| Gold is curtailed first | `CURTAILMENT_ORDER` | 5 |
+| A home's opposite fill has no price floor | `WASH_TRADE` | 5 |
+| A withdrawn bid pays no premium | `RENT` | 4 of 1,500 |
+
+## Bugs found while the engine was rebuilt
+
+| Bug | Check |
+|---|---|
+| On one shard, a release paid the supplier what belonged in the release margin | `SUPPLIER`, 1.4% of seeds |
+| A feeder that moved left its load on the old shard's curve | `SOLVENCY`, 9 of 10,000 |
+| Relief that the buyer did not take was never reversed on the curve | `SOLVENCY`, 1 of 4,000 |
+| Curtailments advanced in steps of 1 W, and two deratings never finished | `TERMINATION`, `DERATING` |
+| A feeder curtailed silver before bronze, as in 0.2.0 | `CURTAILMENT_ORDER`, 4 of 1,500 |
+| A pledge was never returned for a pending release | `PENDING_RELEASE` |
+| Lifting a limit inside a slot woke no queued order | `PROGRESS` |
+
+A variant outside the repository ran each seed on the classes of 0.2.0, stopped it during faults, and continued from its snapshots. It showed that
+[slots with pledges on both sides](one-sided-netting.md) were unwound above an effective limit.
+
+## Wrong guesses
+
+| Guess | What happened | Repair |
+|---|---|---|
+| Random orders trade enough relief | A planted fault that charged no premium passed: no bid was cancelled between a trade's two sides | Offers aim at waiting orders, and bids are withdrawn after a sale |
+| A fill frees opposite headroom once it covers the rest of the slot | Only if it did so when it was made | The ledger counts only such fills |
+| A release may never raise a feeder's flow above a pending limit | A part-slot sell has freed no headroom, so its release takes none | Only fills are checked |
+| Market time may stop at any instant | Inside a second, a trimmed fill kept its headroom for ever | It stops on a whole second |
+| Solvency holds after every input | Between shards, a sale of relief precedes its purchase | With relief on several shards it is checked when idle |
+| Only a derating prevents a purchase of relief | A recovered market fills nothing either | The rent check skips runs with a recovery |
+| All events end within 300 s | Opposite trades with 1 W of headroom advance by 1 W | They are counted. Curtailments that do so still fail |
