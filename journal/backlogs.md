@@ -88,8 +88,31 @@ The herd's run preceded the preferred leader's priority and the shorter gateway 
 | This design, with the engine of 0.3.0 | 83,211 | **1,237** | **Not in 30** |
 
 A lower capacity is intended: 0.2.0 ended that herd 587 entries behind, and these about 105. The old quotes are not, and neither are the 1,236 MiB that one heap retained in the second row.
-In the third, the node that leads the hot shard stayed saturated, and the cell decided under 20,000/s for most of 20 s. **The cause is open.** The host's load, the admission limit's wait
-for ticks, and a follower that shares the leader's core were not separated.
+In the third, the node that leads the hot shard stayed saturated, and the cell decided under 20,000/s for most of 20 s.
+
+### A reserve for ticks
+
+The same command at a load average of 16 to 50 separated two causes. The slow recovery did not repeat, so it probably came from the host's load. The old quotes did repeat:
+commands used the whole allowance, and ticks then waited with them.
+
+| Build | Capacity, commands/s | Oldest quote at a client, ms | Oldest executed quote, ms | Normal after, s | Heap in the herd that finds the capacity |
+|---|---|---|---|---|---|
+| Ticks wait like commands | 93,599 | **1,209** | 977 | 7 | Within 512 MiB |
+| With the reserve | 81,797 | 830 | 326 | 10 | **536 MiB** |
+
+Builds shared the load generator's cores during these runs. The capacity may be the reserve's price, since commands now stop at a backlog of 0.8 s, but it varied more than that between runs of 0.2.0.
+
+`SequencerTest` models a herd with a follower that stalls in every other second:
+
+| Option | Oldest quote, ms |
+|---|---|
+| One limit for all entries | 1,106 |
+| The last 200 ms of the allowance are only for entries with a tick | 763 |
+| That, and only work beyond the 1 s limit is a debt of the minimum share. Before, each stall began with 150 ms of debt, which takes 500 ms to repay | 386, chosen |
+| Ticks never wait | Not tried: costly ticks alone would make the backlog unbounded |
+| No commands within the reserve | Not tried: costly ticks would starve commands, cancels included. A tick's entry therefore still takes its usual share of them |
+
+On the modelled saturated cell the backlog stays under 1.3 s, against a bound of 2 s. Ticks that alone exceed the follower's pace still wait: at 300 ms each, a quote reached 1,013 ms there.
 
 ## Not changed
 
