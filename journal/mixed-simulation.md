@@ -23,19 +23,19 @@ markets' capacities and positions for progress, and checks neither level order n
 
 Failing seeds by kind. The workload and the checks changed between the columns, so they compare only roughly.
 
-| Kind | 0.2.0, seeds 1 to 1,000 | 0.3.0, seeds 200,001 to 230,000 |
+| Kind | 0.2.0, seeds 1 to 1,000 | 0.3.0, seeds 200,001 to 265,000 |
 |---|---|---|
 | Limits | 0 | 0 |
 | Fills in an outage, or of a removed device | 265 and 119 | 0 |
 | A command or removal that is not decided at once | 13 | 0 |
-| The supplier's amount, and solvency | 144 and 12 | 0 |
+| The supplier's amount, and solvency | 144 and 12 | 1 and 2 |
 | A derating that stays pending, or events without an end | 6 and 6 | 1, after a recovery |
 | A fill below its minimum power | 2 | 0 |
-| Level order, in serving and in curtailing | 14 and 1 | 60 and 1 |
-| An order that waits beside headroom | 9 | 51 |
+| Level order, in serving and in curtailing | 14 and 1 | 125 and 2 |
+| An order that waits beside headroom | 9 | 109 |
 
-The target for order and progress was 10 in 100,000, and is missed by a factor of 37. [Grants by claims](grants-by-claims.md#what-remains) has the causes of those that were traced.
-Seeds 103,337 and 104,511 are expected failures. Seed 182 failed solvency after relief between shards, and has passed since grants were rewritten, which changed its timing. No fix is known for it.
+The target for order and progress was 10 in 100,000, and is missed by a factor of 36. [Grants by claims](grants-by-claims.md#what-remains) has the causes of those that were traced.
+Seeds 103,337 and 104,511 are expected failures. Seed 182 failed solvency after relief between shards, and has passed since grants were rewritten, which changed its timing. No fix is known for it, and seeds 244,831 and 259,588 fail solvency.
 
 Planted faults, with the failing seeds of 300. `PlantedFaultTest` keeps the first three.
 

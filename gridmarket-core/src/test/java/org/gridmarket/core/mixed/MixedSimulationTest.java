@@ -56,6 +56,12 @@ class MixedSimulationTest {
         assertCheckHolds(Check.SUPPLIER, 103_337);
     }
 
+    @Test
+    @ExpectedFailure("on several shards, the supplier and the spread can hold less than the merit-order cost")
+    void supplierAndSpreadHoldTheCost() {
+        assertCheckHolds(Check.SOLVENCY, 244_831, 259_588);
+    }
+
     private static void assertCheckHolds(Check check, long... seeds) {
         for (long seed : seeds) {
             assertThat(new MixedSimulation(seed, Set.of(), false).runPhases().getViolationsByKind())
