@@ -1,0 +1,39 @@
+# What the new engine and the admission limit cost
+
+The command of [Performance](../docs/performance.md#capacity-per-core), in three alternating runs each on an idle 32-core AMD EPYC machine.
+No run had a violation or a refusal. `cb1cb679` precedes the [reserve for ticks](backlogs.md).
+
+| | 0.2.0 | `cb1cb679` | 0.2.0, seed 7401 | `a19310a8`, seed 7401 |
+|---|---|---|---|---|
+| p99 at 3,333/s per core, ms | 99; 108; 114 | 88; 96; 91 | 119; 110; 118 | 91; 97; 96 |
+| p99 at 7,000/s per core, ms | 119; 117; 103 | 95; 99; 102 | 115; 129; 148 | 101; 105; 110 |
+| Server CPU per command, µs | 150; 145; 139 | 143; 148; 148 | 151; 156; 166 | 137; 149; 146 |
+| Energy served, % | 48.8 | 48.9 | 48.9 | 49.3 |
+| Filling the book, s | 26; 26; 36 | 30; 31; 32 | 26; 25; 32 | 27; 41; 33 |
+
+The [engine alone](supply-position.md) became cheaper at high rates, but a node's CPU per command did not change measurably. A node uses about 75% of its core at
+both rates, so these rates mostly measure fixed costs. That was not profiled.
+
+## The figures of 0.1.0
+
+They are from an eight-core machine, with five cores for the load generator.
+
+Three pinned nodes and a million devices, with 52% firm. The targets, 50,000 commands/s per core for 100 clients and 100,000 for two,
+at a p99 of 100 ms, are **not met**. Each figure is a step of 75 s on one machine.
+
+```sh
+./gridmarket bench --tls --devices 1000000 --clients 100 --rate 12000,21000,30000,45000 --warm-up-rate 21000 \
+  --warm-up-seconds 40 --duration-seconds 300 --seed 613
+```
+
+| Clients | Commands/s per core | p99, ms | p99 of the worst 10 s, ms |
+|---|---|---|---|
+| 100 | 4,000 | 88; 101; 123 | 94; 109; 153 |
+| 100 | 10,000 | 98; 156; 117 | 108; 223; 124 |
+| 100 | 15,000 | 113; 182; 146 | 124; 216; 168 |
+| 2 | 20,000 | 85 | 98 |
+| 2 | 30,000 | 94 | 104 |
+| 2 | 40,000 | 410 | 938 |
+| 2 | 50,000 | Overloaded | |
+
+Ticks, queue scans and messages between markets cost more than the commands themselves. [The journal](gateways.md) has the profile.
