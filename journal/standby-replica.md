@@ -99,6 +99,18 @@ who wrote its snapshot. Hashing every market between two copies would close the 
 The standby keeps three independent executions at ordinary load and through a short herd, and has the witness's capacity when that is needed.
 The witness saves CPU only where it is spare.
 
+## Needless execution
+
+`StandbyTest` and `StandbyShardTest` each failed in CI with a standby that had executed. Neither failure repeated in 141 and 66 runs, cold and warm, with up to four JVMs to a core,
+so which cause each had is an inference. Traces and reading gave two. Each now has a deterministic test in `StandbyTest`, which fails with the same assertion without its fix.
+
+| Cause | Evidence | Fix |
+|---|---|---|
+| A probe during a transfer found no leader, and that counted as a failed peer for 500 ms. Both tests begin with a transfer. Under load, the standby would also load its snapshot | In 36 traced runs of the shard test, standbys executed 44 entries with no roles | Two peers that answer and execute suffice, whichever leads |
+| The source took all apply time above the earlier mean, until the snapshot's end, for copy-on-write. Load that rose during a snapshot thus made the next transfer seem slower than a replay | Reading | Only entries that did copy a market count |
+
+We had guessed that `isFollowerExecuting` was briefly false. No trace showed that.
+
 ## Fault checks
 
 `fault-check --standby` forces the witness setting.

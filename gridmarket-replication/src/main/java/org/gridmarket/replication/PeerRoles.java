@@ -19,12 +19,7 @@ final class PeerRoles {
     /** @param isFollowerExecuting whether the follower neither defers entries nor is far behind */
     record Roles(String leaderId, String followerId, boolean isFollowerExecuting) {
         static Roles of(String leaderId, String followerId, ProbeReport follower) {
-            return new Roles(
-                    leaderId,
-                    followerId,
-                    !follower.getHasDeferredEntries()
-                            && follower.getLastLogIndex() - follower.getAppliedIndex()
-                                    <= MAX_EXECUTING_BACKLOG_ENTRIES);
+            return new Roles(leaderId, followerId, isExecuting(follower));
         }
 
         /** Returns the peer whose snapshot is current, and whose clients it delays least. */
@@ -44,7 +39,7 @@ final class PeerRoles {
         this.peerIds = peerIds;
     }
 
-    /** Returns null unless one peer has recently reported that it leads, and the other that it follows. */
+    /** Returns null unless both peers have recently reported, and either exactly one leads or both execute. */
     @SuppressWarnings("FutureReturnValueIgnored") // A failed probe records null.
     synchronized @Nullable Roles findRoles() {
         if (!probing && System.nanoTime() - resultNanos >= PROBE_INTERVAL_NANOS) {
@@ -66,9 +61,18 @@ final class PeerRoles {
         probing = false;
     }
 
+    private static boolean isExecuting(ProbeReport report) {
+        return !report.getHasDeferredEntries()
+                && report.getLastLogIndex() - report.getAppliedIndex() <= MAX_EXECUTING_BACKLOG_ENTRIES;
+    }
+
     private static @Nullable Roles assignRoles(List<String> ids, ProbeReport first, ProbeReport second) {
-        if (!first.getRejoined() || !second.getRejoined() || first.getLeading() == second.getLeading()) {
+        if (!first.getRejoined() || !second.getRejoined()) {
             return null;
+        }
+        if (first.getLeading() == second.getLeading()) {
+            // The leadership is moving. If both peers execute, either can lead and the other can succeed it.
+            return isExecuting(first) && isExecuting(second) ? new Roles(ids.get(0), ids.get(1), true) : null;
         }
         return first.getLeading() ? Roles.of(ids.get(0), ids.get(1), second) : Roles.of(ids.get(1), ids.get(0), first);
     }

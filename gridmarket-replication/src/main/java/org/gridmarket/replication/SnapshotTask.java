@@ -6,4 +6,9 @@ import java.io.IOException;
 @FunctionalInterface
 public interface SnapshotTask {
     void writeTo(SnapshotSink sink) throws IOException;
+
+    /** Returns how many parts of the state later entries have had to copy so far. Called on the apply thread. */
+    default long getCopyOnWriteCount() {
+        return 0;
+    }
 }

@@ -30,7 +30,7 @@ final class SnapshotTrigger {
     private long applyNanos;
     private volatile long snapshotNanos;
     private long meanEntryNanos;
-    /** The part of {@link #applyNanos} that the entries before the last capture would not have needed. */
+    /** What the entries that copied state have taken beyond the mean before the last capture. */
     private volatile long excessNanos;
 
     SnapshotTrigger(ReplicationOptions options) {
@@ -53,18 +53,21 @@ final class SnapshotTrigger {
                 || entryCount / OVERDUE_FACTOR >= options.snapshotEntryCount();
     }
 
-    @SuppressWarnings("NonAtomicVolatileUpdate") // Only the apply thread writes excessNanos.
     void recordEntry(int sizeBytes, long cpuNanos) {
         byteCount += sizeBytes;
         entryCount++;
         applyNanos += cpuNanos;
+    }
+
+    /** Records that an entry, which took {@code cpuNanos}, has copied state for the snapshot in progress. */
+    @SuppressWarnings("NonAtomicVolatileUpdate") // Only the apply thread writes excessNanos.
+    void recordCopyOnWrite(long cpuNanos) {
         excessNanos += cpuNanos - meanEntryNanos;
     }
 
     /** Records the CPU time for writing or loading the state. Any thread may call it. */
     void recordSnapshot(long cpuNanos) {
-        // The entries since the capture did the copy-on-write part of the work. Their usual cost must not count, or
-        // a snapshot that was short of CPU would postpone the next one tenfold.
+        // The usual cost of entries must not count, or a snapshot that was short of CPU would postpone the next one.
         snapshotNanos = cpuNanos + Math.max(0, excessNanos);
     }
 

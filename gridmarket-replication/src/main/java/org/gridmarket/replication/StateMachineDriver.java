@@ -35,6 +35,8 @@ final class StateMachineDriver<C> {
     /** Until then, compilation and page faults make the CPU time of an entry say nothing about the machine. */
     private static final long WARM_UP_NANOS = TimeUnit.MINUTES.toNanos(1);
 
+    private static final SnapshotTask NO_SNAPSHOT = sink -> {};
+
     private final ReplicaContext context;
     private final NodeImpl node;
     private final RaftEndpoint endpoint;
@@ -49,6 +51,7 @@ final class StateMachineDriver<C> {
     private final AtomicLong applyCostNanos = new AtomicLong();
     private final long warmUpEndNanos = System.nanoTime() + WARM_UP_NANOS;
     private final ApplyQueue queue;
+    private volatile SnapshotTask runningSnapshot = NO_SNAPSHOT;
     private volatile boolean isSnapshotUrgent;
     private volatile boolean leading;
     private volatile long leaderTerm;
@@ -214,12 +217,17 @@ final class StateMachineDriver<C> {
     void applyEntry(LogPosition position, ByteBuffer data, @Nullable Closure proposal) throws IOException {
         C appendContext = pendingAppends.removeContext(proposal);
         int sizeBytes = data.remaining();
+        SnapshotTask snapshot = runningSnapshot;
+        long copyCount = snapshot.getCopyOnWriteCount();
         long startNanos = BackgroundRunner.getThreadCpuNanos();
         applyTimer.start();
         stateMachine.apply(position.index(), position.term(), data, appendContext);
         applyTimer.stop();
         long cpuNanos = BackgroundRunner.getThreadCpuNanos() - startNanos;
         snapshotTrigger.recordEntry(sizeBytes, cpuNanos);
+        if (snapshot.getCopyOnWriteCount() > copyCount) {
+            snapshotTrigger.recordCopyOnWrite(cpuNanos);
+        }
         if (System.nanoTime() - warmUpEndNanos > 0) {
             applyCostNanos.addAndGet((long) (cpuNanos / CoreAvailability.OF_THIS_PROCESS.getShare()));
         }
@@ -268,6 +276,7 @@ final class StateMachineDriver<C> {
         SnapshotBuilder builder =
                 new SnapshotBuilder(context.storage(), position, RaftConversions.toMembership(meta), policy);
         SnapshotTask task = stateMachine.captureSnapshot();
+        runningSnapshot = task;
         context.workers().execute(() -> {
             boolean saved = context.runOrFail(() -> runWithPriority(isUrgent, () -> {
                 long startNanos = BackgroundRunner.getThreadCpuNanos();
@@ -277,6 +286,7 @@ final class StateMachineDriver<C> {
                 waitUntilDurable(position);
                 builder.commitSnapshot();
             }));
+            runningSnapshot = NO_SNAPSHOT;
             done.run(saved ? Status.OK() : RaftStatuses.createStoppedStatus());
         });
     }

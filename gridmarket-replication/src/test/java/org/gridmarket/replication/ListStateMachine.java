@@ -27,6 +27,7 @@ public final class ListStateMachine implements StateMachine<CompletableFuture<Lo
     volatile long applyCostNanos;
     volatile boolean batchesApply;
     volatile long maxDeferredEntries;
+    final AtomicInteger deferralCheckCount = new AtomicInteger();
     final AtomicInteger restoreCount = new AtomicInteger();
     final AtomicInteger captureCount = new AtomicInteger();
     volatile CompletableFuture<Void> snapshotPermission = CompletableFuture.completedFuture(null);
@@ -89,6 +90,7 @@ public final class ListStateMachine implements StateMachine<CompletableFuture<Lo
 
     @Override
     public long getMaxDeferredEntries(boolean needsRestore) {
+        deferralCheckCount.incrementAndGet();
         return maxDeferredEntries;
     }
 

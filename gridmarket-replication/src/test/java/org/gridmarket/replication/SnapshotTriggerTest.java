@@ -42,10 +42,12 @@ class SnapshotTriggerTest {
         trigger.recordEntry(1, SECONDS.toNanos(7));
         trigger.resetThresholds();
         trigger.recordEntry(1, SECONDS.toNanos(7));
+        trigger.recordCopyOnWrite(SECONDS.toNanos(7));
         trigger.recordSnapshot(0);
         assertThat(trigger.isDue(false)).isTrue();
 
         trigger.recordEntry(1, SECONDS.toNanos(7 + 3));
+        trigger.recordCopyOnWrite(SECONDS.toNanos(7 + 3));
         trigger.recordSnapshot(0);
         assertThat(trigger.isDue(false)).as("after 3 s of copy-on-write").isFalse();
     }

@@ -52,6 +52,48 @@ class StandbyTest extends ClusterFixture {
     }
 
     @Test
+    void defersWhileTheLeadershipMovesBetweenItsPeers() {
+        int applyCount = standby.applyCount.get();
+        ListStateMachine successor = cluster.getNode("b").stateMachine();
+        // The successor reports that it leads only after it has applied this value.
+        successor.applyPermission = new CompletableFuture<>();
+        try {
+            cluster.commitValues(1);
+            cluster.getNode("a").log().transferLeadership("b").join();
+
+            // The checks are 50 ms apart, so these span several probes.
+            int endCheckCount = standby.deferralCheckCount.get() + 40;
+            cluster.waitFor(
+                    () -> standby.deferralCheckCount.get() > endCheckCount || standby.applyCount.get() > applyCount);
+        } finally {
+            successor.applyPermission.complete(null);
+        }
+
+        assertThat(standby.applyCount).hasValue(applyCount);
+    }
+
+    @Test
+    void copiesASnapshotAlthoughEntriesBecameSlowerDuringTheSourcesPreviousOne() {
+        int applyCount = standby.applyCount.get();
+        ListStateMachine source = cluster.getNode("b").stateMachine();
+        cluster.commitValues(1);
+        cluster.assertNoValueLost("b");
+        int captureCount = source.captureCount.get();
+        source.snapshotPermission = new CompletableFuture<>();
+        CompletableFuture<Void> snapshot = cluster.getNode("b").log().takeSnapshot();
+        cluster.waitFor(() -> source.captureCount.get() > captureCount);
+        commitSlowValues();
+        source.snapshotPermission.complete(null);
+        snapshot.join();
+
+        long index = cluster.getStatus("c").snapshotIndex();
+        standby.maxDeferredEntries = MAX_DEFERRED_ENTRIES;
+        commitUntil(() -> cluster.getStatus("c").snapshotIndex() > index || standby.applyCount.get() > applyCount);
+
+        assertThat(standby.applyCount).hasValue(applyCount);
+    }
+
+    @Test
     void resumesFromTheCopiedSnapshotAndThenTakesItsOwn() throws IOException {
         copySnapshots(2);
 
@@ -135,11 +177,15 @@ class StandbyTest extends ClusterFixture {
     }
 
     private void limitDeferredEntries() {
+        commitSlowValues();
+        standby.maxDeferredEntries = MAX_DEFERRED_ENTRIES;
+    }
+
+    private void commitSlowValues() {
         cluster.getNode("b").stateMachine().applyCostNanos =
                 Duration.ofMillis(20).toNanos();
         cluster.commitValues(MAX_DEFERRED_ENTRIES);
         cluster.assertNoValueLost("b");
-        standby.maxDeferredEntries = MAX_DEFERRED_ENTRIES;
     }
 
     private void copySnapshots(int count) {

@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.gridmarket.protocol.v1.log.SnapshotHeader;
 import org.gridmarket.replication.SnapshotSink;
@@ -36,6 +37,11 @@ final class SnapshotWriter implements SnapshotTask {
     private @Nullable IOException directFailure;
 
     private boolean complete;
+
+    private final AtomicLong copyOnWriteCount = new AtomicLong();
+
+    /** Guarded by the state's lock. */
+    private boolean isEncodingInTask;
 
     /**
      * Captures the present state.
@@ -77,6 +83,11 @@ final class SnapshotWriter implements SnapshotTask {
             }
             throw exception;
         }
+    }
+
+    @Override
+    public long getCopyOnWriteCount() {
+        return copyOnWriteCount.get();
     }
 
     private void saveHistory(SnapshotSink sink) throws IOException {
@@ -138,7 +149,7 @@ final class SnapshotWriter implements SnapshotTask {
         } else {
             state.callLocked(applier -> {
                 directOutput = output;
-                chunks.forEach(this::acceptChunk);
+                chunks.forEach(this::storeChunk);
                 chunks.clear();
                 return output;
             });
@@ -153,11 +164,23 @@ final class SnapshotWriter implements SnapshotTask {
     }
 
     private void encodeNextMarket() {
-        complete = state.callLocked(applier -> applier.continueSnapshot(1));
+        complete = state.callLocked(applier -> {
+            isEncodingInTask = true;
+            boolean isLastMarket = applier.continueSnapshot(1);
+            isEncodingInTask = false;
+            return isLastMarket;
+        });
+    }
+
+    private void acceptChunk(ByteBuffer chunk) {
+        if (!isEncodingInTask) {
+            copyOnWriteCount.incrementAndGet();
+        }
+        storeChunk(chunk);
     }
 
     /** Throws nothing, because an exception inside the markets would be taken for a failure of the present input. */
-    private void acceptChunk(ByteBuffer chunk) {
+    private void storeChunk(ByteBuffer chunk) {
         if (directOutput == null) {
             chunks.add(ByteBuffer.allocate(chunk.remaining())
                     .put(chunk.duplicate())
