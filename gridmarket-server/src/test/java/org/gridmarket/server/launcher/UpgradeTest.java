@@ -63,6 +63,8 @@ class UpgradeTest {
                         .start()
                         .waitFor())
                 .isZero();
+        FixturePorts.assignFreePorts(directory.resolve("paused"));
+        FixturePorts.assignFreePorts(directory.resolve("unpaused"));
     }
 
     @ParameterizedTest
