@@ -65,4 +65,4 @@ eight entries in flight its lag grows slowly. It transferred after 1.8 s.
 - **Test:** `SlowLeaderDetectorTest.detectsSlowEntriesWithinASecond`, whose four cases with a backoff fail without the fix.
 - **Open:** the limit is still missed on busy cores. On four of them, `--nodes 3 --faults 10 --seed 4 --standby --retention-seconds 120 --kinds KILL_LEADER,SLOW_WRITES` waited 2.3 and 1.7 s for its first two faults with 125 ms writes,
   and 4.5 s for 2 s writes, just after healthy entries had taken 0.9 and 1.3 s. In the 2.3 s case two shards were transferred within 0.7 s and the third after 2 s, which was not traced.
-  `SlowLeaderDetectorTest.detectsSlowlyGrowingLagWithinASecond` remains an expected failure.
+  [A rule for a growing lag](slow-leader.md#a-lag-that-grows-slowly) came later.

@@ -33,6 +33,17 @@ The existing `slow_disk` delays only fsync, which a leader does not need in orde
 The first guess at the failure, that the successor campaigned before it had the last entry, was wrong: elections took under 100 ms. The faults had
 put every node in backoff, and such a follower had to be ahead for five times as long. The factor is now two.
 
+## A lag that grows slowly
+
+A leader that completes 71% of the entries reaches 400 ms of lag only after 1.4 s, and the follower's batches hide up to 250 ms more.
+
+| Option | Verdict |
+|---|---|
+| A limit of 200 ms | Rejected: one slow fsync or collection would move the shard |
+| 200 ms, if the leader has also been steadily slower for 600 ms | Chosen. The model detects it after 1.0 s. Single stalls and constant lags of up to 380 ms move nothing |
+
+A leader at over 80% is left to the lag rule. Its detection takes longer than a second, but no command has then waited that long.
+
 ## A starved core
 
 `bench` ran 15,000 commands/s on three pinned cores. For 20 s, 20 busy loops shared one node's core, each started with `setsid`. Without

@@ -12,6 +12,7 @@ import java.util.TreeMap;
  *
  * <ul>
  *   <li>Lag: the leader has not completed an entry that the follower had completed {@code maxLag} ago.
+ *   <li>Growing lag: the same for half of {@code maxLag}, while the leader keeps completing entries at a lower rate than the follower.
  *   <li>Blocked writes: the leader has neither stored nor applied an entry that the follower had stored {@code maxLag} ago, and
  *       the follower has applied at least as much. This does not wait for the follower's next batch of committed entries.
  *   <li>Slow entries: a saturated leader has not applied an entry that the follower had stored {@code maxLag} ago, and the follower
@@ -28,8 +29,11 @@ final class SlowLeaderDetector {
     /** In units of {@code maxLag}. It exceeds the delay with which a healthy follower starts an expensive entry. */
     private static final int SATURATION_WINDOW = 3;
 
-    /** In units of {@code maxLag}. */
-    private static final double SLOW_ENTRIES_WINDOW = 1.5;
+    /** In units of {@code maxLag}, for slow entries and for a growing lag. */
+    private static final double TREND_WINDOW = 1.5;
+
+    /** Below this share of a follower's entries, a lag of half of {@code maxLag} reaches all of it within a second. */
+    private static final double MIN_ENTRY_SHARE = 0.8;
 
     /** A single stalled entry is left to the lag rule. */
     private static final int MIN_SLOW_ENTRY_COUNT = 2;
@@ -119,7 +123,7 @@ final class SlowLeaderDetector {
                 && end.getValue().follower().appliedIndex() >= leader.appliedIndex();
         if (follower.completedIndex() > leader.completedIndex()
                 || areWritesBlocked
-                || (!isInBackoff && isMachineSlow(history))) {
+                || (!isInBackoff && (isLagGrowing(comparisons, leader, nowNanos) || isMachineSlow(history)))) {
             return true;
         }
         Map.Entry<Long, Comparison> start = comparisons.floorEntry(end.getKey() - SATURATION_WINDOW * windowNanos);
@@ -128,14 +132,42 @@ final class SlowLeaderDetector {
                 && hasMuchShorterApplyTime(start.getValue(), end.getValue());
     }
 
+    /** A stall affects only one half of the window, or stops the leader for a whole half. It is left to the lag rule. */
+    private boolean isLagGrowing(NavigableMap<Long, Comparison> comparisons, Progress leader, long nowNanos) {
+        long windowNanos = (long) (TREND_WINDOW * maxLagNanos);
+        Map.Entry<Long, Comparison> startEntry = comparisons.floorEntry(comparisons.lastKey() - windowNanos);
+        if (startEntry == null) {
+            return false;
+        }
+        Comparison start = startEntry.getValue();
+        Comparison middle =
+                comparisons.floorEntry(comparisons.lastKey() - windowNanos / 2).getValue();
+        Comparison end = comparisons.lastEntry().getValue();
+        Progress earlierFollower =
+                comparisons.floorEntry(nowNanos - maxLagNanos / 2).getValue().follower();
+        return earlierFollower.completedIndex() > leader.completedIndex()
+                && isLeaderSlower(start, middle, 1)
+                && isLeaderSlower(middle, end, 1)
+                && isLeaderSlower(start, end, MIN_ENTRY_SHARE);
+    }
+
+    /** Returns whether the leader has completed some entries, but under {@code maxShare} of the number that the follower has stored. */
+    private static boolean isLeaderSlower(Comparison start, Comparison end, double maxShare) {
+        long entryCount = end.leader().completedIndex() - start.leader().completedIndex();
+        return entryCount > 0
+                && entryCount
+                        < maxShare
+                                * (end.follower().storedIndex()
+                                        - start.follower().storedIndex());
+    }
+
     /** A backoff does not lengthen this window, because the follower's apply time shows that it is fast again. */
     private boolean areEntriesSlow(NavigableMap<Long, Comparison> comparisons, Progress leader, long nowNanos) {
         if (comparisons.isEmpty()) {
             return false;
         }
         long endNanos = comparisons.lastKey();
-        Map.Entry<Long, Comparison> startEntry =
-                comparisons.floorEntry(endNanos - (long) (SLOW_ENTRIES_WINDOW * maxLagNanos));
+        Map.Entry<Long, Comparison> startEntry = comparisons.floorEntry(endNanos - (long) (TREND_WINDOW * maxLagNanos));
         if (startEntry == null) {
             return false;
         }

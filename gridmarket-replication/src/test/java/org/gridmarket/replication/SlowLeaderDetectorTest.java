@@ -7,7 +7,6 @@ import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongFunction;
 import java.util.stream.LongStream;
-import org.gridmarket.core.fixture.ExpectedFailure;
 import org.gridmarket.replication.SlowLeaderDetector.Progress;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -43,10 +42,23 @@ class SlowLeaderDetectorTest {
 
     /** The transfer and the clients' reconnection need the other second of a failover. */
     @Test
-    @ExpectedFailure("the lag rule needs 400 ms of lag, which a leader with slow writes reaches only gradually")
     void detectsSlowlyGrowingLagWithinASecond() {
         assertThat(findDetectionMillis(millis -> createProgress(millis / 28, 0), HEALTHY_FOLLOWER, false))
                 .hasValueSatisfying(millis -> assertThat(millis).isLessThanOrEqualTo(1000));
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {100, 200, 300, 380})
+    void ignoresStallOrConstantLagBelowTheLimit(long lagMillis) {
+        LongFunction<Progress> follower = millis -> createProgress(millis / 20, 0);
+        for (long startMillis = 3000; startMillis < 3100; startMillis += 20) {
+            long stallMillis = startMillis;
+            LongFunction<Progress> stalled =
+                    millis -> follower.apply(millis < stallMillis + lagMillis ? Math.min(millis, stallMillis) : millis);
+            assertThat(findDetectionMillis(stalled, follower, false)).isEmpty();
+        }
+        assertThat(findDetectionMillis(millis -> follower.apply(Math.max(0, millis - lagMillis)), follower, false))
+                .isEmpty();
     }
 
     /** The lag is a command's wait so far. */
