@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
+import java.io.FileOutputStream;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -16,6 +17,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.concurrent.TimeUnit;
 import org.gridmarket.cli.demo.DemoScenario;
 import org.gridmarket.client.ClusterFile;
 import org.junit.jupiter.api.AfterEach;
@@ -89,6 +91,36 @@ class ClusterCommandTest {
 
         startCluster(0, 3);
         assertThat(placeOrder(cluster, 2, "ev-1", DEADLINE)).isEqualTo(decision);
+    }
+
+    @Test
+    void nodesExitOnSigtermWhileAnApplyThreadOrTheOutputIsBlocked() throws Exception {
+        startCluster(0, 3);
+        ClusterFile cluster = readClusterFile();
+        JsonNode decision = placeOrder(cluster, 0, "ev-1", DEADLINE);
+        try (DebuggedNode blockedApply =
+                        DebuggedNode.restartNode(cluster.nodes().get(0), directory);
+                DebuggedNode blockedOutput =
+                        DebuggedNode.restartNode(cluster.nodes().get(1), directory)) {
+            runCommand(0, "cluster", "wait-ready", "--data-directory", data);
+            blockedApply.suspendThreads("apply-shard-");
+            blockedOutput.suspendThreadsAtCall(FileOutputStream.class, "write");
+
+            List<DebuggedNode> nodes = List.of(blockedApply, blockedOutput);
+            nodes.forEach(node -> node.getProcess().destroy());
+
+            for (DebuggedNode node : nodes) {
+                assertThat(node.getProcess().waitFor(30, TimeUnit.SECONDS))
+                        .as(node.readOutput())
+                        .isTrue();
+                assertThat(node.getProcess().exitValue()).isZero();
+            }
+            assertThat(blockedApply.readOutput()).contains("has not shut down in 10 s");
+            assertThat(blockedOutput.readOutput()).doesNotContain("shutting down");
+        }
+
+        startCluster(0, 3);
+        assertThat(placeOrder(cluster, 0, "ev-1", DEADLINE)).isEqualTo(decision);
     }
 
     @Test

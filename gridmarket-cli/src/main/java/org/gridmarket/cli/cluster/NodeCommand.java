@@ -1,12 +1,12 @@
 package org.gridmarket.cli.cluster;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Callable;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import org.gridmarket.core.InvalidInputException;
 import org.gridmarket.replication.storage.StorageRequirements;
 import org.gridmarket.server.node.LogRotation;
@@ -22,7 +22,8 @@ import picocli.CommandLine.Parameters;
 @Command(name = "node", description = "Runs one node in the foreground, until SIGTERM or SIGINT.")
 @SuppressWarnings("NullAway.Init") // picocli sets the fields.
 public final class NodeCommand implements Callable<Integer> {
-    private static final long SHUTDOWN_TIMEOUT_SECONDS = 10;
+    private static final Duration SHUTDOWN_TIMEOUT = Duration.ofSeconds(10);
+    private static final Duration MESSAGE_TIMEOUT = Duration.ofMillis(200);
 
     @Parameters(paramLabel = "BUNDLE", description = "The node's directory, from cluster init or cluster start.")
     private Path bundleDirectory;
@@ -55,13 +56,27 @@ public final class NodeCommand implements Callable<Integer> {
 
     /** A halt is as safe as a crash, and a thread that is starved or waits for a disk must not keep the process alive. */
     private static void stopNode(Thread nodeThread) {
+        // A write to the output can block too, so the halt does not wait for the message.
+        runAfterDelay(
+                SHUTDOWN_TIMEOUT,
+                () -> System.err.println(
+                        "The node has not shut down in " + SHUTDOWN_TIMEOUT.toSeconds() + " s, and exits anyway"));
+        runAfterDelay(
+                SHUTDOWN_TIMEOUT.plus(MESSAGE_TIMEOUT),
+                () -> Runtime.getRuntime().halt(ExitCode.OK));
         nodeThread.interrupt();
-        CompletableFuture.delayedExecutor(SHUTDOWN_TIMEOUT_SECONDS, TimeUnit.SECONDS, Runnable::run)
-                .execute(() -> {
-                    System.err.println(
-                            "The node has not shut down in " + SHUTDOWN_TIMEOUT_SECONDS + " s, and exits anyway");
-                    Runtime.getRuntime().halt(ExitCode.OK);
-                });
+    }
+
+    /** Uses a thread of its own, which no other task can block. */
+    private static void runAfterDelay(Duration delay, Runnable action) {
+        Thread thread = new Thread(
+                () -> {
+                    Uninterruptibles.sleepUninterruptibly(delay);
+                    action.run();
+                },
+                "shutdown-timeout");
+        thread.setDaemon(true);
+        thread.start();
     }
 
     @SuppressWarnings("FutureReturnValueIgnored") // The request cannot fail.
