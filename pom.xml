@@ -16,6 +16,7 @@
   </licenses>
 
   <modules>
+    <module>gridmarket-api</module>
     <module>gridmarket-core</module>
     <module>gridmarket-files</module>
     <module>gridmarket-protocol</module>
@@ -45,6 +46,11 @@
 
   <dependencyManagement>
     <dependencies>
+      <dependency>
+        <groupId>org.gridmarket</groupId>
+        <artifactId>gridmarket-api</artifactId>
+        <version>${project.version}</version>
+      </dependency>
       <dependency>
         <groupId>org.gridmarket</groupId>
         <artifactId>gridmarket-core</artifactId>

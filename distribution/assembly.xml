@@ -15,7 +15,7 @@
       <outputDirectory>systemd</outputDirectory>
     </fileSet>
     <fileSet>
-      <directory>../gridmarket-protocol/src/main/protobuf</directory>
+      <directory>../gridmarket-api/src/main/protobuf</directory>
       <outputDirectory>proto</outputDirectory>
     </fileSet>
     <fileSet>

@@ -19,7 +19,7 @@ from typing import Any
 import grpc
 
 ROOT = Path(__file__).resolve().parent.parent
-sys.path += [str(ROOT / "proto"), str(ROOT / "gridmarket-protocol/src/main/protobuf")]
+sys.path += [str(ROOT / "proto"), str(ROOT / "gridmarket-api/src/main/protobuf")]
 order_pb2 = grpc.protos("gridmarket/v1/order.proto")
 gateway_pb2, gateway_grpc = grpc.protos_and_services("gridmarket/v1/gateway.proto")
 routing_pb2, routing_grpc = grpc.protos_and_services("gridmarket/v1/routing.proto")

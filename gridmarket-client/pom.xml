@@ -15,11 +15,11 @@
   <dependencies>
     <dependency>
       <groupId>org.gridmarket</groupId>
-      <artifactId>gridmarket-files</artifactId>
+      <artifactId>gridmarket-api</artifactId>
     </dependency>
     <dependency>
-      <groupId>org.gridmarket</groupId>
-      <artifactId>gridmarket-protocol</artifactId>
+      <groupId>it.unimi.dsi</groupId>
+      <artifactId>fastutil-core</artifactId>
     </dependency>
     <!-- Maven passes no managed version to a consumer, which would get the older Netty that gRPC names. -->
     <dependency>
@@ -45,6 +45,11 @@
     <dependency>
       <groupId>org.slf4j</groupId>
       <artifactId>slf4j-api</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.gridmarket</groupId>
+      <artifactId>gridmarket-protocol</artifactId>
+      <scope>test</scope>
     </dependency>
   </dependencies>
 </project>

@@ -13,6 +13,17 @@
   <description>The markets as pure, deterministic state machines.</description>
 
   <dependencies>
+    <!-- The markets use only the value types, never the schema or gRPC. -->
+    <dependency>
+      <groupId>org.gridmarket</groupId>
+      <artifactId>gridmarket-api</artifactId>
+      <exclusions>
+        <exclusion>
+          <groupId>*</groupId>
+          <artifactId>*</artifactId>
+        </exclusion>
+      </exclusions>
+    </dependency>
     <dependency>
       <groupId>it.unimi.dsi</groupId>
       <artifactId>fastutil-core</artifactId>

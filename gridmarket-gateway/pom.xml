@@ -19,6 +19,10 @@
     </dependency>
     <dependency>
       <groupId>org.gridmarket</groupId>
+      <artifactId>gridmarket-protocol</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.gridmarket</groupId>
       <artifactId>gridmarket-scenario</artifactId>
     </dependency>
     <dependency>

@@ -10,54 +10,16 @@
   </parent>
 
   <artifactId>gridmarket-protocol</artifactId>
-  <description>The protobuf schema of the API and the log, with its codecs.</description>
+  <description>A node's side of the protocol: command decoding, event encoding and access control.</description>
 
   <dependencies>
     <dependency>
       <groupId>org.gridmarket</groupId>
+      <artifactId>gridmarket-api</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.gridmarket</groupId>
       <artifactId>gridmarket-core</artifactId>
     </dependency>
-    <dependency>
-      <groupId>com.google.protobuf</groupId>
-      <artifactId>protobuf-java</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>io.grpc</groupId>
-      <artifactId>grpc-protobuf</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>io.grpc</groupId>
-      <artifactId>grpc-stub</artifactId>
-    </dependency>
   </dependencies>
-
-  <build>
-    <plugins>
-      <plugin>
-        <groupId>io.github.ascopes</groupId>
-        <artifactId>protobuf-maven-plugin</artifactId>
-        <version>3.10.3</version>
-        <configuration>
-          <protocVersion>${protobuf.version}</protocVersion>
-          <!-- Otherwise the class of a removed message survives and breaks the next build. -->
-          <incrementalCompilation>false</incrementalCompilation>
-          <cleanOutputDirectories>true</cleanOutputDirectories>
-          <binaryMavenPlugins>
-            <binaryMavenPlugin>
-              <groupId>io.grpc</groupId>
-              <artifactId>protoc-gen-grpc-java</artifactId>
-              <version>${grpc.version}</version>
-            </binaryMavenPlugin>
-          </binaryMavenPlugins>
-        </configuration>
-        <executions>
-          <execution>
-            <goals>
-              <goal>generate</goal>
-            </goals>
-          </execution>
-        </executions>
-      </plugin>
-    </plugins>
-  </build>
 </project>

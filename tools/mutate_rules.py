@@ -66,9 +66,8 @@ def list_mutants(path: Path) -> Iterator[Mutant]:
 
 def build_class_path() -> str:
     """Runs the digest's test, which shows that the stored digest is current, and returns the test's class path."""
-    subprocess.run(
-        ["mvn", "--batch-mode", "--quiet", "test", "-Dtest=GoldenSnapshotTest"], cwd=MODULE_DIRECTORY, check=True
-    )
+    command = ["mvn", "--batch-mode", "--quiet", "--also-make", "test", "-Dtest=GoldenSnapshotTest"]
+    subprocess.run([*command, "--projects", MODULE_DIRECTORY.name], cwd=MODULE_DIRECTORY.parent, check=True)
     report = ElementTree.parse(next(MODULE_DIRECTORY.glob("target/surefire-reports/*GoldenSnapshotTest.xml")))
     return report.findall(".//property[@name='java.class.path']")[0].attrib["value"]
 

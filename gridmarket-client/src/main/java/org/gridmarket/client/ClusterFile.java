@@ -6,7 +6,6 @@ import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.net.http.HttpClient;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -20,7 +19,6 @@ import java.util.Objects;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManagerFactory;
 import org.gridmarket.core.InvalidInputException;
-import org.gridmarket.files.DurableFiles;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -91,14 +89,9 @@ public record ClusterFile(String operatorToken, @Nullable String caCertificate, 
         }
     }
 
-    /** Atomically replaces {@code path} with a file that only its owner can read. */
-    public void write(Path path) {
-        try {
-            DurableFiles.writePrivateFile(
-                    path, MAPPER.writerWithDefaultPrettyPrinter().writeValueAsString(this) + "\n");
-        } catch (IOException exception) {
-            throw new UncheckedIOException("cannot write " + path, exception);
-        }
+    /** Returns the text that {@link #read} accepts. It holds the operator's token. */
+    public String toJson() {
+        return MAPPER.valueToTree(this).toPrettyString() + "\n";
     }
 
     /** Returns a builder of HTTP clients that trust this cluster's certificate authority. */

@@ -1,5 +1,6 @@
 package org.gridmarket.core.time;
 
+import org.gridmarket.core.Limits;
 import org.gridmarket.core.state.Codec;
 
 /**
@@ -9,7 +10,7 @@ import org.gridmarket.core.state.Codec;
  * forward at a change of leader, because nobody measured the gap.
  */
 public final class ShardClock {
-    public static final int TICK_MILLIS = 250;
+    public static final int TICK_MILLIS = Limits.TICK_MILLIS;
     public static final int MAX_QUOTE_AGE_MILLIS = 1000;
 
     /** How many consecutive quote versions can be valid at once. */

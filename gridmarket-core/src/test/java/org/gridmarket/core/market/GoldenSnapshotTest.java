@@ -31,7 +31,7 @@ import org.junit.jupiter.api.Test;
  * keeps reading the old one by {@link Codec#getVersion}. To regenerate the digest of the rules:
  *
  * <pre>
- * mvn -pl gridmarket-core test -Dtest=GoldenSnapshotTest -DregenerateGolden=true
+ * mvn -pl gridmarket-core -am test -Dtest=GoldenSnapshotTest -DregenerateGolden=true
  * </pre>
  */
 class GoldenSnapshotTest {

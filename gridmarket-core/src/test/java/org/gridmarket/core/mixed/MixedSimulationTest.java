@@ -13,7 +13,7 @@ import org.junit.jupiter.api.Test;
  * -DdisabledFeatures=RELIEF,MOVES} leaves out {@link Feature}s.
  *
  * <pre>
- * mvn -pl gridmarket-core test -Dtest=MixedSimulationTest -DfirstSeed=1 -DseedCount=100000 -DthreadCount=10
+ * mvn -pl gridmarket-core -am test -Dtest=MixedSimulationTest -DfirstSeed=1 -DseedCount=100000 -DthreadCount=10
  * </pre>
  */
 class MixedSimulationTest {

@@ -17,7 +17,7 @@ import org.junit.jupiter.api.Test;
  * Runs {@link FaultSimulation} for a range of seeds. To choose the range, or to repeat one failing seed:
  *
  * <pre>
- * mvn -pl gridmarket-core test -Dtest=FaultSimulationTest -DfirstSeed=1 -DseedCount=100000 -DthreadCount=10
+ * mvn -pl gridmarket-core -am test -Dtest=FaultSimulationTest -DfirstSeed=1 -DseedCount=100000 -DthreadCount=10
  * </pre>
  */
 class FaultSimulationTest {

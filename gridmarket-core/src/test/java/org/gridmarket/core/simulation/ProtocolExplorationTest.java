@@ -22,7 +22,7 @@ import org.junit.jupiter.params.provider.EnumSource;
  * 4 kW that "c" (right) exports. To complete the largest searches:
  *
  * <pre>
- * mvn -pl gridmarket-core test -Dtest=ProtocolExplorationTest -DmaxStateCount=5000000 -DargLine=-Xmx6g
+ * mvn -pl gridmarket-core -am test -Dtest=ProtocolExplorationTest -DmaxStateCount=5000000 -DargLine=-Xmx6g
  * </pre>
  */
 class ProtocolExplorationTest {

@@ -4,8 +4,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
-import org.gridmarket.client.ChargeAudit;
 import org.gridmarket.client.Settlement;
+import org.gridmarket.core.audit.ChargeAudit;
 import org.gridmarket.core.audit.Violations;
 
 /** Compares the cluster's settlement with the amounts in the delivered events. */

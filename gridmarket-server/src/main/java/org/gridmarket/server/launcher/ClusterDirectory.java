@@ -69,8 +69,8 @@ public record ClusterDirectory(Path path) {
         List<ClusterFile.Node> nodes = state.getMembersList().stream()
                 .map(member -> describeNode(member, tls, null, List.of()))
                 .toList();
-        new ClusterFile(operatorSecret, tls ? new ClusterCertificates(path).createAuthority(bundles) : null, nodes)
-                .write(getClusterFilePath());
+        writeClusterFile(new ClusterFile(
+                operatorSecret, tls ? new ClusterCertificates(path).createAuthority(bundles) : null, nodes));
         getEpochFile().writeEpoch(epoch);
         DurableFiles.moveAtomically(stagingDirectory, getBundlesDirectory());
     }
@@ -126,7 +126,7 @@ public record ClusterDirectory(Path path) {
                 .map(member -> nodesById.getOrDefault(
                         member.getId(), describeNode(member, file.caCertificate() != null, null, List.of())))
                 .toList();
-        new ClusterFile(file.operatorToken(), file.caCertificate(), nodes).write(getClusterFilePath());
+        writeClusterFile(new ClusterFile(file.operatorToken(), file.caCertificate(), nodes));
         for (NodeBundle bundle : readBundles()) {
             bundle.writeMembership(state);
         }
@@ -142,7 +142,7 @@ public record ClusterDirectory(Path path) {
         String certificatePem = replacesAuthority
                 ? certificates.createAuthority(readBundles())
                 : certificates.renewAuthority(readBundles());
-        new ClusterFile(file.operatorToken(), certificatePem, file.nodes()).write(getClusterFilePath());
+        writeClusterFile(new ClusterFile(file.operatorToken(), certificatePem, file.nodes()));
     }
 
     /** Returns an epoch for a forced recovery, above {@code knownEpoch} and above every epoch that this directory has issued. */
@@ -175,7 +175,7 @@ public record ClusterDirectory(Path path) {
 
     private void setOperatorToken(String secret) {
         ClusterFile file = ClusterFile.read(getClusterFilePath());
-        new ClusterFile(secret, file.caCertificate(), file.nodes()).write(getClusterFilePath());
+        writeClusterFile(new ClusterFile(secret, file.caCertificate(), file.nodes()));
     }
 
     private EpochFile getEpochFile() {
@@ -223,5 +223,10 @@ public record ClusterDirectory(Path path) {
         NodeBundle bundle = new NodeBundle(bundlesDirectory.resolve(member.getId()), settings, initialState);
         bundle.writeFiles();
         return bundle;
+    }
+
+    /** Atomically replaces {@code cluster.json} with a file that only its owner can read. */
+    void writeClusterFile(ClusterFile file) throws IOException {
+        DurableFiles.writePrivateFile(getClusterFilePath(), file.toJson());
     }
 }

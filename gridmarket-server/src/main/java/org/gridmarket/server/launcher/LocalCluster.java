@@ -194,7 +194,7 @@ public final class LocalCluster implements AutoCloseable {
             nodes.add(node.withPid(runner.findProcessId()));
         }
         ClusterFile file = getClusterFile();
-        new ClusterFile(file.operatorToken(), file.caCertificate(), nodes).write(getClusterFilePath());
+        directory.writeClusterFile(new ClusterFile(file.operatorToken(), file.caCertificate(), nodes));
     }
 
     private NodeRunner getRunner(String nodeId) {

@@ -3,8 +3,8 @@ package org.gridmarket.simulation.bench;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import org.gridmarket.client.ChargeAudit;
 import org.gridmarket.client.Settlement;
+import org.gridmarket.core.audit.ChargeAudit;
 import org.gridmarket.core.market.Operation;
 import org.jspecify.annotations.Nullable;
 

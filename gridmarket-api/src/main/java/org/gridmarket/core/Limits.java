@@ -34,6 +34,9 @@ public final class Limits {
     /** The scheduled limits of one node: more than a year of half hours in both directions. */
     public static final int MAX_SCHEDULED_LIMITS = 40_000;
 
+    /** The longest time between two log entries of a shard that has a leader. */
+    public static final int TICK_MILLIS = 250;
+
     private Limits() {}
 
     public static void checkId(String field, String id) {

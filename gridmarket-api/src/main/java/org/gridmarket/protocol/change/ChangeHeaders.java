@@ -14,7 +14,6 @@ import java.util.function.Supplier;
 import org.gridmarket.core.Hashing;
 import org.gridmarket.core.InvalidInputException;
 import org.gridmarket.core.Limits;
-import org.gridmarket.core.change.Change;
 import org.gridmarket.protocol.access.Caller;
 import org.gridmarket.protocol.v1.OperationProto.ChangeHeader;
 
@@ -84,10 +83,10 @@ public final class ChangeHeaders implements ServerInterceptor {
         return UUID.randomUUID().toString();
     }
 
-    /** Returns the hash by which a {@link Change} knows its call. The keys of different tokens are independent. */
+    /** Returns the hash that identifies a call, or 0 if {@code idempotencyKey} is empty. The keys of different tokens are independent. */
     public static long computeCallId(String caller, String idempotencyKey) {
         return idempotencyKey.isEmpty()
-                ? Change.NO_CALL_ID
+                ? 0
                 : Hashing.combine(Hashing.hashText(caller), Hashing.hashText(idempotencyKey)) | 1;
     }
 
