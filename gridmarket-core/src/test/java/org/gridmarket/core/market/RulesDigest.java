@@ -5,6 +5,8 @@ import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
 import java.net.URISyntaxException;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.FileSystem;
+import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.MessageDigest;
@@ -13,6 +15,7 @@ import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.stream.Stream;
+import org.gridmarket.core.Limits;
 import org.gridmarket.core.fixture.Snapshots;
 import org.gridmarket.core.fixture.TestGrid;
 import org.gridmarket.core.simulation.FaultSimulation;
@@ -84,13 +87,25 @@ public final class RulesDigest {
         return HexFormat.of().formatHex(digest.digest());
     }
 
+    /** Lists the engine's classes and the value types of gridmarket-api, which may be in a jar. */
     private static List<String> listEngineClassNames() throws IOException, URISyntaxException {
-        Path directory = Path.of(MarketShard.class
-                .getProtectionDomain()
-                .getCodeSource()
-                .getLocation()
-                .toURI());
-        try (Stream<Path> files = Files.walk(directory)) {
+        List<String> classNames = new ArrayList<>();
+        for (Class<?> member : List.of(MarketShard.class, Limits.class)) {
+            Path location = Path.of(
+                    member.getProtectionDomain().getCodeSource().getLocation().toURI());
+            if (Files.isDirectory(location)) {
+                classNames.addAll(listClassNames(location));
+            } else {
+                try (FileSystem jar = FileSystems.newFileSystem(location)) {
+                    classNames.addAll(listClassNames(jar.getPath("/")));
+                }
+            }
+        }
+        return classNames;
+    }
+
+    private static List<String> listClassNames(Path directory) throws IOException {
+        try (Stream<Path> files = Files.walk(directory.resolve("org/gridmarket/core"))) {
             return files.map(file -> directory.relativize(file).toString())
                     .filter(name -> name.endsWith(".class"))
                     .map(name -> name.replace(".class", "")
