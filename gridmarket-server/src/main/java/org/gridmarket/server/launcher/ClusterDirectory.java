@@ -1,6 +1,7 @@
 package org.gridmarket.server.launcher;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -226,7 +227,11 @@ public record ClusterDirectory(Path path) {
     }
 
     /** Atomically replaces {@code cluster.json} with a file that only its owner can read. */
-    void writeClusterFile(ClusterFile file) throws IOException {
-        DurableFiles.writePrivateFile(getClusterFilePath(), file.toJson());
+    void writeClusterFile(ClusterFile file) {
+        try {
+            DurableFiles.writePrivateFile(getClusterFilePath(), file.toJson());
+        } catch (IOException exception) {
+            throw new UncheckedIOException("cannot write " + getClusterFilePath(), exception);
+        }
     }
 }
