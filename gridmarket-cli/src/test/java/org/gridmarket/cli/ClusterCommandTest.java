@@ -15,8 +15,10 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.gridmarket.cli.demo.DemoScenario;
 import org.gridmarket.client.ClusterFile;
@@ -106,17 +108,13 @@ class ClusterCommandTest {
             blockedApply.suspendThreads("apply-shard-");
             blockedOutput.suspendThreadsAtCall(FileOutputStream.class, "write");
 
-            List<DebuggedNode> nodes = List.of(blockedApply, blockedOutput);
-            nodes.forEach(node -> node.getProcess().destroy());
+            List<CompletableFuture<Duration>> exits = List.of(blockedApply.sendSigterm(), blockedOutput.sendSigterm());
 
-            for (DebuggedNode node : nodes) {
-                assertThat(node.getProcess().waitFor(30, TimeUnit.SECONDS))
-                        .as(node.readOutput())
-                        .isTrue();
-                assertThat(node.getProcess().exitValue()).isZero();
+            for (CompletableFuture<Duration> exit : exits) {
+                // An earlier exit would mean that nothing was blocked.
+                assertThat(exit.get(40, TimeUnit.SECONDS)).isGreaterThanOrEqualTo(Duration.ofSeconds(10));
             }
             assertThat(blockedApply.readOutput()).contains("has not shut down in 10 s");
-            assertThat(blockedOutput.readOutput()).doesNotContain("shutting down");
         }
 
         startCluster(0, 3);

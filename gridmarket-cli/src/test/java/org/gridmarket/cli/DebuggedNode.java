@@ -13,9 +13,11 @@ import com.sun.jdi.request.EventRequest;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.gridmarket.client.ClusterFile;
 import org.gridmarket.server.launcher.LoopbackPorts;
 
@@ -59,8 +61,14 @@ final class DebuggedNode implements AutoCloseable {
         }
     }
 
-    Process getProcess() {
-        return process;
+    /** Returns the time until the process has exited, which must be with code 0. */
+    CompletableFuture<Duration> sendSigterm() {
+        long startNanos = System.nanoTime();
+        process.destroy();
+        return process.onExit().thenApply(exited -> {
+            assertThat(exited.exitValue()).isZero();
+            return Duration.ofNanos(System.nanoTime() - startNanos);
+        });
     }
 
     String readOutput() throws IOException {

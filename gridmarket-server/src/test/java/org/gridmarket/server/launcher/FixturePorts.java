@@ -27,8 +27,8 @@ final class FixturePorts {
         List<ClusterFile.Node> nodes = directory.readBundles().stream()
                 .map(bundle -> ClusterDirectory.describeNode(bundle.getMember(), false, null, List.of()))
                 .toList();
-        Path clusterPath = directory.getClusterFilePath();
-        new ClusterFile(ClusterFile.read(clusterPath).operatorToken(), null, nodes).write(clusterPath);
+        String token = ClusterFile.read(directory.getClusterFilePath()).operatorToken();
+        directory.writeClusterFile(new ClusterFile(token, null, nodes));
     }
 
     private static ControlState shiftPorts(ControlState state, int offset) {
