@@ -38,6 +38,12 @@ enum PlantedFault {
     /** A trade leaves its shard's position on the supply curve, so the cheapest tranche never ends. */
     TRADE_MOVES_NO_PRICE("supply/EnergyPricer.java", "crossed \\? 0 : importWh", "0"),
 
+    /** Each request postpones a feeder's scan by 100 ms, which an idle network does not show. */
+    REQUEST_POSTPONES_SCAN(
+            "book/ScanTimer.java",
+            "void request\\(ScanPriority newPriority\\) \\{",
+            "$0 notBeforeMillis = Math.max(notBeforeMillis, clock.getSteadyMillis() + 100);"),
+
     /** The snapshot holds zeros in place of the homes' history. */
     HISTORY_DROPPED_FROM_SNAPSHOT(
             "policy/HomeAccounts.java",
