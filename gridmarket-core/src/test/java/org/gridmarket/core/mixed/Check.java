@@ -23,7 +23,7 @@ enum Check {
     SUPPLIER,
     /** The release margin changes only by a release or an opposite fill, and is negative only after a curtailment. */
     RELEASE_MARGIN,
-    /** On an idle network the rent account has paid no premium, unless the capacity fell, a market recovered or the slot ended. */
+    /** Between two idle states the rent account pays no premium, unless the capacity fell, a recovery held the purchase or the slot ended. */
     RENT,
     /** A fill has a published price, give or take the highest relief premium. */
     FILL_PRICE,

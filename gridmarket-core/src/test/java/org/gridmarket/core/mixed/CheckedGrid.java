@@ -122,8 +122,11 @@ final class CheckedGrid {
         newLimits.add(limit);
         node.requestSettings(new NodeLedger.Settings(newLimits, settings.marginWatts(), settings.baseWatts()));
         for (long millis : node.stepsMillis.subSet(limit.startMillis(), limit.endMillis())) {
-            ledger.slots.get(Slots.toSlot(millis)).isDerated |= Direction.BOTH.stream()
-                    .anyMatch(direction -> limit.getWatts(direction) < settings.getLimitWatts(millis, direction));
+            ledger.slots
+                    .get(Slots.toSlot(millis))
+                    .markDerated(Direction.BOTH.stream()
+                            .anyMatch(direction ->
+                                    limit.getWatts(direction) < settings.getLimitWatts(millis, direction)));
         }
         grid.apply(new Operation.SetLimit(
                 node.id, limit.startMillis(), limit.endMillis(), limit.importWatts(), limit.exportWatts()));
@@ -133,7 +136,7 @@ final class CheckedGrid {
         findings.trace(() -> "MARGIN of " + node + ": " + watts + " W");
         NodeLedger.Settings settings = node.getSettings();
         node.requestSettings(new NodeLedger.Settings(settings.limits(), watts, settings.baseWatts()));
-        ledger.slots.forEach(accounts -> accounts.isDerated |= watts > settings.marginWatts());
+        ledger.slots.forEach(accounts -> accounts.markDerated(watts > settings.marginWatts()));
         grid.apply(new Operation.SetMargin(node.id, watts));
     }
 
@@ -144,7 +147,7 @@ final class CheckedGrid {
         baseWatts.set(slot, watts);
         node.requestSettings(new NodeLedger.Settings(settings.limits(), settings.marginWatts(), baseWatts));
         SlotAccounts accounts = ledger.slots.get(slot);
-        accounts.isDerated = true;
+        accounts.markDerated(true);
         accounts.beginPeriod(accounts.getTranches(), ledger.getRoot().sumBaseWatts(slot), /* exact= */ false);
         grid.apply(MixedWorkload.toForecast(node, baseWatts));
     }
@@ -159,7 +162,7 @@ final class CheckedGrid {
         findings.trace(() -> "REMOVE " + device.id());
         for (OrderLedger order : ledger.ordersById.values()) {
             for (int slot = 0; order.device.equals(device) && slot < Slots.COUNT; slot++) {
-                ledger.slots.get(slot).isDerated |= order.hasFilled[slot];
+                ledger.slots.get(slot).markDerated(order.hasFilled[slot]);
             }
         }
         grid.apply(new Operation.RemoveDevices(device.feederId(), List.of(device.id())));
@@ -210,6 +213,14 @@ final class CheckedGrid {
             if (areAllMarketsHosted()) {
                 money.checkSettlement(grid.listSettlement(), /* isIdle= */ false);
             }
+        }
+        if (ledger.hasRecovery
+                && grid.getShards().stream()
+                        .anyMatch(other -> !other.getEngine()
+                                .getQueries()
+                                .getUnconfirmedEpochs()
+                                .isEmpty())) {
+            ledger.slots.forEach(SlotAccounts::excuseOpenReliefSales);
         }
     }
 

@@ -19,6 +19,7 @@ final class GridLedger {
     final Set<String> removedDeviceIds = new HashSet<>();
     final Map<String, OrderLedger> ordersById = new LinkedHashMap<>();
     final List<SlotAccounts> slots = new ArrayList<>();
+    boolean hasRecovery;
 
     NodeLedger getRoot() {
         return nodes.get(0);

@@ -67,22 +67,25 @@ final class LimitChecker {
                         ledger.getNode(feederId),
                         events.stream()
                                 .filter(event -> event.feederId().equals(feederId))
-                                .flatMap(event -> event.changes().stream())
                                 .toList(),
                         nowMillis));
     }
 
     /** A curtailment, or the release of a part-slot fill, may raise the opposite flow up to the old capacity. */
-    private void checkFeederTrades(NodeLedger feeder, List<RecordedEvent.Change> changes, long nowMillis) {
-        if (nowMillis >= Slots.END_MILLIS
-                || changes.stream().anyMatch(change -> change.kind() == FillKind.CURTAILMENT)) {
+    private boolean mayExceedPendingLimit(RecordedEvent event, RecordedEvent.Change change) {
+        return change.kind() == FillKind.CURTAILMENT
+                || ledger.ordersById.get(event.orderId()).partSlotReleases.contains(change);
+    }
+
+    private void checkFeederTrades(NodeLedger feeder, List<RecordedEvent> events, long nowMillis) {
+        if (nowMillis >= Slots.END_MILLIS) {
             return;
         }
-
         feeder.netImport.forEachStep(nowMillis, Slots.END_MILLIS, (millis, watts) -> {
-            long addedWatts = changes.stream()
-                    .filter(change -> change.startMillis() <= millis && millis < change.endMillis())
-                    .filter(change -> change.kind() == FillKind.FILL || change.watts() * watts < 0)
+            long addedWatts = events.stream()
+                    .flatMap(event -> event.changes().stream()
+                            .filter(change -> change.startMillis() <= millis && millis < change.endMillis())
+                            .filter(change -> change.watts() * watts < 0 || !mayExceedPendingLimit(event, change)))
                     .mapToLong(RecordedEvent.Change::watts)
                     .sum();
             if (addedWatts * watts > 0) {

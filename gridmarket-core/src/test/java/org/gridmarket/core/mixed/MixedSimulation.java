@@ -4,7 +4,9 @@ import static org.gridmarket.core.fixture.TestGrid.toSlotMillis;
 
 import java.util.ArrayList;
 import java.util.EnumSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.gridmarket.core.fixture.RecordedEvent;
@@ -12,7 +14,7 @@ import org.gridmarket.core.fixture.TestGrid;
 import org.gridmarket.core.fixture.TestShard;
 import org.gridmarket.core.market.MarketShard;
 import org.gridmarket.core.network.Direction;
-import org.gridmarket.core.order.EventType;
+import org.gridmarket.core.order.FillKind;
 import org.gridmarket.core.simulation.FaultInjector;
 import org.gridmarket.core.simulation.FaultInjector.Fault;
 import org.gridmarket.core.simulation.RandomChoices;
@@ -35,8 +37,8 @@ final class MixedSimulation {
     private static final int TERMINATION_TIMEOUT_SECONDS = 300;
 
     /**
-     * Opposite trades that fit only together advance by the headroom of both directions, which may be a few watts. Without
-     * curtailments nothing undoes them, so they end, but too late for a test.
+     * Opposite trades that fit only together advance by the headroom of both directions, which may be a few watts.
+     * Nothing undoes them, so they end, but too late for a test.
      */
     private static final class SlowTradesException extends RuntimeException {
         private static final long serialVersionUID = 1;
@@ -72,6 +74,19 @@ final class MixedSimulation {
     Findings runPhases() {
         try {
             openGrid();
+            runTrading();
+            settleSlots();
+        } catch (AssertionError violation) {
+            String kind = violation.getMessage().split(":", 2)[0];
+            addFailure(kind.matches("[A-Z_]+") ? kind : "ASSERTION", violation);
+        } catch (RuntimeException exception) {
+            addFailure("EXCEPTION", exception);
+        }
+        return findings;
+    }
+
+    private void runTrading() {
+        try {
             for (int phase = 0; phase < PHASE_COUNT; phase++) {
                 runFaults();
                 for (int index = 0; index < SINGLE_CHANGE_COUNT; index++) {
@@ -80,14 +95,10 @@ final class MixedSimulation {
             }
             closeSlots();
         } catch (SlowTradesException exception) {
-            findings.addCount("seeds ended by slow trades");
-        } catch (AssertionError violation) {
-            String kind = violation.getMessage().split(":", 2)[0];
-            addFailure(kind.matches("[A-Z_]+") ? kind : "ASSERTION", violation);
-        } catch (RuntimeException exception) {
-            addFailure("EXCEPTION", exception);
+            findings.addCount("seeds shortened by slow trades");
+            grid.advanceClocks(Slots.END_MILLIS - grid.getMarketMillis(), 0);
+            awaitIdleNetwork();
         }
-        return findings;
     }
 
     private void addFailure(String kind, Throwable failure) {
@@ -334,6 +345,9 @@ final class MixedSimulation {
             findings.trace(() -> "the market clock jumps");
             awaitIdleNetwork();
         }
+    }
+
+    private void settleSlots() {
         for (int second = 0; second < STALL_TIMEOUT_SECONDS && !isSettlementFinal(); second++) {
             runSecond();
         }
@@ -365,15 +379,13 @@ final class MixedSimulation {
         List<IdleChecker.Result> results = new ArrayList<>();
         int quietSeconds = 0;
         int seconds = 0;
-        int lastCurtailmentSeconds = 0;
+        int firstLateEventIndex = 0;
         while (seconds++ < TERMINATION_TIMEOUT_SECONDS && quietSeconds < STALL_TIMEOUT_SECONDS) {
             int oldEventCount = grid.getEvents().size();
             runSecond();
-            List<RecordedEvent> events =
-                    grid.getEvents().subList(oldEventCount, grid.getEvents().size());
-            quietSeconds = events.isEmpty() ? quietSeconds + 1 : 0;
-            if (events.stream().anyMatch(event -> event.type() == EventType.CURTAILED)) {
-                lastCurtailmentSeconds = seconds;
+            quietSeconds = grid.getEvents().size() == oldEventCount ? quietSeconds + 1 : 0;
+            if (seconds == TERMINATION_TIMEOUT_SECONDS - STALL_TIMEOUT_SECONDS) {
+                firstLateEventIndex = oldEventCount;
             }
             if (quietSeconds > 0 && quietSeconds % IDLE_SECONDS == 0) {
                 results = createIdleChecker().listResults();
@@ -383,7 +395,8 @@ final class MixedSimulation {
             }
         }
         if (quietSeconds < IDLE_SECONDS
-                && seconds - lastCurtailmentSeconds > STALL_TIMEOUT_SECONDS
+                && areSlowTrades(grid.getEvents()
+                        .subList(firstLateEventIndex, grid.getEvents().size()))
                 && ledger.nodes.stream().noneMatch(NodeLedger::isPending)) {
             throw new SlowTradesException();
         }
@@ -403,6 +416,24 @@ final class MixedSimulation {
         }
         findings.trace(() -> "IDLE");
         return results.stream().noneMatch(result -> findings.hasFailed(result.check()));
+    }
+
+    /** Returns whether {@code events} curtail nothing, undo none of each other, and in each slot go both ways. */
+    private static boolean areSlowTrades(List<RecordedEvent> events) {
+        Map<Integer, Map<String, Boolean>> isImportBySlotAndOrderId = new HashMap<>();
+        for (RecordedEvent event : events) {
+            for (RecordedEvent.Change change : event.changes()) {
+                Boolean wasImport = isImportBySlotAndOrderId
+                        .computeIfAbsent(Slots.toSlot(change.startMillis()), slot -> new HashMap<>())
+                        .put(event.orderId(), change.watts() > 0);
+                if (change.kind() == FillKind.CURTAILMENT || (wasImport != null && wasImport != change.watts() > 0)) {
+                    return false;
+                }
+            }
+        }
+        return events.stream().noneMatch(event -> event.changes().isEmpty())
+                && isImportBySlotAndOrderId.values().stream()
+                        .allMatch(orders -> orders.containsValue(true) && orders.containsValue(false));
     }
 
     /** Prints the orders, and the markets' own views, which no check reads. */

@@ -40,6 +40,9 @@ final class MoneyChecker {
 
             mayAddMargin[slot] |= change.kind() != FillKind.FILL || ledger.hasOppositeHomeFill(order, slot);
             if (change.kind() == FillKind.FILL) {
+                if (shardCount > 1 && maxPremium > 0 && mayBeReliefSale(event, change, order)) {
+                    accounts.reliefSaleWh += Math.abs(change.energyWh());
+                }
                 checkFillPrice(change, accounts, order);
             } else if (change.watts() == 0 && change.amount() > 0) {
                 findings.addCount("premiums of withdrawn orders");
@@ -50,6 +53,15 @@ final class MoneyChecker {
                 .mapToInt(change -> Slots.toSlot(change.startMillis()))
                 .distinct()
                 .forEach(slot -> checkRefund(order, slot));
+    }
+
+    /** A premium may be zero, so the amount does not identify a sale of relief. */
+    private boolean mayBeReliefSale(RecordedEvent event, RecordedEvent.Change fill, OrderLedger order) {
+        return event.command() == null
+                && ledger.ordersById.values().stream()
+                        .anyMatch(other -> other.getDirection() != order.getDirection()
+                                && other.hasWindow[Slots.toSlot(fill.startMillis())]
+                                && !other.feeder.equals(order.feeder));
     }
 
     private void checkFillPrice(RecordedEvent.Change change, SlotAccounts accounts, OrderLedger order) {
@@ -106,17 +118,16 @@ final class MoneyChecker {
                     .longValueExact();
             boolean changed = !accounts.settlement.equals(totals[slot]);
             accounts.settlement = totals[slot];
+            if (isIdle) {
+                accounts.reliefSaleWh = 0;
+            }
             if (changed) {
                 traceAccounts(slot, accounts);
             }
             if (accounts.changeCount > 0) {
                 checkIdentity(slot, accounts);
                 checkMargin(slot, accounts, addedMargin);
-                // Between shards, a sale of relief precedes its purchase.
-                if (isIdle || shardCount == 1 || maxPremium == 0) {
-                    checkCost(slot, accounts);
-                }
-
+                checkCost(slot, accounts);
                 checkHomes(slot, accounts);
             }
         }
@@ -163,9 +174,11 @@ final class MoneyChecker {
         long supplierAmount = money.paidToSupply().longValueExact();
         long spread = money.supplySpread().longValueExact();
         long tolerance = computeEdgeTolerance(accounts);
+        // Between shards, a sale of relief precedes its purchase, and moves no load on the supply curve.
+        long reliefTolerance = accounts.reliefSaleWh * accounts.computePriceRange();
         findings.require(
                 Check.SOLVENCY,
-                supplierAmount + spread >= cost - tolerance,
+                supplierAmount + spread >= cost - tolerance - reliefTolerance,
                 () -> describeCost(slot, supplierAmount, spread, cost));
         if (shardCount == 1) {
             findings.require(
@@ -193,15 +206,18 @@ final class MoneyChecker {
     void checkRent(int firstOpenSlot) {
         for (int slot = firstOpenSlot; slot < Slots.COUNT; slot++) {
             SlotAccounts accounts = ledger.slots.get(slot);
-            long rent = accounts.settlement.computeNetworkRent().longValueExact();
+            long rent = accounts.computeNetworkRent();
+            long rentFloor = accounts.rentFloor;
             String slotName = "slot " + slot;
-            if (!accounts.isDerated && !accounts.hasRecovery && accounts.changeCount > 0) {
+            if (!accounts.isNewlyDerated && accounts.changeCount > 0) {
                 // Each side of a relief trade rounds its own energy.
                 findings.require(
                         Check.RENT,
-                        rent >= -(long) maxPremium * accounts.changeCount,
-                        () -> "the network rent of " + slotName + " is " + rent);
+                        rent >= rentFloor - (long) maxPremium * accounts.changeCount,
+                        () -> "the network rent of " + slotName + " has fallen from " + rentFloor + " to " + rent);
             }
+            accounts.rentFloor = rent;
+            accounts.isNewlyDerated = false;
         }
     }
 
@@ -224,8 +240,7 @@ final class MoneyChecker {
 
     /** Each market may round its part of every tranche edge by 1 Wh, at the start of a period and at its end. */
     private long computeEdgeTolerance(SlotAccounts accounts) {
-        long priceRange = (long) accounts.publishedPrices.getMax() - accounts.publishedPrices.getMin();
-        return 2L * ledger.nodes.size() * priceRange + 1;
+        return 2L * ledger.nodes.size() * accounts.computePriceRange() + 1;
     }
 
     private static String describeCost(int slot, long supplierAmount, long spread, long cost) {

@@ -2,7 +2,9 @@ package org.gridmarket.core.mixed;
 
 import static org.gridmarket.core.fixture.TestGrid.toSlotMillis;
 
+import java.util.HashSet;
 import java.util.LongSummaryStatistics;
+import java.util.Set;
 import java.util.StringJoiner;
 import org.gridmarket.core.fixture.PowerProfile;
 import org.gridmarket.core.fixture.RecordedEvent;
@@ -21,8 +23,14 @@ final class OrderLedger {
     final long[] amounts = new long[Slots.COUNT];
     final boolean[] hasFilled = new boolean[Slots.COUNT];
 
+    /** Whether any of its windows has covered the slot's end. */
+    final boolean[] hasWindow = new boolean[Slots.COUNT];
+
     /** Whether a change has covered less than the rest of the slot, since the order last held nothing there. */
     private final boolean[] hasPartSlotChange = new boolean[Slots.COUNT];
+
+    /** The releases of fills that may have freed no opposite headroom. */
+    final Set<RecordedEvent.Change> partSlotReleases = new HashSet<>();
 
     OrderTerms terms;
     long filledWh;
@@ -42,6 +50,9 @@ final class OrderLedger {
     void applyEvent(RecordedEvent event, long feederMillis) {
         if (event.command() != null && event.command().terms() != null) {
             terms = event.command().terms();
+            for (int slot = 0; slot < Slots.COUNT; slot++) {
+                hasWindow[slot] |= countWindowSeconds(slot, toSlotMillis(slot + 1) - 1000) > 0;
+            }
         }
         cancelled |= event.type() == EventType.CANCELLED;
         expired |= event.type() == EventType.EXPIRED;
@@ -53,6 +64,9 @@ final class OrderLedger {
             power.add(change.startMillis(), change.endMillis(), sign * change.watts());
             filledWh += sign * change.energyWh();
             amounts[slot] += change.amount();
+            if (change.kind() == FillKind.RELEASE && hasPartSlotChange[slot]) {
+                partSlotReleases.add(change);
+            }
             hasPartSlotChange[slot] |= change.startMillis() > Math.max(toSlotMillis(slot), feederMillis)
                     || change.endMillis() < toSlotMillis(slot + 1);
             hasPartSlotChange[slot] &= summarizePower(slot, 0).getMax() > 0;

@@ -51,7 +51,7 @@ final class RecoveryInjector {
             }
             shard.changeLeader(0);
             epoch++;
-            ledger.slots.forEach(accounts -> accounts.hasRecovery = true);
+            ledger.hasRecovery = true;
             grid.applyInput(shard, engine -> engine.beginRecovery(epoch));
         } else if (random.drawChance(30)) {
             confirmRecovery(shard);

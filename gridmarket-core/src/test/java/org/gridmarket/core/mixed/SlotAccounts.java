@@ -33,8 +33,16 @@ final class SlotAccounts {
     /** Whether a capacity may have fallen or a device with fills was removed. */
     boolean isDerated;
 
+    /** Whether that has happened since the network was last idle. */
+    boolean isNewlyDerated;
+
     boolean hasCurtailment;
-    boolean hasRecovery;
+
+    /** The network rent when the network was last idle, or the lowest during a later unconfirmed recovery. */
+    long rentFloor;
+
+    /** The energy that may have been sold as relief to another shard since the network was last idle. */
+    long reliefSaleWh;
 
     private List<Tranche> tranches = List.of();
     private long baseWatts;
@@ -52,6 +60,24 @@ final class SlotAccounts {
         isPeriodExact = exact;
         areAllPeriodsExact &= exact;
         tranches.forEach(tranche -> publishedPrices.accept(tranche.price()));
+    }
+
+    void markDerated(boolean derated) {
+        isDerated |= derated;
+        isNewlyDerated |= derated;
+    }
+
+    long computePriceRange() {
+        return (long) publishedPrices.getMax() - publishedPrices.getMin();
+    }
+
+    long computeNetworkRent() {
+        return settlement.computeNetworkRent().longValueExact();
+    }
+
+    /** A recovered market fills nothing, so a sale of relief may lose its purchase. */
+    void excuseOpenReliefSales() {
+        rentFloor = Math.min(rentFloor, computeNetworkRent());
     }
 
     List<Tranche> getTranches() {
