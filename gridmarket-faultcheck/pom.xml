@@ -17,5 +17,9 @@
       <groupId>org.gridmarket</groupId>
       <artifactId>gridmarket-server</artifactId>
     </dependency>
+    <dependency>
+      <groupId>org.gridmarket</groupId>
+      <artifactId>gridmarket-simulation</artifactId>
+    </dependency>
   </dependencies>
 </project>

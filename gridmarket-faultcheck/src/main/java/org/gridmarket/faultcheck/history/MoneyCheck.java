@@ -5,8 +5,8 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.gridmarket.client.Settlement;
-import org.gridmarket.core.audit.ChargeAudit;
 import org.gridmarket.core.audit.Violations;
+import org.gridmarket.simulation.bench.ChargeAudit;
 
 /** Compares the cluster's settlement with the amounts in the delivered events. */
 final class MoneyCheck implements Consumer<Observation> {

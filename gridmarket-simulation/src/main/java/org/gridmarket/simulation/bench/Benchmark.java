@@ -24,7 +24,6 @@ import org.gridmarket.client.RoutingTable;
 import org.gridmarket.client.Settlement;
 import org.gridmarket.core.InvalidInputException;
 import org.gridmarket.core.Limits;
-import org.gridmarket.core.audit.ChargeAudit;
 import org.gridmarket.core.audit.Violations;
 import org.gridmarket.core.market.Operation;
 import org.gridmarket.core.network.NetworkNode;

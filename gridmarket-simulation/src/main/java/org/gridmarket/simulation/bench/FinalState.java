@@ -2,7 +2,6 @@ package org.gridmarket.simulation.bench;
 
 import java.util.List;
 import java.util.Set;
-import org.gridmarket.core.audit.ChargeAudit;
 import org.gridmarket.core.audit.Violations;
 import org.gridmarket.core.market.Operation;
 import org.gridmarket.scenario.Scenario;

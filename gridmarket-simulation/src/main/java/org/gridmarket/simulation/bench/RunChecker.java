@@ -4,7 +4,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.gridmarket.client.Settlement;
-import org.gridmarket.core.audit.ChargeAudit;
 import org.gridmarket.core.market.Operation;
 import org.jspecify.annotations.Nullable;
 

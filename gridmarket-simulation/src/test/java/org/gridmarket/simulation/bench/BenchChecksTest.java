@@ -23,7 +23,6 @@ import java.util.stream.Stream;
 import org.gridmarket.client.CommandResult;
 import org.gridmarket.client.Settlement;
 import org.gridmarket.core.Limits;
-import org.gridmarket.core.audit.ChargeAudit;
 import org.gridmarket.core.audit.Check;
 import org.gridmarket.core.audit.Violations;
 import org.gridmarket.core.market.MarketMessage;

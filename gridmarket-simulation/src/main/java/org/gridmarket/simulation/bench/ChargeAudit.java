@@ -1,4 +1,4 @@
-package org.gridmarket.core.audit;
+package org.gridmarket.simulation.bench;
 
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.time.Instant;
@@ -7,6 +7,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import org.gridmarket.core.audit.Check;
+import org.gridmarket.core.audit.Violations;
 import org.gridmarket.core.order.DeviceEvent;
 import org.gridmarket.core.settlement.Money;
 import org.gridmarket.core.settlement.SettlementRow;
