@@ -136,10 +136,26 @@ public final class Boundary {
                 : Signal.getOpenLevelCount(rows.get(row, Row.TERMS));
     }
 
-    /** Returns the flags by which ancestors keep the row for unmet claims. A market that is cut off cannot return its allowance, and has none. */
+    /** Returns the flags by which ancestors keep the row for higher service levels. */
     public int getClaimFlags(int row) {
-        int flags = rows.get(row, Row.TERMS) & (Signal.GOLD_ONLY | Signal.NO_BRONZE);
-        return flags != 0 && canReachRoot() ? flags : 0;
+        return rows.get(row, Row.TERMS) & (Signal.GOLD_ONLY | Signal.NO_BRONZE | Signal.GOLD_OVERSIZED);
+    }
+
+    /** Returns whether ancestors keep {@code row} for a level above {@code level}. A market that is cut off cannot return its allowance, and keeps none. */
+    public boolean isClaimedAbove(int row, int level, long floor) {
+        int flags = level == 0 ? 0 : getClaimFlags(row);
+        return flags != 0
+                && ((flags & Signal.GOLD_ONLY) != 0
+                        || (level > 1 && (flags & Signal.NO_BRONZE) != 0)
+                        || floor <= getGoldFloor(row))
+                && canReachRoot();
+    }
+
+    /** Returns the {@link Signal#GOLD_FLOOR}, or {@link Integer#MIN_VALUE} if no oversized gold order waits. */
+    public int getGoldFloor(int row) {
+        return (getClaimFlags(row) & Signal.GOLD_OVERSIZED) == 0
+                ? Integer.MIN_VALUE
+                : link.getIncoming(row, Signal.GOLD_FLOOR);
     }
 
     public int getBindingDepth(int row) {
@@ -307,8 +323,8 @@ public final class Boundary {
             // The parent is recalling all it can, and may go on to curtail by this figure.
             return true;
         }
-        if (column == Summary.FLOOR && watts > getAllowance(row)) {
-            // A curtailment waits for a grant, or fills have lost their allowance.
+        if (column == Summary.FLOOR && (watts > getAllowance(row) || watts <= getGoldFloor(row))) {
+            // A curtailment or a gold order waits for a grant, or fills have lost their allowance.
             return true;
         }
         if (link.getOutgoing(row, Summary.REQUIRED) > 0) {

@@ -80,6 +80,9 @@ public final class Curve {
         columns[Summary.GOLD_CLAIM] = Math.min(columns[Summary.GOLD_CLAIM], unsoldWatts);
         columns[Summary.SILVER_CLAIM] =
                 Math.min(columns[Summary.SILVER_CLAIM], unsoldWatts - columns[Summary.GOLD_CLAIM]);
+        if (columns[Summary.GOLD_STEP] > unsoldWatts) {
+            columns[Summary.GOLD_STEP] = 0;
+        }
         for (int column = Summary.RENT_POINTS; column <= Summary.BAND_POINTS; column++) {
             columns[column] = Math.min(columns[column], ceilingWatts);
         }
@@ -93,7 +96,8 @@ public final class Curve {
 
     /** Returns whether the powers of a capped curve differ enough from the summary for the parent to need them. */
     public boolean passesDeadband(Boundary boundary, int row) {
-        if (columns[Summary.REQUIRED] != boundary.getLink().getOutgoing(row, Summary.REQUIRED)) {
+        if (columns[Summary.REQUIRED] != boundary.getLink().getOutgoing(row, Summary.REQUIRED)
+                || columns[Summary.GOLD_STEP] != boundary.getLink().getOutgoing(row, Summary.GOLD_STEP)) {
             return true;
         }
         boolean fullySold = boundary.getTarget(row) <= columns[Summary.FLOOR];

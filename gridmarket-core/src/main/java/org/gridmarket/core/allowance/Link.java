@@ -524,9 +524,9 @@ public final class Link {
         markChanged();
     }
 
-    /** Summaries have fewer columns before format version 4, and signals before version 3. */
+    /** Rows have fewer columns before format version 4. */
     private void transferRows(RowStore rows, boolean isSummary, Codec codec) {
-        if (codec.getVersion() > (isSummary ? 3 : 2)) {
+        if (codec.getVersion() > 3) {
             rows.transfer(codec);
             return;
         }
@@ -535,7 +535,9 @@ public final class Link {
         RowStore storedRows = isSummary
                 ? createSummaryStore(
                         horizon, isVersion3 ? Summary.VERSION_3_COLUMN_COUNT : Summary.VERSION_2_COLUMN_COUNT)
-                : new Table(horizon.getRowCount(), Signal.VERSION_2_COLUMN_COUNT);
+                : new Table(
+                        horizon.getRowCount(),
+                        isVersion3 ? Signal.VERSION_3_COLUMN_COUNT : Signal.VERSION_2_COLUMN_COUNT);
         storedRows.transfer(codec);
         for (int row = 0; row < rows.getRowCount(); row++) {
             int[] values = new int[rows.getColumnCount()];

@@ -17,8 +17,12 @@ public final class Signal {
     /** The {@linkplain #toggleMaxAllowance encoded} allowance that the ancestors' limits leave beside all other floors. */
     public static final int MAX_ALLOWANCE = 5;
 
+    /** With {@link #GOLD_OVERSIZED}, the child's floor at or below which a {@link Summary#GOLD_STEP} fits, so that the row is gold's. */
+    public static final int GOLD_FLOOR = 6;
+
     static final int VERSION_2_COLUMN_COUNT = 4;
-    static final int COLUMN_COUNT = 6;
+    static final int VERSION_3_COLUMN_COUNT = 6;
+    static final int COLUMN_COUNT = 7;
 
     /** The flag in {@link #TERMS} that orders the child to curtail down to its target. */
     public static final int MANDATORY = 2;
@@ -28,6 +32,9 @@ public final class Signal {
 
     /** The flag in {@link #TERMS} that closes the row to bronze, because an ancestor cannot meet every {@link Summary#SILVER_CLAIM}. */
     public static final int NO_BRONZE = 1 << 10;
+
+    /** The flag in {@link #TERMS} that says that an ancestor has received a {@link Summary#GOLD_STEP}. */
+    public static final int GOLD_OVERSIZED = 1 << 11;
 
     /** The flag in {@link #TERMS} that stops all sales, because relief does not cover an ancestor's negative capacity. */
     public static final int OVERLOADED = 8;

@@ -66,8 +66,11 @@ public final class Summary {
     /** Does for silver what {@link #GOLD_CLAIM} does for gold, ahead of the ranked slots. In those, silver and bronze share one ranking. */
     public static final int SILVER_CLAIM = UNSTARTED + 1;
 
+    /** The least step of the {@link #OVERSIZED} gold orders that fit every capacity in the subtree, or 0. They claim once it fits above. */
+    public static final int GOLD_STEP = SILVER_CLAIM + 1;
+
     /** The total allowance that the child has returned, a long. */
-    public static final int RELEASED = SILVER_CLAIM + 1;
+    public static final int RELEASED = GOLD_STEP + 1;
 
     /** The {@link Signal#STOP_VERSION} under which the subtree was found to have no fill in the row and to sell none. */
     public static final int DRAINED_VERSION = RELEASED + 2;

@@ -181,7 +181,7 @@ public final class BookQueries {
                 long watts = Math.min(
                         requests.getUnusedWatts(book, order, slot),
                         Units.computePowerWatts(orders.getUnfilledWh(order), end - start));
-                wattsByRow[row] += requests.addRequest(book, order, slot, watts);
+                wattsByRow[row] += requests.addRequest(book, order, slot, watts, false);
             }
         }
     }

@@ -284,7 +284,14 @@ final class CurveBuilder {
         }
         demand.addAtLevel(firstSlot, endSlot, orders.getLevel(order), watts);
         demand.addUnstarted(firstSlot, endSlot, stepWatts > 1 ? watts : 0);
-        demand.addClaim(firstSlot, endSlot, getClaimingLevel(order, firstSlot), watts, stepWatts);
+        demand.addClaim(firstSlot, endSlot, getClaimingLevel(order, firstSlot), computeClaimWatts(order), stepWatts);
+    }
+
+    /** Returns the power that the order could book in one unranked slot in which it has no fill. */
+    private long computeClaimWatts(int order) {
+        return Math.min(
+                orders.getUsableWatts(order),
+                Units.computePowerWatts(orders.getUnfilledWh(order), horizon.getSlotSeconds()));
     }
 
     /** Returns whether the order would yield {@code slot} to any order that competes for it. */
@@ -309,7 +316,7 @@ final class CurveBuilder {
                     slot,
                     slot + 1,
                     watts == 0 ? QueuedDemand.UNCLAIMED : getClaimingLevel(order, slot),
-                    watts,
+                    Math.min(computeClaimWatts(order), deviceRequests.getUnusedWatts(book, order, slot)),
                     stepWatts);
         }
     }
@@ -324,7 +331,7 @@ final class CurveBuilder {
         }
         for (; slot >= 0 && slot < endSlot; slot = slots.nextSetBit(slot + 1)) {
             long usableWatts = Math.min(maxWatts, deviceRequests.getUnusedWatts(book, order, slot));
-            long watts = deviceRequests.addRequest(book, order, slot, usableWatts);
+            long watts = addDeviceRequest(order, slot, usableWatts);
             int stepWatts = matcher.computeMinIncreaseWatts(order, slot);
             if (usableWatts == 0 || (watts < stepWatts && matcher.computeRequestedWatts(order, slot) == 0)) {
                 continue;
@@ -335,6 +342,11 @@ final class CurveBuilder {
                 addUnrankedRequest(order, slot, watts, stepWatts, countOversized(order, slot, watts));
             }
         }
+    }
+
+    private long addDeviceRequest(int order, int slot, long watts) {
+        boolean isOversized = reliefQuoter.isOversized(order, Horizon.toRow(slot, orders.getDirection(order)));
+        return deviceRequests.addRequest(book, order, slot, watts, isOversized);
     }
 
     private void addRankedRequests(
@@ -350,7 +362,7 @@ final class CurveBuilder {
                 }
                 long watts = matcher.computeRequestedWatts(order, slot);
                 int stepWatts = watts > 0 ? matcher.computeStepWatts(order, slot, watts) : 0;
-                addRequest(ranker, order, slot, deviceRequests.addRequest(book, order, slot, watts), stepWatts);
+                addRequest(ranker, order, slot, addDeviceRequest(order, slot, watts), stepWatts);
             }
         }
     }
@@ -373,8 +385,6 @@ final class CurveBuilder {
         }
         if (rentLevel < RentCurve.TOP_LEVEL) {
             demand.addPriceLimited(slot, rentLevel, watts);
-        } else if (!horizon.isRanked(slot)) {
-            addUnrankedRequest(order, slot, watts, stepWatts, countOversized(order, slot, watts));
         } else {
             book.workspace.curveBudget.consume(ScanBudget.RANKING_COST);
             boolean isOversized = countOversized(order, slot, watts);
@@ -391,6 +401,9 @@ final class CurveBuilder {
         boolean isOversized = reliefQuoter.isOversized(order, Horizon.toRow(slot, orders.getDirection(order)));
         if (isOversized) {
             demand.addOversized(slot, watts);
+            if (getClaimingLevel(order, slot) == ServiceLevel.GOLD.ordinal() && !yieldsPartSlot(order, slot)) {
+                demand.addGoldStep(slot, matcher.computeMinIncreaseWatts(order, slot));
+            }
         }
         if (reliefQuoter.isUnstarted(order, slot)) {
             demand.addUnstarted(slot, slot + 1, watts);
@@ -433,10 +446,10 @@ final class CurveBuilder {
         }
     }
 
-    /** A claim with minimum powers includes the holdback on its allowance, without which they would not fit. */
+    /** A claim includes the holdback on its allowance, without which its orders could not book it. */
     private void addClaim(int slot, ServiceLevel level, int column) {
         long watts = demand.getClaimWatts(slot, level);
-        if (watts > 0 && demand.getUnstartedWatts(slot) > 0) {
+        if (watts > 0) {
             long flowWatts = Math.max(0, curve.get(Summary.FLOOR) + watts);
             long openPermille = Math.max(1, book.policy.applyHoldback(IntegerMath.PERMILLE, slot, level.ordinal()));
             watts -= Math.floorDiv(-flowWatts * IntegerMath.PERMILLE, openPermille) + flowWatts;
@@ -462,6 +475,7 @@ final class CurveBuilder {
         demand.copyRanksTo(curve.getQueue(), slot, book);
         long queuedWatts = curve.getQueue().getTotalWatts();
         curve.add(Summary.OVERSIZED, demand.getOversizedWatts(slot));
+        curve.add(Summary.GOLD_STEP, demand.getGoldStepWatts(slot));
         curve.add(Summary.UNSTARTED, demand.getUnstartedWatts(slot));
         reliefQuoter.setExcessWatts(
                 row,

@@ -61,8 +61,8 @@ final class DeviceRequests {
         return book.orders.isBelowMinimum(order, maxWatts) ? 0 : Math.max(0, maxWatts - heldWatts[slot]);
     }
 
-    /** Returns the part of the loaded order's request of {@code watts} that the earlier requests of its siblings leave. */
-    long addRequest(Book book, int order, int slot, long watts) {
+    /** Returns the part of the loaded order's request of {@code watts} that the earlier requests of its siblings leave. An oversized order leaves them all. */
+    long addRequest(Book book, int order, int slot, long watts, boolean isOversized) {
         if (!hasSiblings) {
             return watts;
         }
@@ -71,7 +71,7 @@ final class DeviceRequests {
         if (addedWatts < watts && book.orders.isBelowMinimum(order, heldWatts[slot] + addedWatts)) {
             return 0;
         }
-        requestedWatts[slot] += addedWatts;
+        requestedWatts[slot] += isOversized ? 0 : addedWatts;
         return addedWatts;
     }
 }

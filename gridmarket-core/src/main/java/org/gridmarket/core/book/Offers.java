@@ -8,7 +8,6 @@ import java.util.List;
 import org.gridmarket.core.IntegerMath;
 import org.gridmarket.core.allowance.Boundary;
 import org.gridmarket.core.allowance.Row;
-import org.gridmarket.core.allowance.Signal;
 import org.gridmarket.core.network.Direction;
 import org.gridmarket.core.order.OrderTable;
 import org.gridmarket.core.policy.AllocationPolicy;
@@ -185,8 +184,13 @@ final class Offers {
 
     /** Returns the power that {@code level} may still book in {@code row}. */
     long getHeadroom(int row, int level) {
-        return policy.applyHoldback(boundary.getTradingLimit(row), Horizon.toSlot(row), level)
-                - positions.getFloor(row);
+        long limit = policy.applyHoldback(boundary.getTradingLimit(row), Horizon.toSlot(row), level);
+        long floor = positions.getFloor(row);
+        if (boundary.isClaimedAbove(row, level, floor)) {
+            // What an opposite fill on this feeder offsets takes no headroom from a claim, unless it is pledged.
+            limit = Math.min(limit, limit < 0 ? floor : 0);
+        }
+        return limit - floor;
     }
 
     /** Brings {@code slot} up to date after its position, net energy or boundary changed. */
@@ -291,11 +295,6 @@ final class Offers {
     private int countOpenLevels(int row) {
         int minWatts = horizon.hasReachedGate(Horizon.toSlot(row)) ? 1 : MIN_ADVANCE_WATTS;
         int count = boundary.isOpen(row) && !boundary.isHeld() ? boundary.getOpenLevelCount(row) : 0;
-        int claimFlags = boundary.getClaimFlags(row);
-        // An order that an opposite fill on this feeder offsets takes no headroom from a claim.
-        if (claimFlags != 0 && positions.getFloor(row) >= 0) {
-            count = Math.min(count, (claimFlags & Signal.GOLD_ONLY) != 0 ? 1 : 2);
-        }
         while (count > 0 && getHeadroom(row, count - 1) < minWatts) {
             count--;
         }

@@ -27,6 +27,8 @@ final class QueuedDemand {
     /** By slot, the {@link Summary#OVERSIZED} part of the demand that accepts any rent. */
     private final long[] oversizedWatts = new long[Horizon.MAX_SLOT_COUNT];
 
+    private final int[] goldStepWatts = new int[Horizon.MAX_SLOT_COUNT];
+
     /** Its {@link Summary#UNSTARTED} part, as the change from the slot before. */
     private final long[] unstartedWatts = new long[Horizon.MAX_SLOT_COUNT + 1];
 
@@ -52,6 +54,7 @@ final class QueuedDemand {
         }
         Arrays.fill(releaseWatts, 0, slotCount, 0);
         Arrays.fill(oversizedWatts, 0, slotCount, 0);
+        Arrays.fill(goldStepWatts, 0, slotCount, 0);
         Arrays.fill(unstartedWatts, 0, slotCount, 0);
         for (long[] watts : claimWatts) {
             Arrays.fill(watts, 0, slotCount, 0);
@@ -127,6 +130,15 @@ final class QueuedDemand {
 
     long getOversizedWatts(int slot) {
         return oversizedWatts[slot];
+    }
+
+    void addGoldStep(int slot, int watts) {
+        mergeStep(goldStepWatts, slot, watts);
+    }
+
+    /** Returns the {@link Summary#GOLD_STEP}. */
+    int getGoldStepWatts(int slot) {
+        return goldStepWatts[slot];
     }
 
     void addUnstarted(int firstSlot, int endSlot, long watts) {

@@ -124,6 +124,7 @@ final class SlotEvaluator {
         }
         return offers.getFreeWatts(row) < Math.max(1, orders.getMinWatts(order))
                         || offers.getHeadroom(row, level) == offers.getFreeWatts(row)
+                        || book.boundary.isClaimedAbove(row, level, book.positions.getFloor(row))
                 ? Constraint.NO_HEADROOM
                 : Constraint.HOLDBACK;
     }

@@ -1,6 +1,7 @@
 package org.gridmarket.core.clearing;
 
 import java.util.BitSet;
+import org.gridmarket.core.IntegerMath;
 import org.gridmarket.core.allowance.Capacity;
 import org.gridmarket.core.allowance.Forecast;
 import org.gridmarket.core.allowance.Link;
@@ -39,7 +40,7 @@ final class Child {
             return value;
         }
         return switch (column) {
-            case Summary.MIN_STEP, Summary.GOLD_CLAIM ->
+            case Summary.MIN_STEP, Summary.GOLD_CLAIM, Summary.GOLD_STEP ->
                 Math.max(0, value + Math.min(0, link.getIncoming(row, Summary.FLOOR)));
             case Summary.SILVER_CLAIM ->
                 Math.max(
@@ -103,6 +104,19 @@ final class Child {
         boolean separates = unsoldWatts > 0 && watts < getSummary(row, Summary.CAPACITY);
         link.setOutgoing(
                 row, Signal.MAX_ALLOWANCE, Signal.toggleMaxAllowance(separates ? (int) watts : Integer.MAX_VALUE));
+    }
+
+    /** Signals the floor at which the child has freed {@code missingWatts}. In a gross row, a floor below 0 frees nothing. */
+    void setGoldFloor(int row, long missingWatts) {
+        long floor = getSummary(row, Summary.FLOOR) - missingWatts;
+        boolean isUnreachable = missingWatts >= Integer.MAX_VALUE || (floor < 0 && grossRows.get(row));
+        link.setOutgoing(row, Signal.GOLD_FLOOR, isUnreachable ? Integer.MIN_VALUE : IntegerMath.saturate(floor));
+    }
+
+    /** Returns whether the child keeps the row for a gold order that was oversized when the row was last cleared. */
+    boolean hasReachedGoldFloor(int row) {
+        return (link.getOutgoing(row, Signal.TERMS) & Signal.GOLD_OVERSIZED) != 0
+                && link.getIncoming(row, Summary.FLOOR) <= link.getOutgoing(row, Signal.GOLD_FLOOR);
     }
 
     boolean isStopped(int row) {

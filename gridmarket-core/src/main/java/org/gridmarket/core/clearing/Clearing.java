@@ -196,6 +196,7 @@ public final class Clearing implements Allocator {
             if (hasIdleHeadroom
                     || child.isCurtailing(row)
                     || child.isStopped(row)
+                    || child.hasReachedGoldFloor(row)
                     || horizon.isRanked(Horizon.toSlot(row))) {
                 schedule.requestClearing(row);
             } else {

@@ -94,13 +94,25 @@ final class SignalWriter {
         }
 
         long unsoldWatts = boundary.getMaxFlow(row) - sum.get(Summary.FLOOR);
+        long missingWatts = computeMissingGoldWatts(row, sum, unsoldWatts);
         for (int index = 0; index < children.length; index++) {
             children[index].getLink().setOutgoing(row, Signal.TARGET, (int) targets[index]);
             children[index].setMaxAllowance(row, unsoldWatts);
+            if ((terms & Signal.GOLD_OVERSIZED) != 0) {
+                children[index].setGoldFloor(row, missingWatts);
+            }
             boolean mandatory =
                     curtailing && (!children[index].hasUnreservedFlow(row) || reservations.canCurtailUnreservedFlow());
             children[index].setTerms(row, mandatory ? terms | computeCurtailmentFlags(children[index], row) : terms);
         }
+    }
+
+    /** Returns the least headroom that the children must free for an oversized gold order, below this market or an ancestor. */
+    private long computeMissingGoldWatts(int row, Curve sum, long unsoldWatts) {
+        int goldFloor = boundary.getGoldFloor(row);
+        long watts = goldFloor == Integer.MIN_VALUE ? Integer.MAX_VALUE : sum.get(Summary.FLOOR) - goldFloor;
+        long stepWatts = sum.get(Summary.GOLD_STEP) == 0 ? 0 : SummaryWriter.mergeGoldSteps(children, row);
+        return stepWatts == 0 ? watts : Math.min(watts, stepWatts - unsoldWatts);
     }
 
     /** A negative target that only repeats the child's floor orders no cut, even if the child's position rises meanwhile. */
@@ -157,6 +169,7 @@ final class SignalWriter {
                 rentLevel, openLevelCount, binding ? boundary.getDepth() : boundary.getBindingDepth(row));
         long unclaimedWatts = Math.max(0, ownLimit - sum.get(Summary.FLOOR)) - sum.get(Summary.GOLD_CLAIM);
         terms |= boundary.getClaimFlags(row)
+                | (sum.get(Summary.GOLD_STEP) > 0 ? Signal.GOLD_OVERSIZED : 0)
                 | (unclaimedWatts < 0 ? Signal.GOLD_ONLY : 0)
                 | (unclaimedWatts < sum.get(Summary.SILVER_CLAIM) ? Signal.NO_BRONZE : 0);
         if (rentLevel == RentCurve.TOP_LEVEL) {

@@ -34,6 +34,9 @@ final class SummaryWriter {
         if (boundary.isTargetMandatory(row)) {
             excludeCutOffChildren(row, sum);
         }
+        if (sum.get(Summary.GOLD_STEP) > 0 && !boundary.isRoot()) {
+            sum.add(Summary.GOLD_STEP, mergeGoldSteps(children, row) - sum.get(Summary.GOLD_STEP));
+        }
         sum.applyCapacity(boundary, row);
         long stepWatts = sum.get(Summary.MIN_STEP);
         if (stepWatts > 0 && !boundary.isRoot()) {
@@ -50,6 +53,20 @@ final class SummaryWriter {
             }
             sum.writeSummary(boundary.getLink(), row);
         }
+    }
+
+    /** Returns the least {@link Summary#GOLD_STEP} of the reachable children, or 0. */
+    static long mergeGoldSteps(Child[] children, int row) {
+        long leastWatts = 0;
+        for (Child child : children) {
+            long watts = child.getSummary(row, Summary.GOLD_STEP);
+            if (watts > 0
+                    && (leastWatts == 0 || watts < leastWatts)
+                    && child.getLink().isFresh()) {
+                leastWatts = watts;
+            }
+        }
+        return leastWatts;
     }
 
     /** Allowance above this market's capacity can unblock no curtailment below it, and an ancestor may need it back. */
