@@ -196,9 +196,12 @@ final class Matcher {
                 book.curveTimer.request(ScanPriority.IMMEDIATE);
                 continue;
             }
-            // From the gate on, idle headroom would soon be lost.
-            if (!horizon.hasReachedGate(slot)
-                    && book.offers.getReachableWatts(row) >= orders.getMinWatts(order)
+            // From the gate on, idle headroom would soon be lost, so only a grant that is under way counts.
+            long reachableWatts = book.offers.getReachableWatts(row);
+            long expectedWatts = horizon.hasReachedGate(slot)
+                    ? Math.min(reachableWatts, book.boundary.getTarget(row) - book.positions.getFloor(row))
+                    : reachableWatts;
+            if (expectedWatts >= orders.getMinWatts(order)
                     && evaluator.evaluateWithHeadroom(slot, orders.isDeferred(order)) == Explanation.Constraint.NONE
                     && computeRequestedWatts(order, slot) > 0) {
                 book.offers.reserveRow(row, orders.getLevel(order));

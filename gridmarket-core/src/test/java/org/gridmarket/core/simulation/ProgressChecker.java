@@ -335,7 +335,7 @@ final class ProgressChecker {
             return price != null;
         }
         Side oppositeSide = terms.side() == Side.BUY ? Side.SELL : Side.BUY;
-        int energyPrice = terms.side() == Side.BUY ? price.energyPrice() : computeExportPrice(slot);
+        int energyPrice = computeMeritPrice(slot, terms.side().getDirection());
         return terms.side().getDirection().getSign() * (terms.limitPrice() - energyPrice) >= 0
                 && grid.getQueries(device.feederId()).listHomeDevices(device.feederId(), device.homeId()).stream()
                         .allMatch(other -> sumBookedWatts(other.orders(), oppositeSide, slot) == 0
@@ -379,8 +379,8 @@ final class ProgressChecker {
                 .toList();
     }
 
-    /** Returns the merit-order price just below the root's load. At a tranche edge the quote has the price just above it. */
-    private int computeExportPrice(int slot) {
+    /** Returns the merit-order price a few Wh from the root's load in {@code direction}, because a shard's share of fewer rounds to 0 Wh. */
+    private int computeMeritPrice(int slot, Direction direction) {
         MarketDetail.Slot rootSlot = getSlot(RandomWorkload.ROOT_ID, slot);
         long importWh = grid.getEvents().stream()
                 .flatMap(event -> event.changes().stream())
@@ -388,8 +388,8 @@ final class ProgressChecker {
                         change.startMillis() - change.startMillis() % grid.getSlotMillis() == rootSlot.startMillis())
                 .mapToLong(RecordedEvent.Change::energyWh)
                 .sum();
-        long roundingWh = 2L * grid.listMarketIds().size();
-        long remainingWatts = rootSlot.baseLoadWatts() + (importWh - roundingWh) * 3_600_000 / grid.getSlotMillis();
+        long roundingWh = direction.getSign() * 2L * grid.listMarketIds().size();
+        long remainingWatts = rootSlot.baseLoadWatts() + (importWh + roundingWh) * 3_600_000 / grid.getSlotMillis();
         List<Tranche> tranches = grid.listTranches(RandomWorkload.ROOT_ID, rootSlot.startMillis());
         int index = 0;
         while (index < tranches.size() - 1
