@@ -33,9 +33,9 @@ class MixedSimulationTest {
     }
 
     @Test
-    @ExpectedFailure("a lower level can book freed headroom before gold on another feeder")
     void freedHeadroomGoesToGoldFirst() {
-        assertCheckHolds(Check.LEVEL_ORDER, 305, 746, 2883, 3770, 3833);
+        assertCheckHolds(
+                Check.LEVEL_ORDER, 305, 746, 2883, 3770, 3833, 200_498, 201_077, 205_591, 206_771, 211_998, 212_902);
     }
 
     @Test
@@ -47,7 +47,7 @@ class MixedSimulationTest {
     @Test
     @ExpectedFailure("a recovery can accept pledges on both sides of a slot, which no safe step unwinds")
     void outageFinishesAfterARecovery() {
-        assertCheckHolds(Check.DERATING, 104_511);
+        assertCheckHolds(Check.DERATING, 211_880);
     }
 
     @Test

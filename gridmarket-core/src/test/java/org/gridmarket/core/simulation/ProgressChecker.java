@@ -388,7 +388,9 @@ final class ProgressChecker {
                         change.startMillis() - change.startMillis() % grid.getSlotMillis() == rootSlot.startMillis())
                 .mapToLong(RecordedEvent.Change::energyWh)
                 .sum();
-        long roundingWh = direction.getSign() * 2L * grid.listMarketIds().size();
+        boolean isExact = direction == Direction.IMPORT && grid.getShards().size() == 1;
+        long roundingWh =
+                isExact ? 0 : direction.getSign() * 2L * grid.listMarketIds().size();
         long remainingWatts = rootSlot.baseLoadWatts() + (importWh + roundingWh) * 3_600_000 / grid.getSlotMillis();
         List<Tranche> tranches = grid.listTranches(RandomWorkload.ROOT_ID, rootSlot.startMillis());
         int index = 0;
