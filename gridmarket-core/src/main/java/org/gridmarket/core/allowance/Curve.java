@@ -15,7 +15,8 @@ public final class Curve {
         Summary.OVERSIZED,
         Summary.UNSTARTED,
         Summary.GOLD_CLAIM,
-        Summary.SILVER_CLAIM
+        Summary.SILVER_CLAIM,
+        Summary.BOOKABLE
     };
 
     private final long[] columns = new long[COLUMN_COUNT];
@@ -77,6 +78,7 @@ public final class Curve {
         columns[Summary.OVERSIZED] = Math.max(0, columns[Summary.OVERSIZED] - cappedWatts);
         columns[Summary.UNSTARTED] = Math.max(0, columns[Summary.UNSTARTED] - cappedWatts);
         long unsoldWatts = ceilingWatts - columns[Summary.FLOOR];
+        columns[Summary.BOOKABLE] = Math.min(columns[Summary.BOOKABLE], unsoldWatts);
         columns[Summary.GOLD_CLAIM] = Math.min(columns[Summary.GOLD_CLAIM], unsoldWatts);
         columns[Summary.SILVER_CLAIM] =
                 Math.min(columns[Summary.SILVER_CLAIM], unsoldWatts - columns[Summary.GOLD_CLAIM]);

@@ -48,7 +48,7 @@ public final class Summary {
     /** The flow, at most 0, to which the subtree can curtail inside its opposite allowances, without cutting an opposite fill. */
     public static final int LOWEST_FLOOR = GROSS_POINT + 1;
 
-    /** The least allowance above the floor that the highest level with a claim can use or, without a claim, the queue. It is 0 without a queue. */
+    /** The least allowance above the floor that the first of these can use: releases, gold's claim, silver's, the other {@link #BOOKABLE} demand, and the rest. It is 0 without a queue. */
     public static final int MIN_STEP = LOWEST_FLOOR + 1;
 
     /**
@@ -69,8 +69,11 @@ public final class Summary {
     /** The least step of the {@link #OVERSIZED} gold orders that fit every capacity in the subtree, or 0. They claim once it fits above. */
     public static final int GOLD_STEP = SILVER_CLAIM + 1;
 
+    /** The queued power in the bands that can trade once it has headroom. The rest is oversized or yields its slot, and ranks last. */
+    public static final int BOOKABLE = GOLD_STEP + 1;
+
     /** The total allowance that the child has returned, a long. */
-    public static final int RELEASED = GOLD_STEP + 1;
+    public static final int RELEASED = BOOKABLE + 1;
 
     /** The {@link Signal#STOP_VERSION} under which the subtree was found to have no fill in the row and to sell none. */
     public static final int DRAINED_VERSION = RELEASED + 2;

@@ -168,6 +168,7 @@ final class CommandHandler {
         } else {
             trader.moveToLevel(order, terms.serviceLevel().ordinal());
             setTerms(order, terms);
+            orders.setDeferred(order, false);
         }
         book.workspace.admittedFillCount += (terms == null ? 0 : estimateFillCount(order)) - oldFillCount;
         releaser.releaseExcess(order);

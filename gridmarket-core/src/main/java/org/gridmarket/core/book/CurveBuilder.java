@@ -15,6 +15,7 @@ import org.gridmarket.core.order.OrderTable;
 import org.gridmarket.core.order.Schedule;
 import org.gridmarket.core.order.ServiceLevel;
 import org.gridmarket.core.policy.AllocationPolicy;
+import org.gridmarket.core.policy.Holdback;
 import org.gridmarket.core.pricing.RentCurve;
 import org.gridmarket.core.state.Codec;
 import org.gridmarket.core.state.Table;
@@ -41,6 +42,9 @@ final class CurveBuilder {
     private final Table inputs;
 
     private boolean reviewing;
+
+    /** During {@link #collectDemand}, whether one of its slots has a limit that starts or ends inside it. */
+    private boolean hasPartSlotLimits;
 
     CurveBuilder(Book book, Matcher matcher, ReliefQuoter reliefQuoter, Releaser releaser) {
         this.releaser = releaser;
@@ -187,10 +191,14 @@ final class CurveBuilder {
         int rankedSlotCount = horizon.countRankedSlots();
         long minUnsoldWatts = Long.MAX_VALUE;
         boolean waiting = orders.isAnyWaiting(direction);
+        hasPartSlotLimits = false;
         for (int slot = slots.nextSetBit(0); waiting && slot >= 0; slot = slots.nextSetBit(slot + 1)) {
             book.workspace.topCosts[slot] =
                     book.maker.computeCostAtLevel(Horizon.toRow(slot, direction), RentCurve.TOP_LEVEL);
             if (slot >= rankedSlotCount) {
+                hasPartSlotLimits |= !book.partSlotLimits
+                        .getLimits(Horizon.toRow(slot, direction))
+                        .isEmpty();
                 minUnsoldWatts = Math.min(minUnsoldWatts, reliefQuoter.getUnsoldWatts(Horizon.toRow(slot, direction)));
             }
         }
@@ -240,10 +248,7 @@ final class CurveBuilder {
         long watts = Math.min(
                 orders.getUsableWatts(order), Units.computePowerWatts(orders.getUnfilledWh(order), windowSeconds));
         int maxCost = orders.getMaxCost(order);
-        if (orders.hasSiblings(order)
-                || orders.getFilledWh(order) > 0
-                || (orders.isDeferred(order) && !hasUniformAdvanceLimit(order, slot, endSlot))
-                || orders.getMinWatts(order) > Math.max(1, minUnsoldWatts)) {
+        if (hasPartSlotLimits || hasUnevenRequests(order, slot, endSlot, minUnsoldWatts)) {
             addSpreadRequests(ranker, order, slots, slot, watts);
             return;
         }
@@ -256,6 +261,16 @@ final class CurveBuilder {
             }
         }
         addUnfilledOrder(order, firstSlot, endSlot, watts);
+    }
+
+    /** Returns whether anything but the price can make the order's request differ between its unranked slots. */
+    private boolean hasUnevenRequests(int order, int firstSlot, int endSlot, long minUnsoldWatts) {
+        Direction opposite = orders.getDirection(order).getOpposite();
+        return orders.hasSiblings(order)
+                || orders.getFilledWh(order) > 0
+                || (orders.hasLimitPrice(order) && orders.getIndex().getOrderCount(orders.getHome(order), opposite) > 0)
+                || (orders.isDeferred(order) && !hasUniformAdvanceLimit(order, firstSlot, endSlot))
+                || orders.getMinWatts(order) > Math.max(1, minUnsoldWatts);
     }
 
     private boolean hasUniformAdvanceLimit(int order, int firstSlot, int endSlot) {
@@ -331,11 +346,15 @@ final class CurveBuilder {
         }
         for (; slot >= 0 && slot < endSlot; slot = slots.nextSetBit(slot + 1)) {
             long usableWatts = Math.min(maxWatts, deviceRequests.getUnusedWatts(book, order, slot));
-            long watts = addDeviceRequest(order, slot, usableWatts);
-            int stepWatts = matcher.computeMinIncreaseWatts(order, slot);
-            if (usableWatts == 0 || (watts < stepWatts && matcher.computeRequestedWatts(order, slot) == 0)) {
+            if (usableWatts == 0 || !acceptsEnergyPrice(order, slot)) {
                 continue;
             }
+            long requestedWatts = matcher.computeRequestedWatts(order, slot);
+            if (requestedWatts == 0) {
+                continue;
+            }
+            long watts = addDeviceRequest(order, slot, Math.min(usableWatts, requestedWatts));
+            int stepWatts = matcher.computeMinIncreaseWatts(order, slot);
             if (orders.getMaxCost(order) < book.workspace.topCosts[slot]) {
                 addRequest(ranker, order, slot, watts, stepWatts);
             } else {
@@ -344,17 +363,23 @@ final class CurveBuilder {
         }
     }
 
+    private boolean acceptsEnergyPrice(int order, int slot) {
+        return book.maker.computeCostAtLevel(Horizon.toRow(slot, orders.getDirection(order)), 0)
+                <= orders.getMaxCost(order);
+    }
+
     private long addDeviceRequest(int order, int slot, long watts) {
-        boolean isOversized = reliefQuoter.isOversized(order, Horizon.toRow(slot, orders.getDirection(order)));
-        return deviceRequests.addRequest(book, order, slot, watts, isOversized);
+        boolean isDemoted = orders.hasSiblings(order)
+                && (yieldsPartSlot(order, slot)
+                        || reliefQuoter.isOversized(order, Horizon.toRow(slot, orders.getDirection(order))));
+        return deviceRequests.addRequest(book, order, slot, watts, isDemoted);
     }
 
     private void addRankedRequests(
             AllocationPolicy.Ranker ranker, int order, BitSet slots, int firstSlot, int endSlot) {
         boolean loaded = false;
         for (int slot = firstSlot; slot < endSlot; slot++) {
-            int row = Horizon.toRow(slot, orders.getDirection(order));
-            if (slots.get(slot) && book.maker.computeCostAtLevel(row, 0) <= orders.getMaxCost(order)) {
+            if (slots.get(slot) && acceptsEnergyPrice(order, slot)) {
                 if (!loaded) {
                     loaded = true;
                     deviceRequests.loadOrder(book, order);
@@ -388,10 +413,15 @@ final class CurveBuilder {
         } else {
             book.workspace.curveBudget.consume(ScanBudget.RANKING_COST);
             boolean isOversized = countOversized(order, slot, watts);
-            int rank = book.yieldsPartSlot(order, row) ? RankHistogram.YIELDING_RANK : ranker.computeRank(order);
-            demand.addRanked(slot, isOversized ? Math.min(rank, RankHistogram.demoteRank(rank)) : rank, (int) watts);
-            if (!isOversized && rank >= RankHistogram.PRIORITY_RANK) {
-                demand.addClaim(slot, slot + 1, getClaimingLevel(order, slot), watts, stepWatts);
+            boolean yields = yieldsPartSlot(order, slot);
+            int rank = yields ? RankHistogram.YIELDING_RANK : ranker.computeRank(order);
+            boolean isBookable = !isOversized && !yields;
+            demand.addRanked(
+                    slot, isOversized ? Math.min(rank, RankHistogram.demoteRank(rank)) : rank, (int) watts, isBookable);
+            if (isBookable) {
+                int level =
+                        rank >= RankHistogram.PRIORITY_RANK ? getClaimingLevel(order, slot) : QueuedDemand.UNCLAIMED;
+                demand.addClaim(slot, slot + 1, level, watts, stepWatts);
             }
         }
     }
@@ -418,17 +448,23 @@ final class CurveBuilder {
         for (int fill = 0; fill < schedule.size(); fill++) {
             int slot = horizon.getSlot(schedule.getStart(fill));
             int row = Horizon.toRow(slot, orders.getDirection(order).getOpposite());
-            int watts = (int) Math.min(
-                    plan.getReleasedWatts(schedule, fill),
-                    book.partSlotLimits.getCapacityWatts(row) - book.positions.getWatts(row));
-            if (schedule.givesRelief(fill) && watts > 0) {
-                demand.addRelease(slot, watts);
-                // A release stops at the minimum power until the headroom allows all the rest.
-                boolean atMinimum = schedule.getWatts(fill) == orders.getMinWatts(order);
-                demand.addStep(slot, atMinimum ? watts : 1);
-                if (atMinimum) {
-                    slotsAtMinimum.set(slot);
-                }
+            int plannedWatts = plan.getReleasedWatts(schedule, fill);
+            long maxWatts = book.partSlotLimits.getCapacityWatts(row) - book.positions.getWatts(row);
+            long watts = Math.min(plannedWatts, maxWatts);
+            if (!schedule.givesRelief(fill) || watts <= 0) {
+                continue;
+            }
+            // At the minimum power, a release waits until the headroom allows all the rest.
+            if (schedule.getWatts(fill) != orders.getMinWatts(order)) {
+                demand.addRelease(slot, watts, 1);
+                continue;
+            }
+            slotsAtMinimum.set(slot);
+            if (plannedWatts <= Math.min(maxWatts, reliefQuoter.getUnsoldWatts(row))) {
+                demand.addRelease(slot, watts, plannedWatts);
+            } else {
+                demand.addDemoted(slot, ServiceLevel.GOLD.ordinal(), watts);
+                demand.addStep(slot, plannedWatts);
             }
         }
     }
@@ -441,8 +477,8 @@ final class CurveBuilder {
                 .toList();
         releases.removeIf(release -> release.direction() == direction);
         long stepWatts = Crosser.computeMinHeadroomWatts(releases, oppositeReleases);
-        if (stepWatts > 0) {
-            demand.addStep(slot, IntegerMath.saturate(stepWatts));
+        if (stepWatts > 0 && stepWatts <= reliefQuoter.getUnsoldWatts(Horizon.toRow(slot, direction))) {
+            demand.addRelease(slot, demand.hasRelease(slot) ? 0 : stepWatts, (int) stepWatts);
         }
     }
 
@@ -450,9 +486,8 @@ final class CurveBuilder {
     private void addClaim(int slot, ServiceLevel level, int column) {
         long watts = demand.getClaimWatts(slot, level);
         if (watts > 0) {
-            long flowWatts = Math.max(0, curve.get(Summary.FLOOR) + watts);
-            long openPermille = Math.max(1, book.policy.applyHoldback(IntegerMath.PERMILLE, slot, level.ordinal()));
-            watts -= Math.floorDiv(-flowWatts * IntegerMath.PERMILLE, openPermille) + flowWatts;
+            long floor = curve.get(Summary.FLOOR);
+            watts = Holdback.computeAllowance(horizon, floor + watts, slot, level.ordinal()) - floor;
         }
         curve.add(column, watts);
     }
@@ -465,7 +500,11 @@ final class CurveBuilder {
         curve.add(Summary.POSITION, book.positions.getWatts(row));
         curve.add(Summary.REQUIRED, book.positions.getRequiredWatts(row));
         curve.add(Summary.LOWEST_FLOOR, book.computeLowestFloor(row));
-        curve.add(Summary.MIN_STEP, demand.getMinStepWatts(slot));
+        int stepWatts = demand.getMinStepWatts(slot);
+        if (stepWatts > 0 && !demand.hasRelease(slot)) {
+            stepWatts = Math.max(stepWatts, book.offers.getMinOpenWatts(slot));
+        }
+        curve.add(Summary.MIN_STEP, stepWatts);
         addClaim(slot, ServiceLevel.GOLD, Summary.GOLD_CLAIM);
         addClaim(slot, ServiceLevel.SILVER, Summary.SILVER_CLAIM);
         curve.add(Summary.MEAN_WATTS, book.maker.getMeanWatts(row));
@@ -474,6 +513,7 @@ final class CurveBuilder {
         }
         demand.copyRanksTo(curve.getQueue(), slot, book);
         long queuedWatts = curve.getQueue().getTotalWatts();
+        curve.add(Summary.BOOKABLE, demand.getBookableWatts(slot));
         curve.add(Summary.OVERSIZED, demand.getOversizedWatts(slot));
         curve.add(Summary.GOLD_STEP, demand.getGoldStepWatts(slot));
         curve.add(Summary.UNSTARTED, demand.getUnstartedWatts(slot));
@@ -485,10 +525,8 @@ final class CurveBuilder {
         for (int rentLevel = RentCurve.TOP_LEVEL; rentLevel >= 0; rentLevel--) {
             queuedWatts += demand.getPriceLimitedWatts(slot, rentLevel);
             // The lowest point sets no rent, so it can cover a minimum power above the mean powers.
-            long startingWatts = rentLevel == 0 && !horizon.isRanked(slot)
-                    ? Math.max(
-                            demand.getMinStepWatts(slot),
-                            curve.get(Summary.GOLD_CLAIM) + curve.get(Summary.SILVER_CLAIM))
+            long startingWatts = rentLevel == 0 && !horizon.hasReachedGate(slot)
+                    ? Math.max(stepWatts, curve.get(Summary.GOLD_CLAIM) + curve.get(Summary.SILVER_CLAIM))
                     : 0;
             curve.add(
                     Summary.RENT_POINTS + rentLevel,
@@ -529,8 +567,7 @@ final class CurveBuilder {
         if (rentLevel > 0 || queuedWatts == 0) {
             return watts;
         }
-        long openPermille = book.policy.applyHoldback(IntegerMath.PERMILLE, slot, ServiceLevel.BRONZE.ordinal());
-        return Math.max(watts, demandWatts * IntegerMath.PERMILLE / openPermille);
+        return Math.max(watts, Holdback.computeAllowance(horizon, demandWatts, slot, ServiceLevel.BRONZE.ordinal()));
     }
 
     void closeSlot() {

@@ -13,8 +13,10 @@ import org.gridmarket.core.time.Horizon;
  */
 final class DeviceRequests {
     private final IntArrayList queuedOrders = new IntArrayList();
-    /** By slot, the power that the device's orders have requested so far. */
+    /** By slot, the power that the device's orders have requested so far, without {@link #demotedWatts}. */
     private final long[] requestedWatts = new long[Horizon.MAX_SLOT_COUNT];
+    /** By slot, the power of the requests that their orders cannot book now. */
+    private final long[] demotedWatts = new long[Horizon.MAX_SLOT_COUNT];
     /** By slot, the highest power of the loaded order. */
     private final int[] heldWatts = new int[Horizon.MAX_SLOT_COUNT];
 
@@ -32,6 +34,7 @@ final class DeviceRequests {
         hasSiblings = orders.hasSiblings(order);
         if (hasSiblings && !queuedOrders.isEmpty()) {
             Arrays.fill(requestedWatts, 0, book.horizon.getSlotCount(), 0);
+            Arrays.fill(demotedWatts, 0, book.horizon.getSlotCount(), 0);
             queuedOrders.sort((int left, int right) -> orders.getLevel(left) != orders.getLevel(right)
                     ? Integer.compare(orders.getLevel(left), orders.getLevel(right))
                     : Integer.compare(orders.getMaxCost(right), orders.getMaxCost(left)));
@@ -61,17 +64,22 @@ final class DeviceRequests {
         return book.orders.isBelowMinimum(order, maxWatts) ? 0 : Math.max(0, maxWatts - heldWatts[slot]);
     }
 
-    /** Returns the part of the loaded order's request of {@code watts} that the earlier requests of its siblings leave. An oversized order leaves them all. */
-    long addRequest(Book book, int order, int slot, long watts, boolean isOversized) {
+    /**
+     * Returns the part of the loaded order's request of {@code watts} that the earlier requests of its siblings leave.
+     *
+     * @param isDemoted whether the order cannot book the slot now. Its request then limits only other such requests
+     */
+    long addRequest(Book book, int order, int slot, long watts, boolean isDemoted) {
         if (!hasSiblings) {
             return watts;
         }
-        long freeWatts = book.workspace.homeBookings.getFreeRatingWatts(slot) - heldWatts[slot] - requestedWatts[slot];
-        long addedWatts = requestedWatts[slot] == 0 ? watts : Math.min(watts, Math.max(0, freeWatts));
+        long earlierWatts = requestedWatts[slot] + (isDemoted ? demotedWatts[slot] : 0);
+        long freeWatts = book.workspace.homeBookings.getFreeRatingWatts(slot) - heldWatts[slot] - earlierWatts;
+        long addedWatts = earlierWatts == 0 ? watts : Math.min(watts, Math.max(0, freeWatts));
         if (addedWatts < watts && book.orders.isBelowMinimum(order, heldWatts[slot] + addedWatts)) {
             return 0;
         }
-        requestedWatts[slot] += isOversized ? 0 : addedWatts;
+        (isDemoted ? demotedWatts : requestedWatts)[slot] += addedWatts;
         return addedWatts;
     }
 }

@@ -55,7 +55,10 @@ final class MinimumPowerRoom {
     /** Returns the part of {@code unusedWatts} that the order adds to its {@code heldWatts} in {@code row}. */
     long limitWatts(int order, int row, int heldWatts, int unusedWatts, long headroom, int seconds) {
         long watts = limitByHoldback(order, row, heldWatts, unusedWatts, headroom);
-        hasLeftRoom |= watts < Math.min(unusedWatts, headroom) && book.horizon.hasReachedGate(Horizon.toSlot(row));
+        if (watts < Math.min(unusedWatts, headroom)) {
+            hasLeftRoom |= book.horizon.hasReachedGate(Horizon.toSlot(row));
+            book.offers.markRoomLeft(row);
+        }
         if (nextMinimum == null || watts == 0) {
             return watts;
         }

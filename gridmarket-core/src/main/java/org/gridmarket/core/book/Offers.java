@@ -33,6 +33,7 @@ final class Offers {
     private static final int MINIMUM_AWAITED = 16;
     private static final int RELEASE_AT_MINIMUM = 32;
     private static final int RESERVED = 64;
+    private static final int ROOM_LEFT = 128;
 
     /** Gives a whole Wh in one second. */
     private static final int MAX_SMALL_HEADROOM_WATTS = 3600;
@@ -117,6 +118,11 @@ final class Offers {
     void reserveRow(int row, int level) {
         setState(row, OPEN_LEVEL_COUNT, Math.min(states[row] & OPEN_LEVEL_COUNT, level + 1));
         setState(row, RESERVED, RESERVED);
+    }
+
+    /** Notes that an order has left room in {@code row} for a minimum power, so that each rise of its headroom wakes the queue. */
+    void markRoomLeft(int row) {
+        setState(row, ROOM_LEFT, ROOM_LEFT);
     }
 
     boolean isReserved(int row) {
@@ -255,9 +261,8 @@ final class Offers {
         boolean waiting = isAwaited(row);
         // A row stays open with headroom that is too small for a whole Wh or a minimum power, so a rise must wake the
         // queue.
-        int smallWatts = openLevelCount == 0
-                ? 0
-                : (int) Math.min(getHeadroom(row, openLevelCount - 1), MAX_SMALL_HEADROOM_WATTS);
+        int maxSmallWatts = (states[row] & ROOM_LEFT) == 0 ? MAX_SMALL_HEADROOM_WATTS : Integer.MAX_VALUE;
+        int smallWatts = openLevelCount == 0 ? 0 : (int) Math.min(getHeadroom(row, openLevelCount - 1), maxSmallWatts);
         boolean better = cost < getCost(row)
                 || (openLevelCount == oldOpenLevelCount && smallWatts > rows.get(row, Row.SMALL_HEADROOM_WATTS));
         rows.set(row, Row.SMALL_HEADROOM_WATTS, smallWatts);
@@ -292,8 +297,13 @@ final class Offers {
                 : ScanPriority.ROUTINE;
     }
 
+    /** Returns the least headroom with which a row of {@code slot} is open. */
+    int getMinOpenWatts(int slot) {
+        return horizon.hasReachedGate(slot) ? 1 : MIN_ADVANCE_WATTS;
+    }
+
     private int countOpenLevels(int row) {
-        int minWatts = horizon.hasReachedGate(Horizon.toSlot(row)) ? 1 : MIN_ADVANCE_WATTS;
+        int minWatts = getMinOpenWatts(Horizon.toSlot(row));
         int count = boundary.isOpen(row) && !boundary.isHeld() ? boundary.getOpenLevelCount(row) : 0;
         while (count > 0 && getHeadroom(row, count - 1) < minWatts) {
             count--;

@@ -22,7 +22,16 @@ final class QueuedDemand {
     /** By service level and slot, the rest of that demand, which its orders cannot book now. */
     private final long[][] demotedWatts = new long[Summary.SERVICE_LEVEL_COUNT][Horizon.MAX_SLOT_COUNT];
 
+    /** By ranked slot, the requests that their orders can book now. */
+    private final long[] rankedBookableWatts = new long[Horizon.MAX_SLOT_COUNT];
+
     private final long[] releaseWatts = new long[Horizon.MAX_SLOT_COUNT];
+
+    /** By slot, the least power on which a release can execute, or 0. */
+    private final int[] releaseStepWatts = new int[Horizon.MAX_SLOT_COUNT];
+
+    /** By slot, the least step of the requests that are demoted, or do not accept every rent. */
+    private final int[] otherStepWatts = new int[Horizon.MAX_SLOT_COUNT];
 
     /** By slot, the {@link Summary#OVERSIZED} part of the demand that accepts any rent. */
     private final long[] oversizedWatts = new long[Horizon.MAX_SLOT_COUNT];
@@ -52,7 +61,10 @@ final class QueuedDemand {
         for (long[] watts : levelWatts) {
             Arrays.fill(watts, 0, slotCount, 0);
         }
+        Arrays.fill(rankedBookableWatts, 0, slotCount, 0);
         Arrays.fill(releaseWatts, 0, slotCount, 0);
+        Arrays.fill(releaseStepWatts, 0, slotCount, 0);
+        Arrays.fill(otherStepWatts, 0, slotCount, 0);
         Arrays.fill(oversizedWatts, 0, slotCount, 0);
         Arrays.fill(goldStepWatts, 0, slotCount, 0);
         Arrays.fill(unstartedWatts, 0, slotCount, 0);
@@ -114,14 +126,20 @@ final class QueuedDemand {
         }
     }
 
-    void addRanked(int slot, int rank, int watts) {
+    void addRanked(int slot, int rank, int watts, boolean isBookable) {
+        rankedBookableWatts[slot] += isBookable ? watts : 0;
         rankedRequests.add(slot);
         rankedRequests.add(rank);
         rankedRequests.add(watts);
     }
 
-    void addRelease(int slot, long watts) {
+    boolean hasRelease(int slot) {
+        return releaseWatts[slot] > 0;
+    }
+
+    void addRelease(int slot, long watts, int stepWatts) {
         releaseWatts[slot] += watts;
+        mergeStep(releaseStepWatts, slot, stepWatts);
     }
 
     void addOversized(int slot, long watts) {
@@ -151,7 +169,7 @@ final class QueuedDemand {
     }
 
     void addStep(int slot, int watts) {
-        mergeStep(minStepWatts[UNCLAIMED], slot, watts);
+        mergeStep(otherStepWatts, slot, watts);
     }
 
     /** Adds a step to each slot of a range that is not empty, in constant time. A claim has at least that power. */
@@ -175,11 +193,20 @@ final class QueuedDemand {
 
     /** Returns the {@link Summary#MIN_STEP}. */
     int getMinStepWatts(int slot) {
-        int level = 0;
-        while (level < UNCLAIMED && minStepWatts[level][slot] == 0) {
-            level++;
+        int watts = releaseStepWatts[slot];
+        for (int level = 0; level <= UNCLAIMED && watts == 0; level++) {
+            watts = minStepWatts[level][slot];
         }
-        return minStepWatts[level][slot];
+        return watts == 0 ? otherStepWatts[slot] : watts;
+    }
+
+    /** Returns the {@link Summary#BOOKABLE} power. */
+    long getBookableWatts(int slot) {
+        long watts = releaseWatts[slot] + rankedBookableWatts[slot];
+        for (long[] wattsBySlot : levelWatts) {
+            watts += wattsBySlot[slot];
+        }
+        return watts;
     }
 
     long getClaimWatts(int slot, ServiceLevel level) {
@@ -202,8 +229,10 @@ final class QueuedDemand {
         } else {
             for (int level = 0; level < Summary.SERVICE_LEVEL_COUNT; level++) {
                 histogram.add(book.policy.getLevelRank(level), levelWatts[level][slot]);
-                histogram.add(RankHistogram.demoteRank(book.policy.getLevelRank(level)), demotedWatts[level][slot]);
             }
+        }
+        for (int level = 0; level < Summary.SERVICE_LEVEL_COUNT; level++) {
+            histogram.add(RankHistogram.demoteRank(book.policy.getLevelRank(level)), demotedWatts[level][slot]);
         }
     }
 }

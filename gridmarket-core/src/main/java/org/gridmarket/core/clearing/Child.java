@@ -8,12 +8,14 @@ import org.gridmarket.core.allowance.Link;
 import org.gridmarket.core.allowance.RankHistogram;
 import org.gridmarket.core.allowance.Signal;
 import org.gridmarket.core.allowance.Summary;
+import org.gridmarket.core.policy.Holdback;
 import org.gridmarket.core.state.Codec;
 import org.gridmarket.core.time.Horizon;
 
 /** A parent's view of one child: its last summary, and the signal for it. */
 final class Child {
     private final Link link;
+    private final Horizon horizon;
     private final BitSet grossRows;
 
     /** The child's latest forecast version, and the parent's own version that covers it. */
@@ -25,6 +27,7 @@ final class Child {
 
     /** @param grossRows the rows in which the parent accepts no {@linkplain Pledges pledge} */
     Child(String id, Horizon horizon, BitSet grossRows) {
+        this.horizon = horizon;
         this.grossRows = grossRows;
         link = Link.createToChild(id, horizon);
     }
@@ -40,7 +43,7 @@ final class Child {
             return value;
         }
         return switch (column) {
-            case Summary.MIN_STEP, Summary.GOLD_CLAIM, Summary.GOLD_STEP ->
+            case Summary.MIN_STEP, Summary.GOLD_CLAIM, Summary.GOLD_STEP, Summary.BOOKABLE ->
                 Math.max(0, value + Math.min(0, link.getIncoming(row, Summary.FLOOR)));
             case Summary.SILVER_CLAIM ->
                 Math.max(
@@ -199,6 +202,21 @@ final class Child {
             band++;
         }
         return getSummary(row, Summary.BAND_POINTS + band);
+    }
+
+    long getBookableAllowance(int row) {
+        return getSummary(row, Summary.FLOOR) + getSummary(row, Summary.BOOKABLE);
+    }
+
+    /** Returns the allowance with which the child can book its whole queue. */
+    long computeClearingAllowance(int row) {
+        long watts = getSummary(row, Summary.BAND_POINTS);
+        return hasQueue(row) ? addHoldback(row, Math.max(watts, getStartingAllowance(row))) : watts;
+    }
+
+    /** Returns the allowance of which the child's highest claiming level may book {@code openWatts}. */
+    long addHoldback(int row, long openWatts) {
+        return Holdback.computeAllowance(horizon, openWatts, Horizon.toSlot(row), findClaimingLevel(row));
     }
 
     Forecast getForecast() {

@@ -12,13 +12,13 @@ final class MinimumSteps {
     /** Returns the {@link Summary#MIN_STEP} of a parent of {@code children}. */
     static long mergeSteps(Child[] children, int row) {
         int level = Arrays.stream(children)
-                .mapToInt(child -> child.findClaimingLevel(row))
+                .mapToInt(child -> findStepPriority(child, row))
                 .min()
                 .orElse(0);
         long stepWatts = 0;
         for (Child child : children) {
             long demandWatts = getDemandWatts(child, row) - child.getSummary(row, Summary.FLOOR);
-            if (demandWatts > 0 && child.findClaimingLevel(row) == level) {
+            if (demandWatts > 0 && findStepPriority(child, row) == level) {
                 long childWatts = Math.max(1, child.getSummary(row, Summary.MIN_STEP));
                 // A child whose capacity is below its step can use no allowance.
                 childWatts = childWatts <= demandWatts ? childWatts : Integer.MAX_VALUE;
@@ -26,6 +26,31 @@ final class MinimumSteps {
             }
         }
         return stepWatts;
+    }
+
+    /** Returns the index of the demand whose step the child reports: releases, gold, silver, bronze, and then the demoted. */
+    private static int findStepPriority(Child child, int row) {
+        if (child.hasPendingRelease(row)) {
+            return -1;
+        }
+        return child.getSummary(row, Summary.BOOKABLE) > 0 ? child.findClaimingLevel(row) : Summary.SERVICE_LEVEL_COUNT;
+    }
+
+    /** Raises each of {@code bounds} that is below its child's step to that step if {@code budget} allows, or else lowers it to its claim. */
+    static void raiseToSteps(Child[] children, int row, long[] claims, long[] bounds, long budget) {
+        for (int index = 0; index < children.length; index++) {
+            bounds[index] =
+                    computeUnusableWatts(children[index], row, bounds[index]) > 0 ? claims[index] : bounds[index];
+        }
+        long freeWatts = budget - Arrays.stream(bounds).sum();
+        for (int index : listUnservedChildren(children, row, bounds)) {
+            Child child = children[index];
+            long watts = child.getStartingAllowance(row) - bounds[index];
+            if (watts > 0 && watts <= freeWatts && child.getSummary(row, Summary.BOOKABLE) > 0) {
+                bounds[index] += watts;
+                freeWatts -= watts;
+            }
+        }
     }
 
     /** Moves each share of {@code targets} that is below its child's step to the best unserved ranks that can use it. */

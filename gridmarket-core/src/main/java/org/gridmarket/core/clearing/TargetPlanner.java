@@ -6,6 +6,7 @@ import java.util.stream.LongStream;
 import org.gridmarket.core.Apportionment;
 import org.gridmarket.core.IntegerMath;
 import org.gridmarket.core.allowance.Curve;
+import org.gridmarket.core.allowance.RankHistogram;
 import org.gridmarket.core.allowance.Summary;
 
 /** Divides one row of a parent's budget between its children, from their curves. It holds scratch space only. */
@@ -48,7 +49,7 @@ final class TargetPlanner {
 
     /**
      * Ahead of the ranked slots an order requests its mean power, on which it may be unable to start. This moves the targets to the
-     * claims of gold and then silver, and then from slack to the steps of the other queues.
+     * claims of gold and then silver, and then {@linkplain #startQueues starts the other queues}.
      */
     private void meetClaims(int row, long budget) {
         long[] lowerBounds = listWatts(child -> child.getClaimedAllowance(row, 0));
@@ -63,12 +64,32 @@ final class TargetPlanner {
             }
             lowerBounds = claims;
         }
-        long[] steps = listWatts(child -> Math.max(
-                child.getClaimedAllowance(row, 2),
-                Math.max(child.getSummary(row, Summary.BAND_POINTS), child.getStartingAllowance(row))));
-        long[] bounds = LongStream.of(steps).sum() <= budget ? steps : lowerBounds;
+        long[] bounds = startQueues(row, lowerBounds, budget);
         Arrays.setAll(upperBounds, index -> Math.max(targets[index], bounds[index]));
         setTargets(bounds, upperBounds, budget);
+    }
+
+    /**
+     * Returns {@code claims} if the bookable demand exceeds {@code budget}. Otherwise it returns that demand, raised to each step that
+     * fits and then by the holdback. Those two thus precede demoted demand, slack and the return of pledges.
+     */
+    private long[] startQueues(int row, long[] claims, long budget) {
+        long[] bounds = new long[children.length];
+        Arrays.setAll(bounds, index -> Math.max(claims[index], children[index].getBookableAllowance(row)));
+        if (LongStream.of(bounds).sum() > budget) {
+            return claims;
+        }
+        MinimumSteps.raiseToSteps(children, row, claims, bounds, budget);
+        for (int index = 0; index < children.length; index++) {
+            Child child = children[index];
+            boolean isServed = bounds[index] > child.getSummary(row, Summary.FLOOR);
+            long queueWatts = Math.max(child.getBookableAllowance(row), child.getStartingAllowance(row));
+            long watts = child.addHoldback(row, isServed ? queueWatts : bounds[index]);
+            long maxWatts = isServed ? child.getSummary(row, Summary.RENT_POINTS) : targets[index];
+            upperBounds[index] = Math.max(bounds[index], Math.min(watts, maxWatts));
+        }
+        Apportionment.interpolate(bounds, upperBounds, budget);
+        return bounds;
     }
 
     private long[] listWatts(ToLongFunction<Child> getWatts) {
@@ -126,12 +147,15 @@ final class TargetPlanner {
 
     /** Reverts small changes to the planned targets, unless the rise starts or clears a queue, or the budget needs the fall. */
     void applyDeadband(int row, Curve sum, long budget, int deadbandPermille) {
-        boolean rationing = sum.get(Summary.BAND_POINTS) > budget;
+        boolean rationing = sum.get(Summary.FLOOR) + sum.get(Summary.BOOKABLE) > budget;
         long spareWatts = budget;
         for (int index = 0; index < children.length; index++) {
             Child child = children[index];
             if (isSmallRise(child.getTarget(row), targets[index], deadbandPermille)
-                    && child.getTarget(row) >= child.getDemandAtRank(row, rationing ? Integer.MAX_VALUE : 0)
+                    && child.getTarget(row)
+                            >= (rationing
+                                    ? child.getDemandAtRank(row, RankHistogram.RELEASE_RANK)
+                                    : child.computeClearingAllowance(row))
                     && !MinimumSteps.completesStep(child, row, targets[index])) {
                 targets[index] = child.getTarget(row);
             }

@@ -21,4 +21,10 @@ public final class Holdback {
                 watts * horizon.getRules().get(Parameter.HOLDBACK_PERMILLE) * (level + 1) / IntegerMath.PERMILLE;
         return watts - (leadSeconds >= RAMP_SECONDS ? heldWatts : heldWatts * leadSeconds / RAMP_SECONDS);
     }
+
+    /** Returns the allowance of which {@code level} may book {@code openWatts} in {@code slot} now. */
+    public static long computeAllowance(Horizon horizon, long openWatts, int slot, int level) {
+        long openPermille = Math.max(1, computeOpenWatts(horizon, IntegerMath.PERMILLE, slot, level));
+        return Math.max(openWatts, -Math.floorDiv(-openWatts * IntegerMath.PERMILLE, openPermille));
+    }
 }
