@@ -39,9 +39,10 @@ class MixedSimulationTest {
     }
 
     @Test
-    @ExpectedFailure("before the gate, a feeder can hold a grant that it neither books nor returns")
     void unusedGrantIsReturned() {
-        assertCheckHolds(Check.PROGRESS, 971, 1264, 1833, 2332, 2409);
+        assertCheckHolds(Check.PROGRESS, 971, 1264, 1833, 2332, 2409, 201_385, 201_410, 202_035, 208_231, 209_298);
+        assertCheckHolds(Check.PROGRESS, 209_562, 209_598, 213_225, 215_412, 221_422);
+        assertCheckHolds(Check.PROGRESS_BY_NETTING, 200_131, 201_939);
     }
 
     @Test
