@@ -106,6 +106,7 @@ final class CheckedGrid {
     void publishSupply(int slot, List<Tranche> tranches, boolean isIdle) {
         findings.trace(() -> "SUPPLY of slot " + slot + " " + tranches);
         ledger.slots.get(slot).beginPeriod(tranches, ledger.getRoot().sumBaseWatts(slot), isIdle);
+        ledger.slots.get(slot).publicationMillis = ledger.realMillis;
         grid.publishSupply(
                 ledger.getRoot().id, toSlotMillis(slot), toSlotMillis(slot + 1), tranches.toArray(Tranche[]::new));
     }

@@ -20,6 +20,7 @@ final class GridLedger {
     final Map<String, OrderLedger> ordersById = new LinkedHashMap<>();
     final List<SlotAccounts> slots = new ArrayList<>();
     boolean hasRecovery;
+    long realMillis;
 
     NodeLedger getRoot() {
         return nodes.get(0);

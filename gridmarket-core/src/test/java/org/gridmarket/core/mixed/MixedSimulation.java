@@ -56,7 +56,6 @@ final class MixedSimulation {
     private TestGrid grid;
     private CheckedGrid checkedGrid;
     private RecoveryInjector recoveries;
-    private long realMillis;
     private int readEventCount;
 
     MixedSimulation(long seed, Set<Feature> disabledFeatures, boolean tracing) {
@@ -110,7 +109,8 @@ final class MixedSimulation {
     private void openGrid() {
         workload = new MixedWorkload(random, features, ledger);
         grid = workload.buildGrid();
-        findings.setClock(() -> "%.2fs @%s".formatted(realMillis / 1000.0, Slots.formatTime(grid.getMarketMillis())));
+        findings.setClock(
+                () -> "%.2fs @%s".formatted(ledger.realMillis / 1000.0, Slots.formatTime(grid.getMarketMillis())));
         findings.trace(() -> grid.getShards().size() + " shards, " + features);
         for (NodeLedger node : ledger.nodes) {
             findings.trace(() -> "%s on shard %d: ratings %d/%d W, own base load %d W"
@@ -194,7 +194,7 @@ final class MixedSimulation {
         for (int remainingMillis = durationMillis; remainingMillis > 0; ) {
             int elapsedMillis = Math.min(remainingMillis, random.drawInt(50, MarketShard.TICK_MILLIS));
             remainingMillis -= elapsedMillis;
-            realMillis += elapsedMillis;
+            ledger.realMillis += elapsedMillis;
             grid.advanceClocks(elapsedMillis, elapsedMillis);
             grid.deliverMessages();
             for (TestShard shard : grid.getShards()) {
@@ -362,7 +362,7 @@ final class MixedSimulation {
 
     private void runSecond() {
         for (int tick = 0; tick < 1000 / MarketShard.TICK_MILLIS; tick++) {
-            realMillis += MarketShard.TICK_MILLIS;
+            ledger.realMillis += MarketShard.TICK_MILLIS;
             grid.runTicks(1);
         }
     }

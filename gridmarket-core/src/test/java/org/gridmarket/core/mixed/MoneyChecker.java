@@ -12,6 +12,9 @@ import org.gridmarket.core.view.Quote;
 
 /** Compares the amounts of each order, each home and the supplier with a merit order of its own. */
 final class MoneyChecker {
+    /** The time in which a publication reaches every shard of a healthy network. */
+    private static final int CURVE_DELAY_MILLIS = 1000;
+
     private final GridLedger ledger;
     private final Findings findings;
     private final int shardCount;
@@ -42,6 +45,9 @@ final class MoneyChecker {
             if (change.kind() == FillKind.FILL) {
                 if (shardCount > 1 && maxPremium > 0 && mayBeReliefSale(event, change, order)) {
                     accounts.reliefSaleWh += Math.abs(change.energyWh());
+                }
+                if (shardCount > 1 && ledger.realMillis - accounts.publicationMillis <= CURVE_DELAY_MILLIS) {
+                    accounts.detectPreviousCurve(change);
                 }
                 checkFillPrice(change, accounts, order);
             } else if (change.watts() == 0 && change.amount() > 0) {

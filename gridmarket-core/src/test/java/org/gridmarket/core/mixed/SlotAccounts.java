@@ -4,6 +4,7 @@ import java.util.HashMap;
 import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import org.gridmarket.core.fixture.RecordedEvent;
 import org.gridmarket.core.order.FillKind;
 import org.gridmarket.core.pricing.Tranche;
@@ -44,6 +45,10 @@ final class SlotAccounts {
     /** The energy that may have been sold as relief to another shard since the network was last idle. */
     long reliefSaleWh;
 
+    /** The real time of the last publication. */
+    long publicationMillis;
+
+    private List<Tranche> previousTranches = List.of();
     private List<Tranche> tranches = List.of();
     private long baseWatts;
     private long periodStartWh;
@@ -52,6 +57,7 @@ final class SlotAccounts {
 
     void beginPeriod(List<Tranche> newTranches, long newBaseWatts, boolean exact) {
         earlierCost += computePeriodCost();
+        previousTranches = tranches;
         tranches = newTranches;
         baseWatts = newBaseWatts;
         periodStartWh = total.energyWh;
@@ -60,6 +66,15 @@ final class SlotAccounts {
         isPeriodExact = exact;
         areAllPeriodsExact &= exact;
         tranches.forEach(tranche -> publishedPrices.accept(tranche.price()));
+    }
+
+    /** Makes the period inexact if {@code fill} has a price that only the previous curve had. */
+    void detectPreviousCurve(RecordedEvent.Change fill) {
+        Predicate<Tranche> hasPrice = tranche -> fill.amount() == fill.energyWh() * tranche.price();
+        if (previousTranches.stream().anyMatch(hasPrice) && tranches.stream().noneMatch(hasPrice)) {
+            isPeriodExact = false;
+            areAllPeriodsExact = false;
+        }
     }
 
     void markDerated(boolean derated) {
