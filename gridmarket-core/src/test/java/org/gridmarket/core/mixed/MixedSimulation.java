@@ -101,7 +101,8 @@ final class MixedSimulation {
     }
 
     private void addFailure(String kind, Throwable failure) {
-        findings.addViolation(kind, failure + " at " + failure.getStackTrace()[0]);
+        // The JVM omits the stack trace of a frequent exception.
+        findings.addViolation(kind, failure + " at " + Stream.of(failure.getStackTrace()).limit(1).toList());
         findings.trace(() -> List.of(failure.getStackTrace()).toString());
         traceState();
     }
