@@ -35,6 +35,9 @@ the feeder waits only if a node below its parent has one.
 | Hold it, as after a recovery | Its queue would still request allowance that its siblings could use |
 | A capacity of 0: chosen | It requests nothing, and its limits stay the operator's |
 
+This rule broke the fault check's `LOSSY_RECOVERY`, which added its feeder without a forecast and then waited 90 s for a fill. It failed before its
+recovery began, although the report read like a fault of the recovery. No test ran that fault. The feeder now has a forecast of 0 W, and `FaultCheckCommandTest` runs it.
+
 ## A gap that was stored as zero
 
 Release 0.1.0 stored a gap between two forecasts as 0 W, and the next release kept that as a published value. The two cannot be told apart.

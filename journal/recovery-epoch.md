@@ -40,6 +40,10 @@ releases, so deratings and cancels would have waited for the operator who is sen
 A confirmation names each market and token with its epoch, as the operator saw them. A "confirmed epoch" in the control state was simpler, but would
 also release a cell that starts later, and a market that its source takes back later, without anybody having seen their limits.
 
+The hold first covered only the markets that existed at the recovery. A feeder that was added during it got no allowance, but crossed opposite orders.
+A lost feeder that was added again below a healthy parent even traded in full, without the limits that it had lost. A new market now joins the hold
+of its parent or of its shard. Passing the hold down in signals would also have stopped the feeders of healthy cells.
+
 The first end-to-end test failed with 401 for the new token: two returning peers confirmed each other's old tokens before the survivor was up.
 The secret now ends in its epoch, so such a node answers 503. The command also rewrites the survivor's cached state. Otherwise the survivor
 adopted a peer's later state of the old epoch, learned of its own removal, and deleted the log that had just been recovered.
@@ -55,6 +59,22 @@ After a recovery, `after=7` from before it and `after=7` from after it are the s
 | Compare the event's time | It was exact only if the client sent the time, and cost a disk read for each poll |
 | Skip event sequences by the epoch | Plain sequences would stay usable. But paging, moves, statements, the audit and every client rely on sequences without gaps |
 | **Refuse a sequence without the market's epoch id** | Kept. A client that sends plain sequences must switch to cursors after its first recovery |
+
+### Plain sequences, examined again
+
+The refusal narrows `after=N` for good, so we looked for a rule that keeps it. **None keeps all three of** gapless sequences, a plain `after=N` for
+every issued N, and no skipped event. Let a recovery leave a device at event R, and let the device then have events R+1 and R+2. One client has the new R+1 and
+another the lost R+1. Both may hold the same token, and both send `after=R+1`. The first must get R+2, and the second must not. The cluster cannot know whether
+a lost R+1 exists. Without gaps the next event has that number, so one of the three must go.
+
+| Gives up | Option | Verdict |
+|---|---|---|
+| Gapless sequences | Each recovery jumps past anything issued | Sound only with a random jump, since two restores of one backup share an epoch. A client that pages by its event count, or checks for gaps as the released manual allows, then fails with no error that says what to send. So do our own subscription, `fleet`, the audit and the walk along a history chain. Not built |
+| Safety | Accept N once the token has read the device again | Processes share tokens, and the mark would have to be replicated for each token and device |
+| Safety | Accept N up to R, and return the later events | After a restore of an older backup and then of a newer one, a client passes the second recovery with a number from the first, and gets no 410 |
+| Plain sequences | **Accept N while the device has had no event since its first recovery** | Kept. No sequence has been issued twice yet, so a restored history can be read with plain paging. Nobody receives a later event through a plain N above 0 |
+
+The last rule reads the device's last event, for plain requests after a recovery only. After those two restores it delays the 410 until the device's next event.
 
 A position in the stream of all events is refused only if it lies after the loss, since an earlier one provably skips nothing.
 
@@ -82,5 +102,6 @@ Each shard settles the postings that it made, so that a sum over shards is exact
 | The shard that closes a slot settles all of it | Open slots would need a consistent read across shards, and `fleet --partition` and the audit rely on each shard's postings |
 | **The market carries its open ledger rows at each departure** | Kept. A stay's postings are the difference between two departures, on whichever shard the market now is |
 
-The rows of 16 departures are kept, for the ledger's retention. `replay` takes the events of a lost stay from the copies on the destination,
+The rows are kept for the ledger's retention. A limit of 16 departures left a gap after the 17th move, and guarded against little, since markets move only on an
+operator's command and the rows count as the shard's memory. `replay` takes the events of a lost stay from the copies on the destination,
 in a second pass that only such a recovery needs. The stream of all events has no position for them, and refuses an earlier cursor.

@@ -36,6 +36,15 @@ class FaultCheckCommandTest {
     }
 
     @Test
+    @EnabledOnOs(OS.LINUX)
+    void passesAfterARecoveryThatLosesAnAddedFeeder() {
+        assertThat(runCheck("--nodes", "6", "--kinds", "lossy_recovery", "--rate", "100"))
+                .as(output::toString)
+                .isZero();
+        assertThat(output.toString()).contains("LOSSY_RECOVERY", "ok    LIMITS");
+    }
+
+    @Test
     void refusesBadInputBeforeItStartsAnything() throws IOException {
         assertThat(runCheck("--nodes", "3", "--kinds", "cut_parents")).isEqualTo(Main.EXIT_BAD_INPUT);
         assertThat(runCheck("--data-directory", directory.toString())).isEqualTo(Main.EXIT_BAD_INPUT);

@@ -16,6 +16,7 @@ import java.util.stream.Stream;
 import org.awaitility.core.ConditionFactory;
 import org.gridmarket.client.ClusterFile;
 import org.gridmarket.client.GridClient;
+import org.gridmarket.protocol.control.AddFeederRequest;
 import org.gridmarket.protocol.control.ControlGrpc;
 import org.gridmarket.protocol.control.RevokeTokenRequest;
 import org.gridmarket.protocol.control.TokenScope;
@@ -131,11 +132,18 @@ class RecoveryCommandsTest {
                     .contains("markets fill nothing until", "tokens are refused until");
 
             sendRestrictions(clusterDirectory);
+            addFeeder(cluster, "added-feeder");
             assertThat(runOn(clusterDirectory, 0, "cluster confirm-recovery"))
-                    .contains("south-1", "north-1: rating", "import limit 0 kW", "kept: read-only", "--yes")
+                    .contains(
+                            "added-feeder",
+                            "south-1",
+                            "north-1: rating",
+                            "import limit 0 kW",
+                            "kept: read-only",
+                            "--yes")
                     .doesNotContain("leaked");
             assertThat(fetchCallerStatus(cluster, keptSecret)).isEqualTo(401);
-            runOn(clusterDirectory, 0, "cluster confirm-recovery --yes");
+            runOn(clusterDirectory, 0, "cluster confirm-recovery --yes --reason checked");
 
             awaitCondition().until(() -> hasFill(cluster, "ev-2"));
             assertThat(hasFill(cluster, "ev-1")).isFalse();
@@ -144,6 +152,36 @@ class RecoveryCommandsTest {
             awaitCondition().untilAsserted(() -> runOn(clusterDirectory, 0, "cluster status"));
             assertThat(runOn(clusterDirectory, 0, "cluster confirm-recovery --yes"))
                     .contains("No market or token");
+            assertConfirmationIsRecorded(clusterDirectory);
+        }
+    }
+
+    private static void assertConfirmationIsRecorded(Path clusterDirectory) {
+        List<String> lines = runOn(clusterDirectory, 0, "changes --action confirm_recovery")
+                .lines()
+                .filter(line -> line.contains("confirm_recovery"))
+                .toList();
+
+        assertThat(lines).allSatisfy(line -> assertThat(line).containsPattern("(operator|recovery-1) +checked"));
+        assertThat(lines)
+                .filteredOn(line -> line.contains("north-1"))
+                .singleElement()
+                .asString()
+                .contains("unconfirmedEpoch=1", "unconfirmedEpoch=0");
+        assertThat(lines)
+                .filteredOn(line -> line.contains("unconfirmedTokens=kept"))
+                .hasSize(1);
+    }
+
+    private static void addFeeder(LocalCluster cluster, String feederId) {
+        try (GridClient client = GridClient.create(cluster.getClusterFile())) {
+            client.callAnyNode(
+                            ControlGrpc.getAddFeederMethod(),
+                            AddFeederRequest.newBuilder()
+                                    .setId(feederId)
+                                    .setParentId("south")
+                                    .build())
+                    .join();
         }
     }
 

@@ -41,7 +41,7 @@ import org.slf4j.LoggerFactory;
 /** The channels and threads that all views of a client share. */
 final class Connections implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(Connections.class);
-    private static final int MAX_RESPONSE_BYTES = 256 << 20;
+    static final int MAX_RESPONSE_BYTES = 256 << 20;
 
     /** A fixed window spares the node the pings with which gRPC otherwise tunes it. */
     private static final int FLOW_CONTROL_WINDOW_BYTES = 8 << 20;

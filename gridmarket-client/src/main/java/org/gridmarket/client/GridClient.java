@@ -32,7 +32,8 @@ public final class GridClient implements AutoCloseable {
             ControlGrpc.getSetParametersMethod(),
             ControlGrpc.getCreateTokenMethod(),
             ControlGrpc.getRevokeTokenMethod(),
-            MaintenanceGrpc.getSetReplacementDelayMethod());
+            MaintenanceGrpc.getSetReplacementDelayMethod(),
+            MaintenanceGrpc.getConfirmRecoveryMethod());
 
     private final Routing routing;
     private final DeviceLocator locator;

@@ -238,9 +238,12 @@ public final class Queries {
                 .thenApply(DeviceViewCodec::decode);
     }
 
-    /** Returns up to {@code limit} (at most 1,000) of a device's events, from sequence {@code afterSequence + 1}. */
+    /**
+     * Returns up to {@code limit} (at most 1,000) of a device's events, from sequence {@code afterSequence + 1}. A positive {@code afterSequence}
+     * fails as {@code EXPIRED} once the device has had an event after a restore or a forced recovery.
+     */
     public CompletableFuture<EventPage> listDeviceEvents(String deviceId, long afterSequence, int limit) {
-        return listDeviceEvents(deviceId, afterSequence, 0, limit);
+        return requestEvents(deviceId, afterSequence, limit, ListDeviceEventsRequest.newBuilder());
     }
 
     /**
@@ -248,11 +251,16 @@ public final class Queries {
      * without that recovery's id fails as {@code EXPIRED}.
      */
     public CompletableFuture<EventPage> listDeviceEvents(String deviceId, long afterSequence, long epochId, int limit) {
-        ListDeviceEventsRequest.Builder request = ListDeviceEventsRequest.newBuilder()
-                .setDeviceId(deviceId)
-                .setAfterSequence(afterSequence)
-                .setEpochId(epochId)
-                .setLimit(limit);
+        return requestEvents(
+                deviceId,
+                afterSequence,
+                limit,
+                ListDeviceEventsRequest.newBuilder().setEpochId(epochId));
+    }
+
+    private CompletableFuture<EventPage> requestEvents(
+            String deviceId, long afterSequence, int limit, ListDeviceEventsRequest.Builder request) {
+        request.setDeviceId(deviceId).setAfterSequence(afterSequence).setLimit(limit);
         return callDevice(
                         deviceId,
                         TradingServiceGrpc.getListDeviceEventsMethod(),
@@ -309,7 +317,9 @@ public final class Queries {
                         shardId -> callShard(
                                 shardId,
                                 QueryServiceGrpc.getListSettlementMethod(),
-                                id -> request.setShardId(id).build()))
+                                id -> request.setShardId(id)
+                                        .setMaxResponseBytes(Connections.MAX_RESPONSE_BYTES)
+                                        .build()))
                 .thenApply(Settlement::merge);
     }
 

@@ -1,9 +1,11 @@
 package org.gridmarket.control;
 
 import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
 import com.google.protobuf.Message;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Function;
@@ -14,6 +16,7 @@ import org.gridmarket.protocol.control.ReplacementDelay;
 import org.gridmarket.protocol.control.RevokeTokenRequest;
 import org.gridmarket.protocol.control.Token;
 import org.gridmarket.protocol.control.TokenScope;
+import org.gridmarket.protocol.control.UnconfirmedItems;
 import org.gridmarket.protocol.v1.ChangeRecord;
 import org.gridmarket.protocol.v1.ChangeValue;
 
@@ -87,6 +90,27 @@ public record ControlWrite(
                 delay,
                 view -> ChangeValue.newBuilder()
                         .putNumbers("seconds", view.getReplacementDelay().toSeconds())
+                        .build());
+    }
+
+    static ControlWrite ofConfirmation(Map<String, Integer> epochsByTokenName) {
+        Set<String> names = new TreeSet<>(epochsByTokenName.keySet());
+        return new ControlWrite(
+                ChangeRecord.Action.CONFIRM_RECOVERY,
+                ChangeKind.RECOVERY,
+                List.copyOf(names),
+                UnconfirmedItems.newBuilder()
+                        .putAllEpochsByTokenName(epochsByTokenName)
+                        .build(),
+                view -> ChangeValue.newBuilder()
+                        .putAttributes(
+                                "unconfirmedTokens",
+                                String.join(
+                                        ", ",
+                                        Sets.intersection(
+                                                names,
+                                                TokenRecovery.getUnconfirmedEpochs(view)
+                                                        .keySet())))
                         .build());
     }
 

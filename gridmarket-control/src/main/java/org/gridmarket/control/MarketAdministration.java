@@ -16,6 +16,7 @@ import org.gridmarket.core.network.BaseLoad;
 import org.gridmarket.core.network.Network;
 import org.gridmarket.core.network.NetworkNode;
 import org.gridmarket.core.network.NodeKind;
+import org.gridmarket.core.view.MarketDetail;
 import org.gridmarket.protocol.control.AddFeederRequest;
 import org.gridmarket.protocol.control.ControlChange;
 import org.gridmarket.protocol.control.Load;
@@ -83,11 +84,11 @@ final class MarketAdministration {
             Futures.await(client.getOperations().apply(addition));
             // With the earliest issue time, a repeated call overwrites no later forecast.
             Futures.await(client.getOperations().apply(new Operation.SetBaseLoad(feeder.id(), baseLoads, 0)));
+            MarketDetail parent = Futures.await(client.getQueries().getMarket(request.getParentId()));
             // Where its siblings have base load, an absent forecast does not mean that the feeder has none.
-            boolean needsForecast = baseLoads.isEmpty()
-                    && Futures.await(client.getQueries().getMarket(request.getParentId()))
-                            .hasForecastBelow();
-            Futures.await(client.getOperations().apply(new Operation.OpenMarket(feeder.id(), needsForecast)));
+            boolean needsForecast = baseLoads.isEmpty() && parent.hasForecastBelow();
+            Futures.await(client.getOperations()
+                    .apply(new Operation.OpenMarket(feeder.id(), needsForecast, parent.unconfirmedEpoch())));
             Futures.await(client.getOperations().apply(new Operation.AddChild(request.getParentId(), feeder.id())));
         } catch (InvalidInputException | ClientException exception) {
             // Any other status would state that nothing has changed.

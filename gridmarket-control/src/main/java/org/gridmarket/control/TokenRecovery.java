@@ -55,8 +55,16 @@ public final class TokenRecovery {
                 .collect(Collectors.toMap(token -> token.getScope().getName(), Token::getUnconfirmedEpoch));
     }
 
-    /** Plans the confirmation of each listed token whose last recovery had the listed epoch. */
-    public static ControlChange confirmTokens(ControlView view, Map<String, Integer> epochsByName) {
+    /** Confirms each listed token whose last recovery had the listed epoch. If {@code view} has none, it records no change. */
+    public static ControlView confirmTokens(
+            ControlView view, Map<String, Integer> epochsByName, OperatorChanges changes) throws InterruptedException {
+        return planConfirmation(view, epochsByName).equals(ControlChanges.NONE)
+                ? view
+                : changes.commitChange(
+                        ControlWrite.ofConfirmation(epochsByName), latest -> planConfirmation(latest, epochsByName));
+    }
+
+    private static ControlChange planConfirmation(ControlView view, Map<String, Integer> epochsByName) {
         List<Token> confirmed = listUnconfirmedTokens(view).stream()
                 .filter(token ->
                         epochsByName.getOrDefault(token.getScope().getName(), 0) == token.getUnconfirmedEpoch())

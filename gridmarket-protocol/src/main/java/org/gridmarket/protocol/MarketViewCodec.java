@@ -64,6 +64,7 @@ public final class MarketViewCodec {
                 .addAllSlots(Lists.map(market.slots(), MarketViewCodec::encodeSlot))
                 .addAllScheduledLimits(Lists.map(market.scheduledLimits(), LimitViewCodec::encode))
                 .setHasForecastBelow(market.hasForecastBelow())
+                .setUnconfirmedEpoch(market.unconfirmedEpoch())
                 .build();
     }
 
@@ -111,7 +112,8 @@ public final class MarketViewCodec {
                 market.getFinalBeforeMillis(),
                 Lists.map(market.getSlotsList(), MarketViewCodec::decodeSlot),
                 Lists.map(market.getScheduledLimitsList(), LimitViewCodec::decode),
-                market.getHasForecastBelow());
+                market.getHasForecastBelow(),
+                market.getUnconfirmedEpoch());
     }
 
     static ViewProto.SlotPrice encodePrice(Quote.SlotPrice price) {

@@ -30,7 +30,9 @@ public final class OperationCodec {
                     .addAllAncestorIds(add.ancestorIds())
                     .addAllChildIds(add.childIds());
         } else if (operation instanceof Operation.OpenMarket opening) {
-            message.getOpenMarketBuilder().setNeedsForecast(opening.needsForecast());
+            message.getOpenMarketBuilder()
+                    .setNeedsForecast(opening.needsForecast())
+                    .setUnconfirmedEpoch(opening.unconfirmedEpoch());
         } else if (operation instanceof Operation.AddChild add) {
             message.getAddChildBuilder().setChildId(add.childId());
         } else if (operation instanceof Operation.EnrolDevices enrol) {
@@ -69,7 +71,10 @@ public final class OperationCodec {
             case CONFIGURE -> new Operation.Configure(NetworkCodec.decode(message.getConfigure()));
             case ADD_MARKET -> decodeAddMarket(message.getAddMarket());
             case OPEN_MARKET ->
-                new Operation.OpenMarket(marketId, message.getOpenMarket().getNeedsForecast());
+                new Operation.OpenMarket(
+                        marketId,
+                        message.getOpenMarket().getNeedsForecast(),
+                        message.getOpenMarket().getUnconfirmedEpoch());
             case ADD_CHILD ->
                 new Operation.AddChild(marketId, message.getAddChild().getChildId());
             case ENROL_DEVICES ->

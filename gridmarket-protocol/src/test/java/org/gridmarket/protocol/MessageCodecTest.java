@@ -131,7 +131,8 @@ class MessageCodecTest {
                         new MarketDetail.Slot(6, PRICE, -7, importFlow, exportFlow),
                         new MarketDetail.Slot(8, null, 9, exportFlow, importFlow)),
                 List.of(new ScheduledLimit("id", Direction.EXPORT, 1, 2, 3)),
-                true);
+                true,
+                4);
         Quote quote = new Quote("f", 1, 2, 3, List.of(PRICE));
         SettlementRow row = new SettlementRow(1, "f", MONEY);
 

@@ -4,14 +4,19 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.List;
 import org.gridmarket.core.InvalidInputException;
+import org.gridmarket.core.change.Change;
+import org.gridmarket.core.change.ChangeKind;
 import org.gridmarket.core.market.MarketShard;
 import org.gridmarket.core.market.Operation;
 import org.gridmarket.protocol.OperationCodec;
 import org.gridmarket.protocol.v1.ApplyOperationsResponse;
+import org.gridmarket.protocol.v1.ChangeRecord;
+import org.gridmarket.protocol.v1.ChangeValue;
 import org.gridmarket.protocol.v1.OperationProto;
 import org.gridmarket.protocol.v1.OperationProto.ChangeHeader;
 import org.gridmarket.protocol.v1.log.HandoffStep;
 import org.gridmarket.protocol.v1.log.OperationBatch;
+import org.gridmarket.protocol.v1.log.RecoveryConfirmation;
 import org.gridmarket.shard.handoff.ShardHandoff;
 
 /** Decodes and executes a batch of operations under the conditions of their headers, and records each change. */
@@ -89,10 +94,31 @@ final class OperationExecutor {
     }
 
     private void applyHandoffStep(HandoffStep step) {
-        if (guard.admitNext()) {
-            handoff.applyStep(step);
-        } else {
+        if (!guard.admitNext()) {
             handoff.skipStep(step);
+        } else if (step.hasConfirmation()) {
+            confirmRecovery(step.getConfirmation());
+        } else {
+            handoff.applyStep(step);
+        }
+    }
+
+    private void confirmRecovery(RecoveryConfirmation confirmation) {
+        for (String marketId : markets.confirmRecovery(confirmation.getEpochsByMarketIdMap())) {
+            ChangeRecord record = ChangeRecord.newBuilder()
+                    .setMarketId(marketId)
+                    .setCaller(confirmation.getCaller())
+                    .setReason(confirmation.getReason())
+                    .setAction(ChangeRecord.Action.CONFIRM_RECOVERY)
+                    .setOldValue(ChangeValue.newBuilder()
+                            .putNumbers("unconfirmedEpoch", confirmation.getEpochsByMarketIdOrThrow(marketId)))
+                    .setNewValue(ChangeValue.newBuilder().putNumbers("unconfirmedEpoch", 0))
+                    .build();
+            markets.recordChange(
+                    marketId,
+                    new Change(ChangeKind.RECOVERY, List.of(), Change.NO_CALL_ID, 0, 0),
+                    markets.getQueries().getSettings(marketId).getVersion(),
+                    record.toByteArray());
         }
     }
 }

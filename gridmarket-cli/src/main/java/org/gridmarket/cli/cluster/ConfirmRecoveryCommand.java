@@ -11,6 +11,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import org.gridmarket.client.ChangeOptions;
 import org.gridmarket.client.Futures;
 import org.gridmarket.client.GridClient;
 import org.gridmarket.core.Limits;
@@ -42,10 +43,14 @@ final class ConfirmRecoveryCommand extends ClusterAction {
             description = "Confirms that the listed limits are complete and that no listed token was revoked.")
     private boolean confirmed;
 
+    @Option(names = "--reason", paramLabel = "TEXT", description = "Why, for the record that 'changes' lists.")
+    private String reason = "";
+
     @Override
     protected boolean execute(PrintWriter output) throws InterruptedException {
         try (GridClient client = GridClient.create(cluster.readClusterFile())) {
-            ClusterMaintenance maintenance = new ClusterMaintenance(client);
+            ClusterMaintenance maintenance =
+                    new ClusterMaintenance(client.withChangeOptions(ChangeOptions.DEFAULTS.withReason(reason)));
             RecoveryReport report = maintenance.readRecovery(SHARD_TIMEOUT);
             int marketCount = report.getItems().getEpochsByMarketIdCount();
             printMarkets(output, client, report.getItems().getEpochsByMarketIdMap());

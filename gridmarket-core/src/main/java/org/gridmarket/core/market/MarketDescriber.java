@@ -167,7 +167,8 @@ final class MarketDescriber {
                         .mapToObj(this::describeSlot)
                         .toList(),
                 capacity.listScheduledLimits(),
-                capacity.hasForecastBelow());
+                capacity.hasForecastBelow(),
+                boundary.getUnconfirmedEpoch());
     }
 
     private MarketDetail.Slot describeSlot(int slot) {

@@ -2,6 +2,7 @@ package org.gridmarket.core.market;
 
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
@@ -95,14 +96,17 @@ public final class MarketShard {
         }
     }
 
-    /** Lets each listed market fill again, if this shard has it and its last recovery had the listed epoch. */
-    public void confirmRecovery(Map<String, Integer> epochsByMarketId) {
+    /** Lets each listed market fill again, if this shard has it and its last recovery had the listed epoch. Returns their ids. */
+    public List<String> confirmRecovery(Map<String, Integer> epochsByMarketId) {
+        List<String> confirmedIds = new ArrayList<>();
         for (Market market : markets.listParentsFirst()) {
             Integer epoch = epochsByMarketId.get(market.getNode().id());
-            if (epoch != null && epoch == market.getBoundary().getUnconfirmedEpoch()) {
+            if (epoch != null && epoch != 0 && epoch == market.getBoundary().getUnconfirmedEpoch()) {
                 setUnconfirmedEpoch(market, 0);
+                confirmedIds.add(market.getNode().id());
             }
         }
+        return confirmedIds;
     }
 
     private static void setUnconfirmedEpoch(Market market, int epoch) {

@@ -65,10 +65,15 @@ public sealed interface Operation {
      * Declares a market's base load complete, so that it starts to report to its parent and to trade.
      *
      * @param needsForecast whether a market that has had no forecast gets no headroom until its first one
+     * @param unconfirmedEpoch that of its parent, or 0. A new market joins the recovery hold of its parent or of its shard
      */
-    record OpenMarket(String marketId, boolean needsForecast) implements OnMarket {
+    record OpenMarket(String marketId, boolean needsForecast, int unconfirmedEpoch) implements OnMarket {
+        public OpenMarket {
+            Limits.checkRange("unconfirmed epoch", unconfirmedEpoch, 0, Integer.MAX_VALUE);
+        }
+
         public OpenMarket(String marketId) {
-            this(marketId, false);
+            this(marketId, false, 0);
         }
     }
 

@@ -3,6 +3,7 @@ package org.gridmarket.core.market;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
@@ -52,8 +53,8 @@ final class OperationHandler {
 
     private void applyToMarket(Market market, Operation operation) {
         if (operation instanceof Operation.OpenMarket opening) {
-            if (opening.needsForecast() && !market.isOpen()) {
-                market.getBoundary().getCapacity().requireForecast();
+            if (!market.isOpen()) {
+                restrictNewMarket(market, opening);
             }
             market.open();
         } else if (operation instanceof Operation.AddChild addChild) {
@@ -75,6 +76,17 @@ final class OperationHandler {
             market.getBoundary().getCapacity().setMargin(((Operation.SetMargin) operation).marginWatts());
             market.applyCapacityChange();
         }
+    }
+
+    private void restrictNewMarket(Market market, Operation.OpenMarket opening) {
+        if (opening.needsForecast()) {
+            market.getBoundary().getCapacity().requireForecast();
+        }
+        // The recovery may have lost this very market, with its limits.
+        market.getBoundary()
+                .setUnconfirmedEpoch(Arrays.stream(markets.listParentsFirst())
+                        .mapToInt(other -> other.getBoundary().getUnconfirmedEpoch())
+                        .reduce(opening.unconfirmedEpoch(), Math::max));
     }
 
     private static void publish(Market market, Operation.Publication publication) {

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param finalBeforeMillis every market of the subtree has closed the slots that start before this time
  * @param slots every slot of the horizon, from the current one
  * @param hasForecastBelow whether any descendant has had a base-load forecast
+ * @param unconfirmedEpoch the epoch of a recovery until whose confirmation the market fills nothing, or 0
  */
 public record MarketDetail(
         MarketOverview overview,
@@ -25,7 +26,8 @@ public record MarketDetail(
         long finalBeforeMillis,
         List<Slot> slots,
         List<ScheduledLimit> scheduledLimits,
-        boolean hasForecastBelow) {
+        boolean hasForecastBelow,
+        int unconfirmedEpoch) {
     /** One slot. {@code price} is null until the slot opens. {@code baseLoadWatts} covers the subtree. */
     public record Slot(
             long startMillis, Quote.@Nullable SlotPrice price, long baseLoadWatts, Flow importFlow, Flow exportFlow) {

@@ -10,7 +10,11 @@ import org.gridmarket.core.fixture.GridBuilder;
 import org.gridmarket.core.fixture.Snapshots;
 import org.gridmarket.core.fixture.TestGrid;
 import org.gridmarket.core.fixture.TestShard;
+import org.gridmarket.core.network.NetworkNode;
+import org.gridmarket.core.network.NodeKind;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A recovered market fills nothing until an operator has confirmed its limits. Each order of 5 kWh needs the whole limit of a slot. */
 class RecoveryHoldTest {
@@ -105,6 +109,30 @@ class RecoveryHoldTest {
 
         assertThat(listEnergiesWh("a")).containsExactly(0L);
         assertThat(grid.getQueries("right").getUnconfirmedEpochs()).isEqualTo(Map.of("left", EPOCH));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"substation, 2", "left, 1"})
+    void addedFeederJoinsTheHoldOfItsParentOrItsShard(String recoveredId, int shardIndex) {
+        recoverShard(recoveredId);
+        NetworkNode node = new NetworkNode("added", "substation", NodeKind.FEEDER, LIMIT_WATTS, LIMIT_WATTS);
+        grid.addMarket(new Operation.AddMarket(node, List.of("gsp", "substation"), List.of()), shardIndex);
+        grid.apply(new Operation.OpenMarket(
+                "added",
+                false,
+                grid.getQueries("substation").getUnconfirmedEpochs().getOrDefault("substation", 0)));
+        grid.apply(new Operation.AddChild("substation", "added"));
+        grid.enrolDevice(TestGrid.createDevice("e", "added"));
+        grid.enrolDevice(TestGrid.createDevice("f", "added"));
+        grid.runTicks(40);
+
+        grid.place("e", buy(ORDER_WH));
+        grid.place("f", sell(ORDER_WH));
+        grid.runTicks(40);
+
+        assertThat(listEnergiesWh("e", "f")).containsOnly(0L);
+        confirmMarket("added", EPOCH);
+        assertThat(listEnergiesWh("e", "f")).containsOnly((long) ORDER_WH);
     }
 
     private void recoverShard(String marketId) {

@@ -137,6 +137,8 @@ final class LossyRecovery {
                     .setId(idPrefix + index)
                     .setParentId(parent.id())
                     .setImportLimitWatts(parent.importLimitWatts())
+                    // Its siblings have forecasts, so without one it would get no headroom.
+                    .putBaseLoadWatts(0, 0)
                     .build();
             addFeeder(feeder);
             // The routing table comes from a node's cache.

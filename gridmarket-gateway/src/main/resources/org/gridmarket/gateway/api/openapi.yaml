@@ -1020,7 +1020,7 @@ components:
     ChangeAction:
       type: string
       enum: [add_limit, remove_limit, set_margin, set_base_load, publish_supply, enrol_devices, remove_devices, add_market,
-             set_parameters, create_token, revoke_token, set_replacement_delay]
+             set_parameters, create_token, revoke_token, set_replacement_delay, confirm_recovery]
     Change:
       type: object
       required: [time, caller, reason, action, version, oldValue, newValue]

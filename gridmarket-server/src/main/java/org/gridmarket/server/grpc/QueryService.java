@@ -46,6 +46,7 @@ import org.gridmarket.shard.rpc.Statuses;
 /** Reads a shard's markets and devices. Every call is linearizable, except that a quote states its age instead. */
 final class QueryService extends QueryServiceGrpc.QueryServiceImplBase {
     private static final int MAX_SETTLEMENT_ROWS = 500_000;
+    private static final int DEFAULT_MAX_RESPONSE_BYTES = 4 << 20;
 
     /** A gRPC client accepts 4 MiB by default. */
     private static final int MAX_DEVICE_PAGE_BYTES = 3 << 20;
@@ -215,7 +216,16 @@ final class QueryService extends QueryServiceGrpc.QueryServiceImplBase {
             if (gap.isPresent()) {
                 throw Status.OUT_OF_RANGE.withDescription(gap.get()).asRuntimeException();
             }
-            return readSettlement(leader, request.getFromMillis(), request.getToMillis());
+            ListSettlementResponse response = readSettlement(leader, request.getFromMillis(), request.getToMillis());
+            long maxBytes = request.getMaxResponseBytes() == 0
+                    ? DEFAULT_MAX_RESPONSE_BYTES
+                    : Integer.toUnsignedLong(request.getMaxResponseBytes());
+            if (response.getSerializedSize() > maxBytes) {
+                // The caller's library would report RESOURCE_EXHAUSTED, which clients retry.
+                throw new InvalidInputException("the settlement of the period has " + response.getSerializedSize()
+                        + " bytes, more than " + maxBytes + "; request a shorter period, or raise max_response_bytes");
+            }
+            return response;
         });
     }
 

@@ -88,7 +88,7 @@ public final class MaintenanceService extends MaintenanceGrpc.MaintenanceImplBas
 
     @Override
     public void confirmRecovery(UnconfirmedItems items, StreamObserver<ChangeResponse> observer) {
-        runChange(observer, () -> confirmer.confirmItems(items));
+        runChange(observer, () -> confirmer.confirmItems(items, control.createOperatorChanges()));
     }
 
     @Override
@@ -98,6 +98,10 @@ public final class MaintenanceService extends MaintenanceGrpc.MaintenanceImplBas
             if (request.hasGatewayNodeId()) {
                 // Such a token would outlive the revocation of the operator's own.
                 throw new InvalidInputException("only a node may request a gateway token");
+            }
+            if (request.hasConfirmRecoveryShardId()) {
+                // The request names the caller for the record.
+                throw new InvalidInputException("only a node may send confirm_recovery_shard_id; call ConfirmRecovery");
             }
             MembershipChanges.requireMember(control.getView(), request.getNodeId());
             return nodes.sendRequest(request);

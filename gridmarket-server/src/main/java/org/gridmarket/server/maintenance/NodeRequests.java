@@ -118,7 +118,7 @@ public final class NodeRequests implements AutoCloseable {
             }
             case CONFIRM_RECOVERY_SHARD_ID -> {
                 return RecoveryConfirmer.confirmMarkets(
-                        shards.requireLeader(request.getConfirmRecoveryShardId()), request.getConfirmedEpochsMap());
+                        shards.requireLeader(request.getConfirmRecoveryShardId()), request);
             }
             case LIST_COPIES_SHARD_ID ->
                 response.mergeFrom(

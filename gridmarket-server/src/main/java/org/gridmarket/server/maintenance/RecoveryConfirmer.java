@@ -11,12 +11,15 @@ import java.util.concurrent.TimeUnit;
 import org.gridmarket.client.Futures;
 import org.gridmarket.control.ControlProposer;
 import org.gridmarket.control.ControlView;
+import org.gridmarket.control.OperatorChanges;
 import org.gridmarket.control.TokenRecovery;
+import org.gridmarket.protocol.change.ChangeHeaders;
 import org.gridmarket.protocol.control.NodeRequest;
 import org.gridmarket.protocol.control.NodeResponse;
 import org.gridmarket.protocol.control.RecoveryReport;
 import org.gridmarket.protocol.control.UnconfirmedItems;
 import org.gridmarket.protocol.v1.ApplyOperationsResponse;
+import org.gridmarket.protocol.v1.OperationProto.ChangeHeader;
 import org.gridmarket.protocol.v1.log.HandoffStep;
 import org.gridmarket.protocol.v1.log.OperationBatch;
 import org.gridmarket.protocol.v1.log.RecoveryConfirmation;
@@ -35,10 +38,13 @@ final class RecoveryConfirmer {
     }
 
     /** Completes once the shard of {@code leader} has committed the confirmation. */
-    static CompletableFuture<NodeResponse> confirmMarkets(ShardLeader leader, Map<String, Integer> epochsByMarketId) {
+    static CompletableFuture<NodeResponse> confirmMarkets(ShardLeader leader, NodeRequest request) {
         OperationBatch batch = OperationBatch.newBuilder()
                 .setHandoffStep(HandoffStep.newBuilder()
-                        .setConfirmation(RecoveryConfirmation.newBuilder().putAllEpochsByMarketId(epochsByMarketId)))
+                        .setConfirmation(RecoveryConfirmation.newBuilder()
+                                .putAllEpochsByMarketId(request.getConfirmedEpochsMap())
+                                .setCaller(request.getCaller())
+                                .setReason(request.getReason())))
                 .build();
         CompletableFuture<ApplyOperationsResponse> result = new CompletableFuture<>();
         if (!leader.offerOperations(batch, result)) {
@@ -71,7 +77,8 @@ final class RecoveryConfirmer {
     }
 
     /** Confirms the markets first, so that a token that returns finds them trading. */
-    ControlView confirmItems(UnconfirmedItems items) throws InterruptedException {
+    ControlView confirmItems(UnconfirmedItems items, OperatorChanges changes) throws InterruptedException {
+        ChangeHeader header = ChangeHeaders.getCurrent();
         ControlView view = proposer.confirmCaller();
         Map<Integer, Map<String, Integer>> epochsByShardId = new TreeMap<>();
         Map<String, Integer> missingEpochs = new TreeMap<>(items.getEpochsByMarketIdMap());
@@ -97,6 +104,8 @@ final class RecoveryConfirmer {
                                 view.getReplicaNodeIds(shardId),
                                 NodeRequest.newBuilder()
                                         .setConfirmRecoveryShardId(shardId)
+                                        .setCaller(header.getCaller())
+                                        .setReason(header.getReason())
                                         .putAllConfirmedEpochs(Objects.requireNonNull(epochsByShardId.get(shardId)))
                                         .build()))
                 .exceptionally(failure -> {
@@ -106,7 +115,7 @@ final class RecoveryConfirmer {
                             .asRuntimeException();
                 })
                 .join();
-        return proposer.updateState(latest -> TokenRecovery.confirmTokens(latest, items.getEpochsByTokenNameMap()));
+        return TokenRecovery.confirmTokens(view, items.getEpochsByTokenNameMap(), changes);
     }
 
     /** A shard without a reachable leader has an empty response whose recovery is pending. */

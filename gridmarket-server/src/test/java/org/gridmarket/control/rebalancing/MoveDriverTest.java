@@ -167,14 +167,16 @@ class MoveDriverTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"0, 0, true", "3, 0, true", "3, 48, true", "3, 1000, false"})
-    void aRecoveredSourceSettlesItsLostTradesOrReportsAGap(int hoursBeforeMove, int hoursAfterMove, boolean isSettled)
-            throws Exception {
+    @CsvSource({"0, 1, 0, true", "3, 1, 0, true", "3, 1, 48, true", "3, 21, 48, true", "3, 1, 1000, false"})
+    void aRecoveredSourceSettlesItsLostTradesOrReportsAGap(
+            int hoursBeforeMove, int moveCount, int hoursAfterMove, boolean isSettled) throws Exception {
         try (SimulatedCluster cluster = new SimulatedCluster(directory)) {
             List<LogEntry> survivorLog = cluster.copyFirstShardLog();
             cluster.advanceAndRestart(Duration.ZERO);
             cluster.advanceAndRestart(Duration.ofHours(hoursBeforeMove));
-            cluster.moveMarkets(2);
+            for (int index = 0; index < moveCount; index++) {
+                cluster.moveMarkets(2 - index % 2);
+            }
             cluster.advanceAndRestart(Duration.ofHours(hoursAfterMove));
 
             long missingCharges = cluster.recoverFirstShard(directory.resolve("survivor"), survivorLog);

@@ -310,6 +310,19 @@ class ShardServicesTest {
     }
 
     @Test
+    void refusesSettlementBeyondTheCallersResponseLimit() {
+        client.submit(createCommands("far-31", 1, 1));
+        var queries = QueryServiceGrpc.newBlockingStub(connect(VIEWER));
+        ListSettlementRequest.Builder request =
+                ListSettlementRequest.newBuilder().setShardId(FAR_SHARD).setToMillis(Long.MAX_VALUE);
+
+        assertThat(queries.listSettlement(request.build()).getSerializedSize()).isGreaterThan(32);
+        assertFails(
+                Status.Code.INVALID_ARGUMENT,
+                () -> queries.listSettlement(request.setMaxResponseBytes(32).build()));
+    }
+
+    @Test
     void deniesChangesToAReadOnlyToken() {
         var operations = OperationServiceGrpc.newBlockingStub(connect(VIEWER));
         assertFails(

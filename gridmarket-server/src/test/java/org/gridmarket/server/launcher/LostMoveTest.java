@@ -24,16 +24,20 @@ import org.gridmarket.client.GridClient;
 import org.gridmarket.client.RoutingTable;
 import org.gridmarket.control.ControlView;
 import org.gridmarket.control.rebalancing.MarketMover;
+import org.gridmarket.core.config.Parameter;
 import org.gridmarket.core.order.DeviceEvent;
 import org.gridmarket.core.settlement.Money;
 import org.gridmarket.core.settlement.SettlementRow;
+import org.gridmarket.protocol.control.ControlGrpc;
 import org.gridmarket.protocol.control.DeviceSearch;
 import org.gridmarket.protocol.control.MarketCopy;
 import org.gridmarket.protocol.control.NodeRequest;
 import org.gridmarket.protocol.control.NodeResponse;
+import org.gridmarket.protocol.control.Parameters;
 import org.gridmarket.protocol.control.ReplicaReport;
 import org.gridmarket.shard.audit.Audit;
 import org.gridmarket.shard.audit.Replay;
+import org.gridmarket.shard.clock.ClockDefinition;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -56,7 +60,11 @@ class LostMoveTest {
 
     @BeforeEach
     void startCluster() throws Exception {
-        cluster = InProcessCluster.start(directory, 6, TestClusters.SCENARIO, TestClusters.CLOCK);
+        startCluster(TestClusters.CLOCK);
+    }
+
+    private void startCluster(ClockDefinition clock) throws Exception {
+        cluster = InProcessCluster.start(directory, 6, TestClusters.SCENARIO, clock);
         client = GridClient.create(cluster.getClusterFile());
     }
 
@@ -158,29 +166,38 @@ class LostMoveTest {
     }
 
     @Test
-    void settlementThatLacksATradeIsRefused() throws Exception {
+    void settlementOfAStayBeyondTheRetentionIsRefused() throws Exception {
+        stopCluster();
+        directory = directory.resolve("fast");
+        long startMillis = TestClusters.CLOCK.startMillis();
+        startCluster(new ClockDefinition(true, startMillis, 20_000));
+        client.callAnyNode(
+                        ControlGrpc.getSetParametersMethod(),
+                        Parameters.newBuilder()
+                                .putValues(Parameter.SETTLEMENT_RETENTION_DAYS.getKey(), 1)
+                                .build())
+                .join();
         moveMarkets(List.of(FEEDER_ID), 1);
         stopSurvivor();
-        placeOrder("missed");
-        // Only the last 16 departures keep their rows.
-        for (int count = 0; count <= 16; count++) {
-            moveMarkets(List.of(FEEDER_ID), 4 + count % 2);
-        }
+        moveMarkets(List.of(FEEDER_ID), 4);
+        long expiryMillis = readClockMillis() + Duration.ofDays(2).toMillis();
+        awaitCondition()
+                .until(() ->
+                        readClockMillis() > expiryMillis + Duration.ofHours(3).toMillis());
 
         recoverCell();
 
         awaitCondition()
                 .ignoreExceptions()
                 .until(() -> client.getQueries().getShard(1).join().marketIds(), ids -> !ids.contains(FEEDER_ID));
-        long startMillis = TestClusters.CLOCK.startMillis();
-        assertThatThrownBy(this::listSettlement).hasMessageContaining("is incomplete");
+        assertThatThrownBy(
+                        () -> client.getQueries().getSettlement(0, expiryMillis).join())
+                .hasMessageContaining("is incomplete");
         assertThatThrownBy(() ->
                         client.getQueries().checkSettlement(0, Long.MAX_VALUE).join())
                 .hasMessageContaining("is incomplete");
         client.getQueries().checkSettlement(0, startMillis).join();
-        client.getQueries()
-                .checkSettlement(startMillis + Duration.ofDays(2).toMillis(), Long.MAX_VALUE)
-                .join();
+        client.getQueries().checkSettlement(expiryMillis, Long.MAX_VALUE).join();
         cluster.awaitHealthy();
         cluster.close();
         assertThat(Replay.writeResults(directory, directory.resolve("replayed")).settlementGaps())
@@ -243,6 +260,10 @@ class LostMoveTest {
                 .until(() -> ClusterMonitor.listProblems(new ClusterMaintenance(client).readStatus()).stream()
                         .anyMatch(problem -> problem.startsWith("shard 1: it decides nothing")));
         assertDeviceIsUnavailable();
+    }
+
+    private long readClockMillis() {
+        return client.getQueries().getClock().join().readingMillis();
     }
 
     private boolean hasMovingMarkets() {

@@ -1,6 +1,7 @@
 package org.gridmarket.server.launcher;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.gridmarket.shard.ShardCluster.awaitCondition;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -11,8 +12,12 @@ import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.gridmarket.client.ClusterFile;
+import org.gridmarket.client.CommandRequest;
+import org.gridmarket.client.EventPage;
 import org.gridmarket.client.GridClient;
+import org.gridmarket.client.Queries;
 import org.gridmarket.control.rebalancing.MarketMover;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -21,6 +26,9 @@ import org.junit.jupiter.api.io.TempDir;
 /** A client resumes a device's events from one that a restore has lost. */
 @Timeout(180)
 class RestoredCursorTest {
+    /** Its only event precedes the backup. */
+    private static final String IDLE_DEVICE_ID = "ev-2";
+
     private final HttpClient http = HttpClient.newHttpClient();
 
     @Test
@@ -30,6 +38,8 @@ class RestoredCursorTest {
         try (LocalCluster cluster =
                         InProcessCluster.start(directory.resolve("old"), 3, TestClusters.SCENARIO, TestClusters.CLOCK);
                 GridClient client = GridClient.create(cluster.getClusterFile())) {
+            TestClusters.assertDecided(client.submitNext(CommandRequest.cancel(IDLE_DEVICE_ID, "absent"))
+                    .join());
             backup.writeBackup(new ClusterMaintenance(client));
             placeFirstOrder(cluster.getClusterFile(), "lost");
             lostCursor = readCursor(cluster.getClusterFile());
@@ -71,8 +81,29 @@ class RestoredCursorTest {
             assertThat(fetchEvents(file, newCursor).statusCode())
                     .as("after a move")
                     .isEqualTo(200);
+            assertThat(fetchEvents(file, "1").statusCode()).as("after a move").isEqualTo(410);
+            assertPlainCursorIsValidUntilTheNextEvent(file);
             return newCursor;
         }
+    }
+
+    private static void assertPlainCursorIsValidUntilTheNextEvent(ClusterFile cluster) {
+        try (GridClient client = GridClient.create(cluster)) {
+            Queries queries = client.getQueries();
+            assertThat(queries.listDeviceEvents(IDLE_DEVICE_ID, 1, 10).join().lastSequence())
+                    .isEqualTo(1);
+            assertIsRefused(queries.listDeviceEvents(IDLE_DEVICE_ID, 1, 0, 10));
+            assertIsRefused(queries.listDeviceEvents(IDLE_DEVICE_ID, 2, 10));
+
+            client.submitNext(CommandRequest.cancel(IDLE_DEVICE_ID, "absent")).join();
+
+            assertIsRefused(queries.listDeviceEvents(IDLE_DEVICE_ID, 1, 10));
+            assertIsRefused(queries.listDeviceEvents(IDLE_DEVICE_ID, 2, 10));
+        }
+    }
+
+    private static void assertIsRefused(CompletableFuture<EventPage> page) {
+        assertThatThrownBy(page::join).hasMessageContaining("may have issued event");
     }
 
     private String readCursor(ClusterFile cluster) throws Exception {

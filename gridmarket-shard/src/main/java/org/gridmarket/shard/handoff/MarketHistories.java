@@ -29,46 +29,46 @@ public final class MarketHistories {
     /** Half the size limit of a log entry. */
     private static final int MAX_ROW_BYTES = 8 << 20;
 
-    /** Older departures keep no rows, which bounds a market's history to about the size of its ledger. */
-    private static final int MAX_DEPARTURES_WITH_ROWS = 16;
-
     private final ShardQueries queries;
     private final Map<String, MarketHistory> historiesByMarketId = new TreeMap<>();
 
-    /** Applies to the markets that have never moved. */
-    private long epochId;
+    /** The history of each market that has never moved, without its id. */
+    private MarketHistory defaultHistory;
 
     MarketHistories(HandoffState state, ShardQueries queries) {
         this.queries = queries;
-        epochId = state.getEpochId();
+        defaultHistory = MarketHistory.newBuilder()
+                .setEpochId(state.getEpochId())
+                .setFirstRecoveryMillis(state.getFirstRecoveryMillis())
+                .build();
         state.getHistoriesList().forEach(history -> historiesByMarketId.put(history.getMarketId(), history));
     }
 
     HandoffState.Builder addToState(HandoffState.Builder state) {
-        return state.setEpochId(epochId).addAllHistories(historiesByMarketId.values());
-    }
-
-    /** Returns the id of the last recovery that may have lost events of the market, or 0. */
-    public long getEpochId(String marketId) {
-        return getHistory(marketId).getEpochId();
+        return state.setEpochId(defaultHistory.getEpochId())
+                .setFirstRecoveryMillis(defaultHistory.getFirstRecoveryMillis())
+                .addAllHistories(historiesByMarketId.values());
     }
 
     /** Begins an epoch for every present and future market of the shard, except those that arrive later. */
-    void beginEpoch(long newEpochId) {
-        epochId = newEpochId;
-        beginEpoch(List.copyOf(historiesByMarketId.keySet()), newEpochId);
+    void beginEpoch(long epochId, long marketMillis) {
+        defaultHistory = addEpoch(defaultHistory, epochId, marketMillis);
+        beginEpoch(List.copyOf(historiesByMarketId.keySet()), epochId, marketMillis);
     }
 
-    void beginEpoch(List<String> marketIds, long newEpochId) {
-        for (String marketId : marketIds) {
-            historiesByMarketId.put(
-                    marketId,
-                    getHistory(marketId).toBuilder().setEpochId(newEpochId).build());
-        }
+    void beginEpoch(List<String> marketIds, long epochId, long marketMillis) {
+        marketIds.forEach(id -> historiesByMarketId.put(id, addEpoch(getHistory(id), epochId, marketMillis)));
+    }
+
+    private static MarketHistory addEpoch(MarketHistory history, long epochId, long marketMillis) {
+        return history.toBuilder()
+                .setEpochId(epochId)
+                .setFirstRecoveryMillis(history.getEpochId() == 0 ? marketMillis : history.getFirstRecoveryMillis())
+                .build();
     }
 
     long getShardEpochId() {
-        return epochId;
+        return defaultHistory.getEpochId();
     }
 
     /** Returns the market's history with {@code departure}, for its package. */
@@ -190,9 +190,7 @@ public final class MarketHistories {
         MarketHistory.Builder expired = history.toBuilder();
         for (int index = 0; index < history.getDeparturesCount(); index++) {
             Departure departure = history.getDepartures(index);
-            if (departure.hasOpenRows()
-                    && (index < history.getDeparturesCount() - MAX_DEPARTURES_WITH_ROWS
-                            || departure.getTimeMillis() < computeRetentionStart())) {
+            if (departure.hasOpenRows() && departure.getTimeMillis() < computeRetentionStart()) {
                 expired.setDepartures(index, departure.toBuilder().clearOpenRows());
             }
         }
@@ -205,14 +203,11 @@ public final class MarketHistories {
         return TimeUnit.DAYS.toMillis(today - queries.getParameters().get(Parameter.SETTLEMENT_RETENTION_DAYS));
     }
 
-    private MarketHistory getHistory(String marketId) {
+    public MarketHistory getHistory(String marketId) {
         MarketHistory history = historiesByMarketId.get(marketId);
         return history != null
                 ? history
-                : MarketHistory.newBuilder()
-                        .setMarketId(marketId)
-                        .setEpochId(epochId)
-                        .build();
+                : defaultHistory.toBuilder().setMarketId(marketId).build();
     }
 
     static ByteString encodeRows(List<ViewProto.SettlementRow> rows) {
