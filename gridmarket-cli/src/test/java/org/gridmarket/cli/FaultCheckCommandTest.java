@@ -38,7 +38,7 @@ class FaultCheckCommandTest {
     @Test
     @EnabledOnOs(OS.LINUX)
     void passesAfterARecoveryThatLosesAnAddedFeeder() {
-        assertThat(runCheck("--nodes", "6", "--kinds", "lossy_recovery", "--rate", "100"))
+        assertThat(runCheck("--nodes", "6", "--kinds", "lossy_recovery", "--rate", "200"))
                 .as(output::toString)
                 .isZero();
         assertThat(output.toString()).contains("LOSSY_RECOVERY", "ok    LIMITS");
