@@ -6,6 +6,7 @@ import java.time.Instant;
 import java.util.Locale;
 import java.util.concurrent.Callable;
 import org.gridmarket.cli.cluster.DataDirectoryOption;
+import org.gridmarket.core.Units;
 import org.gridmarket.core.audit.Check;
 import org.gridmarket.server.launcher.StoredCluster;
 import org.gridmarket.shard.audit.Audit;
@@ -61,6 +62,9 @@ final class AuditCommand implements Callable<Integer> {
                 totals.decisionCount(),
                 totals.eventCount(),
                 totals.maxQuoteAgeMillis());
+        output.printf(
+                "Unfunded relief premium, paid from the network rent: GBP %s%n",
+                Units.toPounds(report.unfundedPremium()).stripTrailingZeros().toPlainString());
         if (report.checkedFromMillis() > 0) {
             output.printf(
                     "Some checks start at %s. Older log entries have expired, follow other rules or precede a recovery.%n",

@@ -136,6 +136,7 @@ public final class MarketViewCodec {
                 .setRent(money.rent().toString())
                 .setReleaseMargin(money.releaseMargin().toString())
                 .setSupplySpread(money.supplySpread().toString())
+                .setUnfundedPremium(money.unfundedPremium().toString())
                 .build();
     }
 
@@ -146,10 +147,11 @@ public final class MarketViewCodec {
                 new BigInteger(money.getPaidToSupply()),
                 new BigInteger(money.getRent()),
                 decodeRentPart(money.getReleaseMargin()),
-                decodeRentPart(money.getSupplySpread()));
+                decodeRentPart(money.getSupplySpread()),
+                decodeRentPart(money.getUnfundedPremium()));
     }
 
-    /** A slot that was settled in history format 1 has no parts. */
+    /** A slot that an earlier release settled can lack parts. */
     private static BigInteger decodeRentPart(String amount) {
         return amount.isEmpty() ? BigInteger.ZERO : new BigInteger(amount);
     }

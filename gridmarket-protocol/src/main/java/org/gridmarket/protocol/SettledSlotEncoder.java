@@ -36,6 +36,7 @@ public final class SettledSlotEncoder {
         writer.writeStringField(ViewProto.Money.RENT_FIELD_NUMBER, formatAmount(money.rent()));
         writer.writeStringField(ViewProto.Money.RELEASE_MARGIN_FIELD_NUMBER, formatAmount(money.releaseMargin()));
         writer.writeStringField(ViewProto.Money.SUPPLY_SPREAD_FIELD_NUMBER, formatAmount(money.supplySpread()));
+        writer.writeStringField(ViewProto.Money.UNFUNDED_PREMIUM_FIELD_NUMBER, formatAmount(money.unfundedPremium()));
         writer.endNested(moneyOffset);
     }
 

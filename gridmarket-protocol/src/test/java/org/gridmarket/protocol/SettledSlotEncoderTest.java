@@ -21,7 +21,13 @@ class SettledSlotEncoderTest {
                 new Money(Long.MAX_VALUE, Long.MIN_VALUE, 0, -1),
                 "é".repeat(60),
                 new Money(
-                        overflow, overflow.not(), overflow.pow(2), BigInteger.TEN, overflow.negate(), BigInteger.TWO)));
+                        overflow,
+                        overflow.not(),
+                        overflow.pow(2),
+                        BigInteger.TEN,
+                        overflow.negate(),
+                        BigInteger.TWO,
+                        overflow.pow(3))));
         SettledSlot.Builder expected = SettledSlot.newBuilder().setLate(late);
         moneyByNodeId.forEach((nodeId, money) ->
                 expected.addRows(MarketViewCodec.encode(new SettlementRow(slotStartMillis, nodeId, money))));

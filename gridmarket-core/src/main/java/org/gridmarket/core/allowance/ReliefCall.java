@@ -1,6 +1,9 @@
 package org.gridmarket.core.allowance;
 
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
 import org.gridmarket.core.state.Codec;
 
 /**
@@ -11,21 +14,38 @@ import org.gridmarket.core.state.Codec;
  * @param exact whether the round searches its only row for orders whose powers match; see {@link ReliefSelection}
  * @param unusableLots in a {@link ReliefStep#BUY} request, the sold relief that is below its buyers' minimum powers because offers
  *     of the child's subtree were not sold
+ * @param unfundedLots in such a request, the sold relief that an ancestor can pass on to neither a buyer nor a withdrawn seller
  */
 public record ReliefCall(
-        long sequence, ReliefStep step, int depth, List<ReliefLot> lots, boolean exact, List<ReliefLot> unusableLots) {
+        long sequence,
+        ReliefStep step,
+        int depth,
+        List<ReliefLot> lots,
+        boolean exact,
+        List<ReliefLot> unusableLots,
+        List<ReliefLot> unfundedLots) {
     public static final ReliefCall NONE = new ReliefCall(0, ReliefStep.CLOSE, 0, List.of());
 
     public ReliefCall(long sequence, ReliefStep step, int depth, List<ReliefLot> lots) {
-        this(sequence, step, depth, lots, false, List.of());
+        this(sequence, step, depth, lots, false, List.of(), List.of());
     }
 
     public ReliefCall withLots(ReliefStep newStep, List<ReliefLot> newLots) {
-        return new ReliefCall(sequence, newStep, depth, newLots, exact, List.of());
+        return new ReliefCall(sequence, newStep, depth, newLots, exact, List.of(), List.of());
     }
 
-    public ReliefCall withUnusableLots(List<ReliefLot> newUnusableLots) {
-        return new ReliefCall(sequence, step, depth, lots, exact, newUnusableLots);
+    public ReliefCall withUnboughtLots(List<ReliefLot> newUnusableLots, List<ReliefLot> newUnfundedLots) {
+        return new ReliefCall(sequence, step, depth, lots, exact, newUnusableLots, newUnfundedLots);
+    }
+
+    /** Returns all the sold relief that a {@link ReliefStep#BUY} request carries, as one lot for each row. */
+    public List<ReliefLot> sumSoldLots() {
+        Map<Long, ReliefLot> sumsByRowId = new LinkedHashMap<>();
+        Stream.of(lots, unusableLots, unfundedLots)
+                .flatMap(List::stream)
+                .forEach(lot ->
+                        sumsByRowId.merge(lot.rowId(), lot, (sum, part) -> sum.withWatts(sum.watts() + part.watts())));
+        return List.copyOf(sumsByRowId.values());
     }
 
     /** Returns this request's lots with the totals of {@code responseLots}. */
@@ -40,6 +60,7 @@ public record ReliefCall(
                 codec.transfer(depth),
                 ReliefLot.transferLots(codec, lots),
                 codec.getVersion() > 2 && codec.transfer(exact),
-                codec.getVersion() > 3 ? ReliefLot.transferLots(codec, unusableLots) : List.of());
+                codec.getVersion() > 3 ? ReliefLot.transferLots(codec, unusableLots) : List.of(),
+                codec.getVersion() > 3 ? ReliefLot.transferLots(codec, unfundedLots) : List.of());
     }
 }

@@ -13,9 +13,9 @@ public enum ReliefStep {
     RECALL,
     /** Fills the reserved offers, and returns the allowance that they free. */
     SELL,
-    /** Fills the reserved bids from the allowance that comes with the request, returns the rest, and charges withdrawn orders. */
+    /** Fills the reserved bids from the allowance that comes with the request, returns the rest, and settles what has no buyer. */
     BUY,
-    /** Ends the round and its reservations. */
+    /** Ends the round and its reservations. Its lots are the sales that were bought whole. */
     CLOSE,
     /** Follows {@link #BID}. Recalls allowance for the sellers, and commits the offers that fit. */
     COMMIT_ASK,

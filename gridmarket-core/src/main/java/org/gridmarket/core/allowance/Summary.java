@@ -108,10 +108,10 @@ public final class Summary {
         /** By group, the decayed demand that was not served. */
         public static final int UNSERVED_WH = DEMAND_WH + GROUP_COUNT;
 
-        /** The release margin and the supply spread, in the form of {@link #MONEY}. */
+        /** The release margin, the supply spread and the unfunded premium, in the form of {@link #MONEY}. */
         public static final int RENT_PARTS = UNSERVED_WH + GROUP_COUNT;
 
-        public static final int LENGTH = RENT_PARTS + 4;
+        public static final int LENGTH = RENT_PARTS + 6;
 
         private Header() {}
 

@@ -38,6 +38,7 @@ public final class MoneyAudit {
         final Sum rent = new Sum();
         final Sum releaseMargin = new Sum();
         final Sum supplySpread = new Sum();
+        final Sum unfundedPremium = new Sum();
         Money openingBalance = Money.ZERO;
         Money reported = Money.ZERO;
 
@@ -48,7 +49,8 @@ public final class MoneyAudit {
                     paidToSupply.getValue(),
                     rent.getValue(),
                     releaseMargin.getValue(),
-                    supplySpread.getValue()));
+                    supplySpread.getValue(),
+                    unfundedPremium.getValue()));
         }
     }
 
@@ -110,7 +112,9 @@ public final class MoneyAudit {
         long totalRent = 0;
         for (int depth = 0; depth < path.size(); depth++) {
             long rent = posting.rentByDepth().get(depth);
-            getAccounts(path.get(depth), posting.slotStartMillis()).rent.add(rent);
+            Accounts accounts = getAccounts(path.get(depth), posting.slotStartMillis());
+            accounts.rent.add(rent);
+            accounts.unfundedPremium.add(posting.unfundedPremiumByDepth().get(depth));
             totalRent += rent;
         }
         if (posting.deviceAmount() != posting.supplyAmount() + totalRent) {

@@ -223,6 +223,14 @@ public final class SupplyAudit {
         operatorFundsRent |= other.operatorFundsRent;
     }
 
+    /** Returns the unfunded premium of all accepted settlement rows. */
+    public BigInteger sumUnfundedPremium() {
+        return treesByRootId.values().stream()
+                .flatMap(tree -> tree.slots.values().stream())
+                .map(slot -> slot.money.unfundedPremium())
+                .reduce(BigInteger.ZERO, BigInteger::add);
+    }
+
     /** Checks the slots that were first traded after {@code fromMillis}, and returns their number. */
     public int check(long fromMillis, Violations violations) {
         propagationLogs.removeIf(PropagationLog::isEmpty);

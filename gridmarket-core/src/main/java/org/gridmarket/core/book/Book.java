@@ -43,6 +43,7 @@ final class Book {
     final DeliveredFloors deliveredFloors = new DeliveredFloors();
     final TrimmedFills trimmedFills = new TrimmedFills();
     final ReliefReservations reliefReservations = new ReliefReservations(this);
+    final UnconfirmedSales unconfirmedSales = new UnconfirmedSales(this);
     final PartSlotLimits partSlotLimits = new PartSlotLimits(this);
     final FillCloser fillCloser = new FillCloser(this);
     final MarketMaker maker;

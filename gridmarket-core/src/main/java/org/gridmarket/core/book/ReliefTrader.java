@@ -126,12 +126,14 @@ final class ReliefTrader implements ReliefExecutor {
             case BUY -> {
                 execution.serveReservations();
                 execution.serveBuyers();
-                execution.chargeWithdrawnBids();
-                request.unusableLots().forEach(lot -> chargeWithdrawnOffers(lot, request.depth()));
+                List<ReliefLot> chargedLots = execution.chargeWithdrawnBids();
+                request.unusableLots().forEach(lot -> chargedLots.addAll(chargeWithdrawnOffers(lot, request.depth())));
+                reverseUnfundedRelief(request, chargedLots, execution.listExecutedLots());
             }
             case CLOSE -> {
                 replaceReservations(true, List.of());
                 replaceReservations(false, List.of());
+                book.unconfirmedSales.closeRound(request.lots());
                 if (hasTraded) {
                     quoter.discardQuotes();
                 }
@@ -167,12 +169,14 @@ final class ReliefTrader implements ReliefExecutor {
                 .toList();
     }
 
-    private void chargeWithdrawnOffers(ReliefLot unusableLot, int depth) {
+    /** Returns the charged part of {@code unusableLot}, which is all of it if the feeder has a withdrawn offer in its row. */
+    private List<ReliefLot> chargeWithdrawnOffers(ReliefLot unusableLot, int depth) {
         List<Reservation> offers = filterRow(reservations.getReservations(true), unusableLot);
         long[] watts = unusableLot.divideWatts(offers.stream().mapToLong(Reservation::watts));
         for (int index = 0; index < watts.length; index++) {
             chargePremium(offers.get(index), unusableLot.withWatts(watts[index]), depth);
         }
+        return offers.isEmpty() ? List.of() : List.of(unusableLot);
     }
 
     /** Charges the order of {@code reservation} what the sellers of {@code lot} have received above the energy price. */
@@ -181,12 +185,30 @@ final class ReliefTrader implements ReliefExecutor {
         if (row < 0) {
             return;
         }
-        long seconds =
-                Math.max(quoter.getRemainingSeconds(row), horizon.getEndSecond(Horizon.toSlot(row)) - lot.saleSecond());
         int order = findOrder(reservation);
         trader.begin(order);
-        trader.chargePremium(order, row, Units.computeEnergyWh(lot.watts(), seconds), lot, depth);
+        trader.chargePremium(order, row, computeSoldWh(lot, row), lot, depth);
         trader.commitAndEmitChanges(order, EventType.RELEASED);
+    }
+
+    /** Leaves to the rent account the sold energy that no order has paid for, including the seconds before a late purchase. */
+    private void reverseUnfundedRelief(ReliefCall request, List<ReliefLot> chargedLots, List<ReliefLot> boughtLots) {
+        for (ReliefLot lot : ReliefLot.subtractLots(request.sumSoldLots(), chargedLots)) {
+            int row = horizon.findTradingRow(lot.rowId());
+            if (row >= 0) {
+                long boughtWh = Units.computeEnergyWh(
+                        ReliefLot.findWatts(boughtLots, lot.rowId()), quoter.getRemainingSeconds(row));
+                long unfundedWh = computeSoldWh(lot, row) - boughtWh;
+                if (unfundedWh > 0) {
+                    trader.postUnboughtRelief(row, unfundedWh, lot, request.depth(), false);
+                }
+            }
+        }
+    }
+
+    private long computeSoldWh(ReliefLot lot, int row) {
+        long seconds = horizon.getEndSecond(Horizon.toSlot(row)) - lot.saleSecond();
+        return Units.computeEnergyWh(lot.watts(), Math.max(quoter.getRemainingSeconds(row), seconds));
     }
 
     private int findOrder(Reservation reservation) {
@@ -207,6 +229,7 @@ final class ReliefTrader implements ReliefExecutor {
     /** Ends the reservations of the slot that closes. */
     void closeSlot() {
         long firstRowId = horizon.toRowId(Horizon.ROWS_PER_SLOT);
+        book.unconfirmedSales.closeSlot(firstRowId);
         for (boolean selling : new boolean[] {true, false}) {
             List<Reservation> all = reservations.getReservations(selling);
             if (all.stream().anyMatch(reservation -> reservation.rowId() < firstRowId)) {
@@ -436,18 +459,21 @@ final class ReliefTrader implements ReliefExecutor {
                     lot.createPart(limitCost, watts, selling ? -limitCost : ranker.computeRank(order), minWatts));
         }
 
-        /** Charges the changed bids for the relief that was sold for them, and that no order has bought. */
-        void chargeWithdrawnBids() {
+        /** Charges the changed bids for the relief that was sold for them, and that no order has bought, and returns that relief. */
+        List<ReliefLot> chargeWithdrawnBids() {
+            List<ReliefLot> chargedLots = new ArrayList<>();
             for (int index = 0; index < lots.size(); index++) {
                 long unboughtWatts = remainingWatts[index];
                 for (Reservation bid : filterRow(reservations.getReservations(false), lots.get(index))) {
                     long watts = bid.isChanged() ? Math.min(unboughtWatts, bid.watts() - sumFilledWatts(bid)) : 0;
                     if (watts > 0) {
                         chargePremium(bid, lots.get(index).withWatts(watts), request.depth());
+                        chargedLots.add(lots.get(index).withWatts(watts));
                         unboughtWatts -= watts;
                     }
                 }
             }
+            return chargedLots;
         }
 
         private long sumFilledWatts(Reservation bid) {
@@ -500,5 +526,8 @@ final class ReliefTrader implements ReliefExecutor {
             reservations.transfer(codec);
         }
         hasTraded = codec.transfer(hasTraded);
+        if (codec.getVersion() > 3) {
+            book.unconfirmedSales.transfer(codec);
+        }
     }
 }

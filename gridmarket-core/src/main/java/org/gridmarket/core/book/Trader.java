@@ -283,7 +283,7 @@ final class Trader {
         schedule.getPrices().addEnergy(fill, (int) (amount / Math.max(1, energyWh)), energyWh);
     }
 
-    /** Trades {@code energyWh} more for the order, and returns its value. The device pays that, clamped to the two amounts. */
+    /** Trades {@code energyWh} more for the order, and returns its value with any repaid premium. The device pays that, clamped to the two amounts. */
     private long postTrade(
             int order, int slot, int energyWh, long minAmount, long maxAmount, boolean crossed, int surplusWh) {
         Direction direction = orders.getDirection(order);
@@ -295,6 +295,9 @@ final class Trader {
             value += book.maker.trade(slot, surplusImportWh, false);
         }
         long amount = IntegerMath.clamp(value, minAmount, maxAmount);
+        if (amount > value && book.isOfRemovedDevice(order)) {
+            value += book.unconfirmedSales.repayPremium(order, slot, -energyWh, amount - value);
+        }
         book.ledger.postDevice(slot, direction, amount);
         book.ledger.postReleaseMargin(slot, amount - value);
         book.emitPosting(slot, oldAccounts, importWh, false);
@@ -319,7 +322,10 @@ final class Trader {
         long[] oldAccounts = book.beginPosting(slot);
         book.ledger.postDevice(slot, orders.getDirection(order), amount);
         long energyAmount = book.energy.tradeRelief(slot, importWh, lot.energyPrice());
-        book.ledger.postRent(slot, depth, value - energyAmount);
+        book.ledger.postPremium(slot, depth, value - energyAmount);
+        if (orders.getDirection(order) != Horizon.toDirection(congestedRow)) {
+            book.unconfirmedSales.addSale(order, congestedRow, energyWh, lot, depth);
+        }
         book.ledger.postReleaseMargin(slot, amount - value);
         book.emitPosting(slot, oldAccounts, importWh, true);
         recordUniformCost(order, fill, energyWh, amount);
@@ -333,20 +339,32 @@ final class Trader {
      */
     void chargePremium(int order, int congestedRow, long energyWh, ReliefLot lot, int depth) {
         int slot = Horizon.toSlot(congestedRow);
-        long[] oldAccounts = book.beginPosting(slot);
-        long loss = book.energy.unwindRelief(
-                slot, Horizon.toDirection(congestedRow).getSign() * (int) energyWh, lot.energyPrice());
-        long amount = lot.computePremium(congestedRow) * energyWh + Math.max(0, loss);
-        book.ledger.postDevice(slot, Direction.IMPORT, amount);
-        book.ledger.postRent(slot, depth, amount - loss);
-        book.emitPosting(slot, oldAccounts, 0, false);
-        book.offers.refresh(slot);
+        long amount = postUnboughtRelief(congestedRow, energyWh, lot, depth, true);
         if (amount > 0) {
             long endSecond = horizon.getEndSecond(slot);
             event.addChange(
                     FillKind.RELEASE, endSecond - horizon.getRemainingSeconds(slot), endSecond, 0, 0, amount, 0);
             orders.extendUnsettledUntil(order, endSecond);
         }
+    }
+
+    /**
+     * Reverses on the supply curve the purchase of {@code energyWh} of sold relief. The rent account at {@code depth} keeps the cost, unless
+     * it {@code isCharged} to a device.
+     *
+     * @return the device's amount
+     */
+    long postUnboughtRelief(int congestedRow, long energyWh, ReliefLot lot, int depth, boolean isCharged) {
+        int slot = Horizon.toSlot(congestedRow);
+        long[] oldAccounts = book.beginPosting(slot);
+        long loss = book.energy.unwindRelief(
+                slot, Horizon.toDirection(congestedRow).getSign() * (int) energyWh, lot.energyPrice());
+        long amount = isCharged ? lot.computePremium(congestedRow) * energyWh + Math.max(0, loss) : 0;
+        book.ledger.postDevice(slot, Direction.IMPORT, amount);
+        book.ledger.postPremium(slot, depth, amount - loss);
+        book.emitPosting(slot, oldAccounts, 0, false);
+        book.offers.refresh(slot);
+        return amount;
     }
 
     private int computeChangeWh(int fill, int newWatts) {

@@ -38,7 +38,8 @@ final class ReliefParticipant {
                         request.depth(),
                         addLinkMargin(request),
                         request.exact(),
-                        request.unusableLots())));
+                        request.unusableLots(),
+                        request.unfundedLots())));
         link.flushRelief(network);
         requested = true;
     }
@@ -49,6 +50,10 @@ final class ReliefParticipant {
                         .map(lot -> lot.withSaleSecond(lot.saleSecond() - LINK_MARGIN_SECONDS))
                         .toList()
                 : call.lots();
+    }
+
+    Link getLink() {
+        return child.getLink();
     }
 
     boolean hasUnansweredPurchase() {

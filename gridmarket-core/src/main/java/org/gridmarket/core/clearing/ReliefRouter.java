@@ -2,6 +2,7 @@ package org.gridmarket.core.clearing;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -12,6 +13,7 @@ import java.util.stream.Stream;
 import org.gridmarket.core.allowance.BidLimits;
 import org.gridmarket.core.allowance.Boundary;
 import org.gridmarket.core.allowance.Link;
+import org.gridmarket.core.allowance.RecoveryPhase;
 import org.gridmarket.core.allowance.ReliefCall;
 import org.gridmarket.core.allowance.ReliefLot;
 import org.gridmarket.core.allowance.ReliefMessage;
@@ -258,7 +260,7 @@ final class ReliefRouter implements ReliefExecutor {
     private void sendRequests(ReliefCall request) {
         Map<String, List<ReliefLot>> lotsByChildId = new LinkedHashMap<>();
         if (request.step() == ReliefStep.CLOSE) {
-            participantsById.keySet().forEach(childId -> lotsByChildId.put(childId, new ArrayList<>()));
+            participantsById.keySet().forEach(childId -> lotsByChildId.put(childId, request.lots()));
         }
         for (ReliefLot lot : request.lots()) {
             int row = horizon.findTradingRow(lot.rowId());
@@ -267,13 +269,34 @@ final class ReliefRouter implements ReliefExecutor {
             }
         }
         Map<String, List<ReliefLot>> unusableLotsByChildId = divideUnusableLots(request);
-        unusableLotsByChildId.keySet().forEach(childId -> lotsByChildId.putIfAbsent(childId, List.of()));
+        Map<String, List<ReliefLot>> unfundedLotsByChildId = assignUnfundedLots(
+                request, Stream.concat(lotsByChildId.values().stream(), unusableLotsByChildId.values().stream()));
+        Stream.concat(unusableLotsByChildId.keySet().stream(), unfundedLotsByChildId.keySet().stream())
+                .forEach(childId -> lotsByChildId.putIfAbsent(childId, List.of()));
         deadlineMillis = horizon.getClock().getRealMillis() + STEP_TIMEOUT_MILLIS;
         lotsByChildId.forEach((childId, lots) -> addParticipant(childId)
                 .sendRequest(
                         request.withLots(request.step(), lots)
-                                .withUnusableLots(unusableLotsByChildId.getOrDefault(childId, List.of())),
+                                .withUnboughtLots(
+                                        unusableLotsByChildId.getOrDefault(childId, List.of()),
+                                        unfundedLotsByChildId.getOrDefault(childId, List.of())),
                         network));
+    }
+
+    /** Gives one child the sold relief that is not in {@code assignedLots}, because only a feeder can reverse it on the supply curve. */
+    private Map<String, List<ReliefLot>> assignUnfundedLots(ReliefCall request, Stream<List<ReliefLot>> assignedLots) {
+        List<ReliefLot> lots = request.step() == ReliefStep.BUY
+                ? ReliefLot.subtractLots(
+                        request.sumSoldLots(),
+                        assignedLots.flatMap(List::stream).toList())
+                : List.of();
+        return participantsById.values().stream()
+                .filter(participant -> !lots.isEmpty()
+                        && participant.streamOpenLots().findAny().isPresent())
+                .map(ReliefParticipant::getLink)
+                .max(Comparator.comparing(Link::isFresh))
+                .map(link -> Map.of(link.getPeerId(), lots))
+                .orElse(Map.of());
     }
 
     /** Divides the sold relief that no bid can use between the children, in proportion to the offers that they have not sold. */
@@ -412,13 +435,13 @@ final class ReliefRouter implements ReliefExecutor {
                 .anyMatch(lot -> horizon.findTradingRow(lot.rowId()) >= 0);
     }
 
-    /** A child that has not answered a sale may have filled, so that step has no timeout while a buyer could still follow. */
+    /** A child that has not answered a sale may have filled, so that step times out only with its slots, or if a recovery may have lost it. */
     private boolean hasTimedOut(ReliefCall request) {
         return horizon.getClock().getRealMillis() >= deadlineMillis
                 && (request.step() != ReliefStep.SELL
-                        || request.lots().stream()
-                                .mapToInt(lot -> horizon.findTradingRow(lot.rowId()))
-                                .noneMatch(row -> row >= 0 && boundary.allowsRelief(row, clearing)));
+                        || boundary.isHeld()
+                        || boundary.getRecoveryPhase() != RecoveryPhase.NONE
+                        || request.lots().stream().allMatch(lot -> horizon.findTradingRow(lot.rowId()) < 0));
     }
 
     @Override

@@ -263,7 +263,11 @@ public final class ReliefCoordinator {
             case BUY -> {
                 retryMillis = executedLots.isEmpty() ? clock.getRealMillis() + retryDelayMillis : 0;
                 curvesDueMillis = planner.hasMovedDemand() ? clock.getRealMillis() + CURVE_DELAY_MILLIS : 0;
-                startStep(request.withLots(ReliefStep.CLOSE, List.of()));
+                startStep(request.withLots(
+                        ReliefStep.CLOSE,
+                        request.lots().stream()
+                                .filter(lot -> ReliefLot.findWatts(executedLots, lot.rowId()) == lot.watts())
+                                .toList()));
             }
             case RECALL, CLOSE -> {}
         }

@@ -23,7 +23,7 @@ import org.gridmarket.core.time.Horizon;
 
 /**
  * A feeder's accounts by slot: its devices' charges and payments, the supplier, and the rent of each market from the
- * root to the feeder. Two more accounts itemize the feeder's own rent. A slot's row is final when the slot closes, and is then kept packed for the retention period.
+ * root to the feeder. Two more accounts itemize the feeder's own rent, and one for each market the relief in its rent. A slot's row is final when the slot closes, and is then kept packed for the retention period.
  *
  * <p>An account is a long that wraps. Its <i>carry</i> counts the wraps, so the balance is {@code carry * 2^64 + account}.
  */
@@ -39,6 +39,9 @@ public final class Ledger {
     private final int accountCount;
     private final int releaseMarginAccount;
     private final int supplySpreadAccount;
+    /** The root's unfunded premium. Those of the other markets follow by depth. */
+    private final int premiumAccount;
+
     private final Table openSlots;
 
     /** By epoch day, an encoded array that holds each closed slot's start second followed by its accounts. */
@@ -57,7 +60,8 @@ public final class Ledger {
         feederDepth = pathIds.size() - 1;
         releaseMarginAccount = RENT_BY_DEPTH + pathIds.size();
         supplySpreadAccount = releaseMarginAccount + 1;
-        accountCount = supplySpreadAccount + 1;
+        premiumAccount = supplySpreadAccount + 1;
+        accountCount = premiumAccount + pathIds.size();
         openSlots = new Table(horizon.getSlotCount(), accountCount * 2);
         totals = new long[accountCount];
         totalCarries = new long[accountCount];
@@ -79,6 +83,12 @@ public final class Ledger {
 
     public void postRent(int slot, int depth, long amount) {
         post(slot, RENT_BY_DEPTH + depth, amount);
+    }
+
+    /** Posts rent from relief. A sale is negative, and stays in the unfunded premium until an order pays for it. */
+    public void postPremium(int slot, int depth, long amount) {
+        postRent(slot, depth, amount);
+        post(slot, premiumAccount + depth, -amount);
     }
 
     public void postReleaseMargin(int slot, long amount) {
@@ -116,7 +126,8 @@ public final class Ledger {
                         .boxed()
                         .toList(),
                 changes[supplySpreadAccount],
-                relief);
+                relief,
+                Arrays.stream(changes, premiumAccount, accountCount).boxed().toList());
     }
 
     /** Returns the slot's accounts without their carries. The difference across one trade is exact. */
@@ -141,7 +152,8 @@ public final class Ledger {
         }
         reportSum(link, RENT_BY_DEPTH, RENT_BY_DEPTH, releaseMarginAccount);
         reportSum(link, RENT_BY_DEPTH + 1, releaseMarginAccount, releaseMarginAccount + 1);
-        reportSum(link, RENT_BY_DEPTH + 2, supplySpreadAccount, supplySpreadAccount + 1);
+        reportSum(link, RENT_BY_DEPTH + 2, supplySpreadAccount, premiumAccount);
+        reportSum(link, RENT_BY_DEPTH + 3, premiumAccount, accountCount);
     }
 
     /** Returns the header field of the component of {@link Money} at {@code index}. */
@@ -168,18 +180,20 @@ public final class Ledger {
                 index -> BigInteger.valueOf(link.getOutgoingHeader(toHeaderField(index)))
                         .shiftLeft(Integer.SIZE)
                         .add(BigInteger.valueOf(link.getOutgoingHeader(toHeaderField(index) + 1))),
-                RENT_BY_DEPTH);
+                RENT_BY_DEPTH,
+                RENT_BY_DEPTH + 3);
     }
 
     /** The release margin and the supply spread follow {@code rentAccount}. */
-    private static Money toMoney(IntFunction<BigInteger> balances, int rentAccount) {
+    private static Money toMoney(IntFunction<BigInteger> balances, int rentAccount, int unfundedAccount) {
         return new Money(
                 balances.apply(CHARGED),
                 balances.apply(PAID_TO_DEVICES),
                 balances.apply(PAID_TO_SUPPLY),
                 balances.apply(rentAccount),
                 balances.apply(rentAccount + 1),
-                balances.apply(rentAccount + 2));
+                balances.apply(rentAccount + 2),
+                balances.apply(unfundedAccount));
     }
 
     /** Closes slot 0 and passes its final rows to {@code onSettled}. */
@@ -292,11 +306,15 @@ public final class Ledger {
                 BigInteger.valueOf(carries[account]).shiftLeft(Long.SIZE).add(BigInteger.valueOf(accounts[account]));
         for (int depth = 0; depth <= feederDepth; depth++) {
             int rentAccount = RENT_BY_DEPTH + depth;
+            int unfundedAccount = premiumAccount + depth;
             Money money = toMoney(
                     depth == feederDepth
                             ? balances
-                            : account -> account == rentAccount ? balances.apply(account) : BigInteger.ZERO,
-                    rentAccount);
+                            : account -> account == rentAccount || account == unfundedAccount
+                                    ? balances.apply(account)
+                                    : BigInteger.ZERO,
+                    rentAccount,
+                    unfundedAccount);
             if (!money.equals(Money.ZERO)) {
                 consumer.accept(new SettlementRow(startMillis, pathIds.get(depth), money));
             }
@@ -304,7 +322,7 @@ public final class Ledger {
     }
 
     public int prefetchSlot(int slot) {
-        return openSlots.prefetchRow(slot);
+        return openSlots.get(slot, 0) + openSlots.get(slot, releaseMarginAccount * 2);
     }
 
     public void collectHotObjects(List<Object> objects) {
@@ -312,18 +330,23 @@ public final class Ledger {
     }
 
     public void transfer(Codec codec) {
-        openSlots.transfer(codec, releaseMarginAccount * 2);
+        int storedAccountCount = switch (codec.getVersion()) {
+            case 1 -> releaseMarginAccount;
+            case 2, 3 -> premiumAccount;
+            default -> accountCount;
+        };
+        openSlots.transferColumns(codec, storedAccountCount * 2);
         codec.transferMap(closedSlotsByDay, new byte[0], codec::transfer);
         codec.transferMap(carriesBySlot, new long[0], codec::transfer);
         totals = codec.transfer(totals);
         totalCarries = codec.transfer(totalCarries);
-        if (codec.getVersion() == 1) {
-            appendRentParts();
+        if (storedAccountCount < accountCount) {
+            appendRentParts(storedAccountCount);
         }
     }
 
-    /** Format version 1 did not itemize the rent, so its rows get zero for both parts. */
-    private void appendRentParts() {
+    /** The parts of the rent that an earlier format version did not itemize are zero. */
+    private void appendRentParts(int storedAccountCount) {
         totals = Arrays.copyOf(totals, accountCount);
         totalCarries = Arrays.copyOf(totalCarries, accountCount);
         carriesBySlot.replaceAll((second, carries) -> Arrays.copyOf(carries, accountCount));
@@ -331,8 +354,8 @@ public final class Ledger {
             LongArrayList values = new LongArrayList();
             for (long value : unpack(packed)) {
                 values.add(value);
-                if (values.size() % (accountCount + 1) == releaseMarginAccount + 1) {
-                    values.size(values.size() + accountCount - releaseMarginAccount);
+                if (values.size() % (accountCount + 1) == storedAccountCount + 1) {
+                    values.size(values.size() + accountCount - storedAccountCount);
                 }
             }
             return pack(values);

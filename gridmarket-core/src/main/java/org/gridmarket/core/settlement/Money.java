@@ -9,6 +9,7 @@ import java.math.BigInteger;
  * @param rent all that the markets keep: the network rent, the release margin and the supply spread
  * @param releaseMargin the current value of released and curtailed energy, minus its refunds
  * @param supplySpread what devices paid for energy above its merit-order cost
+ * @param unfundedPremium what the network rent has paid for relief, minus what orders have paid for it
  */
 public record Money(
         BigInteger charged,
@@ -16,7 +17,8 @@ public record Money(
         BigInteger paidToSupply,
         BigInteger rent,
         BigInteger releaseMargin,
-        BigInteger supplySpread) {
+        BigInteger supplySpread,
+        BigInteger unfundedPremium) {
     public static final Money ZERO = new Money(0, 0, 0, 0);
 
     /** Creates totals in which all of {@code rent} is network rent. */
@@ -32,7 +34,8 @@ public record Money(
                 BigInteger.valueOf(paidToSupply),
                 BigInteger.valueOf(rent),
                 BigInteger.valueOf(releaseMargin),
-                BigInteger.valueOf(supplySpread));
+                BigInteger.valueOf(supplySpread),
+                BigInteger.ZERO);
     }
 
     /** Returns the part of the rent that network limits earned. */
@@ -47,7 +50,8 @@ public record Money(
                 paidToSupply.add(other.paidToSupply),
                 rent.add(other.rent),
                 releaseMargin.add(other.releaseMargin),
-                supplySpread.add(other.supplySpread));
+                supplySpread.add(other.supplySpread),
+                unfundedPremium.add(other.unfundedPremium));
     }
 
     /** Returns the charges minus the payments and the rent. */
@@ -62,6 +66,7 @@ public record Money(
                 paidToSupply.negate(),
                 rent.negate(),
                 releaseMargin.negate(),
-                supplySpread.negate());
+                supplySpread.negate(),
+                unfundedPremium.negate());
     }
 }

@@ -380,6 +380,35 @@ class InterruptedReliefTest {
     }
 
     @Test
+    void debugRemoval() {
+        for (String id : List.of("b", "c"))
+            for (int tickCount = 1; tickCount <= 30; tickCount++) {
+                TestGrid grid = createCongestedTreeWithOffset();
+                offerRelief(grid, MarketShard.TICK_MILLIS);
+                grid.runTicks(tickCount);
+                long before = grid.sumEnergyWh("buyer"), sold = grid.sumEnergyWh("c");
+                grid.apply(new Operation.RemoveDevices(id.equals("b") ? "left" : "right", List.of(id)));
+                grid.runTicks(TICKS_PER_MINUTE);
+                System.out.println("DBG " + id + tickCount + " before " + before + " " + sold + " "
+                        + Stream.of("b", "c", "d", "buyer")
+                                .map(d -> d + "=" + grid.sumEnergyWh(d) + "/" + sumPremiums(grid, d) / PREMIUM_PRICE)
+                                .toList()
+                        + " rent "
+                        + grid.listSettlement().stream()
+                                        .mapToLong(r ->
+                                                r.money().computeNetworkRent().longValue())
+                                        .sum()
+                                / PREMIUM_PRICE
+                        + " margin "
+                        + grid.listSettlement().stream()
+                                        .mapToLong(
+                                                r -> r.money().releaseMargin().longValue())
+                                        .sum()
+                                / PREMIUM_PRICE);
+            }
+    }
+
+    @Test
     void cancelIsDecidedWhileAPartitionInterruptsTheRound() {
         for (int tickCount = 1; tickCount <= ROUND_TICK_COUNT; tickCount++) {
             TestGrid grid = createInterruptedRound(tickCount);

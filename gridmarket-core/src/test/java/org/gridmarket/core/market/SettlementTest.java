@@ -109,8 +109,8 @@ class SettlementTest {
 
         BigInteger charged = BigInteger.valueOf(2 * energyWh * Limits.MAX_PRICE)
                 .multiply(BigInteger.valueOf((long) roundCount * deviceIds.size()));
-        Money expected =
-                new Money(charged, BigInteger.ZERO, charged, BigInteger.ZERO, BigInteger.ZERO, BigInteger.ZERO);
+        Money expected = new Money(
+                charged, BigInteger.ZERO, charged, BigInteger.ZERO, BigInteger.ZERO, BigInteger.ZERO, BigInteger.ZERO);
         assertThat(charged.bitLength()).isGreaterThan(Long.SIZE);
         assertThat(grid.getSettledRows())
                 .containsExactly(new SettlementRow(toSlotMillis(1), "left", expected))

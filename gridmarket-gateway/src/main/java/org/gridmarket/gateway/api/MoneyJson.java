@@ -4,7 +4,7 @@ import java.math.BigDecimal;
 import org.gridmarket.core.Units;
 import org.gridmarket.core.settlement.Money;
 
-/** Account totals in pounds. The last three are the parts of {@code congestionRentGbp}. */
+/** Account totals in pounds. The three after {@code congestionRentGbp} are its parts, and the network rent is net of the last. */
 record MoneyJson(
         BigDecimal chargedGbp,
         BigDecimal paidToDevicesGbp,
@@ -12,7 +12,8 @@ record MoneyJson(
         BigDecimal congestionRentGbp,
         BigDecimal networkRentGbp,
         BigDecimal releaseMarginGbp,
-        BigDecimal supplySpreadGbp) {
+        BigDecimal supplySpreadGbp,
+        BigDecimal unfundedPremiumGbp) {
     static MoneyJson of(Money money) {
         return new MoneyJson(
                 Units.toPounds(money.charged()),
@@ -21,6 +22,7 @@ record MoneyJson(
                 Units.toPounds(money.rent()),
                 Units.toPounds(money.computeNetworkRent()),
                 Units.toPounds(money.releaseMargin()),
-                Units.toPounds(money.supplySpread()));
+                Units.toPounds(money.supplySpread()),
+                Units.toPounds(money.unfundedPremium()));
     }
 }

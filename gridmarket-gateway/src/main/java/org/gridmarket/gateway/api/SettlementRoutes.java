@@ -25,7 +25,7 @@ final class SettlementRoutes {
     private static final Duration MAX_PERIOD = Duration.ofDays(400);
     private static final String CSV_HEADER =
             "slot_start,node_id,charged_gbp,paid_to_devices_gbp,paid_to_supply_gbp,congestion_rent_gbp,"
-                    + "network_rent_gbp,release_margin_gbp,supply_spread_gbp\n";
+                    + "network_rent_gbp,release_margin_gbp,supply_spread_gbp,unfunded_premium_gbp\n";
 
     private SettlementRoutes() {}
 
@@ -86,7 +86,8 @@ final class SettlementRoutes {
                     money.congestionRentGbp(),
                     money.networkRentGbp(),
                     money.releaseMarginGbp(),
-                    money.supplySpreadGbp());
+                    money.supplySpreadGbp(),
+                    money.unfundedPremiumGbp());
         }
     }
 

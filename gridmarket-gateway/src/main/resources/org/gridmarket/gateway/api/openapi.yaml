@@ -943,7 +943,7 @@ components:
         curveKw: {type: array, items: {type: number}}
     Money:
       type: object
-      required: [chargedGbp, paidToDevicesGbp, paidToSupplyGbp, congestionRentGbp, networkRentGbp, releaseMarginGbp, supplySpreadGbp]
+      required: [chargedGbp, paidToDevicesGbp, paidToSupplyGbp, congestionRentGbp, networkRentGbp, releaseMarginGbp, supplySpreadGbp, unfundedPremiumGbp]
       properties:
         chargedGbp: {type: number}
         paidToDevicesGbp: {type: number}
@@ -952,6 +952,7 @@ components:
         networkRentGbp: {type: number, description: Earned by network limits.}
         releaseMarginGbp: {type: number, description: The value of released and curtailed energy above its refunds.}
         supplySpreadGbp: {type: number, description: Paid for energy above its merit-order cost.}
+        unfundedPremiumGbp: {type: number, description: What the network rent has paid for relief that no order has paid for.}
     Settlement:
       type: object
       required: [rows]

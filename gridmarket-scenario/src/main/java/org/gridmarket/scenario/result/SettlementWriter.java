@@ -24,7 +24,8 @@ public final class SettlementWriter {
             "congestion_rent_gbp",
             "network_rent_gbp",
             "release_margin_gbp",
-            "supply_spread_gbp");
+            "supply_spread_gbp",
+            "unfunded_premium_gbp");
 
     private SettlementWriter() {}
 
@@ -55,7 +56,8 @@ public final class SettlementWriter {
                     money.rent(),
                     money.computeNetworkRent(),
                     money.releaseMargin(),
-                    money.supplySpread())) {
+                    money.supplySpread(),
+                    money.unfundedPremium())) {
                 output.addEncoded(Units.toPounds(amount).toPlainString().getBytes(StandardCharsets.US_ASCII));
             }
             output.endRow();

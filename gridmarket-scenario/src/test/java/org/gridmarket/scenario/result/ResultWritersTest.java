@@ -1,9 +1,11 @@
 package org.gridmarket.scenario.result;
 
+import static java.math.BigInteger.ZERO;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.lang.reflect.Proxy;
+import java.math.BigInteger;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -80,13 +82,17 @@ class ResultWritersTest {
                         new SettlementRow(SLOT_MILLIS, "f2", Money.ZERO),
                         new SettlementRow(SLOT_MILLIS, "f1", new Money(150_000_000, 1, 150_000_001, 0)),
                         new SettlementRow(SLOT_MILLIS, "f3", new Money(9, 0, 0, 9, 5, 3)),
-                        new SettlementRow(SLOT_MILLIS, "s1", new Money(0, 0, 0, -7))));
+                        new SettlementRow(
+                                SLOT_MILLIS,
+                                "s1",
+                                new Money(
+                                        ZERO, ZERO, ZERO, BigInteger.valueOf(-7), ZERO, ZERO, BigInteger.valueOf(7)))));
 
         assertThat(directory.resolve("settlement.csv")).hasContent("""
-                slot_start,node_id,charged_gbp,paid_to_devices_gbp,paid_to_supply_gbp,congestion_rent_gbp,network_rent_gbp,release_margin_gbp,supply_spread_gbp
-                2040-01-12T18:00:00Z,f1,1.50000000,0.00000001,1.50000001,0.00000000,0.00000000,0.00000000,0.00000000
-                2040-01-12T18:00:00Z,f3,0.00000009,0.00000000,0.00000000,0.00000009,0.00000001,0.00000005,0.00000003
-                2040-01-12T18:00:00Z,s1,0.00000000,0.00000000,0.00000000,-0.00000002,-0.00000002,0.00000000,0.00000000
+                slot_start,node_id,charged_gbp,paid_to_devices_gbp,paid_to_supply_gbp,congestion_rent_gbp,network_rent_gbp,release_margin_gbp,supply_spread_gbp,unfunded_premium_gbp
+                2040-01-12T18:00:00Z,f1,1.50000000,0.00000001,1.50000001,0.00000000,0.00000000,0.00000000,0.00000000,0.00000000
+                2040-01-12T18:00:00Z,f3,0.00000009,0.00000000,0.00000000,0.00000009,0.00000001,0.00000005,0.00000003,0.00000000
+                2040-01-12T18:00:00Z,s1,0.00000000,0.00000000,0.00000000,-0.00000002,-0.00000002,0.00000000,0.00000000,0.00000007
                 """);
     }
 

@@ -48,7 +48,7 @@ public final class Audit {
             SupplyAudit supply = new SupplyAudit();
             supplyAudits.values().forEach(supply::addAll);
             supply.check(checkedFromMillis, violations);
-            return new AuditReport(shards.size(), totals, checkedFromMillis, violations);
+            return new AuditReport(shards.size(), totals, checkedFromMillis, supply.sumUnfundedPremium(), violations);
         }
     }
 

@@ -1,13 +1,16 @@
 package org.gridmarket.shard.audit;
 
+import java.math.BigInteger;
 import org.gridmarket.core.audit.Violations;
 
 /**
  * The result of an audit.
  *
  * @param checkedFromMillis 0 if all logs are whole; otherwise the market time from which every check was possible
+ * @param unfundedPremium what the rent accounts have paid for relief that no order has paid for, in 10^-8 pounds
  */
-public record AuditReport(int shardCount, Totals totals, long checkedFromMillis, Violations violations) {
+public record AuditReport(
+        int shardCount, Totals totals, long checkedFromMillis, BigInteger unfundedPremium, Violations violations) {
     /**
      * What the audit read.
      *

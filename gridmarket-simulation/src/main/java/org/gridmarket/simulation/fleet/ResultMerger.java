@@ -69,7 +69,8 @@ public final class ResultMerger {
                         parseAmount(row, "paid_to_supply_gbp"),
                         parseAmount(row, "congestion_rent_gbp"),
                         parseAmount(row, "release_margin_gbp"),
-                        parseAmount(row, "supply_spread_gbp")));
+                        parseAmount(row, "supply_spread_gbp"),
+                        parseAmount(row, "unfunded_premium_gbp")));
     }
 
     private static BigInteger parseAmount(CsvTable row, String column) {
