@@ -66,7 +66,8 @@ public final class SupplyAudit {
         /** The market times at which a feeder was added or a market moved. */
         final Set<Long> regroupingsMillis = new HashSet<>();
 
-        boolean hasMarginChange;
+        /** Whether a margin has changed or a device was removed. */
+        boolean hasChangeOfAllSlots;
 
         /** The root has corrected the supplier's payment in the slots that start before this time. */
         long finalBeforeMillis = Long.MAX_VALUE;
@@ -92,6 +93,7 @@ public final class SupplyAudit {
     public void apply(Operation operation, long marketMillis) {
         if (operation instanceof Operation.LimitChange
                 || operation instanceof Operation.SetMargin
+                || operation instanceof Operation.RemoveDevices
                 || operation instanceof Operation.SetBaseLoad) {
             propagationLog.addCapacityChange();
         }
@@ -114,7 +116,9 @@ public final class SupplyAudit {
         } else if (operation instanceof Operation.NewLimit limit) {
             getTree(limit.marketId()).limitChanges.add(limit);
         } else if (operation instanceof Operation.SetMargin margin) {
-            getTree(margin.marketId()).hasMarginChange |= !unopenedMarketIds.contains(margin.marketId());
+            getTree(margin.marketId()).hasChangeOfAllSlots |= !unopenedMarketIds.contains(margin.marketId());
+        } else if (operation instanceof Operation.RemoveDevices removal) {
+            getTree(removal.marketId()).hasChangeOfAllSlots = true;
         } else if (operation instanceof Operation.SetBaseLoad baseLoad) {
             getBaseLoads(baseLoad.marketId())
                     .addUpdate(baseLoad.loads(), marketMillis, unopenedMarketIds.contains(baseLoad.marketId()));
@@ -213,7 +217,7 @@ public final class SupplyAudit {
             tree.limitChanges.addAll(otherTree.limitChanges);
             tree.regroupingsMillis.addAll(otherTree.regroupingsMillis);
             tree.finalBeforeMillis = Math.min(tree.finalBeforeMillis, otherTree.finalBeforeMillis);
-            tree.hasMarginChange |= otherTree.hasMarginChange;
+            tree.hasChangeOfAllSlots |= otherTree.hasChangeOfAllSlots;
             otherTree.slots.forEach(
                     (startMillis, slot) -> tree.getSlot(startMillis).add(slot));
         });
@@ -363,7 +367,7 @@ public final class SupplyAudit {
 
     private boolean hasCapacityChange(Tree tree, long startMillis) {
         long periodMillis = startMillis - startMillis % BaseLoad.PERIOD_MILLIS;
-        return tree.hasMarginChange
+        return tree.hasChangeOfAllSlots
                 || tree.limitChanges.stream()
                         .anyMatch(limit ->
                                 limit.startMillis() < startMillis + slotMillis && limit.endMillis() > startMillis)

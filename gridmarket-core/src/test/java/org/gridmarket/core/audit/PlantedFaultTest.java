@@ -1,5 +1,7 @@
 package org.gridmarket.core.audit;
 
+import static java.math.BigInteger.ONE;
+import static java.math.BigInteger.ZERO;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.lang.reflect.Proxy;
@@ -84,6 +86,12 @@ class PlantedFaultTest implements ShardOutput {
     @Test
     void findsALedgerThatBalancesOnlyThroughItsRent() {
         ledgerError = new Money(0, 0, -1, 1);
+        assertThat(listFailedChecks()).containsExactly(Check.MONEY);
+    }
+
+    @Test
+    void findsAnUnfundedPremiumWithoutAPosting() {
+        ledgerError = new Money(ZERO, ZERO, ZERO, ZERO, ZERO, ZERO, ONE);
         assertThat(listFailedChecks()).containsExactly(Check.MONEY);
     }
 

@@ -54,6 +54,18 @@ class RentPaymentsTest {
         assertThat(countViolations()).isZero();
     }
 
+    @ParameterizedTest
+    @CsvSource({"false, 0", "true, 1"})
+    void onlyARemovalDuringTheTradeExplainsTheDeficit(boolean isLater, int expectedViolationCount) {
+        if (isLater) {
+            sampleOneMinute();
+        }
+        audit.apply(new Operation.RemoveDevices("left", List.of("a")), grid.getMarketMillis());
+        sampleOneMinute();
+
+        assertThat(countViolations()).isEqualTo(expectedViolationCount);
+    }
+
     @Test
     void partitionThatEndsBeforeTheSlotExplainsNoDeficit() {
         grid.getNetwork().isolateMarket("left");

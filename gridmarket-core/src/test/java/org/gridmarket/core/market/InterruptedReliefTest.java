@@ -14,7 +14,6 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.gridmarket.core.config.MarketParameters;
 import org.gridmarket.core.config.Parameter;
-import org.gridmarket.core.fixture.ExpectedFailure;
 import org.gridmarket.core.fixture.GridBuilder;
 import org.gridmarket.core.fixture.RecordedEvent;
 import org.gridmarket.core.fixture.TestGrid;
@@ -27,6 +26,8 @@ import org.gridmarket.core.order.EventType;
 import org.gridmarket.core.order.FillKind;
 import org.gridmarket.core.order.ServiceLevel;
 import org.gridmarket.core.pricing.Tranche;
+import org.gridmarket.core.settlement.Money;
+import org.gridmarket.core.settlement.SettlementRow;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -35,6 +36,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Disturbs a relief round between shards at each of its ticks. "a" holds the substation's headroom, "buyer" queues and "c" sells. */
 class InterruptedReliefTest {
     private static final int PREMIUM_PRICE = 40_000;
+    private static final int CHEAP_PRICE = 1000;
+    private static final int CHEAP_WH = 4000;
     private static final int ROUND_TICK_COUNT = 22;
     private static final int TICKS_PER_MINUTE = 60_000 / MarketShard.TICK_MILLIS;
 
@@ -66,6 +69,10 @@ class InterruptedReliefTest {
                         .mapToLong(RecordedEvent::sumAmounts)
                         .sum()
                 - grid.sumEnergyWh(deviceId) * ENERGY_PRICE;
+    }
+
+    private static Money sumSettlement(TestGrid grid) {
+        return grid.listSettlement().stream().map(SettlementRow::money).reduce(Money.ZERO, Money::plus);
     }
 
     private static void assertPremiumIsFunded(Supplier<TestGrid> createGrid, Consumer<TestGrid> disturbRound) {
@@ -111,12 +118,12 @@ class InterruptedReliefTest {
                             .isEqualTo(
                                     row.nodeId().equals("substation")
                                             ? row.money().rent()
-                                            : BigInteger.ZERO));
-            assertThat(grid.listSettlement().stream()
-                            .mapToLong(row -> row.money().computeNetworkRent().longValueExact())
-                            .sum())
+                                            : BigInteger.ZERO)
+                            .isEqualTo(row.money().unfundedPremium().negate()));
+            assertThat(List.of(sumSettlement(grid), grid.getMarket("gsp").money()))
                     .as("tickCount %d", tickCount)
-                    .isEqualTo(-unpaidPremium);
+                    .map(money -> money.unfundedPremium().longValueExact())
+                    .containsOnly(unpaidPremium);
             paymentCount += unpaidPremium > 0 ? 1 : 0;
             grid.finishAudit();
         }
@@ -317,6 +324,57 @@ class InterruptedReliefTest {
                 .isPositive();
     }
 
+    @Test
+    void rentAccountPaysIfTheSlotEndsBeforeThePurchase() {
+        assertThat(countRentPayments(grid -> {
+                    grid.getNetwork().isolateMarket("left");
+                    grid.runPriceRounds();
+                    grid.advanceTo(toSlotMillis(2));
+                    grid.getNetwork().clearFaults();
+                }))
+                .isPositive();
+    }
+
+    /** The derating stops the purchase at the buyer's feeder, at the round's market, or above it. A partition delays one side. */
+    @ParameterizedTest
+    @CsvSource({"left, gsp", "substation, gsp", "gsp, left", "substation, right"})
+    void unboughtEnergyIsReversedOnTheSupplyCurve(String deratedId, String isolatedId) {
+        assertSupplyIsSolvent(grid -> {
+            grid.getNetwork().isolateMarket(isolatedId);
+            grid.setLimits(deratedId, deratedId.equals("left") ? 10_000 : 4000, 20_000);
+            grid.runTicks(TICKS_PER_MINUTE / 4);
+            grid.getNetwork().clearFaults();
+        });
+    }
+
+    @Test
+    void energyBeforeALatePurchaseIsReversedOnTheSupplyCurve() {
+        assertSupplyIsSolvent(InterruptedReliefTest::isolateBuyerForHalfOfTheSlot);
+    }
+
+    private static void assertSupplyIsSolvent(Consumer<TestGrid> disturbRound) {
+        int unfundedCount = 0;
+        for (int tickCount = 1; tickCount <= ROUND_TICK_COUNT; tickCount++) {
+            TestGrid grid = createCongestedTreeWithCheapTranche();
+            offerRelief(grid, MarketShard.TICK_MILLIS);
+            grid.runTicks(tickCount);
+            disturbRound.accept(grid);
+            grid.runTicks(TICKS_PER_MINUTE);
+
+            long importWh =
+                    Stream.of("a", "b", "c").mapToLong(grid::sumEnergyWh).sum();
+            long cheapWh = Math.min(importWh, CHEAP_WH);
+            Money money = sumSettlement(grid);
+            // Each market rounds its part of the tranche edge.
+            assertThat(money.paidToSupply().add(money.supplySpread()).longValueExact())
+                    .as("tickCount %d", tickCount)
+                    .isGreaterThanOrEqualTo(cheapWh * CHEAP_PRICE + (importWh - cheapWh - 4) * ENERGY_PRICE);
+            unfundedCount += money.unfundedPremium().signum();
+            grid.finishAudit();
+        }
+        assertThat(unfundedCount).as("timings with an unfunded premium").isPositive();
+    }
+
     @ParameterizedTest
     @CsvSource({"MAX_RELIEF_RENT, 0", "PRICE_CAP, 20000", "GATE_SECONDS, 1800", "HOLDBACK_PERMILLE, 300"})
     void changedParameterLeavesThePremiumFunded(Parameter parameter, long value) {
@@ -371,41 +429,57 @@ class InterruptedReliefTest {
         assertPremiumIsFunded(InterruptedReliefTest::createCongestedTreeWithOffset, grid -> {});
     }
 
+    /** A removal takes capacity away as a derating does. After the purchase, the buyer's curtailment refunds its premium instead. */
     @Test
-    @ExpectedFailure("A removal between a sale of relief and its purchase leaves the premium to the rent account")
-    void removalOfAThirdDeviceLeavesThePremiumFunded() {
-        assertPremiumIsFunded(
-                InterruptedReliefTest::createCongestedTreeWithOffset,
-                grid -> grid.apply(new Operation.RemoveDevices("left", List.of("b"))));
+    void rentAccountPaysOnlyForTheReliefThatReplacesARemovedDevice() {
+        int paymentCount = 0;
+        for (int tickCount = 1; tickCount <= ROUND_TICK_COUNT; tickCount++) {
+            TestGrid grid = createCongestedTreeWithOffset();
+            offerRelief(grid, MarketShard.TICK_MILLIS);
+            grid.runTicks(tickCount);
+            grid.apply(new Operation.RemoveDevices("left", List.of("b")));
+            grid.runTicks(TICKS_PER_MINUTE);
+
+            Money money = sumSettlement(grid);
+            long unpaidPremium = -sumPremiums(grid, "c") - sumPremiums(grid, "buyer");
+            assertThat(List.of(sumPremiums(grid, "b"), sumPremiums(grid, "d"))).containsOnly(0L);
+            assertThat(money.unfundedPremium().subtract(money.releaseMargin()).longValueExact())
+                    .as("tickCount %d", tickCount)
+                    .isEqualTo(unpaidPremium)
+                    .isBetween(0L, 2000L * PREMIUM_PRICE);
+            paymentCount += money.unfundedPremium().signum();
+            grid.finishAudit();
+        }
+        assertThat(paymentCount).isPositive();
     }
 
-    @Test
-    void debugRemoval() {
-        for (String id : List.of("b", "c"))
-            for (int tickCount = 1; tickCount <= 30; tickCount++) {
-                TestGrid grid = createCongestedTreeWithOffset();
-                offerRelief(grid, MarketShard.TICK_MILLIS);
-                grid.runTicks(tickCount);
-                long before = grid.sumEnergyWh("buyer"), sold = grid.sumEnergyWh("c");
-                grid.apply(new Operation.RemoveDevices(id.equals("b") ? "left" : "right", List.of(id)));
-                grid.runTicks(TICKS_PER_MINUTE);
-                System.out.println("DBG " + id + tickCount + " before " + before + " " + sold + " "
-                        + Stream.of("b", "c", "d", "buyer")
-                                .map(d -> d + "=" + grid.sumEnergyWh(d) + "/" + sumPremiums(grid, d) / PREMIUM_PRICE)
-                                .toList()
-                        + " rent "
-                        + grid.listSettlement().stream()
-                                        .mapToLong(r ->
-                                                r.money().computeNetworkRent().longValue())
-                                        .sum()
-                                / PREMIUM_PRICE
-                        + " margin "
-                        + grid.listSettlement().stream()
-                                        .mapToLong(
-                                                r -> r.money().releaseMargin().longValue())
-                                        .sum()
-                                / PREMIUM_PRICE);
+    /** The derating prevents some purchases. A funded premium returns to the release margin, which refunds a curtailed buyer. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void removedSellerRepaysOnlyAnUnfundedPremiumToTheRentAccount(boolean isDerated) {
+        int unfundedCount = 0;
+        for (int tickCount = 1; tickCount <= ROUND_TICK_COUNT; tickCount++) {
+            TestGrid grid = createCongestedTree();
+            offerRelief(grid, MarketShard.TICK_MILLIS);
+            grid.runTicks(tickCount);
+            if (isDerated) {
+                grid.setLimits("left", 10_000, 20_000);
             }
+            grid.runTicks(TICKS_PER_MINUTE);
+            unfundedCount += sumSettlement(grid).unfundedPremium().signum();
+
+            grid.getShard("right").restart();
+            grid.apply(new Operation.RemoveDevices("right", List.of("c")));
+            grid.runTicks(TICKS_PER_MINUTE);
+
+            assertThat(grid.sumEnergyWh("c")).isZero();
+            Money money = sumSettlement(grid);
+            assertThat(List.of(money.unfundedPremium(), money.computeNetworkRent()))
+                    .as("tickCount %d", tickCount)
+                    .containsOnly(BigInteger.ZERO);
+            grid.finishAudit();
+        }
+        assertThat(unfundedCount > 0).isEqualTo(isDerated);
     }
 
     @Test
@@ -460,26 +534,31 @@ class InterruptedReliefTest {
         assertThat(chargedCount).as("timings with a charge").isPositive();
     }
 
-    /** The sale lowers the import into the cheap tranche, so its energy is worth less than the seller got. */
+    /** "b" queues. A sale lowers the import into the cheap tranche, so its energy is worth less than the seller got. */
+    private static TestGrid createCongestedTreeWithCheapTranche() {
+        TestGrid grid = GridBuilder.describeTree(400_000, 10_000, 20_000)
+                .set(Parameter.MAX_RELIEF_RENT, PREMIUM_PRICE)
+                .assignShards(4)
+                .build();
+        grid.publishSupply(
+                "gsp",
+                toSlotMillis(1),
+                toSlotMillis(2),
+                new Tranche(CHEAP_PRICE, 2 * CHEAP_WH),
+                new Tranche(ENERGY_PRICE, 400_000));
+        for (String deviceId : List.of("a", "b")) {
+            grid.runPriceRounds();
+            grid.place(deviceId, buy(5000));
+        }
+        grid.runPriceRounds();
+        return grid;
+    }
+
     @Test
     void withdrawnBidAlsoPaysTheLossOnTheSoldEnergy() {
         int chargedCount = 0;
         for (int tickCount = 1; tickCount <= ROUND_TICK_COUNT; tickCount++) {
-            TestGrid grid = GridBuilder.describeTree(400_000, 10_000, 20_000)
-                    .set(Parameter.MAX_RELIEF_RENT, PREMIUM_PRICE)
-                    .assignShards(4)
-                    .build();
-            grid.publishSupply(
-                    "gsp",
-                    toSlotMillis(1),
-                    toSlotMillis(2),
-                    new Tranche(1000, 4000),
-                    new Tranche(ENERGY_PRICE, 400_000));
-            for (String deviceId : List.of("a", "b")) {
-                grid.runPriceRounds();
-                grid.place(deviceId, buy(5000));
-            }
-            grid.runPriceRounds();
+            TestGrid grid = createCongestedTreeWithCheapTranche();
             createInterruptedRound(grid, tickCount);
             grid.cancel("b");
             grid.getNetwork().clearFaults();
@@ -490,11 +569,7 @@ class InterruptedReliefTest {
                 assertThat(listCharges(grid, "b").get(0))
                         .as("tickCount %d", tickCount)
                         .isGreaterThan(-grid.sumEnergyWh("c") * PREMIUM_PRICE);
-                assertThat(grid.listSettlement().stream()
-                                .mapToLong(
-                                        row -> row.money().computeNetworkRent().longValueExact())
-                                .sum())
-                        .isZero();
+                assertThat(sumSettlement(grid).computeNetworkRent()).isZero();
             }
         }
         assertThat(chargedCount).as("timings with a charge").isPositive();
