@@ -12,6 +12,7 @@ import org.gridmarket.client.ClientException;
 import org.gridmarket.client.ClusterFile;
 import org.gridmarket.core.Units;
 import org.gridmarket.scenario.Scenario;
+import org.gridmarket.scenario.result.FinalityFile;
 import org.gridmarket.simulation.SkippedRows;
 import org.gridmarket.simulation.fleet.Fleet;
 import org.gridmarket.simulation.fleet.FleetFigures;
@@ -69,7 +70,7 @@ final class FleetCommand implements Callable<Integer> {
             names = "--output-directory",
             required = true,
             paramLabel = "DIRECTORY",
-            description = "Receives fills.csv and settlement.csv.")
+            description = "Receives fills.csv, settlement.csv and finality.csv.")
     private Path outputDirectory;
 
     @Option(
@@ -159,6 +160,9 @@ final class FleetCommand implements Callable<Integer> {
         out.println(Units.toKilo(figures.boughtWh()) + " kWh bought, " + Units.toKilo(figures.soldWh()) + " kWh sold, "
                 + Units.toKilo(figures.curtailedWh()) + " kWh curtailed");
         out.println("Wrote fills.csv (" + rowCount + " rows) and settlement.csv to " + outputDirectory);
+        out.println("Settlement is final only before "
+                + Instant.ofEpochMilli(FinalityFile.readFinalBeforeMillis(outputDirectory))
+                + ", as finality.csv records");
         fleet.getViolations().listExamples().forEach(example -> out.println("violation: " + example));
         return fleet.getViolations().getTotalCount() == 0 ? Main.EXIT_SUCCESS : Main.EXIT_FAILED_CHECK;
     }

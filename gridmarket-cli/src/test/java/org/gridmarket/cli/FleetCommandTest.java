@@ -279,7 +279,7 @@ class FleetCommandTest {
             assertThat(fleet.waitFor()).as(Files.readString(log)).isZero();
         }
         assertThat(directory.resolve("stopped").toFile().list())
-                .containsExactlyInAnyOrder("fills.csv", "settlement.csv");
+                .containsExactlyInAnyOrder("fills.csv", "settlement.csv", "finality.csv");
         assertSettlementCoversFills("stopped");
     }
 

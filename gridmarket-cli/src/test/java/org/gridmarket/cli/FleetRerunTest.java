@@ -21,13 +21,13 @@ import java.util.stream.Stream;
 import org.gridmarket.client.GridClient;
 import org.gridmarket.client.RoutingTable;
 import org.gridmarket.control.rebalancing.MarketMover;
-import org.gridmarket.core.fixture.ExpectedFailure;
 import org.gridmarket.core.network.Direction;
 import org.gridmarket.core.network.ScheduledLimit;
 import org.gridmarket.core.view.MarketDetail;
 import org.gridmarket.scenario.Cursor;
 import org.gridmarket.scenario.OrderRow;
 import org.gridmarket.scenario.Scenario;
+import org.gridmarket.scenario.result.FinalityFile;
 import org.gridmarket.server.launcher.ClusterMaintenance;
 import org.gridmarket.server.launcher.InProcessCluster;
 import org.gridmarket.server.launcher.LocalCluster;
@@ -394,27 +394,34 @@ class FleetRerunTest {
 
             assertThat(client.getQueries().getMarket("g").join().finalBeforeMillis())
                     .isGreaterThan(startMillis);
+            assertThat(FinalityFile.readFinalBeforeMillis(directory.resolve("output")))
+                    .isGreaterThan(startMillis);
         }
     }
 
-    /** The slot is not final for another 30 minutes, so only {@code untilMillis} may end the run. */
+    /** The slot runs for another 30 minutes, which no replay waits for. */
     @Test
-    @ExpectedFailure("a replay waits at most five real minutes for the end of its last slot")
-    void replayAtRealSpeedWritesNoSettlementBeforeItsLastSlotIsFinal() throws Exception {
+    void unfinishedSlotIsNotReportedAsFinal() throws Exception {
         Scenario scenario = writeScenario();
         long startMillis = Instant.parse(START).toEpochMilli();
         Files.writeString(
                 directory.resolve("scenario/orders.csv"),
                 ORDERS_HEADER + Instant.ofEpochMilli(startMillis + 1000) + ",cancel,ev,night,,,,,,,\n");
         ClockDefinition clock = new ClockDefinition(true, startMillis + 1000, 1);
-        try (LocalCluster cluster = InProcessCluster.start(directory.resolve("cluster"), 3, scenario, clock);
-                ReplayFleet fleet = new ReplayFleet(cluster.getClusterFile(), scenario, Partition.WHOLE, row -> {})) {
-            long untilMillis = fleet.getFigures().marketMillis() + 60_000;
-
-            fleet.runUntil(untilMillis, directory.resolve("output"));
-
-            assertThat(fleet.getFigures().marketMillis()).isGreaterThanOrEqualTo(untilMillis);
+        try (LocalCluster cluster = InProcessCluster.start(directory.resolve("cluster"), 3, scenario, clock)) {
+            runFleet("--cluster=" + cluster.getClusterFilePath(), "output", END);
         }
+        runCommand(
+                0,
+                "replay",
+                "--data-directory",
+                directory.resolve("cluster"),
+                "--output-directory",
+                directory.resolve("replayed"));
+
+        assertThat(List.of("output", "replayed"))
+                .allSatisfy(name ->
+                        assertThat(directory.resolve(name + "/finality.csv")).hasContent("final_before\n" + START));
     }
 
     @Test

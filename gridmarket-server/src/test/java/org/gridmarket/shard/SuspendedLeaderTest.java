@@ -6,37 +6,34 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
-import org.gridmarket.core.fixture.ExpectedFailure;
 import org.gridmarket.core.order.Action;
 import org.gridmarket.core.order.Command;
 import org.gridmarket.core.order.RefusalReason;
 import org.gridmarket.core.time.ShardClock;
 import org.gridmarket.protocol.DecodedEvent;
 import org.gridmarket.shard.clock.TimeSource;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
-/** The clocks of the shards stop, but not those of replication, as in a suspension that causes no election. */
+/** One clock of the shards stops, but not those of replication, as in a suspension that causes no election. */
 class SuspendedLeaderTest {
     /** An election on a busy machine voids a quote too, so one attempt could pass by accident. */
     private static final int ATTEMPT_COUNT = 3;
 
+    enum Clock {
+        MONOTONIC,
+        WALL
+    }
+
     @TempDir
     Path directory;
 
-    @Test
-    void quoteExpiresDuringASuspension() throws Exception {
-        checkQuotesExpire(/* stopsWallClock= */ false);
-    }
-
-    @Test
-    @ExpectedFailure("a suspension that stops the wall clock too leaves no trace on the leader's machine")
-    void quoteExpiresDuringASuspensionThatStopsBothClocks() throws Exception {
-        checkQuotesExpire(/* stopsWallClock= */ true);
-    }
-
-    private void checkQuotesExpire(boolean stopsWallClock) throws IOException, InterruptedException {
-        SuspendableTime time = new SuspendableTime(stopsWallClock);
+    /** If both clocks stop, nothing on the leader's machine shows the suspension. */
+    @ParameterizedTest
+    @EnumSource
+    void quoteExpiresWhileEitherClockRuns(Clock stoppedClock) throws IOException, InterruptedException {
+        SuspendableTime time = new SuspendableTime(stoppedClock);
         try (ShardCluster cluster = new ShardCluster(directory, time)) {
             TestClient client = TestClient.loadGrid(cluster);
             for (int attempt = 1; attempt <= ATTEMPT_COUNT; attempt++) {
@@ -61,11 +58,11 @@ class SuspendedLeaderTest {
     }
 
     private static final class SuspendableTime implements TimeSource {
-        private final boolean stopsWallClock;
+        private final Clock stoppedClock;
         private long suspendedNanos;
 
-        SuspendableTime(boolean stopsWallClock) {
-            this.stopsWallClock = stopsWallClock;
+        SuspendableTime(Clock stoppedClock) {
+            this.stoppedClock = stoppedClock;
         }
 
         /** Blocks every thread that reads a clock meanwhile. */
@@ -77,12 +74,13 @@ class SuspendedLeaderTest {
 
         @Override
         public synchronized long getWallMillis() {
-            return SYSTEM.getWallMillis() - (stopsWallClock ? TimeUnit.NANOSECONDS.toMillis(suspendedNanos) : 0);
+            return SYSTEM.getWallMillis()
+                    - (stoppedClock == Clock.WALL ? TimeUnit.NANOSECONDS.toMillis(suspendedNanos) : 0);
         }
 
         @Override
         public synchronized long getMonotonicNanos() {
-            return SYSTEM.getMonotonicNanos() - suspendedNanos;
+            return SYSTEM.getMonotonicNanos() - (stoppedClock == Clock.MONOTONIC ? suspendedNanos : 0);
         }
     }
 }

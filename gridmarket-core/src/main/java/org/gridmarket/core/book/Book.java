@@ -304,6 +304,7 @@ final class Book {
                 fillCloser,
                 partSlotLimits,
                 reliefReservations,
+                unconfirmedSales,
                 supply,
                 changedRows,
                 urgentRows,

@@ -71,6 +71,9 @@ public final class Enrolment {
         } else if (!removed) {
             return;
         }
+        if (removed) {
+            book.unconfirmedSales.markRemoved(device);
+        }
         int order = book.orders.getFirstOfDevice(device);
         while (order != OrderTable.NONE) {
             int nextOrder = book.orders.getNextOfDevice(order);

@@ -332,13 +332,19 @@ final class ReliefTrader implements ReliefExecutor {
             if (request.step() != ReliefStep.RECALL && book.isOverloaded(row)) {
                 return 0;
             }
-            long limitWatts =
-                    request.step().isReserving() ? boundary.getCapacity().getWatts(row) : boundary.getSafeLimit(row);
+            if (local) {
+                return Long.MAX_VALUE;
+            }
             // Other homes may book the unsold allowance before the buyers fill.
             long usedWatts = request.step().isReserving() && !selling
                     ? Math.max(book.positions.getFloor(row), boundary.getAllowance(row))
                     : book.positions.getFloor(row);
-            return local ? Long.MAX_VALUE : Math.min(limitWatts, book.partSlotLimits.getCapacityWatts(row)) - usedWatts;
+            long spareWatts = Math.min(boundary.getCapacity().getWatts(row), book.partSlotLimits.getCapacityWatts(row))
+                    - usedWatts;
+            // The allowance that arrives with a step is the round's, even if a curtailment waits for some.
+            return request.step().isReserving()
+                    ? spareWatts
+                    : Math.min(spareWatts, boundary.getSafeLimit(row) - book.positions.getWatts(row));
         }
 
         private int getRow(ReliefLot lot) {

@@ -295,7 +295,7 @@ final class Trader {
             value += book.maker.trade(slot, surplusImportWh, false);
         }
         long amount = IntegerMath.clamp(value, minAmount, maxAmount);
-        if (amount > value && book.isOfRemovedDevice(order)) {
+        if (amount > value && book.unconfirmedSales.hasRemovedSeller()) {
             value += book.unconfirmedSales.repayPremium(order, slot, -energyWh, amount - value);
         }
         book.ledger.postDevice(slot, direction, amount);

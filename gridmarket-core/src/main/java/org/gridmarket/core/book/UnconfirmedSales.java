@@ -11,10 +11,14 @@ import org.gridmarket.core.time.Horizon;
  * seller is removed.
  */
 final class UnconfirmedSales {
-    /** @param premium the amount per Wh that the rent account at {@code depth} has paid */
-    private record Sale(int device, String orderId, long rowId, int depth, long premium, long energyWh) {
-        Sale withEnergyWh(long newEnergyWh) {
-            return new Sale(device, orderId, rowId, depth, premium, newEnergyWh);
+    /**
+     * @param premium the amount per Wh that the rent account at {@code depth} has paid
+     * @param isRemoved whether the device has been removed since, even if it is enrolled again before its release
+     */
+    private record Sale(
+            int device, String orderId, long rowId, int depth, long premium, long energyWh, boolean isRemoved) {
+        Sale withRemovedWh(long newEnergyWh) {
+            return new Sale(device, orderId, rowId, depth, premium, newEnergyWh, true);
         }
     }
 
@@ -23,6 +27,8 @@ final class UnconfirmedSales {
 
     /** The sales from this index on belong to the open round. */
     private int openRoundIndex;
+
+    private boolean hasRemovedSeller;
 
     UnconfirmedSales(Book book) {
         this.book = book;
@@ -35,7 +41,22 @@ final class UnconfirmedSales {
                 lot.rowId(),
                 depth,
                 lot.computePremium(congestedRow),
-                energyWh));
+                energyWh,
+                false));
+    }
+
+    void markRemoved(int device) {
+        sales.replaceAll(sale -> sale.device == device ? sale.withRemovedWh(sale.energyWh) : sale);
+        updateRemovedSeller();
+    }
+
+    /** May stay true until the slot closes. It spares other releases the search. */
+    boolean hasRemovedSeller() {
+        return hasRemovedSeller;
+    }
+
+    private void updateRemovedSeller() {
+        hasRemovedSeller = sales.stream().anyMatch(Sale::isRemoved);
     }
 
     void closeRound(List<ReliefLot> boughtLots) {
@@ -51,13 +72,14 @@ final class UnconfirmedSales {
         long repaidAmount = 0;
         for (int index = 0; index < sales.size(); index++) {
             Sale sale = sales.get(index);
-            if (sale.rowId == rowId
+            if (sale.isRemoved
+                    && sale.rowId == rowId
                     && sale.device == book.orders.getDevice(order)
                     && sale.orderId.equals(book.orders.getId(order))) {
                 long energyWh = Math.min(remainingWh, sale.energyWh);
                 long amount = Math.min(energyWh * sale.premium, maxAmount - repaidAmount);
                 book.ledger.postPremium(slot, sale.depth, amount);
-                sales.set(index, sale.withEnergyWh(sale.energyWh - energyWh));
+                sales.set(index, sale.withRemovedWh(sale.energyWh - energyWh));
                 remainingWh -= energyWh;
                 repaidAmount += amount;
             }
@@ -72,19 +94,22 @@ final class UnconfirmedSales {
                 .filter(sale -> sale.rowId < firstRowId)
                 .count();
         sales.removeIf(sale -> sale.rowId < firstRowId);
+        updateRemovedSeller();
     }
 
     void transfer(Codec codec) {
         sales = new ArrayList<>(codec.transferList(
                 sales,
-                new Sale(0, "", 0, 0, 0, 0),
+                new Sale(0, "", 0, 0, 0, 0, false),
                 sale -> new Sale(
                         codec.transfer(sale.device),
                         codec.transfer(sale.orderId),
                         codec.transfer(sale.rowId),
                         codec.transfer(sale.depth),
                         codec.transfer(sale.premium),
-                        codec.transfer(sale.energyWh))));
+                        codec.transfer(sale.energyWh),
+                        codec.transfer(sale.isRemoved))));
         openRoundIndex = codec.transfer(openRoundIndex);
+        updateRemovedSeller();
     }
 }

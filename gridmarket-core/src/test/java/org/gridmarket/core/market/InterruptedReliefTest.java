@@ -429,10 +429,9 @@ class InterruptedReliefTest {
         assertPremiumIsFunded(InterruptedReliefTest::createCongestedTreeWithOffset, grid -> {});
     }
 
-    /** A removal takes capacity away as a derating does. After the purchase, the buyer's curtailment refunds its premium instead. */
+    /** The purchase keeps the allowance that its sale has freed, and the fills that rely on "b" are then curtailed and refunded. */
     @Test
-    void rentAccountPaysOnlyForTheReliefThatReplacesARemovedDevice() {
-        int paymentCount = 0;
+    void removalOfAThirdDeviceLeavesThePremiumFunded() {
         for (int tickCount = 1; tickCount <= ROUND_TICK_COUNT; tickCount++) {
             TestGrid grid = createCongestedTreeWithOffset();
             offerRelief(grid, MarketShard.TICK_MILLIS);
@@ -441,12 +440,43 @@ class InterruptedReliefTest {
             grid.runTicks(TICKS_PER_MINUTE);
 
             Money money = sumSettlement(grid);
-            long unpaidPremium = -sumPremiums(grid, "c") - sumPremiums(grid, "buyer");
-            assertThat(List.of(sumPremiums(grid, "b"), sumPremiums(grid, "d"))).containsOnly(0L);
+            assertThat(sumPremiums(grid, "c")).isNegative();
+            assertThat(money.unfundedPremium()).as("tickCount %d", tickCount).isZero();
+            assertThat(money.releaseMargin().longValueExact())
+                    .isEqualTo(sumPremiums(grid, "buyer") + sumPremiums(grid, "c"))
+                    .isBetween(-2000L * PREMIUM_PRICE, 0L);
+            grid.finishAudit();
+        }
+    }
+
+    /** Without "b", the buyer's feeder can carry no import. Neither the buyer nor "b" pays for that. */
+    @Test
+    void rentAccountPaysIfARemovalLeavesNoCapacityForThePurchase() {
+        int paymentCount = 0;
+        for (int tickCount = 1; tickCount <= ROUND_TICK_COUNT; tickCount++) {
+            TestGrid grid = GridBuilder.describeTree(400_000, 10_000, 20_000)
+                    .set(Parameter.MAX_RELIEF_RENT, PREMIUM_PRICE)
+                    .assignShards(4)
+                    .build();
+            grid.setLimits("left", 0, 20_000);
+            grid.enrolDevice(new Device("e", "home-e", "right", DeviceKind.BATTERY, 20_000, 20_000));
+            grid.place("b", sell(2000));
+            grid.runPriceRounds();
+            grid.place("e", buy(7000).withPower(14_000));
+            grid.runPriceRounds();
+            grid.place("a", buy(2000));
+            grid.runPriceRounds();
+            offerRelief(grid, MarketShard.TICK_MILLIS);
+            grid.runTicks(tickCount);
+            grid.apply(new Operation.RemoveDevices("left", List.of("b")));
+            grid.runTicks(TICKS_PER_MINUTE);
+
+            Money money = sumSettlement(grid);
+            assertThat(grid.sumEnergyWh("a")).isZero();
+            assertThat(List.of(sumPremiums(grid, "a"), sumPremiums(grid, "b"))).containsOnly(0L);
             assertThat(money.unfundedPremium().subtract(money.releaseMargin()).longValueExact())
                     .as("tickCount %d", tickCount)
-                    .isEqualTo(unpaidPremium)
-                    .isBetween(0L, 2000L * PREMIUM_PRICE);
+                    .isEqualTo(-sumPremiums(grid, "c") - sumPremiums(grid, "e"));
             paymentCount += money.unfundedPremium().signum();
             grid.finishAudit();
         }

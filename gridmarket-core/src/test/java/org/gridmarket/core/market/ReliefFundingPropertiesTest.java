@@ -4,17 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.gridmarket.core.fixture.TestGrid.ENERGY_PRICE;
 
 import java.util.EnumSet;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.LongPredicate;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.gridmarket.core.config.Parameter;
 import org.gridmarket.core.fixture.GridBuilder;
-import org.gridmarket.core.fixture.RecordedEvent;
 import org.gridmarket.core.fixture.TestGrid;
 import org.gridmarket.core.fixture.TestOrder;
 import org.gridmarket.core.network.BaseLoad;
@@ -58,14 +53,19 @@ class ReliefFundingPropertiesTest {
         checkSeeds(1664, 1, false);
     }
 
+    /** In this seed, a removed seller is enrolled again before its release. */
+    @Test
+    void reenrolledSellerRepaysItsPremium() {
+        checkSeeds(204, 1, true);
+    }
+
     private static void checkSeeds(long firstSeed, long seedCount, boolean hasOperatorChanges) {
         Map<Long, Long> negativeRentsBySeed = new TreeMap<>();
         long premiumFillCount = 0;
         for (long seed = firstSeed; seed < firstSeed + seedCount; seed++) {
-            Simulation simulation = new Simulation(seed);
-            TestGrid grid = simulation.runTicks(hasOperatorChanges);
+            TestGrid grid = new Simulation(seed).runTicks(hasOperatorChanges);
             long fillCount = countPremiumFills(grid);
-            long rent = sumNetworkRent(grid, slotMillis -> true) + simulation.sumExemptPremiums();
+            long rent = sumNetworkRent(grid);
             // Each fill rounds to whole Wh.
             if (rent < -fillCount * MAX_PREMIUM_PRICE) {
                 negativeRentsBySeed.put(seed, rent);
@@ -84,9 +84,8 @@ class ReliefFundingPropertiesTest {
                 .count();
     }
 
-    private static long sumNetworkRent(TestGrid grid, LongPredicate slotMillisFilter) {
+    private static long sumNetworkRent(TestGrid grid) {
         return grid.listSettlement().stream()
-                .filter(row -> slotMillisFilter.test(row.slotStartMillis()))
                 .mapToLong(row -> row.money().computeNetworkRent().longValueExact())
                 .sum();
     }
@@ -100,15 +99,6 @@ class ReliefFundingPropertiesTest {
         private final int lossPercent;
         private String isolatedId = "";
         private int partitionEndTick;
-
-        /** By device id, the orders that existed when the device was last removed. */
-        private final Map<String, Set<String>> removedOrderIdsByDeviceId = new HashMap<>();
-
-        /**
-         * By slot start, the largest rent deficit while a removed device's order held an offsetting fill in that slot. Such a removal can
-         * prevent a purchase: see {@link InterruptedReliefTest#removalOfAThirdDeviceLeavesThePremiumFunded}.
-         */
-        private final Map<Long, Long> exemptPremiumsBySlotMillis = new HashMap<>();
 
         Simulation(long seed) {
             choices = new RandomChoices(seed);
@@ -179,76 +169,19 @@ class ReliefFundingPropertiesTest {
                     applyOperatorChange(tick);
                 }
                 grid.advanceClocks((TestGrid.toSlotMillis(1) - TestGrid.START_MILLIS) / (TICK_COUNT + 1), 0);
-                runTick();
+                grid.runTicks(1);
             }
             grid.getNetwork().clearFaults();
-            for (int tick = 0; tick < SETTLING_TICK_COUNT; tick++) {
-                runTick();
-            }
+            grid.runTicks(SETTLING_TICK_COUNT);
             grid.finishAudit();
             return grid;
-        }
-
-        private void runTick() {
-            Set<Long> slotStarts = listSlotsWithRemovedFills();
-            grid.runTicks(1);
-            slotStarts.forEach(this::exemptRentDeficit);
-        }
-
-        private void removeDevice(Device device) {
-            removedOrderIdsByDeviceId.put(
-                    device.id(),
-                    grid.listEvents(device.id()).stream()
-                            .map(RecordedEvent::orderId)
-                            .collect(Collectors.toSet()));
-            listSlotsWithRemovedFills().forEach(this::exemptRentDeficit);
-            grid.apply(new Operation.RemoveDevices(device.feederId(), List.of(device.id())));
-        }
-
-        /** Returns the starts of the slots in which a removal has yet to release a fill that offsets the congestion. */
-        private Set<Long> listSlotsWithRemovedFills() {
-            record OrderSlot(String deviceId, String orderId, long slotMillis) {}
-            Map<OrderSlot, Long> wattsByOrderSlot = new HashMap<>();
-            for (RecordedEvent event : grid.getEvents()) {
-                if (removedOrderIdsByDeviceId
-                        .getOrDefault(event.deviceId(), Set.of())
-                        .contains(event.orderId())) {
-                    for (RecordedEvent.Change change : event.changes()) {
-                        long slotMillis = change.startMillis() - change.startMillis() % BaseLoad.PERIOD_MILLIS;
-                        wattsByOrderSlot.merge(
-                                new OrderSlot(event.deviceId(), event.orderId(), slotMillis),
-                                (long) change.watts(),
-                                Long::sum);
-                    }
-                }
-            }
-            return wattsByOrderSlot.entrySet().stream()
-                    .filter(entry ->
-                            entry.getValue() * congestedSide.getDirection().getSign() < 0)
-                    .map(entry -> entry.getKey().slotMillis())
-                    .collect(Collectors.toSet());
-        }
-
-        private void exemptRentDeficit(long slotMillis) {
-            exemptPremiumsBySlotMillis.merge(slotMillis, computeRentDeficit(slotMillis), Math::max);
-        }
-
-        private long computeRentDeficit(long slotMillis) {
-            return Math.max(0, -sumNetworkRent(grid, startMillis -> startMillis == slotMillis));
-        }
-
-        /** A deficit that a later purchase has paid exempts nothing. */
-        long sumExemptPremiums() {
-            return exemptPremiumsBySlotMillis.entrySet().stream()
-                    .mapToLong(entry -> Math.min(entry.getValue(), computeRentDeficit(entry.getKey())))
-                    .sum();
         }
 
         private void applyOperatorChange(int tick) {
             Device device =
                     grid.getDevice(choices.chooseElement(grid.listDeviceIds())).device();
             switch (choices.drawInt(0, 19)) {
-                case 0, 1 -> removeDevice(device);
+                case 0, 1 -> grid.apply(new Operation.RemoveDevices(device.feederId(), List.of(device.id())));
                 case 2, 3 -> changeParameter();
                 case 4 -> {
                     if (choices.drawChance(15)) {

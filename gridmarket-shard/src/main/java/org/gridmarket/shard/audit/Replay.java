@@ -1,5 +1,7 @@
 package org.gridmarket.shard.audit;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.Iterables;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -16,6 +18,7 @@ import org.gridmarket.core.settlement.SettlementRow;
 import org.gridmarket.protocol.v1.log.LogEntry;
 import org.gridmarket.scenario.result.FillSink;
 import org.gridmarket.scenario.result.FillsWriter;
+import org.gridmarket.scenario.result.FinalityFile;
 import org.gridmarket.scenario.result.SettlementWriter;
 import org.gridmarket.shard.EntryOutcome;
 import org.gridmarket.shard.ShardDirectory;
@@ -67,6 +70,12 @@ public final class Replay {
             SettlementWriter.write(
                     outputDirectory,
                     Iterables.concat(results.stream().map(result -> result.rows).toList()));
+            FinalityFile.writeFinalBefore(
+                    outputDirectory,
+                    results.stream()
+                            .flatMap(result -> result.finalBeforeMillisOfRoots.stream())
+                            .min(Long::compare)
+                            .orElse(0L));
             return new Summary(
                     shards.size(),
                     results.stream().mapToLong(result -> result.commandCount).sum(),
@@ -105,6 +114,11 @@ public final class Replay {
                     + finalView.historyPosition() + ", but a replica has later events");
         }
         result.rows.addAll(finalView.listOpenSettlement(0, Long.MAX_VALUE));
+        result.finalBeforeMillisOfRoots = finalView.queries().listOpenNodes().stream()
+                .filter(node -> node.parentId() == null)
+                .map(root -> requireNonNull(finalView.queries().findMarket(root.id()))
+                        .finalBeforeMillis())
+                .toList();
         result.incompleteMarketIds = finalView.handoff().listIncompleteMarketIds();
         result.settlementGap = finalView.handoff().getSettlementGaps().describeGap(0, Long.MAX_VALUE);
         return result;
@@ -114,6 +128,7 @@ public final class Replay {
         private final FillSink sink;
         private final List<SettlementRow> rows = new ArrayList<>();
         private List<String> incompleteMarketIds = List.of();
+        private List<Long> finalBeforeMillisOfRoots = List.of();
         private Optional<String> settlementGap = Optional.empty();
         private long commandCount;
         private long startMillis;

@@ -39,7 +39,7 @@ public abstract sealed class Fleet implements AutoCloseable permits ReplayFleet,
 
     /**
      * Trades until {@code untilMillis}, which may be {@link #NO_END}, or until nothing is left to send, then writes
-     * fills.csv and settlement.csv. It may be called once.
+     * fills.csv, settlement.csv and finality.csv. It may be called once.
      *
      * @return the row count of fills.csv
      */
@@ -47,10 +47,10 @@ public abstract sealed class Fleet implements AutoCloseable permits ReplayFleet,
         endMillis.accumulate(untilMillis);
         try (ResultRecorder recorder = new ResultRecorder(outputDirectory)) {
             tradeUntilEnd(recorder::addEvent);
-            connection.awaitFinalSlots();
+            long finalBeforeMillis = connection.awaitFinalSlots();
             // This read can fail, so it precedes the files.
             Map<Integer, Long> requiredPositions = connection.readRequiredPositions();
-            long rowCount = recorder.writeFiles(connection);
+            long rowCount = recorder.writeFiles(connection, finalBeforeMillis);
             if (connection.getPartition().count() == 1) {
                 PartitionManifest.deleteFile(outputDirectory);
             } else {
@@ -87,8 +87,7 @@ public abstract sealed class Fleet implements AutoCloseable permits ReplayFleet,
         try (ResultRecorder recorder = new ResultRecorder(copyDirectory);
                 FleetConnection other = connection.openConnection(partition)) {
             other.subscribeEvents(event -> {}, recorder::addEvent);
-            other.awaitFinalSlots();
-            recorder.writeFiles(other);
+            recorder.writeFiles(other, other.awaitFinalSlots());
             new PartitionManifest(partition, recorder.getRecordedPositions(), Map.of(), Set.of())
                     .writeFile(copyDirectory);
         }

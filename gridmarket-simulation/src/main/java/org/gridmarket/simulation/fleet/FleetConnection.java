@@ -177,8 +177,12 @@ final class FleetConnection implements AutoCloseable {
         awaitEvents(Maps.transformValues(states, state -> Futures.await(state).historyPosition()));
     }
 
-    /** Waits until the ended slots are final, because a supply point posts its last correction after its feeders have closed. */
-    void awaitFinalSlots() throws InterruptedException {
+    /**
+     * Waits until the ended slots are final, because a supply point posts its last correction after its feeders have closed.
+     *
+     * @return the start of the running slot
+     */
+    long awaitFinalSlots() throws InterruptedException {
         long nowMillis = pollClock();
         long slotStartMillis = nowMillis - nowMillis % scenario.getParameters().getSlotMillis();
         long startNanos = System.nanoTime();
@@ -193,6 +197,7 @@ final class FleetConnection implements AutoCloseable {
                 Thread.sleep(FINALITY_POLL_MILLIS);
             }
         }
+        return slotStartMillis;
     }
 
     void awaitEvents(Map<Integer, Long> positionsByShardId) {

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.gridmarket.core.InvalidInputException;
+import org.gridmarket.core.Limits;
 import org.gridmarket.core.Units;
 import org.gridmarket.core.settlement.Money;
 import org.gridmarket.core.settlement.SettlementRow;
@@ -25,6 +26,7 @@ import org.gridmarket.scenario.TemporaryDirectory;
 import org.gridmarket.scenario.csv.CsvTable;
 import org.gridmarket.scenario.csv.ProblemHandler;
 import org.gridmarket.scenario.result.FillsWriter;
+import org.gridmarket.scenario.result.FinalityFile;
 import org.gridmarket.scenario.result.SettlementWriter;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +34,13 @@ import org.jspecify.annotations.Nullable;
 public final class ResultMerger {
     /** The fixed-width time and the device id, by which fills.csv is sorted. An id holds no line break. */
     private static final Pattern SORT_KEY = Pattern.compile("[-0-9T:.Z]{24},(?:(?:\"[^\"]*+\")++|[^,]++)");
+
+    /** The results of an earlier release lack this column. */
+    private static final String PREMIUM_COLUMN = "unfunded_premium_gbp";
+
+    private static final List<String> REQUIRED_COLUMNS = SettlementWriter.COLUMNS.stream()
+            .filter(column -> !column.equals(PREMIUM_COLUMN))
+            .toList();
 
     private record FillLine(FillsReader reader, String sortKey, String text) {}
 
@@ -41,14 +50,16 @@ public final class ResultMerger {
         List<SettlementRow> settlement = new ArrayList<>();
         List<FillsReader> readers = new ArrayList<>();
         ResultSelector selector = new ResultSelector(inputDirectories);
+        long finalBeforeMillis = Limits.MAX_TIME_MILLIS;
         try {
             for (Path inputDirectory : inputDirectories) {
                 Path directory = selector.selectDirectory(inputDirectory);
                 CsvTable.read(
                         directory.resolve(SettlementWriter.FILE_NAME),
-                        SettlementWriter.COLUMNS,
+                        REQUIRED_COLUMNS,
                         ProblemHandler.THROWING,
                         row -> settlement.add(parseSettlementRow(row)));
+                finalBeforeMillis = Math.min(finalBeforeMillis, FinalityFile.readFinalBeforeMillis(directory));
                 readers.add(new FillsReader(directory.resolve(FillsWriter.FILE_NAME)));
             }
             mergeFills(readers, outputDirectory);
@@ -56,6 +67,7 @@ public final class ResultMerger {
             readers.forEach(Cursor::close);
         }
         SettlementWriter.write(outputDirectory, settlement);
+        FinalityFile.writeFinalBefore(outputDirectory, finalBeforeMillis);
         PartitionManifest.deleteFile(outputDirectory);
     }
 
@@ -70,7 +82,7 @@ public final class ResultMerger {
                         parseAmount(row, "congestion_rent_gbp"),
                         parseAmount(row, "release_margin_gbp"),
                         parseAmount(row, "supply_spread_gbp"),
-                        parseAmount(row, "unfunded_premium_gbp")));
+                        row.isEmpty(PREMIUM_COLUMN) ? BigInteger.ZERO : parseAmount(row, PREMIUM_COLUMN)));
     }
 
     private static BigInteger parseAmount(CsvTable row, String column) {

@@ -14,6 +14,7 @@ import org.gridmarket.core.Limits;
 import org.gridmarket.protocol.DecodedEvent;
 import org.gridmarket.scenario.result.FillSink;
 import org.gridmarket.scenario.result.FillsWriter;
+import org.gridmarket.scenario.result.FinalityFile;
 import org.gridmarket.scenario.result.SettlementWriter;
 import org.jspecify.annotations.Nullable;
 
@@ -59,8 +60,8 @@ final class ResultRecorder implements AutoCloseable {
         }
     }
 
-    /** Waits for the pending commands, writes both files and returns the row count of fills.csv. */
-    long writeFiles(FleetConnection connection) throws InterruptedException {
+    /** Waits for the pending commands, writes the files and returns the row count of fills.csv. */
+    long writeFiles(FleetConnection connection, long finalBeforeMillis) throws InterruptedException {
         connection.getClient().awaitIdle();
         connection.rethrowFailure();
         synchronized (this) {
@@ -71,6 +72,7 @@ final class ResultRecorder implements AutoCloseable {
         connection.awaitEvents(result.positionsByShardId());
         long rowCount = fills.finish();
         SettlementWriter.write(outputDirectory, result.rows());
+        FinalityFile.writeFinalBefore(outputDirectory, finalBeforeMillis);
         return rowCount;
     }
 

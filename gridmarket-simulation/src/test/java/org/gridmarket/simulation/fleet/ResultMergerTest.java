@@ -13,6 +13,7 @@ import java.util.Set;
 import org.gridmarket.core.InvalidInputException;
 import org.gridmarket.core.settlement.Money;
 import org.gridmarket.core.settlement.SettlementRow;
+import org.gridmarket.scenario.result.FinalityFile;
 import org.gridmarket.scenario.result.SettlementWriter;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -44,6 +45,30 @@ class ResultMergerTest {
 
         assertThat(directory.resolve("fills.csv")).hasSameBinaryContentAs(expected.resolve("fills.csv"));
         assertThat(directory.resolve("settlement.csv")).hasSameBinaryContentAs(expected.resolve("settlement.csv"));
+    }
+
+    @Test
+    void slotIsFinalOnlyIfItIsInEveryPartition() throws IOException {
+        List<Path> inputs = List.of(writeResults("first", 3), writeResults("second", 4));
+        FinalityFile.writeFinalBefore(inputs.get(0), 1_800_000);
+        ResultMerger.mergeResults(inputs, directory);
+        assertThat(FinalityFile.readFinalBeforeMillis(directory)).isZero();
+
+        FinalityFile.writeFinalBefore(inputs.get(1), 3_600_000);
+        ResultMerger.mergeResults(inputs, directory);
+        assertThat(FinalityFile.readFinalBeforeMillis(directory)).isEqualTo(1_800_000);
+    }
+
+    @Test
+    void readsSettlementWithoutTheUnfundedPremium() throws IOException {
+        Path input = writeResults("first", 3);
+        Path file = input.resolve("settlement.csv");
+        String expected = Files.readString(file);
+        Files.writeString(file, expected.replaceAll("(?m),[^,\\n]*$", ""));
+
+        ResultMerger.mergeResults(List.of(input), directory);
+
+        assertThat(directory.resolve("settlement.csv")).hasContent(expected);
     }
 
     /** Partition 1/2 requires position 10 of shard 2. The rent identifies the selected files. */
