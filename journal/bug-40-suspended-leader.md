@@ -6,4 +6,4 @@
 - **Fix:** `SuspensionDetector` adds each forward step of the wall clock, up to 2 s, to the stamps of the term and to the reported age.
 - **Test:** `SuspendedLeaderTest.quoteExpiresDuringASuspension`, which fails without the fix. It stops the shards' clocks, not a real machine.
 - **Cost:** After a forward step with another cause, trades can wait for the next tick, and named quotes expire early.
-- **Still open:** A suspension that stops both clocks, and is shorter than the election timeout of 0.7 s, leaves no trace on the machine. Only a round trip to a peer before each entry could show it. The test's second case is an expected failure.
+- **Limit:** A suspension that stops both clocks, and is shorter than the election timeout of 0.7 s, leaves no trace on the machine. Only a round trip to a peer before each entry could show it. The test, now `quoteExpiresWhileEitherClockRuns`, stops each clock alone.

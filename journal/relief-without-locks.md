@@ -42,14 +42,56 @@ A cancelled order stays live until the outcome is known, so that the charge has 
 A stored lock has the encoding of a commitment, so the upgrade converts nothing. It only gives an open round the slot's netting side. Without that, the sellers'
 pledge was returned in flight, and the buyer later filled at the energy price.
 
-## What remains
+## Purchases that are prevented
 
 The binding market's rent account pays if a derating, a removal, a recovery or the end of the slot prevents the purchase. [Each remedy breaks a promise](bug-change-during-relief.md).
-The sale's posting debits that account, so the amount is that market's negative network rent in the slot. `InterruptedReliefTest` checks it exactly.
 
-For a removal this is an open bug. A removed device's fills stop counting at once, but the fills that rely on them are curtailed later. A purchase that arrives
-in between finds less headroom, or a slot in curtailment, and is not retried. That happens in 6 of 600 seeds of `ReliefFundingPropertiesTest`.
-If the removed device is the seller, its release repays the premium, but into the release margin.
+### The amount
+
+It first showed only as a negative network rent. No market can post it when it arises: after a partition to the slot's end, only the seller's feeder knows
+of the sale, and only the buyer's that nothing was bought. So both sides post to a clearing account of the binding market, the *unfunded premium*, whose
+balance is exact after any fault. It adds one account for each depth to a feeder's ledger. A round that is open at an upgrade posts only its purchase there.
+
+### The energy
+
+Seed 244,831 of the mixed simulation failed solvency. A derating dropped the purchase, and only withdrawn orders reversed unbought energy on the supply curve.
+The seller kept the price of the top tranche for energy that had displaced cheaper ones. Three paths lost a sale:
+
+| Path | Fix |
+|---|---|
+| A parent had no headroom for the purchase, and forwarded nothing | It passes the rest to one committed child, as `unfundedLots` |
+| The buyer's feeder bought less, or later | It reverses whatever it has neither filled nor charged, at the rent account's cost |
+| A derating let the sale's step time out, so a late sale had no purchase step | That step now waits for its answer, except in a recovery. Curtailments never waited for it |
+
+The reversal has the price of one shard's curve. On a small share it overstates the loss: in that seed, on ten shards, by £0.105 of £0.115, which the supply spread gains.
+If the slot ends first, nothing is reversed, and the supply spread bears the difference.
+
+| Rejected, without building it | Defect |
+|---|---|
+| Both sides post the cheapest tranche's price | Solvent with no message, but the load on the curves stays wrong, and every rounded Wh costs the whole price range |
+| The sale moves the load, and the purchase moves it back | The seller's shard sells the freed tranche twice in between |
+
+### Removals
+
+A removed device's fills stop counting at once, but the fills that rely on them are curtailed later. A purchase that arrives
+in between finds less headroom, or a slot in curtailment, and is not retried. That happened in 6 of 600 seeds of `ReliefFundingPropertiesTest`.
+If the removed device was the seller, its release repaid the premium, but into the release margin.
+
+| Change, each on top of the first | Seeds of 1 to 600 with a negative rent |
+|---|---|
+| A removed seller repays the rent account for a sale that its round did not report as bought | 4 |
+| The purchase ignores mandatory targets and waiting curtailments. It can exceed its feeder's limit, so it was dropped | 1 |
+| **The purchase keeps the allowance that came with it. Waiting curtailments still count against the capacity** | 1 of those 4 |
+| The last, and it ignores mandatory targets | The same, so it was dropped |
+| **The third, and a seller also repays if it is enrolled again before its release** | 0 |
+
+A repayment of every premium would be wrong in the common case, where the buyer is curtailed and refunded from the release margin.
+
+**No rule lets homes fund every premium after a removal.** Take a feeder with an import limit of 0, on which one device sells 4 kW, and a buyer that has committed
+to 4 kW of relief. The seller fills elsewhere, and the operator removes the first device. The buyer can have no fill, and pays nothing for none. The seller keeps its limit price.
+The removed device took no part in the trade, and is released at a cancel's price. Only the operator is left. A removal just after the purchase costs the same,
+because a curtailment refunds exactly what was paid. So a removal counts as a derating: it prevents a purchase only if a capacity no longer fits it, or an ancestor is already curtailing for it.
+`rentAccountPaysIfARemovalLeavesNoCapacityForThePurchase` has this case. The earlier expected failure demanded that homes pay even that refund.
 
 ## Wrong guesses
 
