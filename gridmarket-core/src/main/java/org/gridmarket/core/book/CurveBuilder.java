@@ -454,8 +454,9 @@ final class CurveBuilder {
             if (!schedule.givesRelief(fill) || watts <= 0) {
                 continue;
             }
-            // At the minimum power, a release waits until the headroom allows all the rest.
-            if (schedule.getWatts(fill) != orders.getMinWatts(order)) {
+            // A fill at its minimum power, or one that is only shortened, is released in one step.
+            if (schedule.getWatts(fill) != orders.getMinWatts(order)
+                    && schedule.getWatts(fill) > plan.getKeptWatts(fill)) {
                 demand.addRelease(slot, watts, 1);
                 continue;
             }

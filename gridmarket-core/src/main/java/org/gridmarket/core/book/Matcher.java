@@ -150,6 +150,11 @@ final class Matcher {
                 continue;
             }
             book.prefetchSlot(slot);
+            if (book.boundary.getClaimFlags(Horizon.toRow(slot, orders.getDirection(order))) != 0) {
+                // The row may have opened while the feeder was cut off. It must close, so that the claim's end wakes
+                // the queue.
+                book.offers.refresh(slot);
+            }
             boolean limited = isLimitedByAdvanceShare(order, slot);
             collectSegments(order, slot);
             if (limited) {
@@ -674,8 +679,10 @@ final class Matcher {
         collectSegments(order, slot);
         long usableWatts = 0;
         for (int segment = 0; segment < segments.size(); segment++) {
-            if (segments.getSeconds(segment) >= MIN_REQUEST_SECONDS) {
-                usableWatts = Math.max(usableWatts, computeUsableWatts(row, segment));
+            int segmentWatts = computeUsableWatts(row, segment);
+            if (segments.getSeconds(segment) >= MIN_REQUEST_SECONDS
+                    && !orders.isBelowMinimum(order, segments.getHeldWatts(segment) + segmentWatts)) {
+                usableWatts = Math.max(usableWatts, segmentWatts);
             }
         }
         return Math.min(watts, usableWatts);

@@ -194,7 +194,8 @@ final class Offers {
         long floor = positions.getFloor(row);
         if (boundary.isClaimedAbove(row, level, floor)) {
             // What an opposite fill on this feeder offsets takes no headroom from a claim, unless it is pledged.
-            limit = Math.min(limit, limit < 0 ? floor : 0);
+            boolean isPledged = Math.min(boundary.getAllowance(row), boundary.getTarget(row)) < 0;
+            limit = Math.min(limit, isPledged ? floor : 0);
         }
         return limit - floor;
     }
@@ -263,8 +264,11 @@ final class Offers {
         // queue.
         int maxSmallWatts = (states[row] & ROOM_LEFT) == 0 ? MAX_SMALL_HEADROOM_WATTS : Integer.MAX_VALUE;
         int smallWatts = openLevelCount == 0 ? 0 : (int) Math.min(getHeadroom(row, openLevelCount - 1), maxSmallWatts);
+        int oldSmallWatts = rows.get(row, Row.SMALL_HEADROOM_WATTS);
+        // A fill that lifts the floor above the gold floor ends a claim, so the headroom that is left may be new.
         boolean better = cost < getCost(row)
-                || (openLevelCount == oldOpenLevelCount && smallWatts > rows.get(row, Row.SMALL_HEADROOM_WATTS));
+                || smallWatts > oldSmallWatts
+                || (smallWatts != oldSmallWatts && boundary.getGoldFloor(row) != Integer.MIN_VALUE);
         rows.set(row, Row.SMALL_HEADROOM_WATTS, smallWatts);
         if (waiting && (openLevelCount > oldOpenLevelCount || (openLevelCount > 0 && better))) {
             improvedRows.set(row);
