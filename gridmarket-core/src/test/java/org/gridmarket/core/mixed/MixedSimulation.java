@@ -102,7 +102,9 @@ final class MixedSimulation {
 
     private void addFailure(String kind, Throwable failure) {
         // The JVM omits the stack trace of a frequent exception.
-        findings.addViolation(kind, failure + " at " + Stream.of(failure.getStackTrace()).limit(1).toList());
+        findings.addViolation(
+                kind,
+                failure + " at " + Stream.of(failure.getStackTrace()).limit(1).toList());
         findings.trace(() -> List.of(failure.getStackTrace()).toString());
         traceState();
     }

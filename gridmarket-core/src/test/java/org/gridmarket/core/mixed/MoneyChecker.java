@@ -66,8 +66,7 @@ final class MoneyChecker {
         return event.command() == null
                 && ledger.ordersById.values().stream()
                         .anyMatch(other -> other.getDirection() != order.getDirection()
-                                && other.hasWindow[Slots.toSlot(fill.startMillis())]
-                                && !other.feeder.equals(order.feeder));
+                                && other.hasWindow[Slots.toSlot(fill.startMillis())]);
     }
 
     private void checkFillPrice(RecordedEvent.Change change, SlotAccounts accounts, OrderLedger order) {

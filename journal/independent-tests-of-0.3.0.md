@@ -1,0 +1,76 @@
+# Independent tests of 0.3.0
+
+The tests and verdicts are by a model that wrote none of the product's changes.
+
+## Exclusions of the mixed simulation
+
+Each of the four had a real cause, and none hid a bug in seeds 1 to 1,500. Each excused more than its cause.
+
+| Check | Exclusion | Verdict | Now |
+|---|---|---|---|
+| `RENT` | Every slot, for the rest of a run with a recovery. A derated slot, also for the rest of the run | A recovered market must fill nothing, so it can prevent a purchase | A recovery excuses only the deficit that exists while it is unconfirmed. A derating excuses its slots until the network is next idle |
+| `SALES_RESTRICTED` | Every release, and every input with a curtailment | A part-slot fill has freed no headroom. A whole-slot fill has, so its release must fit the pending limit | Only curtailments and releases of part-slot fills are left out |
+| `SOLVENCY` | Every input on several shards with relief | The sale precedes the purchase | Checked after every input. The tolerance is the price range on fills from the queue that had an opposite order in their slot, until the network is idle |
+| `TERMINATION` | Any endless events without a curtailment ended the seed as a pass, with no check of its settlement | Steps of the unsold headroom are documented, and occur in 1 of 1,000 seeds | In the last minute no order may reverse a change, and each slot must have both directions. The seed then settles every slot |
+
+With planted faults, these seeds of 1 to 3,000 fail. No fault was planted for the last two checks.
+
+| Fault | Check | Before | After |
+|---|---|---|---|
+| A release uses the limit of a curtailment. `LIMITS` catches most of these too | `SALES_RESTRICTED` | 0 | 69 |
+| A withdrawn order pays no premium | `RENT` | 9 | 10 |
+
+Two guesses about relief in flight were wrong. A premium can be zero, so the rent does not identify a sale (seed 208). And a seller and its buyer can share a feeder
+while their round runs on another shard (seed 310,384).
+
+## Other changed checks and proofs
+
+| Change | Verdict |
+|---|---|
+| `SOLVENCY`: on several shards, a fill at a price that only the previous curve had, within 1 s of a publication, makes the period inexact | Needed. In seed 209,513 a limit order filled after 5 s without events, before the curve had arrived |
+| `ProgressChecker`: a limit buy may stop 2 Wh for each market before a tranche's edge | Accepted on several shards, where a share rounds to 0 Wh. One shard stays exact |
+| `ProgressChecker`: a cut-off feeder's order may lack 1 Wh for each fill but one | Accepted: each fill rounds toward zero |
+| [No rule lets homes fund every premium after a removal](relief-without-locks.md), and none the loss on energy after the slot's end | Both proofs accepted |
+| `SupplyAudit`: a removal excuses unfunded relief like a change of margin | Rejected as first written: one removal excused every slot of its tree, even those that had ended |
+
+## Finds
+
+| Find | Trigger |
+|---|---|
+| Homes paid less than the merit-order cost, at a premium of zero, and the supply spread ended at −£0.03 | The slot ends, or a derating arrives, between a sale of relief and its purchase. The simulation heals before a slot ends, so it cannot show the first |
+| A revocation or a change of parameters gets 409, although the only other change was acknowledged up to 5 s earlier | A restart of all nodes, on a simulated clock and busy cores, until trading resumes. The inferred cause is that the halted clocks still differ |
+| Adding a feeder that was added before, with another rating, gets 503 and the advice to repeat the call, each time | The control shard accepts it as a repeat, and the shard's refusal becomes 503 |
+
+## Attempts to lift a restriction
+
+These ran over HTTP and the command line against three real nodes. None lifted a restriction, apart from the two documented cases below.
+
+| Kind | Attempts |
+|---|---|
+| Retries | `replace` and a lower margin after a later derating: with the same key, no key or another token, and with a stale, future, empty or `*` version. Repeats of an enrolment after a removal, a token after its revocation, a feeder, a forecast and a file. Keys and versions after the record has dropped them |
+| Reruns | `cluster load` with the same, reordered and CRLF files. `fleet` again, with another run id, and with edited events |
+| Concurrent operators | 60 rounds in which three margins, a `replace` and a derating race through three nodes |
+| Restores | Before the confirmation: a load, a pause, a move, a restart, an amendment, opposite orders, and a backup with its restore. Earlier tokens and versions. Versions and cursors of an earlier restore of the same backup. A forced recovery from a stale survivor |
+
+- `margin --idempotency-key` executes again after 150 later changes of that margin, because the record has dropped the key and the command reads a new version.
+- A feeder that is added before the confirmation is no recovered market. It gets no allowance, but its own opposite orders fill.
+
+## Client histories under faults
+
+A black-box checker outside the repository records every HTTP and Java call against seven nodes, and checks the record. It was written for 0.2.0, and needed these changes and no others:
+
+| Call | Change |
+|---|---|
+| Every write through `operate` | One random `Idempotency-Key` for all its attempts |
+| Limits and margins, also in `fault_late_operation` | `If-Match` with the `requestedVersion` of `GET /v1/markets/{id}/change`, read once before the first attempt |
+| Limits | `"aboveRating": true` |
+| `reload` | It also reads each device's `epochId` from `GET /v1/devices/{id}/events?limit=1`. Pages, final reads and `Last-Event-ID` then send `N@epochId`. The workload before a forced recovery inherits those ids |
+| After a restore or a forced recovery | `cluster confirm-recovery --yes` first in `resume_after_loss`, and also before the lost feeder is added again |
+
+A *mixed* variant tries the engine's parts together. Of its orders 40% sell, 40% have a minimum power of 1.38 or 3 kW, 40% a limit price of £50 to £250, and 20% cover parts of slots.
+A fifth of its limits each are an outage, a third of the usual value, and an eighth of it for import. Since capacities can then be negative, it checks each limit only in the direction of the flow.
+It also checks that no order is delivered in an outage, and runs `audit`.
+
+The runs shared four cores with other work, where the checker asks for six.
+
+RUNS
