@@ -64,12 +64,14 @@ The seller kept the price of the top tranche for energy that had displaced cheap
 | A derating let the sale's step time out, so a late sale had no purchase step | That step now waits for its answer, except in a recovery. Curtailments never waited for it |
 
 The reversal has the price of one shard's curve. On a small share it overstates the loss: in that seed, on ten shards, by £0.105 of £0.115, which the supply spread gains.
-If the slot ends first, nothing is reversed, and the supply spread bears the difference.
+If the slot ends first, nothing is reversed, and the supply spread bears the difference: £0.03 in an independent test. No home can pay that, for the same
+reason as the premium, so only the operator's account is in question.
 
 | Rejected, without building it | Defect |
 |---|---|
 | Both sides post the cheapest tranche's price | Solvent with no message, but the load on the curves stays wrong, and every rounded Wh costs the whole price range |
 | The sale moves the load, and the purchase moves it back | The seller's shard sells the freed tranche twice in between |
+| At the slot's end, a seller reverses each sale that no round has confirmed | It cannot tell an unbought sale from a lost confirmation, so the rent account would pay for trades that were funded |
 
 ### Removals
 
@@ -85,7 +87,7 @@ If the removed device was the seller, its release repaid the premium, but into t
 | The last, and it ignores mandatory targets | The same, so it was dropped |
 | **The third, and a seller also repays if it is enrolled again before its release** | 0 |
 
-A repayment of every premium would be wrong in the common case, where the buyer is curtailed and refunded from the release margin.
+Seeds 601 to 2,400 pass too, with no exemption for removals. A repayment of every premium would be wrong in the common case, where the buyer is curtailed and refunded from the release margin.
 
 **No rule lets homes fund every premium after a removal.** Take a feeder with an import limit of 0, on which one device sells 4 kW, and a buyer that has committed
 to 4 kW of relief. The seller fills elsewhere, and the operator removes the first device. The buyer can have no fill, and pays nothing for none. The seller keeps its limit price.

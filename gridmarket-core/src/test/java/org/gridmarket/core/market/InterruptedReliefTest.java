@@ -352,24 +352,62 @@ class InterruptedReliefTest {
         assertSupplyIsSolvent(InterruptedReliefTest::isolateBuyerForHalfOfTheSlot);
     }
 
+    /** No feeder learns that the sale is unbought while it can still trade in the slot. */
+    @Test
+    void supplySpreadPaysTheLossOnEnergyIfTheSlotEndsBeforeThePurchase() {
+        int lossCount = 0;
+        for (int tickCount = 1; tickCount <= ROUND_TICK_COUNT; tickCount++) {
+            TestGrid grid = createCongestedTreeWithCheapTranche();
+            long boughtAmount = sumSettlement(grid).paidToSupply().longValueExact();
+            offerRelief(grid, MarketShard.TICK_MILLIS);
+            grid.runTicks(tickCount);
+            grid.getNetwork().isolateMarket("left");
+            grid.runPriceRounds();
+            grid.advanceTo(toSlotMillis(2));
+            grid.getNetwork().clearFaults();
+            grid.runTicks(TICKS_PER_MINUTE);
+
+            long soldWh = -grid.sumEnergyWh("c");
+            if (soldWh > 0 && grid.sumEnergyWh("b") == 0) {
+                lossCount++;
+                long cost = computeMeritOrderCost(grid);
+                Money money = sumSettlement(grid);
+                assertThat(List.of(money.paidToSupply(), money.supplySpread(), money.unfundedPremium()))
+                        .as("tickCount %d", tickCount)
+                        .map(BigInteger::longValueExact)
+                        .containsExactly(cost, boughtAmount - soldWh * ENERGY_PRICE - cost, soldWh * PREMIUM_PRICE);
+            }
+        }
+        assertThat(lossCount).as("timings with an unbought sale").isPositive();
+    }
+
+    private static long computeMeritOrderCost(TestGrid grid) {
+        long importWh = Stream.of("a", "b", "c").mapToLong(grid::sumEnergyWh).sum();
+        long cheapWh = Math.min(importWh, CHEAP_WH);
+        return cheapWh * CHEAP_PRICE + (importWh - cheapWh) * ENERGY_PRICE;
+    }
+
+    private static long computeSupplySurplus(TestGrid grid) {
+        Money money = sumSettlement(grid);
+        return money.paidToSupply().add(money.supplySpread()).longValueExact() - computeMeritOrderCost(grid);
+    }
+
+    /** The round must not use up what "a" has paid above the merit-order cost. */
     private static void assertSupplyIsSolvent(Consumer<TestGrid> disturbRound) {
         int unfundedCount = 0;
         for (int tickCount = 1; tickCount <= ROUND_TICK_COUNT; tickCount++) {
             TestGrid grid = createCongestedTreeWithCheapTranche();
+            long oldSurplus = computeSupplySurplus(grid);
             offerRelief(grid, MarketShard.TICK_MILLIS);
             grid.runTicks(tickCount);
             disturbRound.accept(grid);
             grid.runTicks(TICKS_PER_MINUTE);
 
-            long importWh =
-                    Stream.of("a", "b", "c").mapToLong(grid::sumEnergyWh).sum();
-            long cheapWh = Math.min(importWh, CHEAP_WH);
-            Money money = sumSettlement(grid);
             // Each market rounds its part of the tranche edge.
-            assertThat(money.paidToSupply().add(money.supplySpread()).longValueExact())
+            assertThat(computeSupplySurplus(grid))
                     .as("tickCount %d", tickCount)
-                    .isGreaterThanOrEqualTo(cheapWh * CHEAP_PRICE + (importWh - cheapWh - 4) * ENERGY_PRICE);
-            unfundedCount += money.unfundedPremium().signum();
+                    .isGreaterThanOrEqualTo(oldSurplus - 4L * ENERGY_PRICE);
+            unfundedCount += sumSettlement(grid).unfundedPremium().signum();
             grid.finishAudit();
         }
         assertThat(unfundedCount).as("timings with an unfunded premium").isPositive();
