@@ -347,6 +347,18 @@ class InterruptedReliefTest {
         });
     }
 
+    /** The cut-off seller keeps the lower export limit pending for longer than a step's timeout. */
+    @Test
+    void saleThatIsAnsweredLateDuringADeratingIsSettled() {
+        assertSupplyIsSolvent(grid -> {
+            grid.getNetwork().isolateMarket("right");
+            grid.setLimits("substation", 10_000, 1000);
+            grid.setLimits("left", 10_000, 20_000);
+            grid.runTicks(TICKS_PER_MINUTE / 4);
+            grid.getNetwork().clearFaults();
+        });
+    }
+
     @Test
     void energyBeforeALatePurchaseIsReversedOnTheSupplyCurve() {
         assertSupplyIsSolvent(InterruptedReliefTest::isolateBuyerForHalfOfTheSlot);
