@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Sums schedule changes up the network and checks the flow through every node against its limits less its margin. Base load
- * alone may exceed a limit, but then no fill below the node may flow in that direction.
+ * alone may exceed a limit, but then no fill below the node may flow in that direction. Below an outage the final schedule has no fill at all.
  *
  * <p>{@link #finish} checks every instant of the final schedule, and accepts the shards' events in any interleaving.
  * {@link #checkCommit} also finds an overload that was later undone, but needs them in causal order. It is not
@@ -220,7 +220,16 @@ public final class FlowAudit {
         long watts = flow.lastInstantWatts;
         long boughtWatts = flow.lastInstantBoughtWatts;
         for (int index = instants.length - 1; index >= 0; index--) {
-            checkInstant(flow.node, instants[index], watts, boughtWatts, "in the final schedule");
+            long soldWatts = boughtWatts - watts;
+            if ((boughtWatts != 0 || soldWatts != 0) && flow.node.capacity.hasOutage(instants[index])) {
+                violations.add(
+                        Check.LIMITS,
+                        "node '" + flow.node.id + "' has an outage at " + Instant.ofEpochMilli(instants[index])
+                                + ", but the final schedule below it buys " + boughtWatts + " W and sells " + soldWatts
+                                + " W");
+            } else {
+                checkInstant(flow.node, instants[index], watts, boughtWatts, "in the final schedule");
+            }
             watts -= flow.stepWatts.get(instants[index]);
             boughtWatts -= flow.stepBoughtWatts.get(instants[index]);
         }

@@ -134,6 +134,12 @@ final class NodeCapacity {
                 importWatts - marginWatts - load.subtreeLowestWatts);
     }
 
+    /** Returns whether both limits are 0 at {@code instantMillis}, with and without the pending changes. */
+    boolean hasOutage(long instantMillis) {
+        return computeLimitWatts(instantMillis, Direction.IMPORT, importLimitWatts) == 0
+                && computeLimitWatts(instantMillis, Direction.EXPORT, exportLimitWatts) == 0;
+    }
+
     private long computeMarginWatts(long instantMillis) {
         long watts = 0;
         for (MarginChange change : marginChanges) {

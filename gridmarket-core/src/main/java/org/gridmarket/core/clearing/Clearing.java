@@ -9,10 +9,12 @@ import java.util.Objects;
 import java.util.function.BiConsumer;
 import org.gridmarket.core.allowance.Allocator;
 import org.gridmarket.core.allowance.Boundary;
+import org.gridmarket.core.allowance.Capacity;
 import org.gridmarket.core.allowance.Curve;
 import org.gridmarket.core.allowance.Forecast;
 import org.gridmarket.core.allowance.Link;
 import org.gridmarket.core.allowance.PeriodReport;
+import org.gridmarket.core.allowance.RecoveryPhase;
 import org.gridmarket.core.allowance.ReliefQuote;
 import org.gridmarket.core.allowance.Signal;
 import org.gridmarket.core.allowance.Summary;
@@ -39,7 +41,7 @@ public final class Clearing implements Allocator {
     private final BiConsumer<String, Update> network;
     private final CurveSums sums;
     private final Reservations reservations;
-    private final TwoSidedSlots twoSidedSlots;
+    private final PledgeRebuild rebuild;
     private final ReliefRouter relief;
     private final SupplyBalancer balancer;
 
@@ -70,7 +72,7 @@ public final class Clearing implements Allocator {
         this.network = network;
         horizon = boundary.getHorizon();
         sums = new CurveSums(horizon.getRowCount());
-        twoSidedSlots = new TwoSidedSlots(boundary, this);
+        rebuild = new PledgeRebuild(boundary, this);
         reservations = new Reservations(boundary, this);
         schedule = new RowSchedule(horizon.getRowCount());
         balancer = new SupplyBalancer(boundary);
@@ -95,10 +97,10 @@ public final class Clearing implements Allocator {
         children = childrenById.values().toArray(Child[]::new);
         balancer.setChildren(Arrays.stream(children).map(Child::getLink).toArray(Link[]::new));
         periodReportsChanged = true;
-        escrow = new Escrow(boundary, children, sums, relief);
+        escrow = new Escrow(boundary, children, sums, relief, rebuild);
         pledges = new Pledges(children, sums, grossRows, this::invalidate);
         summaries = new SummaryWriter(boundary, children, sums, escrow);
-        signals = new SignalWriter(boundary, quotes, children, sums, escrow, reservations, twoSidedSlots);
+        signals = new SignalWriter(boundary, quotes, children, sums, escrow, reservations, rebuild);
     }
 
     Child[] getChildren() {
@@ -115,6 +117,11 @@ public final class Clearing implements Allocator {
 
     Pledges getPledges() {
         return pledges;
+    }
+
+    /** Returns whether either row of the slot of {@code row} has a relief round. */
+    boolean hasOpenReliefRound(int row) {
+        return relief.isLocked(row);
     }
 
     public ReliefExecutor getReliefExecutor() {
@@ -202,7 +209,7 @@ public final class Clearing implements Allocator {
                 schedule.markDrifted(row);
             }
             if (child.getAllowance(row) != oldAllowance || child.getLink().isRecovering()) {
-                pledges.receiveRelease(child, row);
+                pledges.receiveRelease(child, row, rebuild.isRebuilding(row));
                 schedule.requestGrants(row);
             }
             if (child.hasUnreservedFlow(row)) {
@@ -248,6 +255,9 @@ public final class Clearing implements Allocator {
 
     @Override
     public void review() {
+        if (boundary.getRecoveryPhase() == RecoveryPhase.SYNCHRONIZING) {
+            rebuild.beginRebuild();
+        }
         for (int row = 0; row < horizon.getRowCount(); row++) {
             invalidate(row);
         }
@@ -272,8 +282,10 @@ public final class Clearing implements Allocator {
 
         for (int row = rowsToReport.nextSetBit(0); row >= 0; row = rowsToReport.nextSetBit(row + 1)) {
             reportRow(row);
-            // A curtailment's targets depend on which children are cut off, and no row's input shows when that changes.
-            rowsToReport.set(row, boundary.isOpen(row) && signals.exceedsCurtailmentLimit(row));
+            // No row's input shows when a curtailment becomes due, or when a child that its targets depend on is cut
+            // off.
+            rowsToReport.set(
+                    row, boundary.isOpen(row) && (signals.exceedsCurtailmentLimit(row) || awaitsCurtailment(row)));
         }
 
         schedule.promoteDriftedRows();
@@ -291,6 +303,11 @@ public final class Clearing implements Allocator {
         }
     }
 
+    private boolean awaitsCurtailment(int row) {
+        Capacity capacity = boundary.getCapacity();
+        return !capacity.isCurtailmentDue() && sums.get(row, Summary.FLOOR) > capacity.getWatts(row);
+    }
+
     private void reportRow(int row) {
         sums.copyTo(sum, row);
         if (boundary.isOpen(row) && signals.hasOutdatedTerms(row, sum)) {
@@ -302,11 +319,9 @@ public final class Clearing implements Allocator {
 
     /** Releases the recalled allowance that no child holds or waits for. */
     private void releaseRecalled(int row, long floor) {
-        if (!boundary.isRoot()
-                && boundary.getAllowance(row) > boundary.getTarget(row)
-                && !relief.isLocked(row)
-                && twoSidedSlots.getSafeWatts(row) == Long.MIN_VALUE) {
-            boundary.releaseUnused(row, Math.max(escrow.sumAllowances(row), floor));
+        if (!boundary.isRoot() && boundary.getAllowance(row) > boundary.getTarget(row) && !relief.isLocked(row)) {
+            boundary.releaseUnused(
+                    row, Math.max(Math.max(escrow.sumAllowances(row), floor), rebuild.getRetainedWatts(row)));
         }
     }
 
@@ -343,7 +358,7 @@ public final class Clearing implements Allocator {
 
     @Override
     public void allocate() {
-        twoSidedSlots.trackExcess();
+        rebuild.continueRebuild();
         for (Child child : children) {
             if (child.pollDeferredGrants()) {
                 schedule.requestAllGrants();
@@ -380,7 +395,7 @@ public final class Clearing implements Allocator {
 
     @Override
     public long getExposure(int row) {
-        return reservations.sumReservedWatts(row);
+        return Math.max(reservations.sumReservedWatts(row), rebuild.getRetainedWatts(row));
     }
 
     @Override
@@ -423,13 +438,7 @@ public final class Clearing implements Allocator {
             relief.transfer(codec);
         }
         DiscardedTurns.skipDeadlockTimers(codec);
-        for (int row = 0; codec.getVersion() == 3 && row < horizon.getRowCount(); row++) {
-            if (relief.hasOpenRound(row)) {
-                // The sellers' pledges may be in flight.
-                pledges.selectRow(row);
-            }
-        }
         reservations.transfer(codec);
-        twoSidedSlots.transfer(codec);
+        rebuild.transfer(codec);
     }
 }

@@ -16,14 +16,16 @@ final class Escrow {
     private final Child[] children;
     private final CurveSums sums;
     private final ReliefRouter relief;
+    private final PledgeRebuild rebuild;
     private final long[] allowances;
     private final long[] requests;
 
-    Escrow(Boundary boundary, Child[] children, CurveSums sums, ReliefRouter relief) {
+    Escrow(Boundary boundary, Child[] children, CurveSums sums, ReliefRouter relief, PledgeRebuild rebuild) {
         this.boundary = boundary;
         this.children = children;
         this.sums = sums;
         this.relief = relief;
+        this.rebuild = rebuild;
         allowances = new long[children.length];
         requests = new long[children.length];
     }
@@ -53,23 +55,26 @@ final class Escrow {
     /** Returns the flow above which the children must curtail. Base load alone leaves them nothing to cut. */
     long getCurtailmentLimit(int row) {
         long limit = boundary.getCurtailmentLimit(row, Long.MIN_VALUE);
-        return limit < 0 && isDrained(row) ? 0 : limit;
+        return Math.min(limit < 0 && isDrained(row) ? 0 : limit, rebuild.getCurtailmentLimit(row));
     }
 
-    /** Grants toward the children's targets. A floor above an allowance, which a curtailment waits for, goes first.
-     *
-     * @param minSafeWatts a sum of allowances that floors may reach above the capacity
-     */
-    void grant(int row, long minSafeWatts) {
-        long safeLimit = Math.max(minSafeWatts, boundary.getUnwindLimit(row, isDrained(row)));
-        if (grantUpTo(row, true, safeLimit, safeLimit) && !boundary.isHeld()) {
+    /** Grants toward the children's targets. A floor above an allowance, which a curtailment waits for, goes first. */
+    void grant(int row) {
+        long safeLimit = getUnwindLimit(row);
+        if (grantUpTo(row, true, safeLimit, safeLimit) && !boundary.isHeld() && !rebuild.isRebuilding(row)) {
             grantUpTo(row, false, relief.limitGrants(row, boundary.getTradingLimit(row)), safeLimit);
         }
     }
 
     void grantFloors(int row) {
-        long safeLimit = boundary.getUnwindLimit(row, isDrained(row));
+        long safeLimit = getUnwindLimit(row);
         grantUpTo(row, true, safeLimit, safeLimit);
+    }
+
+    /** Returns the sum of allowances that floors may reach. */
+    long getUnwindLimit(int row) {
+        long limit = boundary.getUnwindLimit(row, isDrained(row));
+        return rebuild.canSelectRow(row) ? Math.max(limit, rebuild.getRetainedWatts(row)) : limit;
     }
 
     /** Grants while the allowances sum to at most {@code limit}, and returns whether any was below its target. */

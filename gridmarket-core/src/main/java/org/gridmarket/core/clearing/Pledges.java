@@ -14,8 +14,7 @@ import org.gridmarket.core.time.Horizon;
  * <p>The opposite row is then <i>gross</i>: every child holds at least 0 in it. So every fill that relies on a pledge can be
  * removed without a grant, after which the pledge can be returned. No two markets ever need to commit together.
  *
- * <p>An upgrade or a recovery can leave pledges in both rows. Neither row is gross until one has none. Meanwhile a curtailment
- * advances only by the headroom of both rows together, and waits if there is none.
+ * <p>During a {@link PledgeRebuild} the parent accepts pledges in both rows, because siblings may already rely on them.
  */
 final class Pledges {
     private final Child[] children;
@@ -43,25 +42,34 @@ final class Pledges {
         }
     }
 
-    private boolean hasPledge(int row) {
+    boolean hasPledge(int row) {
         return Arrays.stream(children).anyMatch(child -> child.getAllowance(row) < 0);
     }
 
     /** Returns whether both rows of the slot of {@code row} have pledges. */
     boolean isTwoSided(int row) {
-        int oppositeRow = Horizon.toOppositeRow(row);
-        return canNet(row) && canNet(oppositeRow) && hasPledge(row) && hasPledge(oppositeRow);
+        return hasPledge(row) && hasPledge(Horizon.toOppositeRow(row));
+    }
+
+    /** Makes {@code row} gross, and the opposite row the netting one. Nothing may rely on the pledges of {@code row}. */
+    void returnPledges(int row) {
+        setGross(Horizon.toOppositeRow(row), false);
+        setGross(row, true);
+        for (Child child : children) {
+            receiveRelease(child, row, false);
+        }
     }
 
     /**
      * Must follow each change of the totals of {@code child}. A new pledge in a gross row is returned before anything can rely on it.
-     * One that a recovery has found may be relied on already.
+     *
+     * @param isRebuilding whether the pledge may be an old one, which is kept
      */
-    void receiveRelease(Child child, int row) {
+    void receiveRelease(Child child, int row, boolean isRebuilding) {
         if (child.getAllowance(row) >= 0) {
             return;
         }
-        if (child.getLink().isRecovering()) {
+        if (isRebuilding) {
             setGross(row, false);
         }
         if (canNet(row)) {

@@ -16,7 +16,7 @@ final class SignalWriter {
     private final TargetPlanner planner;
     private final CurtailmentPlanner curtailmentPlanner;
     private final Escrow escrow;
-    private final TwoSidedSlots twoSidedSlots;
+    private final PledgeRebuild rebuild;
     private final Reservations reservations;
 
     private final Boundary boundary;
@@ -33,13 +33,13 @@ final class SignalWriter {
             CurveSums sums,
             Escrow escrow,
             Reservations reservations,
-            TwoSidedSlots twoSidedSlots) {
+            PledgeRebuild rebuild) {
         this.boundary = boundary;
         this.quotes = quotes;
         this.children = children;
         this.sums = sums;
         this.escrow = escrow;
-        this.twoSidedSlots = twoSidedSlots;
+        this.rebuild = rebuild;
         this.reservations = reservations;
 
         horizon = boundary.getHorizon();
@@ -72,8 +72,9 @@ final class SignalWriter {
         quotes.setRent(row, RentCurve.computeRent(boundary, row, findRentLevel(row, sum)));
         int terms = computeTerms(row, sum);
         long curtailmentLimit = escrow.getCurtailmentLimit(row);
-        boolean curtailing =
-                sum.get(Summary.FLOOR) > curtailmentLimit || isCurtailmentUnfinished(row, curtailmentLimit);
+        boolean curtailing = sum.get(Summary.FLOOR) > curtailmentLimit
+                || isCurtailmentUnfinished(row, curtailmentLimit)
+                || rebuild.isUnwinding(row);
         if (!curtailing && hasReleases && sum.get(Summary.RENT_POINTS) <= boundary.getBudget(row)) {
             // Releases go to the targets that recalled them. Shared with each new request, they would complete none.
             grantRow(row);
@@ -133,7 +134,7 @@ final class SignalWriter {
 
     void grantRow(int row) {
         if (boundary.isOpen(row)) {
-            escrow.grant(row, twoSidedSlots.getSafeWatts(row));
+            escrow.grant(row);
         }
     }
 

@@ -1,0 +1,140 @@
+package org.gridmarket.core.clearing;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.TreeMap;
+import java.util.function.ToLongFunction;
+import org.gridmarket.core.allowance.Boundary;
+import org.gridmarket.core.allowance.RecoveryPhase;
+import org.gridmarket.core.allowance.Summary;
+import org.gridmarket.core.state.Codec;
+import org.gridmarket.core.time.Horizon;
+
+/**
+ * Restores one netting row in each slot after an upgrade or a recovery, which can find {@linkplain Pledges pledges} in both.
+ *
+ * <p>The parent returns all pledges of the row that is nearest to fitting without them, and first curtails that row if necessary. Until
+ * then it retains the headroom that it had when the rebuild began, as part of its exposure. Curtailments on both sides use it in turns.
+ */
+final class PledgeRebuild {
+    private final Boundary boundary;
+    private final Horizon horizon;
+    private final Clearing clearing;
+
+    /** Has both rows of each slot whose rebuild is unfinished. */
+    private final TreeMap<Long, Long> retainedWattsByRowId = new TreeMap<>();
+
+    PledgeRebuild(Boundary boundary, Clearing clearing) {
+        this.boundary = boundary;
+        this.clearing = clearing;
+        horizon = boundary.getHorizon();
+    }
+
+    void beginRebuild() {
+        Escrow escrow = clearing.getEscrow();
+        for (int row = 0; row < horizon.getRowCount(); row++) {
+            long capacityWatts = boundary.getCapacity().getWatts(row);
+            // A drained row may exceed its negative capacity only while it has no fill.
+            retainedWattsByRowId.putIfAbsent(
+                    horizon.toRowId(row),
+                    escrow.isDrained(row) ? capacityWatts : Math.max(capacityWatts, escrow.sumAllowances(row)));
+        }
+    }
+
+    boolean isRebuilding(int row) {
+        return !retainedWattsByRowId.isEmpty() && retainedWattsByRowId.containsKey(horizon.toRowId(row));
+    }
+
+    /** Returns the sum of allowances in {@code row} that is safe whatever the capacity, or {@link Long#MIN_VALUE}. */
+    long getRetainedWatts(int row) {
+        return isRebuilding(row)
+                ? Math.min(retainedWattsByRowId.getOrDefault(horizon.toRowId(row), 0L), boundary.getAllowance(row))
+                : Long.MIN_VALUE;
+    }
+
+    /** Finishes the rebuild of each slot that needs no curtailment. It must precede the grants of a tick. */
+    void continueRebuild() {
+        if (retainedWattsByRowId.isEmpty()) {
+            return;
+        }
+        retainedWattsByRowId.headMap(horizon.toRowId(0)).clear();
+        for (int row = 0; row < horizon.getRowCount(); row += Horizon.ROWS_PER_SLOT) {
+            if (!canSelectRow(row)) {
+                continue;
+            }
+            List<Integer> rows = List.of(row, Horizon.toOppositeRow(row));
+            rows.forEach(clearing::invalidate);
+            if (returnPledges(row)) {
+                rows.forEach(finishedRow -> retainedWattsByRowId.remove(horizon.toRowId(finishedRow)));
+            }
+        }
+    }
+
+    /** The totals must be current, and a relief round's pledges may still be in flight. */
+    boolean canSelectRow(int row) {
+        return isRebuilding(row)
+                && boundary.getRecoveryPhase() != RecoveryPhase.SYNCHRONIZING
+                && !clearing.hasOpenReliefRound(row);
+    }
+
+    /** Returns whether the slot of {@code row} now has pledges in at most one row. */
+    private boolean returnPledges(int row) {
+        Pledges pledges = clearing.getPledges();
+        int oppositeRow = Horizon.toOppositeRow(row);
+        if (pledges.isTwoSided(row)) {
+            for (boolean retained : new boolean[] {false, true}) {
+                for (int grossRow : new int[] {row, oppositeRow}) {
+                    if (sumChildren(child -> Math.max(0, child.getAllowance(grossRow)))
+                            <= getLimit(grossRow, retained)) {
+                        pledges.returnPledges(grossRow);
+                        return true;
+                    }
+                }
+            }
+            return false;
+        }
+        if (pledges.hasPledge(row) || pledges.hasPledge(oppositeRow)) {
+            pledges.returnPledges(pledges.hasPledge(row) ? oppositeRow : row);
+        }
+        return true;
+    }
+
+    /** Returns whether {@code row} is curtailed until its pledges can be returned. */
+    boolean isUnwinding(int row) {
+        if (!canSelectRow(row)) {
+            return false;
+        }
+        int order = Long.compare(computeGrossExcess(row), computeGrossExcess(Horizon.toOppositeRow(row)));
+        return order == 0 ? row > Horizon.toOppositeRow(row) : order < 0;
+    }
+
+    /** Returns the net flow at which {@code row} fits without its pledges, or {@link Long#MAX_VALUE} unless it is unwinding. */
+    long getCurtailmentLimit(int row) {
+        return isUnwinding(row)
+                ? getLimit(row, true) + sumChildren(child -> Math.min(0, child.getSummary(row, Summary.FLOOR)))
+                : Long.MAX_VALUE;
+    }
+
+    /** No curtailment makes a row fit a negative limit without pledges. */
+    private long computeGrossExcess(int row) {
+        long limit = getLimit(row, true);
+        return limit < 0 ? Long.MAX_VALUE : sumChildren(child -> Math.max(0, child.getCommittedWatts(row))) - limit;
+    }
+
+    private long getLimit(int row, boolean retained) {
+        long limit = boundary.getUnwindLimit(row, clearing.isDrained(row));
+        return retained ? Math.max(limit, getRetainedWatts(row)) : limit;
+    }
+
+    private long sumChildren(ToLongFunction<Child> getWatts) {
+        return Arrays.stream(clearing.getChildren()).mapToLong(getWatts).sum();
+    }
+
+    void transfer(Codec codec) {
+        if (codec.getVersion() > 3) {
+            codec.transferMap(retainedWattsByRowId, 0L, watts -> codec.transfer((long) watts));
+        } else {
+            beginRebuild();
+        }
+    }
+}
