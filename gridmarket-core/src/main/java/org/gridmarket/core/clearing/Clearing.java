@@ -119,11 +119,6 @@ public final class Clearing implements Allocator {
         return pledges;
     }
 
-    /** Returns whether either row of the slot of {@code row} has a relief round. */
-    boolean hasOpenReliefRound(int row) {
-        return relief.isLocked(row);
-    }
-
     public ReliefExecutor getReliefExecutor() {
         return relief;
     }
@@ -438,6 +433,12 @@ public final class Clearing implements Allocator {
             relief.transfer(codec);
         }
         DiscardedTurns.skipDeadlockTimers(codec);
+        for (int row = 0; codec.getVersion() == 3 && row < horizon.getRowCount(); row++) {
+            if (relief.hasOpenRound(row)) {
+                // The sellers' pledges may be in flight.
+                pledges.selectRow(row);
+            }
+        }
         reservations.transfer(codec);
         rebuild.transfer(codec);
     }

@@ -70,11 +70,9 @@ final class PledgeRebuild {
         }
     }
 
-    /** The totals must be current, and a relief round's pledges may still be in flight. */
+    /** Returns whether the slot of {@code row} is rebuilding, and the totals are current. */
     boolean canSelectRow(int row) {
-        return isRebuilding(row)
-                && boundary.getRecoveryPhase() != RecoveryPhase.SYNCHRONIZING
-                && !clearing.hasOpenReliefRound(row);
+        return isRebuilding(row) && boundary.getRecoveryPhase() != RecoveryPhase.SYNCHRONIZING;
     }
 
     /** Returns whether the slot of {@code row} now has pledges in at most one row. */
@@ -82,6 +80,8 @@ final class PledgeRebuild {
         Pledges pledges = clearing.getPledges();
         int oppositeRow = Horizon.toOppositeRow(row);
         if (pledges.isTwoSided(row)) {
+            // If lost entries had confirmed a derating, one row fits the present capacity, and the retained headroom is
+            // unsafe.
             for (boolean retained : new boolean[] {false, true}) {
                 for (int grossRow : new int[] {row, oppositeRow}) {
                     if (sumChildren(child -> Math.max(0, child.getAllowance(grossRow)))
@@ -135,6 +135,7 @@ final class PledgeRebuild {
             codec.transferMap(retainedWattsByRowId, 0L, watts -> codec.transfer((long) watts));
         } else {
             beginRebuild();
+            continueRebuild();
         }
     }
 }

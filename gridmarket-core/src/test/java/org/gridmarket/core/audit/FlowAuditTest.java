@@ -13,6 +13,7 @@ import org.gridmarket.core.order.FillKind;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A root of 100 W in each direction, above two feeders of 80 W. */
@@ -54,6 +55,36 @@ class FlowAuditTest {
         audit.finish();
 
         assertThat(violations.listExamples()).singleElement().asString().contains("'root'", "-101 W");
+    }
+
+    @Test
+    void findsOffsettingFillsThatStayFirmBelowAnEffectiveOutage() {
+        audit.addChange("a", START_MILLIS, END_MILLIS, 80);
+        audit.addChange("b", START_MILLIS, END_MILLIS, -80);
+        audit.apply(new Operation.SetLimit("root", MIDDLE_MILLIS, END_MILLIS, 0, 0));
+        audit.markEffective("root", START_MILLIS);
+        audit.addChange("a", FillKind.CURTAILMENT, MIDDLE_MILLIS, END_MILLIS, -79);
+        audit.addChange("b", FillKind.CURTAILMENT, MIDDLE_MILLIS, END_MILLIS, 79);
+        audit.finish();
+
+        assertThat(violations.listExamples())
+                .singleElement()
+                .asString()
+                .contains("'root' has an outage", "buys 1 W and sells 1 W");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, false", "1, true"})
+    void acceptsOffsettingFillsUnlessBothLimitsAreEffectivelyZero(long exportWatts, boolean isEffective) {
+        audit.addChange("a", START_MILLIS, END_MILLIS, 80);
+        audit.addChange("b", START_MILLIS, END_MILLIS, -80);
+        audit.apply(new Operation.SetLimit("root", MIDDLE_MILLIS, END_MILLIS, 0, exportWatts));
+        if (isEffective) {
+            audit.markEffective("root", START_MILLIS);
+        }
+        audit.finish();
+
+        assertThat(violations.listExamples()).isEmpty();
     }
 
     @Test

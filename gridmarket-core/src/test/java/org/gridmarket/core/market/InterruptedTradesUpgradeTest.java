@@ -18,6 +18,7 @@ import org.gridmarket.core.fixture.ReleaseFixture;
 import org.gridmarket.core.fixture.ReleasedShards;
 import org.gridmarket.core.network.BaseLoad;
 import org.gridmarket.core.order.Action;
+import org.gridmarket.core.order.EventType;
 import org.gridmarket.core.order.FillKind;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -131,15 +132,56 @@ class InterruptedTradesUpgradeTest {
         return ReleasedShards.readResource("two-sided-netting-format-3.bin.gz");
     }
 
+    /** One side is cut to its limit, and the other to what that leaves. */
     @Test
-    void nettingOnBothSidesStaysFirm() throws IOException {
+    void nettingOnBothSidesIsCurtailedToOneSideWithinTheLimits() throws IOException {
         ReleasedShards shards = readTwoSidedNetting();
 
+        for (int tick = 0; tick < SETTLING_TICK_COUNT; tick++) {
+            shards.runTicks(1);
+            assertThat(sumPowerWatts(shards, "a", 1) + sumPowerWatts(shards, "c", 1))
+                    .isBetween(-2000L, 2000L);
+        }
+
+        assertThat(List.of(sumPowerWatts(shards, "a", 1), sumPowerWatts(shards, "c", 1)))
+                .isIn(List.of(4000L, -2000L), List.of(2000L, -4000L));
+        assertThat(shards.getEvents())
+                .filteredOn(event -> List.of("a", "c").contains(event.deviceId()))
+                .allMatch(event -> event.type() == EventType.CURTAILED);
+    }
+
+    /**
+     * In slot 1, "a" buys 10 kW and "c" sells 10 kW, and the substation's limits of 0 are in effect. Any change of one feeder would
+     * exceed them.
+     */
+    @Test
+    void nettingOnBothSidesWithoutHeadroomShowsItsExcessUntilALimitRises() throws IOException {
+        ReleasedShards shards = ReleasedShards.readResource("two-sided-outage-format-3.bin.gz");
+        shards.runTicks(SETTLING_TICK_COUNT);
+        assertThat(shards.getEvents()).isEmpty();
+        assertThat(shards.getChangeStatus("substation").excessWatts()).isPositive();
+
+        shards.apply(new Operation.AddLimit(
+                "substation", "open", toSlotMillis(1), toSlotMillis(2), 2000, 0, false, /* replace= */ true));
+        shards.runTicks(SETTLING_TICK_COUNT);
+        shards.apply(new Operation.AddLimit("substation", "outage", toSlotMillis(1), toSlotMillis(2), 0, 0));
         shards.runTicks(SETTLING_TICK_COUNT);
 
-        assertThat(shards.getEvents()).isEmpty();
         assertThat(List.of(sumPowerWatts(shards, "a", 1), sumPowerWatts(shards, "c", 1)))
-                .containsExactly(10_000L, -10_000L);
+                .containsOnly(0L);
+        assertThat(shards.getChangeStatus("substation").isPending()).isFalse();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"gsp", "substation", "right"})
+    void outageDuringTheCurtailmentOfNettingOnBothSidesBecomesEffective(String marketId) throws IOException {
+        ReleasedShards shards = readTwoSidedNetting();
+
+        shards.apply(new Operation.SetLimit(marketId, toSlotMillis(1), toSlotMillis(2), 0, 0));
+        shards.runTicks(SETTLING_TICK_COUNT);
+
+        assertThat(sumPowerWatts(shards, "c", 1)).isZero();
+        assertThat(shards.getChangeStatus(marketId).isPending()).isFalse();
     }
 
     /** Neither fill can go first within the outage, so they are curtailed in steps that fit the old limits. */

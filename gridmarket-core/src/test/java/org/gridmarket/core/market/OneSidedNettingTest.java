@@ -11,6 +11,7 @@ import java.util.List;
 import org.gridmarket.core.config.Parameter;
 import org.gridmarket.core.fixture.GridBuilder;
 import org.gridmarket.core.fixture.RecordedEvent;
+import org.gridmarket.core.fixture.Recoveries;
 import org.gridmarket.core.fixture.TestGrid;
 import org.gridmarket.core.fixture.TestOrder;
 import org.gridmarket.core.network.Device;
@@ -46,6 +47,25 @@ class OneSidedNettingTest {
 
         assertThat(listFeederWatts(grid)).isIn(List.of(20_000L, -10_000L), List.of(10_000L, -20_000L));
         grid.finishAudit();
+    }
+
+    /** In the first ticks both feeders can have a pledge in flight. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2, 3, 4, 5})
+    void recoveryLeavesOneDirectionWithoutNettingAndCurtailsNothing(int tickCount) {
+        TestGrid grid = createTree(4);
+        grid.getNetwork().setPolicy(message -> List.of(MarketShard.TICK_MILLIS));
+        grid.place("a", buy(25_000).withPower(50_000));
+        grid.place("c", sell(25_000).withPower(50_000));
+        grid.runTicks(tickCount);
+
+        grid.getShard("substation").changeLeader(0);
+        grid.applyInput(grid.getShard("substation"), Recoveries::beginConfirmedRecovery);
+        grid.apply(new Operation.OpenMarket("substation"));
+        grid.runTicks(120);
+
+        assertThat(listFeederWatts(grid)).isIn(List.of(20_000L, -10_000L), List.of(10_000L, -20_000L));
+        assertThat(grid.getEvents()).noneMatch(event -> event.type() == EventType.CURTAILED);
     }
 
     @ParameterizedTest
