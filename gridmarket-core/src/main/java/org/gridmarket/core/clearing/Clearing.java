@@ -119,6 +119,10 @@ public final class Clearing implements Allocator {
         return pledges;
     }
 
+    boolean hasOpenRound(int row) {
+        return relief.hasOpenRound(row);
+    }
+
     public ReliefExecutor getReliefExecutor() {
         return relief;
     }
@@ -433,12 +437,6 @@ public final class Clearing implements Allocator {
             relief.transfer(codec);
         }
         DiscardedTurns.skipDeadlockTimers(codec);
-        for (int row = 0; codec.getVersion() == 3 && row < horizon.getRowCount(); row++) {
-            if (relief.hasOpenRound(row)) {
-                // The sellers' pledges may be in flight.
-                pledges.selectRow(row);
-            }
-        }
         reservations.transfer(codec);
         rebuild.transfer(codec);
     }

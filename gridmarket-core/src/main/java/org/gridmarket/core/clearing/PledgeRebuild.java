@@ -64,7 +64,7 @@ final class PledgeRebuild {
             }
             List<Integer> rows = List.of(row, Horizon.toOppositeRow(row));
             rows.forEach(clearing::invalidate);
-            if (returnPledges(row)) {
+            if (selectNettingRow(row)) {
                 rows.forEach(finishedRow -> retainedWattsByRowId.remove(horizon.toRowId(finishedRow)));
             }
         }
@@ -76,27 +76,34 @@ final class PledgeRebuild {
     }
 
     /** Returns whether the slot of {@code row} now has pledges in at most one row. */
-    private boolean returnPledges(int row) {
-        Pledges pledges = clearing.getPledges();
+    private boolean selectNettingRow(int row) {
         int oppositeRow = Horizon.toOppositeRow(row);
-        if (pledges.isTwoSided(row)) {
-            // If lost entries had confirmed a derating, one row fits the present capacity, and the retained headroom is
-            // unsafe.
-            for (boolean retained : new boolean[] {false, true}) {
-                for (int grossRow : new int[] {row, oppositeRow}) {
-                    if (sumChildren(child -> Math.max(0, child.getAllowance(grossRow)))
-                            <= getLimit(grossRow, retained)) {
-                        pledges.returnPledges(grossRow);
-                        return true;
-                    }
-                }
-            }
-            return false;
+        if (isNetting(row) && isNetting(oppositeRow)) {
+            // If lost entries had confirmed a derating, the retained headroom is unsafe, and one row fits without it.
+            return tryReturnPledges(row, false)
+                    || tryReturnPledges(oppositeRow, false)
+                    || tryReturnPledges(row, true)
+                    || tryReturnPledges(oppositeRow, true);
         }
-        if (pledges.hasPledge(row) || pledges.hasPledge(oppositeRow)) {
-            pledges.returnPledges(pledges.hasPledge(row) ? oppositeRow : row);
+        if (isNetting(row) || isNetting(oppositeRow)) {
+            clearing.getPledges().returnPledges(isNetting(row) ? oppositeRow : row);
         }
         return true;
+    }
+
+    /** The pledges of a relief round may still be in flight. */
+    private boolean isNetting(int row) {
+        return clearing.hasOpenRound(row) || sumChildren(child -> Math.min(0, child.getAllowance(row))) < 0;
+    }
+
+    private boolean tryReturnPledges(int row, boolean usesRetainedWatts) {
+        boolean fits = !clearing.hasOpenRound(row)
+                && sumChildren(child -> Math.max(0, child.getAllowance(row)))
+                        <= (usesRetainedWatts ? getLimit(row) : boundary.getUnwindLimit(row, clearing.isDrained(row)));
+        if (fits) {
+            clearing.getPledges().returnPledges(row);
+        }
+        return fits;
     }
 
     /** Returns whether {@code row} is curtailed until its pledges can be returned. */
@@ -111,19 +118,18 @@ final class PledgeRebuild {
     /** Returns the net flow at which {@code row} fits without its pledges, or {@link Long#MAX_VALUE} unless it is unwinding. */
     long getCurtailmentLimit(int row) {
         return isUnwinding(row)
-                ? getLimit(row, true) + sumChildren(child -> Math.min(0, child.getSummary(row, Summary.FLOOR)))
+                ? getLimit(row) + sumChildren(child -> Math.min(0, child.getSummary(row, Summary.FLOOR)))
                 : Long.MAX_VALUE;
     }
 
     /** No curtailment makes a row fit a negative limit without pledges. */
     private long computeGrossExcess(int row) {
-        long limit = getLimit(row, true);
+        long limit = getLimit(row);
         return limit < 0 ? Long.MAX_VALUE : sumChildren(child -> Math.max(0, child.getCommittedWatts(row))) - limit;
     }
 
-    private long getLimit(int row, boolean retained) {
-        long limit = boundary.getUnwindLimit(row, clearing.isDrained(row));
-        return retained ? Math.max(limit, getRetainedWatts(row)) : limit;
+    private long getLimit(int row) {
+        return clearing.getEscrow().getUnwindLimit(row);
     }
 
     private long sumChildren(ToLongFunction<Child> getWatts) {

@@ -42,13 +42,8 @@ final class Pledges {
         }
     }
 
-    boolean hasPledge(int row) {
+    private boolean hasPledge(int row) {
         return Arrays.stream(children).anyMatch(child -> child.getAllowance(row) < 0);
-    }
-
-    /** Returns whether both rows of the slot of {@code row} have pledges. */
-    boolean isTwoSided(int row) {
-        return hasPledge(row) && hasPledge(Horizon.toOppositeRow(row));
     }
 
     /** Makes {@code row} gross, and the opposite row the netting one. Nothing may rely on the pledges of {@code row}. */
