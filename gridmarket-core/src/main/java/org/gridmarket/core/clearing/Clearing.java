@@ -119,8 +119,8 @@ public final class Clearing implements Allocator {
         return pledges;
     }
 
-    boolean hasOpenRound(int row) {
-        return relief.hasOpenRound(row);
+    boolean isLockedByRelief(int row) {
+        return relief.isLocked(row);
     }
 
     public ReliefExecutor getReliefExecutor() {

@@ -17,6 +17,8 @@ import org.gridmarket.core.time.Horizon;
  * then it retains the headroom that it had when the rebuild began, as part of its exposure. Curtailments on both sides use it in turns.
  */
 final class PledgeRebuild {
+    private static final long NOT_RETAINED = Long.MIN_VALUE;
+
     private final Boundary boundary;
     private final Horizon horizon;
     private final Clearing clearing;
@@ -31,14 +33,22 @@ final class PledgeRebuild {
     }
 
     void beginRebuild() {
-        Escrow escrow = clearing.getEscrow();
         for (int row = 0; row < horizon.getRowCount(); row++) {
-            long capacityWatts = boundary.getCapacity().getWatts(row);
-            // A drained row may exceed its negative capacity only while it has no fill.
-            retainedWattsByRowId.putIfAbsent(
-                    horizon.toRowId(row),
-                    escrow.isDrained(row) ? capacityWatts : Math.max(capacityWatts, escrow.sumAllowances(row)));
+            retainHeadroom(row);
         }
+    }
+
+    /** A relief round that was open at the upgrade needs the headroom, and its pledges may be in flight, so it finishes first. */
+    private void retainHeadroom(int row) {
+        long watts = boundary.getCapacity().getWatts(row);
+        if (clearing.isLockedByRelief(row)) {
+            watts = NOT_RETAINED;
+        } else if (!clearing.isDrained(row)) {
+            // A drained row may exceed its negative capacity only while it has no fill.
+            watts = Math.max(watts, clearing.getEscrow().sumAllowances(row));
+        }
+        retainedWattsByRowId.merge(
+                horizon.toRowId(row), watts, (oldWatts, newWatts) -> oldWatts == NOT_RETAINED ? newWatts : oldWatts);
     }
 
     boolean isRebuilding(int row) {
@@ -47,9 +57,11 @@ final class PledgeRebuild {
 
     /** Returns the sum of allowances in {@code row} that is safe whatever the capacity, or {@link Long#MIN_VALUE}. */
     long getRetainedWatts(int row) {
-        return isRebuilding(row)
-                ? Math.min(retainedWattsByRowId.getOrDefault(horizon.toRowId(row), 0L), boundary.getAllowance(row))
-                : Long.MIN_VALUE;
+        return retainedWattsByRowId.isEmpty()
+                ? NOT_RETAINED
+                : Math.min(
+                        retainedWattsByRowId.getOrDefault(horizon.toRowId(row), NOT_RETAINED),
+                        boundary.getAllowance(row));
     }
 
     /** Finishes the rebuild of each slot that needs no curtailment. It must precede the grants of a tick. */
@@ -59,10 +71,14 @@ final class PledgeRebuild {
         }
         retainedWattsByRowId.headMap(horizon.toRowId(0)).clear();
         for (int row = 0; row < horizon.getRowCount(); row += Horizon.ROWS_PER_SLOT) {
-            if (!canSelectRow(row)) {
+            if (!isRebuilding(row)) {
                 continue;
             }
             List<Integer> rows = List.of(row, Horizon.toOppositeRow(row));
+            rows.forEach(this::retainHeadroom);
+            if (!canSelectRow(row)) {
+                continue;
+            }
             rows.forEach(clearing::invalidate);
             if (selectNettingRow(row)) {
                 rows.forEach(finishedRow -> retainedWattsByRowId.remove(horizon.toRowId(finishedRow)));
@@ -70,36 +86,31 @@ final class PledgeRebuild {
         }
     }
 
-    /** Returns whether the slot of {@code row} is rebuilding, and the totals are current. */
+    /** Returns whether the slot of {@code row} has retained headroom, and the totals are current. */
     boolean canSelectRow(int row) {
-        return isRebuilding(row) && boundary.getRecoveryPhase() != RecoveryPhase.SYNCHRONIZING;
+        return getRetainedWatts(row) != NOT_RETAINED && boundary.getRecoveryPhase() != RecoveryPhase.SYNCHRONIZING;
     }
 
     /** Returns whether the slot of {@code row} now has pledges in at most one row. */
     private boolean selectNettingRow(int row) {
+        Pledges pledges = clearing.getPledges();
         int oppositeRow = Horizon.toOppositeRow(row);
-        if (isNetting(row) && isNetting(oppositeRow)) {
+        if (pledges.hasPledge(row) && pledges.hasPledge(oppositeRow)) {
             // If lost entries had confirmed a derating, the retained headroom is unsafe, and one row fits without it.
             return tryReturnPledges(row, false)
                     || tryReturnPledges(oppositeRow, false)
                     || tryReturnPledges(row, true)
                     || tryReturnPledges(oppositeRow, true);
         }
-        if (isNetting(row) || isNetting(oppositeRow)) {
-            clearing.getPledges().returnPledges(isNetting(row) ? oppositeRow : row);
+        if (pledges.hasPledge(row) || pledges.hasPledge(oppositeRow)) {
+            pledges.returnPledges(pledges.hasPledge(row) ? oppositeRow : row);
         }
         return true;
     }
 
-    /** The pledges of a relief round may still be in flight. */
-    private boolean isNetting(int row) {
-        return clearing.hasOpenRound(row) || sumChildren(child -> Math.min(0, child.getAllowance(row))) < 0;
-    }
-
     private boolean tryReturnPledges(int row, boolean usesRetainedWatts) {
-        boolean fits = !clearing.hasOpenRound(row)
-                && sumChildren(child -> Math.max(0, child.getAllowance(row)))
-                        <= (usesRetainedWatts ? getLimit(row) : boundary.getUnwindLimit(row, clearing.isDrained(row)));
+        boolean fits = sumChildren(child -> Math.max(0, child.getAllowance(row)))
+                <= (usesRetainedWatts ? getLimit(row) : boundary.getUnwindLimit(row, clearing.isDrained(row)));
         if (fits) {
             clearing.getPledges().returnPledges(row);
         }

@@ -42,7 +42,7 @@ final class Pledges {
         }
     }
 
-    private boolean hasPledge(int row) {
+    boolean hasPledge(int row) {
         return Arrays.stream(children).anyMatch(child -> child.getAllowance(row) < 0);
     }
 
