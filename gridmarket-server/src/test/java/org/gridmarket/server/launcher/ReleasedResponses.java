@@ -75,6 +75,11 @@ record ReleasedResponses(JsonNode responsesByTarget, Api api) {
                     .as("%s of the lines of %s", field, actual)
                     .isEqualByComparingTo(total);
         }
+        if (streamChanges(events)
+                .anyMatch(change -> !change.get("kind").asText().equals("fill"))) {
+            // No event states the margin of its release or curtailment.
+            expected.remove("releaseMarginGbp");
+        }
         expected.withArrayProperty("lines")
                 .removeIf(line -> events.stream().anyMatch(event -> changesLine(event, line)));
     }
