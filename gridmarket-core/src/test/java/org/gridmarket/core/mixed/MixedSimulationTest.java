@@ -46,9 +46,8 @@ class MixedSimulationTest {
     }
 
     @Test
-    @ExpectedFailure("a recovery can accept pledges on both sides of a slot, which no safe step unwinds")
     void outageFinishesAfterARecovery() {
-        assertCheckHolds(Check.DERATING, 211_880);
+        assertCheckHolds(Check.DERATING, 104_511, 211_880);
     }
 
     @Test
