@@ -19,6 +19,7 @@ import org.gridmarket.core.network.DeviceKind;
 import org.gridmarket.core.order.EventType;
 import org.gridmarket.core.order.ServiceLevel;
 import org.gridmarket.core.order.Side;
+import org.gridmarket.core.view.MarketDetail;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -49,23 +50,48 @@ class OneSidedNettingTest {
         grid.finishAudit();
     }
 
-    /** In the first ticks both feeders can have a pledge in flight. */
+    private static MarketDetail.Flow getLeftExport(TestGrid grid) {
+        return grid.getMarket("left").slots().get(1).exportFlow();
+    }
+
+    /** The left feeder's export pledge arrives only in the recovery, after the substation has begun to net import. */
     @ParameterizedTest
-    @ValueSource(ints = {0, 1, 2, 3, 4, 5})
-    void recoveryLeavesOneDirectionWithoutNettingAndCurtailsNothing(int tickCount) {
-        TestGrid grid = createTree(4);
-        grid.getNetwork().setPolicy(message -> List.of(MarketShard.TICK_MILLIS));
-        grid.place("a", buy(25_000).withPower(50_000));
-        grid.place("c", sell(25_000).withPower(50_000));
-        grid.runTicks(tickCount);
+    @ValueSource(longs = {10_000, 1000})
+    void recoveryReturnsAPledgeThatWasInFlight(long limitWatts) {
+        TestGrid grid = GridBuilder.describeTree(100_000, 10_000, 100_000)
+                .addNode("third", "substation", 100_000)
+                .addDevices("third", "e")
+                .addDevices("right", "x")
+                .assignShards(5)
+                .build();
+        grid.place("a", buy(5000));
+        grid.runPriceRounds();
+        grid.place("c", sell(10_000).withPower(20_000));
+        for (int tick = 0; tick < 20 && getLeftExport(grid).targetWatts() >= 0; tick++) {
+            grid.runTicks(1);
+        }
+        grid.getNetwork().setPolicy(message -> message.senderId().equals("left") ? List.of() : List.of(0));
+        grid.runPriceRounds();
+        assertThat(getLeftExport(grid).allowanceWatts()).isNegative();
+        grid.cancel("c");
+        grid.runPriceRounds();
+        grid.place("e", buy(5000));
+        grid.place("d", sell(1000).withPower(2000));
+        grid.runPriceRounds();
+        grid.place("x", sell(10_000).withPower(20_000));
+        grid.runPriceRounds();
+        assertThat(grid.getFlowWatts("third", 1)).isPositive();
 
         grid.getShard("substation").changeLeader(0);
         grid.applyInput(grid.getShard("substation"), Recoveries::beginConfirmedRecovery);
         grid.apply(new Operation.OpenMarket("substation"));
-        grid.runTicks(120);
+        grid.setLimits("substation", limitWatts, limitWatts);
+        grid.getNetwork().clearFaults();
+        grid.runTicks(60);
 
-        assertThat(listFeederWatts(grid)).isIn(List.of(20_000L, -10_000L), List.of(10_000L, -20_000L));
-        assertThat(grid.getEvents()).noneMatch(event -> event.type() == EventType.CURTAILED);
+        assertThat(grid.getFlowWatts("right", 1)).isEqualTo(-limitWatts);
+        grid.setLimits("gsp", 0, 0);
+        assertChangesBecomeEffective(grid);
     }
 
     @ParameterizedTest
