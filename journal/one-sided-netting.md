@@ -86,8 +86,39 @@ Each option ran 1,000 seeds that trade on 0.2.0, stop during faults and continue
 | Keep both, and step only within the new limits | 0 | 16 |
 | Keep both, and step within the allowances that were out when the derating began (`TwoSidedSlots`) | 0 | 8, and 1 creeps |
 
-The last was chosen, because no step may exceed an effective limit. Curtailing every such slot at the upgrade was not built: it takes firm fills that no derating
+The last was chosen at first, because no step may exceed an effective limit. Curtailing every such slot at the upgrade was not built: it takes firm fills that no derating
 needs, and where it has no safe step, its excess would hold up all later changes of that market. The state ends with its slot, and only a [recovery](rebuilding-allowances.md#pledges-on-both-sides) can create it again.
 
 All 8 pending seeds hold a two-sided slot from the upgrade. It is wrong that they all lack a safe step: in seed 609 the root's limits are 757 W and 0 W, a descendant is derated,
 and its buyer keeps 873 W although 757 W could go. `TwoSidedSlots` acts only at a market that has the excess itself. Why the descendant gets no step was not traced.
+
+### Curtailing to one side at the rebuild
+
+`TwoSidedSlots` waited for a derating, and by then the headroom for its steps could be gone: an ancestor had recalled it, or a confirmed limit had removed it. `PledgeRebuild`
+replaced it with one rule for upgrades and [recoveries](rebuilding-allowances.md#pledges-on-both-sides). The parent returns the pledges of a row that fits without them. If neither row
+fits, it first curtails the one with the smaller excess. It counts the headroom that it had as its own exposure until then, so no recall or confirmation takes it away.
+
+The fuzzer was rebuilt, and its seeds differ from those above. It sends the first phase of a mixed seed to the classes of 0.2.0, and continues from their snapshots. It reads a stored forecast
+of 0 W as published, and lets a later limit replace a stored one, as its ledger does. Failing seeds of 1 to 1,000:
+
+| Rule | Above a limit | Derating pending | Firm in an outage | Steps of 1 W | Curtails a slot that has no derating |
+|---|---|---|---|---|---|
+| `TwoSidedSlots` | 0 | 3 | 2 | 1 | 0 |
+| `PledgeRebuild` | 0 | 1 | 2 | 1 | 21 |
+
+The last column is the price. These grids are very tight, and no parent netted on both sides in the final schedules of six realistic workloads. With 10 kW bought and sold under limits of 2 kW, 4 kW and 2 kW remain,
+which is the most that one side allows.
+
+| Option or guess | What happened |
+|---|---|
+| Mark one row gross at once, and treat its pledges as floors | Not built. Every pledger would request headroom, and what went to one that is not being cut would never return |
+| Retain the headroom from the upgrade on in every slot | An open relief round found none free, and the rent account paid its premium: 2 of 1,000 seeds |
+| Count an open round as a pledge, and select a side at once | The recall in the other row was mandatory, which stopped the purchase. A slot now waits for its round |
+
+**What no rule can do.** Let the capacities in effect at a parent be `I` and `E`, and its net import `f`, so `−E ≤ f ≤ I`. A commit changes the feeders of one shard, and a fault can follow any commit.
+If the buys and the sells are on different shards, a commit that cuts `d` of either moves `f` by `d`, so `d ≤ I + E`. Cutting `G` of each therefore takes at least `2G ÷ (I + E)` commits, less one, and is impossible
+where `I + E = 0`. The same holds at each ancestor that has no other fill. Release 0.2.0 confirmed limits of 0 both ways above offsetting fills, so it can store that state. Seeds 521 and 939 have it, and they are all the
+pending and firm seeds above. In seed 641, `I + E` is 1 W.
+
+**The promise is narrower than that proof.** The steps use the headroom that the parent holds or that its ancestors have not sold. An ancestor curtails no other subtree to make room, and a derating
+that was pending at the upgrade counts as in effect, apart from the allowances that were still out. A safe step can exist in both cases. No seed above failed for either reason alone.

@@ -37,6 +37,17 @@ A recovering parent cannot tell a pledge that was in flight from one that siblin
 [two-sided](one-sided-netting.md#slots-that-were-stored-with-pledges-on-both-sides), even if it lost nothing. In 1 of 12,000 seeds of the mixed simulation (104,511), outages then stayed
 pending. Returning such a pledge wherever that fits the limit would make this rarer, and was not tried.
 
+The cause was that it kept every pledge until the recovery had finished, and never chose a side again. `PledgeRebuild` now keeps them only until the totals are
+exchanged, and then returns all pledges of a row that fits without them. If only the parent lost entries, one row always fits: the one that was gross when the entries were lost. Its
+allowances summed to at most the capacity, or to what was out before a pending derating, and the parent retains the greater of those from the start of the recovery. The present
+capacity is tried first for both rows, because the lost entries may have confirmed that derating. If they had, the gross row fits it.
+
+In 3,000 mixed seeds with sells and recoveries always on, one slot had pledges in both rows after the exchange, and needed no curtailment. No derating stayed pending.
+
+**Wrong guess.** Seed 211,880 was taken for the same bug, but its slot was one-sided. A recovery requests a check of the capacity, and curtailment is not due until that check
+ends. A parent with a negative capacity evaluated a row in between, and answered a request for 1 W with a plain target. The check found no excess, so nothing evaluated the
+row again, and it never drained. A row whose floors exceed the capacity now stays scheduled while curtailment is not yet due.
+
 ## Tests
 
 `RecoveryTest` rolls shards back at random, and has the two cases above. Both were expected failures. One-sided netting alone fixed the substation's.
