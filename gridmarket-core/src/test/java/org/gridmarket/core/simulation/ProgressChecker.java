@@ -478,10 +478,14 @@ final class ProgressChecker {
                 RecordedEvent decision = grid.place(
                         marketId + "-probe", buy(50_000).withPower(100_000).withWindow(0, endMillis));
                 // The capacity is the slot's lowest, and the feeder sells more outside a limit that covers only a part
-                // of it.
+                // of it. Each further fill rounds down to a whole Wh.
                 boolean hasStep = grid.getNode(marketId).hasLimitStep(grid.getMarketMillis(), endMillis);
                 Invariant.CUT_OFF_FEEDER_TRADES.check(
-                        hasStep ? decision.filledWh() >= expectedWh - 1 : decision.filledWh() == expectedWh,
+                        hasStep
+                                ? decision.filledWh()
+                                        > expectedWh
+                                                - Math.max(1, decision.changes().size())
+                                : decision.filledWh() == expectedWh,
                         () -> "expected " + expectedWh + " Wh, got " + decision);
             }
         });
