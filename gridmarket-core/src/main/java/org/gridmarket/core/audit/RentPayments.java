@@ -4,6 +4,7 @@ import java.math.BigInteger;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.gridmarket.core.audit.SlotHistory.Transition;
 import org.gridmarket.core.settlement.Posting;
 
 /** What the sellers of relief received in one slot, and the part of it that a buyer need not have paid. */
@@ -47,9 +48,15 @@ final class RentPayments {
      * The buyer fills after the seller, and misses the part of the slot that passes until the shards are connected.
      *
      * @param hasCapacityChange whether a pending change may concern this slot, and so prevent the purchase
+     * @param removals the periods in which a device's removal may take capacity
      */
     BigInteger computeUnfundedLimit(
-            long startMillis, long endMillis, long priceRange, boolean hasCapacityChange, List<PropagationLog> logs) {
+            long startMillis,
+            long endMillis,
+            long priceRange,
+            boolean hasCapacityChange,
+            List<Transition> removals,
+            List<PropagationLog> logs) {
         BigInteger limit = rounding.computeLoss(priceRange);
         for (Map.Entry<Long, Sales> entry : salesByPeriodMillis.entrySet()) {
             long saleMillis = entry.getKey();
@@ -60,7 +67,10 @@ final class RentPayments {
                                     : log.findConnectedMillis(saleMillis + PERIOD_MILLIS))
                     .reduce(saleMillis, Math::max);
             long deliveryMillis = Math.max(startMillis, saleMillis);
-            long missedMillis = Math.max(0, Math.min(endMillis, purchaseMillis) - deliveryMillis);
+            long dueMillis = Math.min(endMillis, purchaseMillis);
+            boolean meetsRemoval = removals.stream()
+                    .anyMatch(removal -> removal.startMillis() < dueMillis && removal.endMillis() >= saleMillis);
+            long missedMillis = Math.max(0, (meetsRemoval ? endMillis : dueMillis) - deliveryMillis);
             limit = limit.add(entry.getValue()
                     .computeLoss(priceRange)
                     .multiply(BigInteger.valueOf(missedMillis))

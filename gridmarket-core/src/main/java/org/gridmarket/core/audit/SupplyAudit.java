@@ -66,8 +66,9 @@ public final class SupplyAudit {
         /** The market times at which a feeder was added or a market moved. */
         final Set<Long> regroupingsMillis = new HashSet<>();
 
-        /** Whether a margin has changed or a device was removed. */
-        boolean hasChangeOfAllSlots;
+        final Set<Long> removalsMillis = new HashSet<>();
+
+        boolean hasMarginChange;
 
         /** The root has corrected the supplier's payment in the slots that start before this time. */
         long finalBeforeMillis = Long.MAX_VALUE;
@@ -93,7 +94,6 @@ public final class SupplyAudit {
     public void apply(Operation operation, long marketMillis) {
         if (operation instanceof Operation.LimitChange
                 || operation instanceof Operation.SetMargin
-                || operation instanceof Operation.RemoveDevices
                 || operation instanceof Operation.SetBaseLoad) {
             propagationLog.addCapacityChange();
         }
@@ -116,9 +116,9 @@ public final class SupplyAudit {
         } else if (operation instanceof Operation.NewLimit limit) {
             getTree(limit.marketId()).limitChanges.add(limit);
         } else if (operation instanceof Operation.SetMargin margin) {
-            getTree(margin.marketId()).hasChangeOfAllSlots |= !unopenedMarketIds.contains(margin.marketId());
+            getTree(margin.marketId()).hasMarginChange |= !unopenedMarketIds.contains(margin.marketId());
         } else if (operation instanceof Operation.RemoveDevices removal) {
-            getTree(removal.marketId()).hasChangeOfAllSlots = true;
+            getTree(removal.marketId()).removalsMillis.add(marketMillis);
         } else if (operation instanceof Operation.SetBaseLoad baseLoad) {
             getBaseLoads(baseLoad.marketId())
                     .addUpdate(baseLoad.loads(), marketMillis, unopenedMarketIds.contains(baseLoad.marketId()));
@@ -216,8 +216,9 @@ public final class SupplyAudit {
             tree.marketIds.addAll(otherTree.marketIds);
             tree.limitChanges.addAll(otherTree.limitChanges);
             tree.regroupingsMillis.addAll(otherTree.regroupingsMillis);
+            tree.removalsMillis.addAll(otherTree.removalsMillis);
             tree.finalBeforeMillis = Math.min(tree.finalBeforeMillis, otherTree.finalBeforeMillis);
-            tree.hasChangeOfAllSlots |= otherTree.hasChangeOfAllSlots;
+            tree.hasMarginChange |= otherTree.hasMarginChange;
             otherTree.slots.forEach(
                     (startMillis, slot) -> tree.getSlot(startMillis).add(slot));
         });
@@ -355,6 +356,7 @@ public final class SupplyAudit {
                         comparison.startMillis + slotMillis,
                         priceRange,
                         hasCapacityChange(tree, comparison.startMillis),
+                        tree.removalsMillis.stream().map(this::findTransition).toList(),
                         propagationLogs));
         if (paid.add(tolerance).compareTo(comparison.cost.lowest()) < 0) {
             violations.add(
@@ -367,7 +369,7 @@ public final class SupplyAudit {
 
     private boolean hasCapacityChange(Tree tree, long startMillis) {
         long periodMillis = startMillis - startMillis % BaseLoad.PERIOD_MILLIS;
-        return tree.hasChangeOfAllSlots
+        return tree.hasMarginChange
                 || tree.limitChanges.stream()
                         .anyMatch(limit ->
                                 limit.startMillis() < startMillis + slotMillis && limit.endMillis() > startMillis)

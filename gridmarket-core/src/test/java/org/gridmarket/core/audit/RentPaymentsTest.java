@@ -67,6 +67,18 @@ class RentPaymentsTest {
     }
 
     @Test
+    void removalAfterAPartitionExplainsNoDeficit() {
+        grid.getNetwork().isolateMarket("left");
+        sampleOneMinute();
+        grid.getNetwork().clearFaults();
+        sampleOneMinute();
+        audit.apply(new Operation.RemoveDevices("left", List.of("a")), grid.getMarketMillis());
+        sampleOneMinute();
+
+        assertThat(countViolations()).isOne();
+    }
+
+    @Test
     void partitionThatEndsBeforeTheSlotExplainsNoDeficit() {
         grid.getNetwork().isolateMarket("left");
         sampleOneMinute();

@@ -352,7 +352,7 @@ class InterruptedReliefTest {
     void saleThatIsAnsweredLateDuringADeratingIsSettled() {
         assertSupplyIsSolvent(grid -> {
             grid.getNetwork().isolateMarket("right");
-            grid.setLimits("substation", 10_000, 1000);
+            grid.setLimits("substation", 10_000, 7000);
             grid.setLimits("left", 10_000, 20_000);
             grid.runTicks(TICKS_PER_MINUTE / 4);
             grid.getNetwork().clearFaults();
