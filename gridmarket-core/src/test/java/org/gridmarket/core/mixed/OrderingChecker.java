@@ -24,8 +24,11 @@ final class OrderingChecker {
     private final long nowMillis;
     private final Map<Holding, Long> initialWatts = new HashMap<>();
 
-    /** The lowest power that each order has had at the end of each slot. */
-    private final Map<Holding, Long> keptWatts = new HashMap<>();
+    /** The orders that have had no power in the period of the limit at some time since the change. */
+    private final Set<OrderLedger> emptiedOrders = new HashSet<>();
+
+    private long limitStartMillis;
+    private long limitEndMillis;
 
     private final Set<Holding> curtailedHoldings = new HashSet<>();
 
@@ -39,17 +42,19 @@ final class OrderingChecker {
         this.nowMillis = nowMillis;
         for (OrderLedger order : ledger.ordersById.values()) {
             for (int slot = Slots.toSlot(nowMillis); slot < Slots.COUNT; slot++) {
-                Holding holding = new Holding(order, slot);
-                initialWatts.put(holding, order.summarizePower(slot, nowMillis).getMax());
-                keptWatts.put(holding, order.summarizePower(slot, nowMillis).getMin());
+                initialWatts.put(
+                        new Holding(order, slot),
+                        order.summarizePower(slot, nowMillis).getMax());
             }
         }
     }
 
     void acceptEvent(RecordedEvent event, OrderLedger order) {
+        if (limitStartMillis < limitEndMillis && !overlapsLimit(order)) {
+            emptiedOrders.add(order);
+        }
         for (RecordedEvent.Change change : event.changes()) {
             Holding holding = new Holding(order, Slots.toSlot(change.startMillis()));
-            keptWatts.merge(holding, order.power.getWatts(toSlotMillis(holding.slot + 1) - 1), Math::min);
             if (change.kind() == FillKind.CURTAILMENT) {
                 curtailedHoldings.add(holding);
             }
@@ -107,12 +112,15 @@ final class OrderingChecker {
     /** Returns the orders that a limit of {@code node} may curtail in a slot without sells. Call it before the change. */
     List<OrderLedger> listCurtailableOrders(NodeLedger node, NodeLedger.Limit limit) {
         int slot = Slots.toSlot(limit.startMillis());
-        long startMillis = Math.max(nowMillis, node.isFeeder() ? limit.startMillis() : toSlotMillis(slot));
-        long endMillis = node.isFeeder() ? limit.endMillis() : toSlotMillis(slot + 1);
+        limitStartMillis = Math.max(nowMillis, node.isFeeder() ? limit.startMillis() : toSlotMillis(slot));
+        limitEndMillis = node.isFeeder() ? limit.endMillis() : toSlotMillis(slot + 1);
         return ledger.ordersById.values().stream()
-                .filter(order -> order.feeder.path.contains(node)
-                        && order.summarizePeriod(startMillis, endMillis).getMax() > 0)
+                .filter(order -> order.feeder.path.contains(node) && overlapsLimit(order))
                 .toList();
+    }
+
+    private boolean overlapsLimit(OrderLedger order) {
+        return order.summarizePeriod(limitStartMillis, limitEndMillis).getMax() > 0;
     }
 
     /** Checks the curtailments that one limit in {@code slot} has caused. */
@@ -130,7 +138,7 @@ final class OrderingChecker {
                     if (other.terms.serviceLevel().compareTo(order.terms.serviceLevel()) > 0) {
                         findings.require(
                                 Check.CURTAILMENT_ORDER,
-                                keptWatts.get(new Holding(other, slot)) == 0,
+                                emptiedOrders.contains(other),
                                 () -> order + " was curtailed in slot " + slot + " before " + other);
                     }
                 }
