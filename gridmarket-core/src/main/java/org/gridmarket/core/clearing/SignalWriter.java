@@ -111,7 +111,7 @@ final class SignalWriter {
     private long computeMissingGoldWatts(int row, Curve sum, long unsoldWatts) {
         int goldFloor = boundary.getGoldFloor(row);
         long watts = goldFloor == Integer.MIN_VALUE ? Integer.MAX_VALUE : sum.get(Summary.FLOOR) - goldFloor;
-        long stepWatts = sum.get(Summary.GOLD_STEP) == 0 ? 0 : SummaryWriter.mergeGoldSteps(children, row);
+        long stepWatts = sum.get(Summary.GOLD_STEP) == 0 ? 0 : SummaryWriter.mergeGoldSteps(children, row, unsoldWatts);
         return stepWatts == 0 ? watts : Math.min(watts, stepWatts - unsoldWatts);
     }
 
@@ -168,9 +168,11 @@ final class SignalWriter {
         int terms = Signal.packTerms(
                 rentLevel, openLevelCount, binding ? boundary.getDepth() : boundary.getBindingDepth(row));
         long unclaimedWatts = Math.max(0, ownLimit - sum.get(Summary.FLOOR)) - sum.get(Summary.GOLD_CLAIM);
+        // A release precedes gold, and may stop at its minimum power with part of its grant unused.
+        boolean isGoldUnmet = unclaimedWatts < 0 || (sum.get(Summary.GOLD_CLAIM) > 0 && sums.hasPendingRelease(row));
         terms |= boundary.getClaimFlags(row)
                 | (sum.get(Summary.GOLD_STEP) > 0 ? Signal.GOLD_OVERSIZED : 0)
-                | (unclaimedWatts < 0 ? Signal.GOLD_ONLY : 0)
+                | (isGoldUnmet ? Signal.GOLD_ONLY : 0)
                 | (unclaimedWatts < sum.get(Summary.SILVER_CLAIM) ? Signal.NO_BRONZE : 0);
         if (rentLevel == RentCurve.TOP_LEVEL) {
             if (!boundary.isAncestorRationing(row) && fitsWithoutDemand(row, sum, Summary.OVERSIZED)) {

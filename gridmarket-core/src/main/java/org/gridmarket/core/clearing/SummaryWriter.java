@@ -35,7 +35,8 @@ final class SummaryWriter {
             excludeCutOffChildren(row, sum);
         }
         if (sum.get(Summary.GOLD_STEP) > 0 && !boundary.isRoot()) {
-            sum.add(Summary.GOLD_STEP, mergeGoldSteps(children, row) - sum.get(Summary.GOLD_STEP));
+            long unsoldWatts = boundary.getMaxFlow(row) - sum.get(Summary.FLOOR);
+            sum.add(Summary.GOLD_STEP, mergeGoldSteps(children, row, unsoldWatts) - sum.get(Summary.GOLD_STEP));
         }
         sum.applyCapacity(boundary, row);
         long stepWatts = sum.get(Summary.MIN_STEP);
@@ -55,14 +56,14 @@ final class SummaryWriter {
         }
     }
 
-    /** Returns the least {@link Summary#GOLD_STEP} of the reachable children, or 0. */
-    static long mergeGoldSteps(Child[] children, int row) {
+    /** Returns the least {@link Summary#GOLD_STEP} of the children, or 0. One that fits {@code unsoldWatts} counts only while its child can claim it. */
+    static long mergeGoldSteps(Child[] children, int row, long unsoldWatts) {
         long leastWatts = 0;
         for (Child child : children) {
             long watts = child.getSummary(row, Summary.GOLD_STEP);
             if (watts > 0
                     && (leastWatts == 0 || watts < leastWatts)
-                    && child.getLink().isFresh()) {
+                    && (watts > unsoldWatts || child.getLink().isFresh())) {
                 leastWatts = watts;
             }
         }
