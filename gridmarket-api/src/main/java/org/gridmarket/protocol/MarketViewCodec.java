@@ -64,6 +64,7 @@ public final class MarketViewCodec {
                 .addAllSlots(Lists.map(market.slots(), MarketViewCodec::encodeSlot))
                 .addAllScheduledLimits(Lists.map(market.scheduledLimits(), LimitViewCodec::encode))
                 .setHasForecastBelow(market.hasForecastBelow())
+                .setUnconfirmedEpoch(market.unconfirmedEpoch())
                 .build();
     }
 
@@ -111,7 +112,8 @@ public final class MarketViewCodec {
                 market.getFinalBeforeMillis(),
                 Lists.map(market.getSlotsList(), MarketViewCodec::decodeSlot),
                 Lists.map(market.getScheduledLimitsList(), LimitViewCodec::decode),
-                market.getHasForecastBelow());
+                market.getHasForecastBelow(),
+                market.getUnconfirmedEpoch());
     }
 
     static ViewProto.SlotPrice encodePrice(Quote.SlotPrice price) {
@@ -136,6 +138,7 @@ public final class MarketViewCodec {
                 .setRent(money.rent().toString())
                 .setReleaseMargin(money.releaseMargin().toString())
                 .setSupplySpread(money.supplySpread().toString())
+                .setUnfundedPremium(money.unfundedPremium().toString())
                 .build();
     }
 
@@ -146,10 +149,11 @@ public final class MarketViewCodec {
                 new BigInteger(money.getPaidToSupply()),
                 new BigInteger(money.getRent()),
                 decodeRentPart(money.getReleaseMargin()),
-                decodeRentPart(money.getSupplySpread()));
+                decodeRentPart(money.getSupplySpread()),
+                decodeRentPart(money.getUnfundedPremium()));
     }
 
-    /** A slot that was settled in history format 1 has no parts. */
+    /** A slot that an earlier release settled can lack parts. */
     private static BigInteger decodeRentPart(String amount) {
         return amount.isEmpty() ? BigInteger.ZERO : new BigInteger(amount);
     }
