@@ -33,7 +33,7 @@ old two-phase commit, without demands or offsets for single edges. `core/supply/
 | 100,000 | 3 | 333 | 330 | | 0.52 | **0.15** |
 | 100,000 | 3 | 333 | 1,850, across a gate | 6.61 | 3.08 | **0.81** |
 
-The target was 0.5% on three shards. **The long run misses it**, because the spread grows with turnover and the supplier's amount does not.
+The target was 0.5% on three shards. The long run missed it, until [shards got a tolerance](#why-the-spread-accumulated).
 
 **Wrong guess:** that faster rounds give better prices. Orders fill the cheap tranches, so many slots lie at an edge, and an open offer there raises the price of a buy
 and lowers that of a release. Without that guard, which is unsafe, the third row is −0.09. With no interval at all it stays 0.52. A longer interval slows
@@ -56,7 +56,7 @@ rose by up to 6 points. The change removed about 2,300 lines from the core, net 
 - **A cancel beyond its shard's depth loses money.** With 20 feeders on three shards and base load 5 kWh above an edge, a cancel of 3.5 kWh in each of four slots gets £0.83 of £1.40 back.
   0.2.0 waited for depth. Balancing only near an edge would avoid this case but not a slightly larger one, and would leave the shards unbalanced at every publication.
 - A limit order on a shard with a tiny share converges slowly, and stops when its share of the rest is under 1 Wh.
-- A change of curve, share or placement while shards are unbalanced can sell a tranche twice. One of 400 seeds of `MoneyPropertiesTest` did so for a new feeder.
+- A change of curve, share or placement while shards are unbalanced can [sell a tranche twice](#a-tranche-that-is-sold-twice). One of 400 seeds of `MoneyPropertiesTest` did so for a new feeder.
   An exact move is not possible with an open offer: its result arrives at the feeder, after that has left the shard for which it offered.
 - The first order of a new feeder can take a near slot, whose allowance arrives one tick before the others. The suspension used to hide that.
 
@@ -69,6 +69,65 @@ rose by up to 6 points. The change removed about 2,300 lines from the core, net 
 | No balancing over a link with a round trip of 1 s | The round waited only for fresh links, and now waits for responsive ones |
 | A restored root lost a correction | A heartbeat showed the slot as final before the accounts were sent again |
 | A relief sale without a buyer left the slot short | Its energy had a flat price. The buyer who withdraws now pays for reversing it on the curve |
+
+## Why the spread accumulated
+
+Each trade's amount was compared with the merit-order cost at the tree's true load, in `CellBenchmark 100000 3 21 mid:333:240`. The excess grew by £9.00 from second 30 to 240, and £7.20 of that was the guard
+of open offers. Only seven slots had any, of which four still lay at an edge. There a cancel frees cheap depth, and the shard's own buyers soon refill it. A round that sees the gap moves it anyway, so the offer's guard
+and then the transfer push the shard across the edge. Trades on a fixed curve are path-independent, so only transfers can accumulate a spread, and these were noise.
+
+A shard now keeps an imbalance up to a **tolerance**: half the lesser of its recent import and export turnover in the slot, near an edge only. Each round halves the turnover, so a quiet slot is balanced exactly.
+Flow in one direction, such as a limit order that converges, has no tolerance. Offers still move only toward the level, so solvency is unaffected.
+
+| Option, with `100000 3 21 mid:333:1850 close` | Spread, % | Excess at second 1,110, £ |
+|---|---|---|
+| Rounds every 2 s, as before | 0.86 | |
+| Every 10 s | 0.19 | |
+| Every 60 s | 0.06 | |
+| Tolerance, from a turnover of 16 kWh | 0.44 | |
+| The same, twice and four times as wide | | 22.5 and 21.3 |
+| **Tolerance, from 4 kWh** | **LONG** | 7.8 |
+
+Longer intervals meet the target too, but slow every limit order and leave all slots unbalanced for longer before a new curve. **Wrong guess:** that the width of the tolerance mattered. The threshold does.
+It exists so that a single fill and its cancel delay no round.
+
+FINAL
+
+## A tranche that is sold twice
+
+The promise is that homes together pay at least the merit-order cost while supply, base load and limits are unchanged. Let *g* be a shard's cost less the level's price for its load. Homes have always paid
+for each shard's largest *g* over the results of its open offers. An event is safe if it does not raise the sum of those.
+
+| Event | Verdict |
+|---|---|
+| A new curve | Outside the promise. The trades of the last round trip are unknown to the root, so only a wait could start every shard balanced |
+| A new feeder | Outside the promise: it adds a limit and a base load, and shares follow ratings. A sibling may have just bought the depth that its share stands for, so it could otherwise only wait or pay the dearest price |
+| A move without an open offer | Safe. A division by share keeps *g*, and a merge lowers it |
+| A move with an open offer | **A bug.** The shard's depth covered the offer, but the feeder took only its share of that depth: 9 kWh were sold for 8. The division is now by share at the result that is nearest to an edge |
+| The same, if the offer exceeds the feeder's part of the tranche | Open. The shard's results all lie in the tranche, so *g* is 0. The feeder's two extreme results cannot both lie in its part, whatever load it takes, so no division is safe. The loss is at most the offer at the price difference |
+
+Two exact designs for the last case were rejected on paper. A guard as if every feeder had made the largest offer worsens a whole shard's prices for as long as one feeder is cut off.
+A move that waits for the result cannot drain a shard during a partition.
+
+## Recoveries
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| Seed 259,588 was insolvent | A recovered parent sent its older transfers again, which moved load that nobody had offered | It first asks each child for its share, transfers and open offers, in a recovery round |
+| Seeds 103,337 and 257,838 overpaid the supplier | A recovery started its periods at the next tick. A second one kept the first recovery and lost those periods | They start in the recovery's entry |
+| Homes traded on a lost publication until the next slot | The new periods reached the feeders before the old curves, which then looked no newer | Both travel in one update |
+
+Mixed seeds with recoveries, tranches and message faults in every seed found two faults in the first version of the recovery round. A feeder skipped a signal that equalled the one before that round, in 46 of 6,000 seeds.
+A parent continued an open round after committing its offers, so they were committed twice, in 1 of 6,000.
+
+A parent reports only the net of its children's offers. If it and its own parent both lose a commit that has reached some of its children, the rest may lie outside that net, and moves without an offer. No seed has shown a loss from that.
+The curve of a lost period is gone, so the supplier keeps what homes paid in it.
+
+## A cancel cannot have the tree's depth
+
+In `release_priced_outside_quote`, a round has given the other shards their share of the depth that the cancelled fill created. They may be selling it at that moment, so a full refund without a wait could pay for one Wh twice.
+The buyer's shard could keep that depth instead, but then the others hold less than their share of the load, and sell a used tranche after the next publication, as in `republished_tranche_sold_twice`.
+A second, balanced load for each feeder, adopted with each new curve, could pass both. It was not built: it doubles the protocol's state, and fails again for a fill that is wider than its shard's part of the tranche.
 
 ## Audit
 

@@ -494,6 +494,11 @@ public final class Link {
     public void beginRecovery() {
         sentVersion = horizon.getClock().computeRecoveryVersion(sentVersion);
         recovery.firstVersion = markChanged();
+        if (!toParent) {
+            // A child must not pair the recovery's new periods with the curves of a lost publication.
+            curvesChangeVersion = markChanged();
+            setSupplySignal(supplySignal.withRecoveryRound(recovery.firstVersion));
+        }
         recovery.phase = RecoveryPhase.SYNCHRONIZING;
         recovery.peerPhase = RecoveryPhase.RECONCILING;
     }
@@ -573,8 +578,7 @@ public final class Link {
         peerStartSecond = codec.transfer(peerStartSecond);
         recovery.transfer(codec);
         if (codec.getVersion() == 1 && !toParent) {
-            supplyReport =
-                    new SupplyReport(LegacySlices.VERSION_1_WEIGHT, 0, 0, SlotValues.ZEROS, 0, SlotValues.ZEROS, true);
+            supplyReport = SupplyReport.createUpgraded(LegacySlices.VERSION_1_WEIGHT, 0, SlotValues.ZEROS);
         }
         if (codec.getVersion() > 1) {
             supplySignal = supplySignal.transfer(codec);

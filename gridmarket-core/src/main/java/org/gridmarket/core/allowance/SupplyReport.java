@@ -12,6 +12,7 @@ import org.gridmarket.core.state.Codec;
  * @param importsWh the net import, by the last report of every feeder
  * @param roundId the latest round that it has answered
  * @param offeredWh the load that it can give away in that round, or take if negative
+ * @param transferredWh in the answer to a {@linkplain SupplySignal.Round#isRecovery recovery round}, the transfers that it has received
  * @param requestsRound whether a load has changed since that answer, or a feeder has missed the round
  */
 public record SupplyReport(
@@ -21,14 +22,20 @@ public record SupplyReport(
         SlotValues importsWh,
         long roundId,
         SlotValues offeredWh,
+        SlotValues transferredWh,
         boolean requestsRound) {
-    static final SupplyReport NONE = new SupplyReport(0, 0, 0, SlotValues.ZEROS, 0, SlotValues.ZEROS, false);
+    static final SupplyReport NONE =
+            new SupplyReport(0, 0, 0, SlotValues.ZEROS, 0, SlotValues.ZEROS, SlotValues.ZEROS, false);
+
+    /** Returns a report of an earlier format, which requests a round. */
+    static SupplyReport createUpgraded(long weight, int heldShare, SlotValues importsWh) {
+        return new SupplyReport(weight, heldShare, 0, importsWh, 0, SlotValues.ZEROS, SlotValues.ZEROS, true);
+    }
 
     SupplyReport transfer(Codec codec) {
         if (codec.getVersion() < 4) {
             LegacySlices.Report<SlotValues> stored = LegacySlices.readReport(codec, SlotValues.ZEROS::transfer);
-            return new SupplyReport(
-                    stored.weight(), stored.heldShare(), 0, stored.importsWh(), 0, SlotValues.ZEROS, true);
+            return createUpgraded(stored.weight(), stored.heldShare(), stored.importsWh());
         }
         return new SupplyReport(
                 codec.transfer(weight),
@@ -37,6 +44,7 @@ public record SupplyReport(
                 importsWh.transfer(codec),
                 codec.transfer(roundId),
                 offeredWh.transfer(codec),
+                transferredWh.transfer(codec),
                 codec.transfer(requestsRound));
     }
 }

@@ -29,6 +29,14 @@ public record SupplySignal(int share, Round round, SlotValues transferredWh, boo
             return open && id == roundId;
         }
 
+        /**
+         * Returns whether a parent that has lost entries asks for the child's share, transfers and open offers. The child keeps all three,
+         * and ignores the rest of the signal. Such a round has a negative id.
+         */
+        public boolean isRecovery() {
+            return id < 0;
+        }
+
         /** Returns {@code share} of the slot's level. */
         public long computeTargetWh(long epochSlot, int share) {
             return SupplyCurves.scale((int) levelsWh.get(epochSlot), share);
@@ -37,6 +45,10 @@ public record SupplySignal(int share, Round round, SlotValues transferredWh, boo
 
     public SupplySignal withRound(Round newRound, boolean newCutOff) {
         return new SupplySignal(share, newRound, transferredWh, newCutOff);
+    }
+
+    SupplySignal withRecoveryRound(long linkVersion) {
+        return withRound(new Round(-linkVersion, true, round.levelsWh), cutOff);
     }
 
     SupplySignal transfer(Codec codec) {

@@ -26,7 +26,9 @@ final class MarketRecovery {
         listLinks(market).forEach(Link::beginRecovery);
         market.getBoundary().getCapacity().skipForecastVersions();
         market.getOperatorState().skipVersions(market.getBoundary().getCapacity());
-        market.getCorrections().skipPeriodIds();
+        if (!market.isFeeder()) {
+            market.getCorrections().beginRecovery();
+        }
         enterPhase(market, RecoveryPhase.SYNCHRONIZING);
     }
 

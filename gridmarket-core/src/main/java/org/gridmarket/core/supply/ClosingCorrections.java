@@ -86,10 +86,14 @@ public final class ClosingCorrections {
         }
     }
 
-    /** Ends the current periods with the next update, and skips the ids that lost entries may have used. */
-    public void skipPeriodIds() {
+    /**
+     * Starts new periods, with an id above those that lost entries may have used. They start in the entry of the recovery, so that no later
+     * recovery keeps that entry and loses them. The market must be no feeder.
+     */
+    public void beginRecovery() {
         if (boundary.isRoot()) {
             lastPeriodId = horizon.getClock().computeRecoveryVersion(lastPeriodId);
+            updatePeriods(false);
         }
     }
 

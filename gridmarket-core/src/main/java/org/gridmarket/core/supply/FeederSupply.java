@@ -54,6 +54,9 @@ public final class FeederSupply {
     /** The offers to the open round, if the feeder has answered it. */
     private long[] offeredWh;
 
+    /** By row, the energy of recent trades. Each answer to a round halves it. */
+    private long[] turnoversWh;
+
     /** Whether the load has changed since the last report. */
     private boolean changed = true;
 
@@ -67,6 +70,7 @@ public final class FeederSupply {
         transferredWh = new long[horizon.getSlotCount()];
         offsetsWh = new long[horizon.getSlotCount()];
         offeredWh = new long[horizon.getSlotCount()];
+        turnoversWh = new long[horizon.getRowCount()];
     }
 
     SupplyPosition getPosition() {
@@ -95,6 +99,15 @@ public final class FeederSupply {
     private void addSlotToPosition(int slot, int sign) {
         position.addLoad(horizon.toEpochSlot(slot), sign * getLoadWh(slot));
         position.addOffer(horizon.toEpochSlot(slot), offeredWh[slot], sign);
+        for (Direction direction : Direction.BOTH) {
+            position.addTurnover(
+                    horizon.toEpochSlot(slot), direction, sign * turnoversWh[Horizon.toRow(slot, direction)]);
+        }
+    }
+
+    private void addTurnover(int slot, Direction direction, long energyWh) {
+        turnoversWh[Horizon.toRow(slot, direction)] += energyWh;
+        position.addTurnover(horizon.toEpochSlot(slot), direction, energyWh);
     }
 
     private long getLoadWh(int slot) {
@@ -102,21 +115,33 @@ public final class FeederSupply {
     }
 
     /**
-     * Divides the load of a position between all its {@code feeders} by share, which changes no price. Any of them can then leave, and
-     * both parts still have that price.
+     * Divides the load of a position between all its {@code feeders}, which changes no price. Any of them can then leave, and both parts
+     * still have that price. The division is by share after the result of the open offers that lies nearest to an edge, so each feeder
+     * takes the depth for its own offer.
      */
     public static void equalizeLoads(List<FeederSupply> feeders) {
-        FeederSupply first = feeders.get(0);
-        for (int slot = 0; slot < first.horizon.getSlotCount(); slot++) {
-            long remainingWh = first.position.getLoadWh(first.horizon.toEpochSlot(slot));
-            long remainingShare =
-                    feeders.stream().mapToLong(feeder -> feeder.share).sum();
+        SupplyPosition position = feeders.get(0).position;
+        Horizon horizon = feeders.get(0).horizon;
+        long totalShare = feeders.stream().mapToLong(feeder -> feeder.share).sum();
+        for (int slot = 0; slot < horizon.getSlotCount(); slot++) {
+            long epochSlot = horizon.toEpochSlot(slot);
+            Direction direction = Direction.IMPORT;
             for (FeederSupply feeder : feeders) {
-                long loadWh = feeder.share == remainingShare
+                if (feeder.offeredWh[slot] != 0 && position.hasSupply(epochSlot)) {
+                    SupplySignal.Round round = feeder.link.getSupplySignal().round();
+                    direction =
+                            position.findNearestEdge(epochSlot, round.computeTargetWh(epochSlot, position.getShare()));
+                }
+            }
+            long remainingWh = position.getWorstLoadWh(epochSlot, direction);
+            long remainingShare = totalShare;
+            for (FeederSupply feeder : feeders) {
+                long worstLoadWh = feeder.share == remainingShare
                         ? remainingWh
                         : IntegerMath.scale(remainingWh, feeder.share, remainingShare);
-                feeder.offsetsWh[slot] += feeder.getLoadWh(slot) - loadWh;
-                remainingWh -= loadWh;
+                long resultWh = direction.getSign() * Math.max(0, -direction.getSign() * feeder.offeredWh[slot]);
+                feeder.offsetsWh[slot] += feeder.getLoadWh(slot) + resultWh - worstLoadWh;
+                remainingWh -= worstLoadWh;
                 remainingShare -= feeder.share;
             }
         }
@@ -130,6 +155,7 @@ public final class FeederSupply {
             offsetsWh[slot] += importWh - loadWh;
         }
         position.addLoad(horizon.toEpochSlot(slot), loadWh);
+        addTurnover(slot, loadWh >= 0 ? Direction.IMPORT : Direction.EXPORT, Math.abs(loadWh));
         changed = true;
         updatePrices(slot, Boundary.PriceListener.NONE);
     }
@@ -179,6 +205,9 @@ public final class FeederSupply {
 
     private void applyTransfers(SupplySignal signal) {
         appliedSignal = signal;
+        if (signal.round().isRecovery()) {
+            return;
+        }
         if (signal.share() != share) {
             position.addShare(signal.share() - share, 0);
             share = signal.share();
@@ -219,12 +248,7 @@ public final class FeederSupply {
         long firstEpochSlot = horizon.toEpochSlot(0);
         long[] importsWh = new long[horizon.getSlotCount()];
         Arrays.setAll(importsWh, boundary::getNetImportWh);
-        for (int slot = 0; answering && slot < horizon.getSlotCount(); slot++) {
-            long epochSlot = firstEpochSlot + slot;
-            offeredWh[slot] =
-                    position.computeOfferWh(epochSlot, round.computeTargetWh(epochSlot, position.getShare()), share);
-            position.addOffer(epochSlot, offeredWh[slot], 1);
-        }
+        boolean requestsRound = !answering || round.isRecovery() || !makeOffers(round);
         link.setSupplyReport(new SupplyReport(
                 Math.max(1, boundary.getRatingWatts()),
                 share,
@@ -232,7 +256,28 @@ public final class FeederSupply {
                 SlotValues.copyOf(firstEpochSlot, importsWh),
                 answering ? round.id() : link.getSupplyReport().roundId(),
                 SlotValues.copyOf(firstEpochSlot, offeredWh),
-                !answering));
+                round.isRecovery() ? SlotValues.copyOf(firstEpochSlot, transferredWh) : SlotValues.ZEROS,
+                requestsRound));
+    }
+
+    /** Returns whether the offers cover the feeder's part of the whole imbalance. Otherwise a later round must move the rest. */
+    private boolean makeOffers(SupplySignal.Round round) {
+        boolean complete = true;
+        for (int slot = 0; slot < horizon.getSlotCount(); slot++) {
+            long epochSlot = horizon.toEpochSlot(slot);
+            long targetWh = round.computeTargetWh(epochSlot, position.getShare());
+            long toleranceWh = position.computeToleranceWh(epochSlot, targetWh);
+            long toleratedLoadWh =
+                    IntegerMath.clamp(position.getLoadWh(epochSlot), targetWh - toleranceWh, targetWh + toleranceWh);
+            complete &= toleratedLoadWh == targetWh;
+            offeredWh[slot] = position.computeOfferWh(epochSlot, toleratedLoadWh, share);
+            position.addOffer(epochSlot, offeredWh[slot], 1);
+            for (Direction direction : Direction.BOTH) {
+                long turnoverWh = turnoversWh[Horizon.toRow(slot, direction)];
+                addTurnover(slot, direction, turnoverWh / 2 - turnoverWh);
+            }
+        }
+        return complete;
     }
 
     /** Must precede the closing of the slot in the ledger and the boundary. */
@@ -242,6 +287,8 @@ public final class FeederSupply {
         transferredWh = shiftSlots(transferredWh);
         offsetsWh = shiftSlots(offsetsWh);
         offeredWh = shiftSlots(offeredWh);
+        turnoversWh =
+                Arrays.copyOfRange(turnoversWh, Horizon.ROWS_PER_SLOT, turnoversWh.length + Horizon.ROWS_PER_SLOT);
         knownVersion = NO_VERSION;
         appliedSignal = null;
     }
@@ -269,6 +316,7 @@ public final class FeederSupply {
         transferredWh = codec.transfer(transferredWh);
         offsetsWh = codec.transfer(offsetsWh);
         offeredWh = codec.transfer(offeredWh);
+        turnoversWh = codec.transfer(turnoversWh);
         changed = codec.transfer(changed);
     }
 }

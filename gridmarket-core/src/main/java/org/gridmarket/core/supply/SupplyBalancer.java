@@ -9,6 +9,7 @@ import org.gridmarket.core.Apportionment;
 import org.gridmarket.core.IntegerMath;
 import org.gridmarket.core.allowance.Boundary;
 import org.gridmarket.core.allowance.Link;
+import org.gridmarket.core.allowance.RecoveryPhase;
 import org.gridmarket.core.allowance.SlotValues;
 import org.gridmarket.core.allowance.SupplyCurves;
 import org.gridmarket.core.allowance.SupplyReport;
@@ -21,6 +22,11 @@ import org.gridmarket.core.time.Horizon;
 /**
  * A parent's part in the rounds: it sums its children's reports, and divides its share and its transfers between them. A root also opens
  * and commits the rounds. No round waits for a child that is cut off.
+ *
+ * <p>A parent that has lost entries first asks each child what it holds, in a {@linkplain Round#isRecovery recovery round}. Its own older
+ * transfers would move load that no shard has offered, and so could give a shard cheap depth that nobody has paid for. The signal after that round
+ * commits the children's open offers, so it must not continue a round that they have answered. Until then, neither the parent nor a child changes
+ * the shares and transfers of its children.
  */
 public final class SupplyBalancer {
     /** The least time between two rounds on the same curves. Open offers worsen prices near an edge; see journal/supply-position.md. */
@@ -68,8 +74,12 @@ public final class SupplyBalancer {
         SupplySignal oldSignal = signal;
         signal = link.getSupplySignal();
         if (!signal.equals(oldSignal)) {
-            signalChildren(oldSignal.round(), divideShare());
             reportDue = true;
+            if (!signal.round().isRecovery()
+                    && (!isRecovering()
+                            || (signal.round().id() != oldSignal.round().id() && !isAwaitingRecovery()))) {
+                signalChildren(divideShare());
+            }
         }
         SupplyCurves curves = link.getCurves();
         for (int slot = 0; slot < horizon.getSlotCount(); slot++) {
@@ -80,6 +90,29 @@ public final class SupplyBalancer {
                 boundary.setEnergyPrices(slot, price, price, priceListener);
             }
         }
+    }
+
+    private boolean isRecovering() {
+        return Arrays.stream(children).anyMatch(SupplyBalancer::hasRecoveryRound);
+    }
+
+    /** Returns whether a child's answer to the recovery round, or the parent's current signal, has yet to arrive. */
+    private boolean isAwaitingRecovery() {
+        return boundary.getRecoveryPhase() == RecoveryPhase.SYNCHRONIZING
+                || Arrays.stream(children).anyMatch(child -> hasRecoveryRound(child) && hasMissedRound(child));
+    }
+
+    private static boolean hasRecoveryRound(Link child) {
+        return child.getSupplySignal().round().isRecovery();
+    }
+
+    /** Returns the share and the transfers that the child holds or is about to receive. */
+    private static SupplySignal getSentSignal(Link child) {
+        SupplySignal sent = child.getSupplySignal();
+        SupplyReport report = child.getSupplyReport();
+        return hasRecoveryRound(child)
+                ? new SupplySignal(report.heldShare(), sent.round(), report.transferredWh(), sent.cutOff())
+                : sent;
     }
 
     /**
@@ -121,9 +154,8 @@ public final class SupplyBalancer {
         return child.getSupplyReport().weight();
     }
 
-    /** Passes the signal on with {@code shares}, and commits {@code oldRound} if it has ended. */
-    private void signalChildren(Round oldRound, int[] shares) {
-        boolean committing = oldRound.open() && !signal.round().isOpen(oldRound.id());
+    /** Passes the signal on with {@code shares}, and commits the offers to each round that has ended. */
+    private void signalChildren(int[] shares) {
         long firstEpochSlot = horizon.toEpochSlot(0);
         long[][] transferredWh = new long[children.length][horizon.getSlotCount()];
         long[] offersWh = new long[children.length];
@@ -133,15 +165,16 @@ public final class SupplyBalancer {
             long epochSlot = firstEpochSlot + slot;
             long undividedWh = signal.transferredWh().get(epochSlot);
             for (int index = 0; index < children.length; index++) {
-                SupplySignal sent = children[index].getSupplySignal();
+                SupplySignal sent = getSentSignal(children[index]);
                 SupplyReport report = children[index].getSupplyReport();
                 // A share moves with its part of the level, so that neither side's price changes.
                 transferredWh[index][slot] = sent.transferredWh().get(epochSlot)
                         - signal.round().computeTargetWh(epochSlot, shares[index] - sent.share());
                 undividedWh -= transferredWh[index][slot];
-                offersWh[index] = committing && report.roundId() == oldRound.id()
-                        ? report.offeredWh().get(epochSlot)
-                        : 0;
+                offersWh[index] =
+                        hasOpenOffers(children[index]) && !signal.round().isOpen(report.roundId())
+                                ? report.offeredWh().get(epochSlot)
+                                : 0;
             }
             // A remainder follows new shares, an upgrade or lost entries. The loads must still sum to the net import.
             transferredWh[largestIndex][slot] += acceptOffers(offersWh, undividedWh);
@@ -180,9 +213,14 @@ public final class SupplyBalancer {
     public void report() {
         boolean cutOff = !boundary.canReachRoot();
         for (Link child : children) {
-            if (child.getSupplySignal().cutOff() != cutOff) {
-                child.setSupplySignal(child.getSupplySignal().withRound(signal.round(), cutOff));
+            SupplySignal sent = child.getSupplySignal();
+            if (sent.cutOff() != cutOff) {
+                child.setSupplySignal(sent.withRound(sent.round(), cutOff));
             }
+        }
+        if (signal.round().isRecovery() || isRecovering()) {
+            reportDuringRecovery();
+            return;
         }
         if (!reportDue
                 && sumChildren(SupplyBalancer::getCutOffShare)
@@ -197,26 +235,46 @@ public final class SupplyBalancer {
             waiting |= signal.round().open() && children[index].isResponsive() && hasMissedRound(children[index]);
         }
         if (resharing) {
-            signalChildren(signal.round(), shares);
+            signalChildren(shares);
         }
         // No input shows when a child that has not answered becomes unreachable.
         reportDue = waiting;
         if (!waiting) {
-            link.setSupplyReport(sumReports());
+            link.setSupplyReport(sumReports(signal.round().open(), true));
             if (boundary.isRoot()) {
                 link.setSupplySignal(signal.withRound(planNextRound(), false));
             }
         }
     }
 
+    /** Answers the parent's recovery round after the market's own, and any other round at once without offers. */
+    private void reportDuringRecovery() {
+        Round round = signal.round();
+        boolean awaiting = isAwaitingRecovery();
+        boolean answering = round.isRecovery() ? !awaiting : round.open();
+        link.setSupplyReport(sumReports(answering, answering && round.isRecovery()));
+        if (!awaiting && !round.open()) {
+            signalChildren(divideShare());
+        } else if (!awaiting && boundary.isRoot()) {
+            link.setSupplySignal(signal.withRound(planNextRound(), false));
+        }
+        reportDue = true;
+    }
+
+    private static boolean hasOpenOffers(Link child) {
+        return child.getSupplySignal().round().isOpen(child.getSupplyReport().roundId());
+    }
+
     private static boolean hasMissedRound(Link child) {
         return child.getSupplySignal().round().id() != child.getSupplyReport().roundId() && getWeight(child) > 0;
     }
 
-    private SupplyReport sumReports() {
+    private SupplyReport sumReports(boolean answering, boolean offering) {
+        boolean answeringRecovery = answering && signal.round().isRecovery();
         long firstEpochSlot = horizon.toEpochSlot(0);
         long[] importsWh = new long[horizon.getSlotCount()];
         long[] offeredWh = new long[horizon.getSlotCount()];
+        long[] transferredWh = new long[horizon.getSlotCount()];
         long weight = 0;
         boolean requestsRound = false;
         for (Link child : children) {
@@ -224,19 +282,23 @@ public final class SupplyBalancer {
             weight += report.weight();
             report.importsWh().addTo(importsWh, firstEpochSlot);
             requestsRound |= report.requestsRound() || hasMissedRound(child);
-            if (signal.round().isOpen(report.roundId())) {
+            if (offering && hasOpenOffers(child)) {
                 report.offeredWh().addTo(offeredWh, firstEpochSlot);
+            }
+            if (answeringRecovery) {
+                getSentSignal(child).transferredWh().addTo(transferredWh, firstEpochSlot);
             }
         }
         return new SupplyReport(
                 weight,
-                sumChildren(child -> child.getSupplyReport().heldShare()),
+                sumChildren(child -> answeringRecovery
+                        ? getSentSignal(child).share()
+                        : child.getSupplyReport().heldShare()),
                 sumChildren(SupplyBalancer::getCutOffShare),
                 SlotValues.copyOf(firstEpochSlot, importsWh),
-                signal.round().open()
-                        ? signal.round().id()
-                        : link.getSupplyReport().roundId(),
+                answering ? signal.round().id() : link.getSupplyReport().roundId(),
                 SlotValues.copyOf(firstEpochSlot, offeredWh),
+                SlotValues.copyOf(firstEpochSlot, transferredWh),
                 requestsRound);
     }
 

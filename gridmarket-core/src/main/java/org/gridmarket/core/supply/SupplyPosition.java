@@ -11,6 +11,9 @@ import org.gridmarket.core.network.Direction;
  * newest curves that any of them has, so no snapshot stores it. A method that prices a slot requires that the slot has supply.
  */
 public final class SupplyPosition {
+    /** The least turnover in each direction that gives a slot a tolerance. One vehicle that buys a slot and cancels stays below it. */
+    private static final long MIN_TURNOVER_WH = 4000;
+
     private final int indexMask;
 
     // Rings by epoch slot.
@@ -21,6 +24,8 @@ public final class SupplyPosition {
     private final long[] offeredFallsWh;
     /** The {@link #version} at which a price of the slot last changed. */
     private final long[] priceVersions;
+    /** By direction and then as a ring, the energy of recent trades. */
+    private final long[][] turnoversWh;
 
     private long version;
     private long totalShare;
@@ -35,6 +40,7 @@ public final class SupplyPosition {
         offeredRisesWh = new long[ringSize];
         offeredFallsWh = new long[ringSize];
         priceVersions = new long[ringSize];
+        turnoversWh = new long[Direction.BOTH.size()][ringSize];
     }
 
     private int toIndex(long epochSlot) {
@@ -96,7 +102,7 @@ public final class SupplyPosition {
     }
 
     /** Returns the load after the result of the open offers that is worst for a trade in {@code direction}. */
-    private long getWorstLoadWh(long epochSlot, Direction direction) {
+    long getWorstLoadWh(long epochSlot, Direction direction) {
         int index = toIndex(epochSlot);
         return loadsWh[index] + (direction == Direction.IMPORT ? offeredRisesWh[index] : -offeredFallsWh[index]);
     }
@@ -108,6 +114,10 @@ public final class SupplyPosition {
     /** Adds an offer to give away {@code offeredWh}, or removes it if {@code sign} is -1. */
     void addOffer(long epochSlot, long offeredWh, int sign) {
         addToSlot(offeredWh > 0 ? offeredFallsWh : offeredRisesWh, epochSlot, sign * Math.abs(offeredWh));
+    }
+
+    void addTurnover(long epochSlot, Direction direction, long energyWh) {
+        turnoversWh[direction.getIndex()][toIndex(epochSlot)] += energyWh;
     }
 
     private void addToSlot(long[] sumsWh, long epochSlot, long energyWh) {
@@ -128,6 +138,25 @@ public final class SupplyPosition {
     }
 
     /**
+     * Returns the imbalance that the shard keeps near an edge. Its own trades reverse that much before a transfer arrives, and the transfer
+     * would then push it across the edge. See journal/supply-position.md.
+     */
+    long computeToleranceWh(long epochSlot, long targetWh) {
+        int index = toIndex(epochSlot);
+        long turnoverWh = Math.min(turnoversWh[0][index], turnoversWh[1][index]);
+        if (turnoverWh < MIN_TURNOVER_WH || isWhole() || !hasSupply(epochSlot)) {
+            return 0;
+        }
+        long toleranceWh = turnoverWh / 2;
+        long lowestWh = Math.min(loadsWh[index], targetWh) - toleranceWh;
+        long highestWh = Math.max(loadsWh[index], targetWh) + toleranceWh;
+        return curves.findTranche(epochSlot, getShare(), lowestWh)
+                        == curves.findTranche(epochSlot, getShare(), highestWh)
+                ? 0
+                : toleranceWh;
+    }
+
+    /**
      * Returns the load that a feeder with {@code share} offers to give away, or to take if negative. No result of the shard's open offers
      * then passes {@code targetWh}, so none raises the cost of the tree.
      */
@@ -138,6 +167,16 @@ public final class SupplyPosition {
                 sign * (getWorstLoadWh(epochSlot, sign > 0 ? Direction.EXPORT : Direction.IMPORT) - targetWh);
         long roundedUpWh = totalShare == 0 ? unofferedWh : -IntegerMath.scale(-Math.abs(excessWh), share, totalShare);
         return sign * Math.max(0, Math.min(roundedUpWh, unofferedWh));
+    }
+
+    /** Returns the direction of that edge of the tranche of {@code targetWh} which is nearer to the results of the open offers. */
+    Direction findNearestEdge(long epochSlot, long targetWh) {
+        int tranche = curves.findTranche(epochSlot, getShare(), targetWh);
+        long edgeSumWh = curves.getLowerEdgeWh(epochSlot, getShare(), tranche)
+                + curves.getUpperEdgeWh(epochSlot, getShare(), tranche);
+        return getWorstLoadWh(epochSlot, Direction.IMPORT) + getWorstLoadWh(epochSlot, Direction.EXPORT) < edgeSumWh
+                ? Direction.EXPORT
+                : Direction.IMPORT;
     }
 
     boolean hasSupply(long epochSlot) {

@@ -10,7 +10,8 @@
  * <ol>
  *   <li>The root announces the last reported net import, the <i>level</i>.
  *   <li>Each feeder offers its part of the transfer that would bring its shard to the level. Until the result arrives, the shard
- *       trades at the worse of its prices with and without the offers, so any result is safe, and so is none.
+ *       trades at the worse of its prices with and without the offers, so any result is safe, and so is none. Near an edge, a busy shard
+ *       keeps the imbalance that its own trades are likely to reverse.
  *   <li>Each parent commits equal amounts in both directions, among the children that have answered.
  * </ol>
  *

@@ -52,15 +52,15 @@ class MixedSimulationTest {
     }
 
     @Test
-    @ExpectedFailure("a recovered supply point has lost the curve of a period, so the supplier keeps its spread")
     void supplierGetsTheCostAfterARecovery() {
-        assertCheckHolds(Check.SUPPLIER, 103_337);
+        assertCheckHolds(Check.SUPPLIER, 103_337, 257_838);
+        assertCheckHolds(Check.SOLVENCY, 259_588);
     }
 
     @Test
     @ExpectedFailure("on several shards, the supplier and the spread can hold less than the merit-order cost")
     void supplierAndSpreadHoldTheCost() {
-        assertCheckHolds(Check.SOLVENCY, 244_831, 259_588);
+        assertCheckHolds(Check.SOLVENCY, 244_831);
     }
 
     private static void assertCheckHolds(Check check, long... seeds) {

@@ -174,6 +174,33 @@ class ClosingCorrectionsTest {
         assertThat(sumPayment(1)).isEqualTo(1000L * HIGH_PRICE + CROSSING_COST);
     }
 
+    @Test
+    void feedersLeaveTheCurveOfALostPublication() {
+        publishSupply(4000);
+        grid.runPriceRounds();
+        List<ByteBuffer> snapshot = Snapshots.takeSnapshot(grid.getShard("gsp").getEngine());
+        publishSupply(0);
+        grid.runPriceRounds();
+        restoreRoot(snapshot);
+
+        assertThat(grid.place("a", buy(1000)).sumAmounts()).isEqualTo(1000L * LOW_PRICE);
+    }
+
+    @Test
+    void secondRecoveryKeepsThePeriodsOfTheFirst() {
+        publishSupply(2000);
+        grid.runPriceRounds();
+        grid.applyInput(grid.getShard("gsp"), Recoveries::beginConfirmedRecovery);
+        grid.apply(new Operation.OpenMarket("gsp"));
+        List<ByteBuffer> snapshot = Snapshots.takeSnapshot(grid.getShard("gsp").getEngine());
+        grid.runTicks(80);
+        crossEdge();
+        restoreRoot(snapshot);
+        grid.advanceTo(toSlotMillis(2));
+
+        assertThat(sumPayment(1)).isEqualTo(CROSSING_COST);
+    }
+
     @ParameterizedTest
     @MethodSource("org.gridmarket.core.supply.MoneyPropertiesTest#listSeeds")
     void supplierGetsTheCostOfEveryPublicationOnceThePartitionsHaveHealed(long seed) {

@@ -311,6 +311,49 @@ class SupplyDepthTest {
         }
     }
 
+    /** Returns a tree with 100 kWh at the low price, of which each of two shards has bought its half. */
+    private static TestGrid buildTreeAtAnEdge() {
+        TestGrid grid = GridBuilder.describeTree(800_000, 800_000, 400_000)
+                .assignShards(4)
+                .build();
+        publishSupply(grid, "gsp", 200_000);
+        grid.place("b", buy(50_000).withPower(100_000));
+        grid.place("d", buy(50_000).withPower(100_000));
+        grid.runPriceRounds();
+        return grid;
+    }
+
+    /** Lowers the order of "b" by {@code loweredWh} and raises it by {@code raisedWh}, and returns the sum of the amounts. */
+    private static long amendTwice(TestGrid grid, int loweredWh, int raisedWh) {
+        int energyWh = (int) grid.sumEnergyWh("b") - loweredWh;
+        return grid.amend("b", buy(energyWh).withPower(100_000)).sumAmounts()
+                + grid.amend("b", buy(energyWh + raisedWh).withPower(100_000)).sumAmounts();
+    }
+
+    @Test
+    void busyShardKeepsTheDepthThatItsOwnTradesRefill() {
+        TestGrid grid = buildTreeAtAnEdge();
+        long amount = 0;
+        for (int step = 0; step < 10; step++) {
+            amount += amendTwice(grid, 20_000, 18_000);
+            grid.runTicks(8);
+            amount += amendTwice(grid, 18_000, 20_000);
+            grid.runTicks(8);
+        }
+
+        assertThat(amount).isZero();
+    }
+
+    @Test
+    void shardIsBalancedOnceItsTurnoverHasEnded() {
+        TestGrid grid = buildTreeAtAnEdge();
+        amendTwice(grid, 40_000, 38_000);
+        grid.runTicks(40);
+
+        assertThat(grid.place("c", buy(5000).withLimitPrice(LOW_PRICE)).filledWh())
+                .isEqualTo(1000);
+    }
+
     /** A feeder can answer a round between two ticks, when a cancel has made its level out of date. */
     @Test
     void roundMovesNoPriceOnOneShard() {

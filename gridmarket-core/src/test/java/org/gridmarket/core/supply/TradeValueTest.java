@@ -11,9 +11,11 @@ import static org.gridmarket.core.supply.GridAccounts.sumAmounts;
 import static org.gridmarket.core.supply.GridAccounts.sumSettlement;
 
 import java.util.List;
+import org.gridmarket.core.fixture.ExpectedFailure;
 import org.gridmarket.core.fixture.GridBuilder;
 import org.gridmarket.core.fixture.RecordedEvent;
 import org.gridmarket.core.fixture.TestGrid;
+import org.gridmarket.core.fixture.TestOrder;
 import org.gridmarket.core.market.Operation;
 import org.gridmarket.core.network.BaseLoad;
 import org.gridmarket.core.network.Device;
@@ -22,6 +24,7 @@ import org.gridmarket.core.network.NetworkNode;
 import org.gridmarket.core.network.NodeKind;
 import org.gridmarket.core.order.Action;
 import org.gridmarket.core.order.OrderStatus;
+import org.gridmarket.core.order.Side;
 import org.gridmarket.core.pricing.Tranche;
 import org.gridmarket.core.settlement.Money;
 import org.gridmarket.core.settlement.SettlementRow;
@@ -388,6 +391,70 @@ class TradeValueTest {
                 .extracting(deviceId -> grid.place(deviceId, buy(5000).withLimitPrice(LOW_PRICE))
                         .filledWh())
                 .containsExactly(500L, 500L);
+    }
+
+    /**
+     * "a" trades 8 kWh, and "right" misses the result of its offer to take them off the shard. "b" reverses up to {@code earlyWh}, and "right"
+     * moves to a shard of its own. Returns the most energy that all reversals together get at {@code price}, for any timing.
+     */
+    private long reverseAroundMove(Side side, int price, int earlyWh, Tranche... tranches) {
+        Side oppositeSide = side == Side.BUY ? Side.SELL : Side.BUY;
+        TestOrder reversal =
+                TestOrder.of(oppositeSide, 20_000).withPower(40_000).withLimitPrice(price);
+        long maxReversedWh = 0;
+        for (int tickCount = 0; tickCount < 12; tickCount++) {
+            grid = GridBuilder.describeTree(800_000, 400_000, 100_000)
+                    .addNode("other", "gsp", 200_000)
+                    .addDevices("left", "f")
+                    .addDevices("other", "e")
+                    .assignShard("left", 1)
+                    .assignShard("right", 1)
+                    .assignShard("other", 2)
+                    .build();
+            grid.publishSupply("gsp", toSlotMillis(1), toSlotMillis(2), tranches);
+            grid.apply(new Operation.SetBaseLoad("gsp", List.of(new BaseLoad(toSlotMillis(1), 8000))));
+            grid.runPriceRounds();
+            grid.place("a", TestOrder.of(side, 8000).withPower(16_000));
+            grid.runTicks(tickCount);
+            grid.getNetwork().isolateMarket("right");
+            grid.runTicks(1);
+            grid.place(
+                    "b", TestOrder.of(oppositeSide, earlyWh).withPower(40_000).withLimitPrice(price));
+            grid.getNetwork().setPolicy(message -> List.of());
+            grid.moveMarket("right", grid.getShard("gsp"));
+            grid.place("e", reversal);
+            grid.place("f", reversal);
+            grid.runTicks(4);
+            grid.getNetwork().clearFaults();
+            grid.runTicks(60);
+            maxReversedWh = Math.max(
+                    maxReversedWh, Math.abs(grid.sumEnergyWh("b") + grid.sumEnergyWh("e") + grid.sumEnergyWh("f")));
+        }
+        return maxReversedWh;
+    }
+
+    /** The only edge is at zero load. */
+    @ParameterizedTest
+    @CsvSource({"BUY, " + HIGH_PRICE, "SELL, " + LOW_PRICE})
+    void feederThatMovesTakesTheDepthForItsOpenOffer(Side side, int price) {
+        assertThat(reverseAroundMove(
+                        side, price, 20_000, new Tranche(LOW_PRICE, 8000), new Tranche(HIGH_PRICE, 400_000)))
+                .isEqualTo(8000);
+    }
+
+    /** The tranche at the high price holds the loads from 2,000 to 8,004 Wh. */
+    @Test
+    @ExpectedFailure(
+            "no division of a shard's load is safe if the offer of the feeder that moves exceeds its part of the tranche")
+    void feederThatMovesWithAWideOfferSellsNoTrancheTwice() {
+        assertThat(reverseAroundMove(
+                        Side.BUY,
+                        HIGH_PRICE,
+                        2000,
+                        new Tranche(LOW_PRICE, 12_000),
+                        new Tranche(HIGH_PRICE, 12_008),
+                        new Tranche(2 * HIGH_PRICE, 400_000)))
+                .isEqualTo(6000);
     }
 
     /** The feeder "right" has not received the publication, and "other" on its shard has. */
