@@ -86,7 +86,7 @@ Flow in one direction, such as a limit order that converges, has no tolerance. O
 | Every 60 s | 0.06 | |
 | Tolerance, from a turnover of 16 kWh | 0.44 | |
 | The same, twice and four times as wide | | 22.5 and 21.3 |
-| **Tolerance, from 4 kWh** | **LONG** | 7.8 |
+| **Tolerance, from 4 kWh** | **0.08** | 7.8 |
 
 Longer intervals meet the target too, but slow every limit order and leave all slots unbalanced for longer before a new curve. **Wrong guess:** that the width of the tolerance mattered. The threshold does.
 It exists so that a single fill and its cancel delay no round.
@@ -117,8 +117,8 @@ A move that waits for the result cannot drain a shard during a partition.
 | Seeds 103,337 and 257,838 overpaid the supplier | A recovery started its periods at the next tick. A second one kept the first recovery and lost those periods | They start in the recovery's entry |
 | Homes traded on a lost publication until the next slot | The new periods reached the feeders before the old curves, which then looked no newer | Both travel in one update |
 
-Mixed seeds with recoveries, tranches and message faults in every seed found two faults in the first version of the recovery round. A feeder skipped a signal that equalled the one before that round, in 46 of 6,000 seeds.
-A parent continued an open round after committing its offers, so they were committed twice, in 1 of 6,000.
+Mixed seeds with recoveries, tranches and message faults in every seed found three faults in the first version of the recovery round. A feeder skipped a signal that equalled the one before that round, in 46 of 6,000 seeds.
+A parent continued an open round after committing its offers, so they were committed twice, in 1 of 6,000. A parent that recovered again still named its answer, but without the transfers, in 1 of 12,000.
 
 A parent reports only the net of its children's offers. If it and its own parent both lose a commit that has reached some of its children, the rest may lie outside that net, and moves without an offer. No seed has shown a loss from that.
 The curve of a lost period is gone, so the supplier keeps what homes paid in it.

@@ -271,6 +271,9 @@ public final class SupplyBalancer {
 
     private SupplyReport sumReports(boolean answering, boolean offering) {
         boolean answeringRecovery = answering && signal.round().isRecovery();
+        // A new recovery of this market withdraws its answer to the parent's.
+        long lastRoundId =
+                signal.round().isRecovery() ? 0 : link.getSupplyReport().roundId();
         long firstEpochSlot = horizon.toEpochSlot(0);
         long[] importsWh = new long[horizon.getSlotCount()];
         long[] offeredWh = new long[horizon.getSlotCount()];
@@ -296,7 +299,7 @@ public final class SupplyBalancer {
                         : child.getSupplyReport().heldShare()),
                 sumChildren(SupplyBalancer::getCutOffShare),
                 SlotValues.copyOf(firstEpochSlot, importsWh),
-                answering ? signal.round().id() : link.getSupplyReport().roundId(),
+                answering ? signal.round().id() : lastRoundId,
                 SlotValues.copyOf(firstEpochSlot, offeredWh),
                 SlotValues.copyOf(firstEpochSlot, transferredWh),
                 requestsRound);
