@@ -91,7 +91,7 @@ Flow in one direction, such as a limit order that converges, has no tolerance. O
 Longer intervals meet the target too, but slow every limit order and leave all slots unbalanced for longer before a new curve. **Wrong guess:** that the width of the tolerance mattered. The threshold does.
 It exists so that a single fill and its cancel delay no round.
 
-FINAL
+With the final rules, the long run has 0.09%. The first two rows of [Measurements](#measurements) have 0.18% and 0.77%. Both last 20 s, so they mostly show the first fill of the book, which trades in one direction.
 
 ## A tranche that is sold twice
 
