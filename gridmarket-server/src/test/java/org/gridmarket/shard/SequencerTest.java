@@ -137,6 +137,32 @@ class SequencerTest {
     }
 
     @Test
+    void otherClientsWaitForOneEntryOfAClientWithABacklog() {
+        for (int index = 0; index < 300; index++) {
+            offerBatch("single", 1);
+            runLoad(17, index < 50 ? 4 : 500);
+        }
+
+        // A round, an entry of 40 ms ahead of the command, and its own entry.
+        assertThat(maxLatencyMillis.get("single")).isLessThan(100);
+        assertThat(TimeUnit.NANOSECONDS.toMillis(log.leaderNanos)).isGreaterThan(250 * 17 * 9 / 10);
+    }
+
+    @Test
+    void failsTheBatchesOfAClientThatWaitsForItsEntryWhenStopped() {
+        log.commitMillis = 1000;
+        offerBatch("single", 1);
+        offerBatch("herd", 2000);
+        CompletableFuture<BatchOutcome> outcome = new CompletableFuture<>();
+        sequencer.offerCommands("herd", ScopedCommandBatch.getDefaultInstance(), 1, outcome);
+        runLoad(100, 0);
+
+        sequencer.stop(new IllegalStateException("not the leader"));
+
+        assertThat(outcome).isCompletedExceptionally();
+    }
+
+    @Test
     void servesQuotesAndOtherClientsAtASlowFollowersPace() {
         log.followerSpeed = () -> 0.4;
         runLoad(5000, 500);

@@ -10,8 +10,8 @@ public final class Proposal {
     final Sequencer sequencer;
     final LogEntry entry;
     final int commandCount;
+    final List<CommandQueue.Submission> submissions;
     private final List<CompletableFuture<ApplyOperationsResponse>> operationResults;
-    private final List<CommandQueue.Submission> submissions;
 
     Proposal(
             Sequencer sequencer,

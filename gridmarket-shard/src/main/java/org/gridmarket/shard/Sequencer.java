@@ -143,8 +143,8 @@ final class Sequencer {
     synchronized boolean offerCommands(
             String clientName, ScopedCommandBatch batch, int commandCount, CompletableFuture<BatchOutcome> outcome) {
         lastBatchNanos = time.getMonotonicNanos();
-        Submission submission = new Submission(batch, commandCount, lastBatchNanos, outcome);
-        return recordOffer(!stopped && hasDiskSpace(batch) && commands.offer(clientName, submission));
+        Submission submission = new Submission(clientName, batch, commandCount, lastBatchNanos, outcome);
+        return recordOffer(!stopped && hasDiskSpace(batch) && commands.offer(submission));
     }
 
     /** A refused order is a stored decision too, so the last of the disk is kept for cancels. */
@@ -178,7 +178,7 @@ final class Sequencer {
         synchronized (this) {
             stopped = true;
             requests = operations.take(Integer.MAX_VALUE);
-            submissions = commands.take(Integer.MAX_VALUE, Integer.MAX_VALUE);
+            submissions = commands.takeAll();
         }
         requests.forEach(request -> request.result().completeExceptionally(cause));
         submissions.forEach(submission -> submission.outcome().completeExceptionally(cause));
@@ -212,6 +212,9 @@ final class Sequencer {
         inFlightOperationBatchCount += sign * proposal.entry.getOperationBatchesCount();
         inFlightMessageBatchCount += sign * proposal.entry.getMessageBatchesCount();
         inFlightTickCount += proposal.entry.getTick() ? sign : 0;
+        if (sign < 0) {
+            proposal.submissions.forEach(commands::finishSubmission);
+        }
         scheduleNextEntry();
     }
 
@@ -239,10 +242,10 @@ final class Sequencer {
     }
 
     private long computeCommandDueNanos() {
-        if (commands.isEmpty() || getCommandLimit() <= 0) {
+        if (!commands.hasReadyBatch() || getCommandLimit() <= 0) {
             return NEVER;
         }
-        boolean isFull = commands.getCommandCount() >= policy.getEntryCommandLimit();
+        boolean isFull = commands.getReadyCommandCount() >= policy.getEntryCommandLimit();
         return isFull ? lastBatchNanos : nextEntryNanos;
     }
 
@@ -298,7 +301,7 @@ final class Sequencer {
             return null;
         }
         // Commands are answered when their entry has been applied, so a long tick follows in an entry of its own.
-        tickDeferred = isTickDue && !isTickRequired && !tickDeferred && !commands.isEmpty() && policy.isTickLong();
+        tickDeferred = isTickDue && !isTickRequired && !tickDeferred && commands.hasReadyBatch() && policy.isTickLong();
         Proposal proposal = buildProposal(marketMillis.getAsLong(), nowNanos, isTickDue && !tickDeferred);
         nextEntryNanos = tickDeferred ? nowNanos : policy.findNextEntryNanos(environment.getRounds(), nowNanos);
         countInFlight(proposal, 1);
@@ -332,6 +335,7 @@ final class Sequencer {
             entry.setTick(
                     entry.getTick() || ShardHandoff.needsTick(request.batch().getHandoffStep()));
         }
+        commands.setEntryCommandLimit(policy.getEntryCommandLimit(), nowNanos);
         List<Submission> submissions = commands.take(getCommandLimit(), ENTRY_COMMAND_BYTES);
         submissions.forEach(submission -> entry.addCommandBatches(submission.batch()));
         return new Proposal(
