@@ -16,6 +16,12 @@ import org.gridmarket.core.order.OrderTerms;
 import org.gridmarket.core.order.ServiceLevel;
 import org.gridmarket.core.order.Side;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import java.util.List;
+import org.gridmarket.core.market.Operation;
+import org.gridmarket.core.network.Device;
+import org.gridmarket.core.network.DeviceKind;
 
 /** Commands and quotes wait for a whole tick, so its number of events must not grow with the shard. */
 class MassEventTest {
@@ -75,6 +81,37 @@ class MassEventTest {
         grid.setLimits("feeder", 0, 0);
 
         assertEventsOccurInSteps(grid, 100, SLOT_COUNT * ORDER_COUNT);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void fillsThatRelyOnOneLargeOrderAreCurtailedInSteps(boolean isDeviceRemoved) {
+        int sellerCount = 40_000;
+        int plantWatts = sellerCount * ORDER_WATTS;
+        TestGrid grid = GridBuilder.describeFeederWithoutHeadroom()
+                .addDevices("feeder", listDeviceIds(0, sellerCount))
+                .build();
+        grid.setChecksEnabled(false);
+        grid.apply(new Operation.EnrolDevices(
+                "feeder", List.of(new Device("plant", "plant", "feeder", DeviceKind.BATTERY, plantWatts, 0, 0))));
+        grid.place("plant", buy(plantWatts / 2).withPower(plantWatts).withSlots(1, 1));
+        for (int device = 0; device < sellerCount; device++) {
+            placeFirstOrder(
+                    grid, device, TestOrder.of(Side.SELL, ORDER_WATTS / 2).withPower(ORDER_WATTS).withSlots(1, 1));
+        }
+        grid.runTicks(40);
+        int oldEventCount = grid.getEvents().size();
+
+        if (isDeviceRemoved) {
+            grid.apply(new Operation.RemoveDevices("feeder", List.of("plant")));
+        } else {
+            grid.setLimits("feeder", 0, 0);
+        }
+
+        for (int tick = 0; tick < 20; tick++) {
+            assertThat(countEventsOfTick(grid)).isLessThan(MAX_EVENTS_PER_TICK);
+        }
+        assertThat(grid.getEvents().size() - oldEventCount).isBetween(sellerCount, sellerCount + 50);
     }
 
     @Test

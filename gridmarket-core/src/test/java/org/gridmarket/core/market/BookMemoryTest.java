@@ -12,6 +12,8 @@ import org.gridmarket.core.fixture.ExpectedFailure;
 import org.gridmarket.core.fixture.GridBuilder;
 import org.gridmarket.core.fixture.TestGrid;
 import org.gridmarket.core.network.BaseLoad;
+import org.gridmarket.core.network.Device;
+import org.gridmarket.core.network.DeviceKind;
 import org.gridmarket.core.network.ScheduledLimit;
 import org.gridmarket.core.order.Action;
 import org.gridmarket.core.order.Command;
@@ -53,11 +55,12 @@ class BookMemoryTest {
     }
 
     /**
-     * Frees headroom in steps far below the orders' power, and checks that the estimate stays near or below the memory limit.
+     * Frees headroom in steps far below the orders' power, and checks that the estimate stays near or below a threshold.
      *
-     * @param memoryLimitPercent the limit, relative to the estimate of the queued orders
+     * @param memoryLimitPercent the threshold, relative to the estimate of the queued orders
+     * @param pressure what the node reports from the threshold on
      */
-    private static TestGrid fillAtLowPowerWithinEstimate(int memoryLimitPercent, boolean isLimitEnforced) {
+    private static TestGrid fillAtLowPowerWithinEstimate(int memoryLimitPercent, MemoryPressure pressure) {
         long fillWatts = 100;
         String[] deviceIds =
                 IntStream.range(0, 200).mapToObj(index -> "device-" + index).toArray(String[]::new);
@@ -83,31 +86,37 @@ class BookMemoryTest {
         long limitBytes = queuedBytes * memoryLimitPercent / 100;
         // Each step frees fillWatts, which one order takes in all its slots.
         for (long marginWatts = LOW_POWER_LIMIT_WATTS - fillWatts; marginWatts >= 0; marginWatts -= fillWatts) {
-            boolean isFull = isLimitEnforced && usedBytes >= limitBytes;
             grid.getShards()
                     .get(0)
                     .getEngine()
-                    .setMemoryPressure(isFull ? MemoryPressure.CRITICAL : MemoryPressure.NONE);
+                    .setMemoryPressure(usedBytes >= limitBytes ? pressure : MemoryPressure.NONE);
             grid.apply(new Operation.SetMargin("feeder", marginWatts));
             grid.runPriceRounds();
             usedBytes = grid.getQueries("feeder").estimateMemoryBytes() - emptyBytes;
             assertThat(Math.max(queuedBytes, Math.min(usedBytes, limitBytes)))
                     .isCloseTo(usedBytes, withinPercentage(25));
+            assertThat(usedBytes).isLessThan(limitBytes * 5 / 4);
         }
         return grid;
     }
 
-    @Test
-    @ExpectedFailure("a queued order reserves only the fills that it needs at full power")
-    void estimateIncludesTheLowPowerFillsOfQueuedOrders() {
-        fillAtLowPowerWithinEstimate(100, /* isLimitEnforced= */ false);
+    /** A node reports high pressure at 80% of its limit, and refuses all new orders a quarter above that. */
+    @ParameterizedTest
+    @CsvSource({"100", "110", "150"})
+    void lowPowerFillsOfAcceptedOrdersNeverFillTheMemory(int memoryLimitPercent) {
+        TestGrid grid = fillAtLowPowerWithinEstimate(memoryLimitPercent, MemoryPressure.HIGH);
+
+        grid.getShards().get(0).getEngine().setMemoryPressure(MemoryPressure.HIGH);
+        grid.advanceTo(TestGrid.toSlotMillis(1));
+
+        assertThat(grid.getFlowWatts("feeder", 1)).isEqualTo(LOW_POWER_LIMIT_WATTS);
     }
 
     @ParameterizedTest
     @CsvSource({"100, NONE", "100, CRITICAL", "110, NONE", "110, CRITICAL"})
     void lowPowerFillsStayWithinTheEstimateWhileMemoryIsFull(int memoryLimitPercent, MemoryPressure laterPressure) {
         int slotCount = LOW_POWER_SLOT_COUNT;
-        TestGrid grid = fillAtLowPowerWithinEstimate(memoryLimitPercent, /* isLimitEnforced= */ true);
+        TestGrid grid = fillAtLowPowerWithinEstimate(memoryLimitPercent, MemoryPressure.CRITICAL);
 
         grid.getShards().get(0).getEngine().setMemoryPressure(laterPressure);
         int lastSlot = laterPressure == MemoryPressure.NONE ? 1 : slotCount;
@@ -117,6 +126,27 @@ class BookMemoryTest {
             }
             assertThat(grid.getFlowWatts("feeder", slot)).as("slot %d", slot).isEqualTo(LOW_POWER_LIMIT_WATTS);
         }
+    }
+
+    @Test
+    @ExpectedFailure("a removed device keeps its row, its index entries and its home's account")
+    void estimateFallsAfterDevicesAreRemoved() {
+        TestGrid grid = GridBuilder.describeFeeder(100_000).build();
+        long emptyBytes = grid.getQueries("feeder").estimateMemoryBytes();
+        List<String> ids =
+                IntStream.range(0, 2000).mapToObj(index -> "device-" + index).toList();
+        grid.apply(new Operation.EnrolDevices(
+                "feeder",
+                ids.stream()
+                        .map(id -> new Device(id, id, "feeder", DeviceKind.BATTERY, 5000, 5000, 0))
+                        .toList()));
+        long deviceBytes = grid.getQueries("feeder").estimateMemoryBytes() - emptyBytes;
+
+        grid.apply(new Operation.RemoveDevices("feeder", ids));
+        grid.advanceTo(TestGrid.toSlotMillis(3));
+
+        // An id, two sequences and a history position must stay.
+        assertThat(grid.getQueries("feeder").estimateMemoryBytes() - emptyBytes).isLessThan(deviceBytes / 3);
     }
 
     @Test
