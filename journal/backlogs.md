@@ -114,10 +114,31 @@ Builds shared the load generator's cores during these runs. The capacity may be 
 
 On the modelled saturated cell the backlog stays under 1.3 s, against a bound of 2 s. Ticks that alone exceed the follower's pace still wait: at 300 ms each, a quote reached 1,013 ms there.
 
-## Not changed
+## One home with 8,000 orders
+
+A trace of the leader's entries showed why other customers waited. The home's client had three entries in flight, which took 260 ms on code that was not compiled yet,
+and the feeder's first scan then took 143 ms. Fair queueing decides only which commands enter the next entry.
+
+While several tokens send, each now has one entry's commands in flight. A token that is alone keeps three, because its pipeline would otherwise idle for a commit after each entry.
+In the model of `SequencerTest`, other clients then wait under 100 ms, and the leader stays over 90% busy.
+
+Three one-core nodes, 90 feeders, 1,000 other commands/s, then the 8,000 orders and a derating of their feeder to 30%. The builds ran alternately, at a load average of 30 to 70 on 32 cores.
+The figures are the other customers' p99 in ms.
+
+| Period | Before | After |
+|---|---|---|
+| The 0.5 to 0.8 s of the placements | 435, 279, 355 | 181, 159, **214** |
+| The next 2 s | 105, 89, 107 | **242**, 110, 91 |
+| The worst 2 s after the derating | 150, 158, 162 | 111, 133, 82 |
+
+**Two of three runs still miss 200 ms.** One entry of 2,048 commands takes 130 ms there, and the feeder's first scan up to 175 ms, of which 97 ms are CPU time. Later scans take 26 ms of CPU time.
+The scan builds the curve from all orders, and cannot be interrupted.
+
+## Left as they were, at first
 
 - **One home with 8,000 orders.** Other customers had a p99 of 451 ms in the 0.7 s in which they were placed, 203 ms in the next 5 s, and at most 128 ms afterwards, through a derating. That was one profiled run.
   The profile showed no hot spot after the first second.
 - **Removed devices** keep their rows. Reusing one would restart its id's sequences, so an old command could execute twice, and the history's indexes and the audit rely on them too.
-  The rows count towards the memory limit, and towards the limits of their home and feeder.
-- **Fills far below full power** still take more memory than their order has reserved, until memory is full. A cap at all times would change the allocation.
+  The rows count towards the memory limit, and towards the limits of their home and feeder. This is still so, at about 160 bytes each. An id that may return needs its two sequences and its
+  history position, so compacting the rows would save a factor of three or four and bound nothing. A flat heap needs those on disk, and an enrolment that carries them into the log.
+- **Fills far below full power** still take more memory than their order has reserved, until memory is full. A cap at all times would change the allocation. [The cap now begins earlier](bug-43-heap-exhaustion.md#low-power-fills-stop-at-80).

@@ -35,6 +35,18 @@
 - **Cost.** One pass over the markets, and over each book that has a queue, each second: 14 ms of CPU for 333,000 queued orders on 750 feeders.
   A cell holds fewer queued orders. Clients see the new refusal reason `memory_full`.
 
+## Low-power fills stop at 80%
+
+With the cap at 100%, accepted orders could take the last fifth of the memory, and every new order was then refused.
+
+| Option | Verdict |
+|---|---|
+| Reserve each queued order's whole window, as the expected failure demanded | Rejected. It makes certain the refusals that were only possible: 1.46 GB for a million orders with 36 hours |
+| Cap the fills at all times | Rejected. It changes the allocation of every scarce feeder, although memory is free |
+| Begin the cap at 80% | Chosen. The last fifth stays for new orders. Between 80 and 100%, such orders now book further slots at the gate too |
+
+`BookMemoryTest.lowPowerFillsOfAcceptedOrdersNeverFillTheMemory` replaces the expected failure. It has the same workload and tolerance, but reports the pressure as a node does, which the earlier test never did. It fails with the cap at 100%.
+
 ## Five-minute slots at full size
 
 This case once killed all three nodes: 2,250 feeders, 999,000 devices and five-minute slots over 72 hours, on three one-core nodes with the heap of a 4 GiB

@@ -23,8 +23,13 @@ Thread CPU of the longest tick, for the engine alone on a saturated machine, onc
 
 The depot's ticks of 1 to 3 s at the gate appeared only after market time jumped by 28 minutes. Budgets follow market time, so that tick ran its relief rounds with no limit.
 
+## Opposite fills
+
+Curtailment against opposite fills, and releases that offset each other, later got steps too. A step counted only the orders of one side, so an outage or the removal of
+one 40 MW buyer still curtailed 40,000 sellers in one tick. A step now takes at most 2,048 orders of each side (`MassEventTest.fillsThatRelyOnOneLargeOrderAreCurtailedInSteps`).
+That costs a book of over 2,048 orders one more ranking in each step.
+
 ## Open
 
-- The curtailment of one feeder's fills against its opposite fills cannot be interrupted, nor can releases that offset each other only as a whole.
-  Closing a slot, and each step of a crossing, still read every order.
+- Closing a slot, each step of a crossing and a feeder's curve still read every order.
 - [A herd](bug-60-herd-recovery.md), [slow price rounds](bug-60-price-round-backlog.md) and [a cell's restart](bug-60-cell-restart.md) have their own entries.

@@ -174,14 +174,13 @@ final class Book {
         return workspace.schedule;
     }
 
-    /** Makes the next pass over the queue consider the order's whole window. */
     /**
-     * Returns how many fills the order may add to its schedule, which the workspace must hold. While memory is full, that is
+     * Returns how many fills the order may add to its schedule, which the workspace must hold. While memory is scarce, that is
      * what admission has reserved: the fills that its undelivered energy takes at full power.
      */
     int countFreeFills(int order) {
         Schedule schedule = workspace.schedule;
-        if (!isMemoryFull()) {
+        if (!isMemoryScarce()) {
             return Schedule.MAX_SIZE - schedule.size();
         }
         long energyWh = orders.getUnfilledWh(order);
@@ -193,13 +192,14 @@ final class Book {
 
     /** Returns whether the order must wait for the gate of {@code slot}, because it has no {@linkplain #countFreeFills free fill}. */
     boolean lacksFillMemory(int order, int slot) {
-        return isMemoryFull() && !horizon.hasReachedGate(slot) && countFreeFills(order) <= 0;
+        return isMemoryScarce() && !horizon.hasReachedGate(slot) && countFreeFills(order) <= 0;
     }
 
-    private boolean isMemoryFull() {
-        return horizon.getRules().getMemoryPressure() == MemoryPressure.CRITICAL;
+    private boolean isMemoryScarce() {
+        return horizon.getRules().getMemoryPressure() != MemoryPressure.NONE;
     }
 
+    /** Makes the next pass over the queue consider the order's whole window. */
     void markWindowImproved(int order, ScanPriority priority) {
         offers.markImproved(getFirstSlot(order), getEndSlot(order), priority);
     }

@@ -33,7 +33,7 @@ final class Curtailer {
     /** A limit that no position reaches, in either direction, and whose sum with another one cannot overflow. */
     private static final long UNREACHABLE_WATTS = 1L << 40;
 
-    /** Opposite fills are curtailed together in steps of this many orders of one side, between which the budget can end. */
+    /** Opposite fills are curtailed together in steps of this many orders of each side, between which the budget can end. */
     private static final int ORDERS_PER_CROSSING_STEP = 2048;
 
     /** One side of a step goes first, and the position between the two must fit an int. */
@@ -109,11 +109,11 @@ final class Curtailer {
                 if (book.workspace.curtailmentBudget.isExhausted()) {
                     return false;
                 }
-                long cutWatts = curtailHolders(row, Math.min(watts, MAX_CROSSING_STEP_WATTS), ORDERS_PER_CROSSING_STEP);
+                long cutWatts = curtailHolders(row, limitToStep(Horizon.toOppositeRow(row), watts));
                 if (cutWatts == 0) {
                     break;
                 }
-                curtailHolders(Horizon.toOppositeRow(row), cutWatts, Integer.MAX_VALUE);
+                curtailHolders(Horizon.toOppositeRow(row), cutWatts);
             }
         }
         return true;
@@ -178,12 +178,14 @@ final class Curtailer {
             long limitWatts =
                     Math.min(book.boundary.getCapacity().getWatts(oppositeRow), getReliefLimitWatts(oppositeRow));
             watts = Math.min(watts - Math.max(0, limitWatts - flowWatts), oppositeWatts);
-            if (watts > 0) {
+            while (watts > 0) {
                 if (book.workspace.curtailmentBudget.isExhausted()) {
                     return false;
                 }
-                curtailCrossed(order, row, watts);
-                curtailHolders(oppositeRow, watts, Integer.MAX_VALUE);
+                long stepWatts = limitToStep(oppositeRow, watts);
+                curtailCrossed(order, row, stepWatts);
+                curtailHolders(oppositeRow, stepWatts);
+                watts -= stepWatts;
             }
         }
         return true;
@@ -258,8 +260,24 @@ final class Curtailer {
                 book.positions.getReliefWatts(oppositeRow) - Math.max(0, oppositeLimit));
     }
 
-    /** Curtails up to {@code watts} of the fills that give relief in {@code row}, whatever the headroom, and returns how much. */
-    private long curtailHolders(int row, long watts, int maxOrderCount) {
+    /** Returns the part of {@code watts} that one call of {@link #curtailHolders} can take from {@code row}. */
+    private long limitToStep(int row, long watts) {
+        long maxWatts = Math.min(watts, MAX_CROSSING_STEP_WATTS);
+        if (orders.getRowCount() <= ORDERS_PER_CROSSING_STEP) {
+            return maxWatts;
+        }
+        RankedOrders holders = selectHolders(row);
+        if (holders.size() <= ORDERS_PER_CROSSING_STEP) {
+            return maxWatts;
+        }
+        long stepWatts = 0;
+        for (int count = 1; count <= ORDERS_PER_CROSSING_STEP; count++) {
+            stepWatts += book.readSchedule(holders.get(holders.size() - count)).getReliefWatts(getStartSecond(row));
+        }
+        return Math.min(maxWatts, stepWatts);
+    }
+
+    private RankedOrders selectHolders(int row) {
         RankedOrders holders = book.workspace.rankedOrders;
         holders.selectByLevel(
                 book,
@@ -267,9 +285,15 @@ final class Curtailer {
                         && orders.getDirection(order) == Horizon.toDirection(row)
                         && book.readSchedule(order).getReliefWatts(getStartSecond(row)) > 0);
         book.workspace.curtailmentBudget.consume(orders.getRowCount() / RANKED_ORDERS_PER_UNIT);
+        return holders;
+    }
+
+    /** Curtails up to {@code watts} of one step's fills that give relief in {@code row}, whatever the headroom, and returns how much. */
+    private long curtailHolders(int row, long watts) {
+        RankedOrders holders = selectHolders(row);
         long oldWatts = book.positions.getReliefWatts(row);
         long cutWatts = 0;
-        for (int count = 1; count <= Math.min(holders.size(), maxOrderCount) && cutWatts < watts; count++) {
+        for (int count = 1; count <= Math.min(holders.size(), ORDERS_PER_CROSSING_STEP) && cutWatts < watts; count++) {
             curtailCrossed(holders.get(holders.size() - count), row, watts - cutWatts);
             cutWatts = oldWatts - book.positions.getReliefWatts(row);
         }

@@ -4,10 +4,10 @@ package org.gridmarket.core.config;
 public enum MemoryPressure {
     NONE(Integer.MAX_VALUE),
 
-    /** Stops enrolment, and the devices that hold the most orders. Ordinary trading goes on. */
+    /** Stops enrolment, and the devices that hold the most orders. An order books ahead only the fills that it has reserved. */
     HIGH(4),
 
-    /** Stops every new order, and every amendment that adds energy or fills. An order books ahead only the fills that it has reserved. */
+    /** Also stops every new order, and every amendment that adds energy or fills. */
     CRITICAL(0);
 
     private final int maxOrdersPerDevice;

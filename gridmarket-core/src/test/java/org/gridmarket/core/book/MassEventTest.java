@@ -5,10 +5,14 @@ import static org.gridmarket.core.fixture.Capacities.setCapacities;
 import static org.gridmarket.core.fixture.TestGrid.toSlotMillis;
 import static org.gridmarket.core.fixture.TestOrder.buy;
 
+import java.util.List;
 import java.util.stream.IntStream;
 import org.gridmarket.core.fixture.GridBuilder;
 import org.gridmarket.core.fixture.TestGrid;
 import org.gridmarket.core.fixture.TestOrder;
+import org.gridmarket.core.market.Operation;
+import org.gridmarket.core.network.Device;
+import org.gridmarket.core.network.DeviceKind;
 import org.gridmarket.core.order.Action;
 import org.gridmarket.core.order.Command;
 import org.gridmarket.core.order.EventType;
@@ -18,10 +22,6 @@ import org.gridmarket.core.order.Side;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import java.util.List;
-import org.gridmarket.core.market.Operation;
-import org.gridmarket.core.network.Device;
-import org.gridmarket.core.network.DeviceKind;
 
 /** Commands and quotes wait for a whole tick, so its number of events must not grow with the shard. */
 class MassEventTest {
@@ -94,12 +94,18 @@ class MassEventTest {
         grid.setChecksEnabled(false);
         grid.apply(new Operation.EnrolDevices(
                 "feeder", List.of(new Device("plant", "plant", "feeder", DeviceKind.BATTERY, plantWatts, 0, 0))));
-        grid.place("plant", buy(plantWatts / 2).withPower(plantWatts).withSlots(1, 1));
+        grid.place(
+                "plant",
+                buy(SLOT_COUNT * (plantWatts / 2L)).withPower(plantWatts).withSlots(1, SLOT_COUNT));
         for (int device = 0; device < sellerCount; device++) {
             placeFirstOrder(
-                    grid, device, TestOrder.of(Side.SELL, ORDER_WATTS / 2).withPower(ORDER_WATTS).withSlots(1, 1));
+                    grid,
+                    device,
+                    TestOrder.of(Side.SELL, ORDER.energyWh())
+                            .withPower(ORDER_WATTS)
+                            .withSlots(1, SLOT_COUNT));
         }
-        grid.runTicks(40);
+        grid.runTicks(150);
         int oldEventCount = grid.getEvents().size();
 
         if (isDeviceRemoved) {
@@ -108,10 +114,11 @@ class MassEventTest {
             grid.setLimits("feeder", 0, 0);
         }
 
-        for (int tick = 0; tick < 20; tick++) {
+        for (int tick = 0; tick < 100; tick++) {
             assertThat(countEventsOfTick(grid)).isLessThan(MAX_EVENTS_PER_TICK);
         }
-        assertThat(grid.getEvents().size() - oldEventCount).isBetween(sellerCount, sellerCount + 50);
+        assertThat(grid.getEvents().size() - oldEventCount)
+                .isBetween(SLOT_COUNT * sellerCount, SLOT_COUNT * (sellerCount + 50));
     }
 
     @Test
