@@ -77,11 +77,14 @@ final class MarketAdministration {
         Function<ControlView, ControlChange> placement =
                 view -> placeFeeder(view, feeder, MemoryModel.estimateForecastBytes(baseLoads, marketMillis));
         // A call that only completes an interrupted one is not a change of its own.
-        ControlView placed = proposer.getCachedView().findMarket(feeder.id()) == null
+        boolean isNew = proposer.getCachedView().findMarket(feeder.id()) == null;
+        ControlView placed = isNew
                 ? control.createOperatorChanges().commitChange(ControlWrite.of(request), placement)
                 : proposer.updateState(placement);
+        boolean mayHaveChanged = isNew;
         try {
             Futures.await(client.getOperations().apply(addition));
+            mayHaveChanged = true;
             // With the earliest issue time, a repeated call overwrites no later forecast.
             Futures.await(client.getOperations().apply(new Operation.SetBaseLoad(feeder.id(), baseLoads, 0)));
             MarketDetail parent = Futures.await(client.getQueries().getMarket(request.getParentId()));
@@ -91,6 +94,9 @@ final class MarketAdministration {
                     .apply(new Operation.OpenMarket(feeder.id(), needsForecast, parent.unconfirmedEpoch())));
             Futures.await(client.getOperations().apply(new Operation.AddChild(request.getParentId(), feeder.id())));
         } catch (InvalidInputException | ClientException exception) {
+            if (exception instanceof InvalidInputException && !mayHaveChanged) {
+                throw exception;
+            }
             // Any other status would state that nothing has changed.
             throw Status.UNAVAILABLE
                     .withDescription("feeder '" + feeder.id()

@@ -19,6 +19,7 @@ import org.gridmarket.client.ClientOptions;
 import org.gridmarket.client.CommandRequest;
 import org.gridmarket.client.Futures;
 import org.gridmarket.client.GridClient;
+import org.gridmarket.core.InvalidInputException;
 import org.gridmarket.core.market.Operation;
 import org.gridmarket.core.network.BaseLoad;
 import org.gridmarket.core.network.Device;
@@ -104,6 +105,23 @@ class AddFeederTest {
                         () -> operator.getQueries().getMarket("retried").join(),
                         market -> !market.overview().changeStatus().isPending());
         assertThat(feeder.slots().get(0).baseLoadWatts()).isEqualTo(2000);
+    }
+
+    @Test
+    void existingIdWithAnotherRatingIsInvalid() {
+        AddFeederRequest.Builder request =
+                AddFeederRequest.newBuilder().setId("rated").setParentId("north");
+        operator.callAnyNode(
+                        ControlGrpc.getAddFeederMethod(),
+                        request.setImportLimitWatts(1000).build())
+                .join();
+
+        assertThatThrownBy(() -> operator.callAnyNode(
+                                ControlGrpc.getAddFeederMethod(),
+                                request.setImportLimitWatts(2000).build())
+                        .join())
+                .hasCauseInstanceOf(InvalidInputException.class)
+                .hasMessageContaining("market 'rated' already exists");
     }
 
     @Test
