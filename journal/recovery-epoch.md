@@ -103,5 +103,8 @@ Each shard settles the postings that it made, so that a sum over shards is exact
 | **The market carries its open ledger rows at each departure** | Kept. A stay's postings are the difference between two departures, on whichever shard the market now is |
 
 The rows are kept for the ledger's retention. A limit of 16 departures left a gap after the 17th move, and guarded against little, since markets move only on an
-operator's command and the rows count as the shard's memory. `replay` takes the events of a lost stay from the copies on the destination,
+operator's command and the rows count as the shard's memory.
+
+The recovery's first entry holds at most 8 MiB of rows, and further stays became permanent gaps. Each lost stay now starts as a gap that remembers the shard's part of its
+ledger. The first entry closes those that fit, and later entries the rest. `replay` takes the events of a lost stay from the copies on the destination,
 in a second pass that only such a recovery needs. The stream of all events has no position for them, and refuses an earlier cursor.

@@ -109,11 +109,13 @@ final class MarketCensus {
     }
 
     /** Only a market's newest copy has its whole history. */
-    private List<LostStay> listLostStays() {
-        return MarketHistories.limitSize(responsesByShardId.entrySet().stream()
-                .flatMap(entry -> entry.getValue().getLostStaysList().stream()
-                        .filter(stay -> findNewest(stay.getMarketId()).shardId() == entry.getKey()))
-                .toList());
+    List<LostStay> listLostStays() {
+        return MarketHistories.limitSize(
+                responsesByShardId.entrySet().stream()
+                        .flatMap(entry -> entry.getValue().getLostStaysList().stream()
+                                .filter(stay -> findNewest(stay.getMarketId()).shardId() == entry.getKey()))
+                        .toList(),
+                MarketHistories.MAX_ROW_BYTES);
     }
 
     private boolean isLost(String marketId) {

@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -34,6 +35,7 @@ import org.gridmarket.protocol.control.StaySelection;
 import org.gridmarket.protocol.v1.ApplyOperationsResponse;
 import org.gridmarket.protocol.v1.log.HandoffProgress;
 import org.gridmarket.protocol.v1.log.HandoffStep;
+import org.gridmarket.protocol.v1.log.LostStays;
 import org.gridmarket.protocol.v1.log.OperationBatch;
 import org.gridmarket.protocol.v1.log.RecoveryPlan;
 import org.gridmarket.protocol.v1.log.RetainedCopyChange;
@@ -105,6 +107,7 @@ public final class RecoveryCensus implements AutoCloseable {
                 if (!replica.isPaused()) {
                     resolveRetainedCopies(leader, change);
                     repairPlacement(leader);
+                    repairSettlement(leader);
                 }
             }
         } catch (ExecutionException | TimeoutException | RuntimeException exception) {
@@ -236,6 +239,21 @@ public final class RecoveryCensus implements AutoCloseable {
             }
         } else if (holdsUnassignedMarket(leader, proposer.getCachedView())) {
             collectMarkets();
+        }
+    }
+
+    /** Commits the next of the lost postings that did not fit the recovery plan. */
+    private void repairSettlement(ShardLeader leader)
+            throws InterruptedException, ExecutionException, TimeoutException {
+        Optional<StaySelection> selection = leader.getState()
+                .query(view -> view.handoff().getSettlementGaps().selectMissingStays());
+        if (selection.isPresent()) {
+            LostStays.Builder stays = LostStays.newBuilder()
+                    .addAllStays(takeCensus(selection.get()).listLostStays());
+            commitBatch(
+                    leader,
+                    OperationBatch.newBuilder()
+                            .setHandoffStep(HandoffStep.newBuilder().setLostStays(stays)));
         }
     }
 

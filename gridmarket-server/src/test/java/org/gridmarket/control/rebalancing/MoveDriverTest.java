@@ -167,9 +167,18 @@ class MoveDriverTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"0, 1, 0, true", "3, 1, 0, true", "3, 1, 48, true", "3, 21, 48, true", "3, 1, 1000, false"})
+    @CsvSource({
+        "0, 1, 0, 99, true",
+        "3, 1, 0, 99, true",
+        "3, 1, 48, 99, true",
+        "3, 21, 48, 99, true",
+        "3, 5, 48, 1, true",
+        "3, 1, 1000, 99, false",
+        "3, 5, 1000, 1, false"
+    })
     void aRecoveredSourceSettlesItsLostTradesOrReportsAGap(
-            int hoursBeforeMove, int moveCount, int hoursAfterMove, boolean isSettled) throws Exception {
+            int hoursBeforeMove, int moveCount, int hoursAfterMove, int maxStayCount, boolean isSettled)
+            throws Exception {
         try (SimulatedCluster cluster = new SimulatedCluster(directory)) {
             List<LogEntry> survivorLog = cluster.copyFirstShardLog();
             cluster.advanceAndRestart(Duration.ZERO);
@@ -179,7 +188,7 @@ class MoveDriverTest {
             }
             cluster.advanceAndRestart(Duration.ofHours(hoursAfterMove));
 
-            long missingCharges = cluster.recoverFirstShard(directory.resolve("survivor"), survivorLog);
+            long missingCharges = cluster.recoverFirstShard(directory.resolve("survivor"), survivorLog, maxStayCount);
 
             Optional<String> gap = cluster.getState(1)
                     .query(view -> view.handoff().getSettlementGaps().describeGap(0, Long.MAX_VALUE));

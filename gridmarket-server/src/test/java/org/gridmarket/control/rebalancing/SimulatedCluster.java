@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.TimeoutException;
 import org.assertj.core.groups.Tuple;
 import org.gridmarket.control.ControlView;
@@ -26,6 +27,7 @@ import org.gridmarket.protocol.EventEncoder;
 import org.gridmarket.protocol.OperationCodec;
 import org.gridmarket.protocol.control.ControlState;
 import org.gridmarket.protocol.control.Load;
+import org.gridmarket.protocol.control.LostStay;
 import org.gridmarket.protocol.control.MarketAssignment;
 import org.gridmarket.protocol.control.MarketCopy;
 import org.gridmarket.protocol.control.StartMoveRequest;
@@ -37,6 +39,7 @@ import org.gridmarket.protocol.v1.UndecidedCommand;
 import org.gridmarket.protocol.v1.log.HandoffProgress;
 import org.gridmarket.protocol.v1.log.HandoffStep;
 import org.gridmarket.protocol.v1.log.LogEntry;
+import org.gridmarket.protocol.v1.log.LostStays;
 import org.gridmarket.protocol.v1.log.MoveUpdate;
 import org.gridmarket.protocol.v1.log.OperationBatch;
 import org.gridmarket.protocol.v1.log.RecoveryPlan;
@@ -48,6 +51,7 @@ import org.gridmarket.shard.ShardObserver;
 import org.gridmarket.shard.ShardState;
 import org.gridmarket.shard.ShardView;
 import org.gridmarket.shard.UnreplicatedShard;
+import org.gridmarket.shard.handoff.MarketHistories;
 import org.gridmarket.shard.history.SettlementIndex;
 
 /**
@@ -153,15 +157,18 @@ final class SimulatedCluster implements MoveDriver.Cluster, AutoCloseable {
         return List.copyOf(firstShardEntries);
     }
 
-    /** Replaces shard 1 with a survivor that has only {@code entries}, and returns the charges that its settlement lacks. */
-    long recoverFirstShard(Path directory, List<LogEntry> entries) throws IOException {
+    /**
+     * Replaces shard 1 with a survivor that has only {@code entries}, and returns the charges that its settlement lacks.
+     *
+     * @param maxStayCount the number of stays whose rows fit one entry
+     */
+    long recoverFirstShard(Path directory, List<LogEntry> entries, int maxStayCount) throws IOException {
         UnreplicatedShard survivor = new UnreplicatedShard(directory, ShardObserver.NONE);
         shards.set(0, survivor).close();
         entries.forEach(entry -> survivor.applyEntry(entry.toBuilder()));
 
         StaySelection selection = getState(1).query(view -> view.handoff().selectLostDepartures(1));
-        RecoveryPlan.Builder plan = RecoveryPlan.newBuilder()
-                .addAllLostStays(getState(2).query(view -> view.handoff().selectStays(selection)));
+        RecoveryPlan.Builder plan = RecoveryPlan.newBuilder().addAllLostStays(selectStays(selection, maxStayCount));
         for (MarketCopy copy : getState(2).query(view -> view.handoff().listCopies())) {
             plan.addLostDeparturesBuilder()
                     .setId(copy.getMoveId())
@@ -172,7 +179,31 @@ final class SimulatedCluster implements MoveDriver.Cluster, AutoCloseable {
         survivor.forceRecovery();
         applyEntry(1, LogEntry.newBuilder().setRecoveryPlan(plan));
         survivor.restartFromSnapshot(retainedSegmentCount);
+        for (Optional<StaySelection> missing = selectMissingStays();
+                missing.isPresent();
+                missing = selectMissingStays()) {
+            HandoffStep.Builder step = HandoffStep.newBuilder()
+                    .setLostStays(LostStays.newBuilder().addAllStays(selectStays(missing.get(), maxStayCount)));
+            // A leader repeats a step whose result it has not received.
+            OperationBatch batch =
+                    OperationBatch.newBuilder().setHandoffStep(step).build();
+            applyEntry(1, LogEntry.newBuilder().addOperationBatches(batch).addOperationBatches(batch));
+        }
         return chargesByShardIndex[0] - sumSettledCharges(1);
+    }
+
+    private Optional<StaySelection> selectMissingStays() {
+        return getState(1).query(view -> view.handoff().getSettlementGaps().selectMissingStays());
+    }
+
+    private List<LostStay> selectStays(StaySelection selection, int maxStayCount) {
+        List<LostStay> stays = getState(2).query(view -> view.handoff().selectStays(selection));
+        return MarketHistories.limitSize(
+                stays,
+                stays.stream()
+                        .limit(maxStayCount)
+                        .mapToLong(LostStay::getSerializedSize)
+                        .sum());
     }
 
     MarketAssignment getAssignment() {

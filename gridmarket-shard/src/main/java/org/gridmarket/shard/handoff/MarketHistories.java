@@ -7,6 +7,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import org.gridmarket.core.config.Parameter;
@@ -27,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class MarketHistories {
     /** Half the size limit of a log entry. */
-    private static final int MAX_ROW_BYTES = 8 << 20;
+    public static final int MAX_ROW_BYTES = 8 << 20;
 
     private final ShardQueries queries;
     private final Map<String, MarketHistory> historiesByMarketId = new TreeMap<>();
@@ -101,19 +102,32 @@ public final class MarketHistories {
         List<LostStay> stays = new ArrayList<>();
         historiesByMarketId.values().forEach(history -> addStays(history, selection, true, stays));
         retainedHistories.forEach(history -> addStays(history, selection, false, stays));
-        return limitSize(stays);
+        if (selection.getStaysCount() > 0) {
+            Set<LostStay> keys = Set.copyOf(selection.getStaysList());
+            stays.removeIf(stay -> !keys.contains(createKey(stay.getMarketId(), stay.getDepartureMoveId())));
+        }
+        return limitSize(stays, MAX_ROW_BYTES);
     }
 
-    /** Returns {@code stays} without the rows that exceed the size of one message. */
-    public static List<LostStay> limitSize(List<LostStay> stays) {
+    /** Returns the element of {@link StaySelection#getStaysList} that selects one stay. */
+    static LostStay createKey(String marketId, long departureMoveId) {
+        return LostStay.newBuilder()
+                .setMarketId(marketId)
+                .setDepartureMoveId(departureMoveId)
+                .build();
+    }
+
+    /** Returns {@code stays} without the rows that exceed {@code maxBytes} in total. */
+    public static List<LostStay> limitSize(List<LostStay> stays, long maxBytes) {
         List<LostStay> limited = new ArrayList<>();
         long byteCount = 0;
         for (LostStay stay : stays) {
             byteCount += stay.getSerializedSize();
             limited.add(
-                    byteCount <= MAX_ROW_BYTES
+                    byteCount <= maxBytes
                             ? stay
                             : stay.toBuilder()
+                                    .setOmitsRows(true)
                                     .clearDepartureRows()
                                     .clearPostingRows()
                                     .build());

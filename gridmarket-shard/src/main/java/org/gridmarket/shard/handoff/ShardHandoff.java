@@ -30,6 +30,7 @@ import org.gridmarket.protocol.v1.log.HandoffStep;
 import org.gridmarket.protocol.v1.log.MoveRecord;
 import org.gridmarket.protocol.v1.log.RecoveryPlan;
 import org.gridmarket.protocol.v1.log.RetainedCopyChange;
+import org.gridmarket.protocol.v1.log.SettlementGap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -267,8 +268,9 @@ public final class ShardHandoff {
                             == copies.describeArrival(marketId).getMoveId();
             long knownEventCount = isPresentStay ? countEvents(marketId) : stay.getArrivalEventCount();
             hasLostEvents |= knownEventCount != stay.getDepartureEventCount();
-            settleLostStay(stay, isPresentStay);
+            settlementGaps.addGap(describeGap(stay, isPresentStay, move.getSourceShardId()));
         }
+        settleLostStays(stays);
         if (hasLostEvents) {
             incompleteMarketIds.add(marketId);
         }
@@ -284,26 +286,27 @@ public final class ShardHandoff {
         }
     }
 
-    /**
-     * Settles the postings of {@code stay} that this shard lacks, or records a gap.
-     *
-     * @param isPresentStay whether the shard's copy of the market has the first of those postings
-     */
-    private void settleLostStay(LostStay stay, boolean isPresentStay) {
+    /** @param isPresentStay whether the shard's copy of the market has the first postings of {@code stay} */
+    private SettlementGap describeGap(LostStay stay, boolean isPresentStay, int shardId) {
         ShardQueries queries = markets.getQueries();
-        boolean usesLedger = isPresentStay || stay.getArrivalMoveId() == 0;
-        if (usesLedger ? !stay.hasDepartureRows() : !stay.hasPostingRows()) {
-            // The second slot covers a destination whose clock was behind.
-            long toMillis = stay.getDepartureMillis()
-                    + TimeUnit.HOURS.toMillis(queries.getParameters().get(Parameter.HORIZON_HOURS))
-                    + 2 * queries.getParameters().getSlotMillis();
-            settlementGaps.addGap(
-                    stay.getMarketId(), computeSlotStart(queries.getMarketMillis()), computeSlotStart(toMillis));
-            return;
+        // The second slot covers a destination whose clock was behind.
+        long toMillis = stay.getDepartureMillis()
+                + TimeUnit.HOURS.toMillis(queries.getParameters().get(Parameter.HORIZON_HOURS))
+                + 2 * queries.getParameters().getSlotMillis();
+        SettlementGap.Builder gap = SettlementGap.newBuilder()
+                .setMarketId(stay.getMarketId())
+                .setFromMillis(computeSlotStart(queries.getMarketMillis()))
+                .setToMillis(computeSlotStart(toMillis))
+                .setDepartureMoveId(stay.getDepartureMoveId())
+                .setSelection(selectLostDepartures(shardId));
+        if (isPresentStay || stay.getArrivalMoveId() == 0) {
+            gap.setKnownRows(MarketHistories.encodeRows(isPresentStay ? listOpenRows(stay.getMarketId()) : List.of()));
         }
-        List<ViewProto.SettlementRow> rows = SettlementAdjustments.computeDifference(
-                MarketHistories.parseRows(usesLedger ? stay.getDepartureRows() : stay.getPostingRows()),
-                isPresentStay ? listOpenRows(stay.getMarketId()) : List.of());
+        return gap.build();
+    }
+
+    private void settleLostStays(List<LostStay> stays) {
+        List<ViewProto.SettlementRow> rows = settlementGaps.closeGaps(stays);
         rows.stream().map(MarketViewCodec::decode).forEach(output::onRecoveredPostings);
         adjustments.addRows(rows);
     }
@@ -323,6 +326,10 @@ public final class ShardHandoff {
             step.getRetainedCopies()
                     .getReinstatedList()
                     .forEach(copy -> reinstateMarket(copy, step.getRetainedCopies()));
+            return;
+        }
+        if (step.hasLostStays()) {
+            settleLostStays(step.getLostStays().getStaysList());
             return;
         }
         if (!joinMove(step.getMoveId())) {
