@@ -16,7 +16,7 @@ final class SignalWriter {
     private final TargetPlanner planner;
     private final CurtailmentPlanner curtailmentPlanner;
     private final Escrow escrow;
-    private final TwoSidedSlots twoSidedSlots;
+    private final PledgeRebuild rebuild;
     private final Reservations reservations;
 
     private final Boundary boundary;
@@ -33,13 +33,13 @@ final class SignalWriter {
             CurveSums sums,
             Escrow escrow,
             Reservations reservations,
-            TwoSidedSlots twoSidedSlots) {
+            PledgeRebuild rebuild) {
         this.boundary = boundary;
         this.quotes = quotes;
         this.children = children;
         this.sums = sums;
         this.escrow = escrow;
-        this.twoSidedSlots = twoSidedSlots;
+        this.rebuild = rebuild;
         this.reservations = reservations;
 
         horizon = boundary.getHorizon();
@@ -72,8 +72,9 @@ final class SignalWriter {
         quotes.setRent(row, RentCurve.computeRent(boundary, row, findRentLevel(row, sum)));
         int terms = computeTerms(row, sum);
         long curtailmentLimit = escrow.getCurtailmentLimit(row);
-        boolean curtailing =
-                sum.get(Summary.FLOOR) > curtailmentLimit || isCurtailmentUnfinished(row, curtailmentLimit);
+        boolean curtailing = sum.get(Summary.FLOOR) > curtailmentLimit
+                || isCurtailmentUnfinished(row, curtailmentLimit)
+                || rebuild.isUnwinding(row);
         if (!curtailing && hasReleases && sum.get(Summary.RENT_POINTS) <= boundary.getBudget(row)) {
             // Releases go to the targets that recalled them. Shared with each new request, they would complete none.
             grantRow(row);
@@ -111,7 +112,7 @@ final class SignalWriter {
     private long computeMissingGoldWatts(int row, Curve sum, long unsoldWatts) {
         int goldFloor = boundary.getGoldFloor(row);
         long watts = goldFloor == Integer.MIN_VALUE ? Integer.MAX_VALUE : sum.get(Summary.FLOOR) - goldFloor;
-        long stepWatts = sum.get(Summary.GOLD_STEP) == 0 ? 0 : SummaryWriter.mergeGoldSteps(children, row);
+        long stepWatts = sum.get(Summary.GOLD_STEP) == 0 ? 0 : SummaryWriter.mergeGoldSteps(children, row, unsoldWatts);
         return stepWatts == 0 ? watts : Math.min(watts, stepWatts - unsoldWatts);
     }
 
@@ -145,7 +146,7 @@ final class SignalWriter {
 
     void grantRow(int row) {
         if (boundary.isOpen(row)) {
-            escrow.grant(row, twoSidedSlots.getSafeWatts(row));
+            escrow.grant(row);
         }
     }
 
@@ -168,9 +169,11 @@ final class SignalWriter {
         int terms = Signal.packTerms(
                 rentLevel, openLevelCount, binding ? boundary.getDepth() : boundary.getBindingDepth(row));
         long unclaimedWatts = Math.max(0, ownLimit - sum.get(Summary.FLOOR)) - sum.get(Summary.GOLD_CLAIM);
+        // A release precedes gold, and may stop at its minimum power with part of its grant unused.
+        boolean isGoldUnmet = unclaimedWatts < 0 || (sum.get(Summary.GOLD_CLAIM) > 0 && sums.hasPendingRelease(row));
         terms |= boundary.getClaimFlags(row)
                 | (sum.get(Summary.GOLD_STEP) > 0 ? Signal.GOLD_OVERSIZED : 0)
-                | (unclaimedWatts < 0 ? Signal.GOLD_ONLY : 0)
+                | (isGoldUnmet ? Signal.GOLD_ONLY : 0)
                 | (unclaimedWatts < sum.get(Summary.SILVER_CLAIM) ? Signal.NO_BRONZE : 0);
         if (rentLevel == RentCurve.TOP_LEVEL) {
             if (!boundary.isAncestorRationing(row) && fitsWithoutDemand(row, sum, Summary.OVERSIZED)) {

@@ -11,6 +11,7 @@ import java.util.List;
 import org.gridmarket.core.config.Parameter;
 import org.gridmarket.core.fixture.GridBuilder;
 import org.gridmarket.core.fixture.RecordedEvent;
+import org.gridmarket.core.fixture.Recoveries;
 import org.gridmarket.core.fixture.TestGrid;
 import org.gridmarket.core.fixture.TestOrder;
 import org.gridmarket.core.network.Device;
@@ -18,6 +19,7 @@ import org.gridmarket.core.network.DeviceKind;
 import org.gridmarket.core.order.EventType;
 import org.gridmarket.core.order.ServiceLevel;
 import org.gridmarket.core.order.Side;
+import org.gridmarket.core.view.MarketDetail;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -46,6 +48,50 @@ class OneSidedNettingTest {
 
         assertThat(listFeederWatts(grid)).isIn(List.of(20_000L, -10_000L), List.of(10_000L, -20_000L));
         grid.finishAudit();
+    }
+
+    private static MarketDetail.Flow getLeftExport(TestGrid grid) {
+        return grid.getMarket("left").slots().get(1).exportFlow();
+    }
+
+    /** The left feeder's export pledge arrives only in the recovery, after the substation has begun to net import. */
+    @ParameterizedTest
+    @ValueSource(longs = {10_000, 1000})
+    void recoveryReturnsAPledgeThatWasInFlight(long limitWatts) {
+        TestGrid grid = GridBuilder.describeTree(100_000, 10_000, 100_000)
+                .addNode("third", "substation", 100_000)
+                .addDevices("third", "e")
+                .addDevices("right", "x")
+                .assignShards(5)
+                .build();
+        grid.place("a", buy(5000));
+        grid.runPriceRounds();
+        grid.place("c", sell(10_000).withPower(20_000));
+        for (int tick = 0; tick < 20 && getLeftExport(grid).targetWatts() >= 0; tick++) {
+            grid.runTicks(1);
+        }
+        grid.getNetwork().setPolicy(message -> message.senderId().equals("left") ? List.of() : List.of(0));
+        grid.runPriceRounds();
+        assertThat(getLeftExport(grid).allowanceWatts()).isNegative();
+        grid.cancel("c");
+        grid.runPriceRounds();
+        grid.place("e", buy(5000));
+        grid.place("d", sell(1000).withPower(2000));
+        grid.runPriceRounds();
+        grid.place("x", sell(10_000).withPower(20_000));
+        grid.runPriceRounds();
+        assertThat(grid.getFlowWatts("third", 1)).isPositive();
+
+        grid.getShard("substation").changeLeader(0);
+        grid.applyInput(grid.getShard("substation"), Recoveries::beginConfirmedRecovery);
+        grid.apply(new Operation.OpenMarket("substation"));
+        grid.setLimits("substation", limitWatts, limitWatts);
+        grid.getNetwork().clearFaults();
+        grid.runTicks(60);
+
+        assertThat(grid.getFlowWatts("right", 1)).isEqualTo(-limitWatts);
+        grid.setLimits("gsp", 0, 0);
+        assertChangesBecomeEffective(grid);
     }
 
     @ParameterizedTest
