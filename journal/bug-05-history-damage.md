@@ -13,7 +13,10 @@
 `history_damage_spreads.py` requires each restarted peer to copy a snapshot at its first restart. With the fix it exits with 2 (precondition missed): the follower
 finds the flipped bit while it writes that snapshot, offers none, and recovers from its peers.
 
-A copy repeats the load and the two restarts until both peers have copied a snapshot, and doubles the load in each round. It keeps the original checks, and also
+On 0.3.0 it can also exit with 2 because a batch stays undecided. The script has stopped the standby, and the follower finds the bit in a snapshot during the load, so the shard
+has one sound replica and rightly waits. A copy that ends the load at that point passed in one run: the event was readable, the shard decided, and only the follower had damage.
+
+Another copy repeats the load and the two restarts until both peers have copied a snapshot, and doubles the load in each round. It keeps the original checks, and also
 fails if a node other than the follower reports damage to its own files. Each result is one run.
 
 | Release | Event readable | Shard decides | Nodes with damage | Exit code |

@@ -18,3 +18,6 @@ five cores of a busy virtual machine. These are all runs. The limits are 1,250 m
 
 Each build failed once, while the machine's load average was rising steeply, so the runs show no regression. The flat tree's failure came in the first 5 s after
 its warm-up. The later build used 2.6 cores on average there and the earlier one 2.3, a difference that is smaller than the earlier build's own spread.
+
+One run of the flat tree on 0.3.0, on four cores at a load average of 85, failed in the same place. Quotes reached 2,438 ms in the first 5 s after the warm-up, and at most 964 ms in the other 35 s.
+The warm-up follows a million placements at saturation, and its own quotes were 1.6 to 2.0 s old. We infer that the measurement begins before the cell has caught up. That was not profiled.
