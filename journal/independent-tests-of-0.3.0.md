@@ -4,7 +4,7 @@ The tests and verdicts are by a model that wrote none of the product's changes.
 
 ## Exclusions of the mixed simulation
 
-Each of the four had a real cause, and none hid a bug in seeds 1 to 1,500. Each excused more than its cause.
+Each of the four had a real cause, and none hid a bug in seeds 1 to 1,500 or 500,001 to 506,000. Each excused more than its cause.
 
 | Check | Exclusion | Verdict | Now |
 |---|---|---|---|
@@ -31,12 +31,15 @@ while their round runs on another shard (seed 310,384).
 | `ProgressChecker`: a limit buy may stop 2 Wh for each market before a tranche's edge | Accepted on several shards, where a share rounds to 0 Wh. One shard stays exact |
 | `ProgressChecker`: a cut-off feeder's order may lack 1 Wh for each fill but one | Accepted: each fill rounds toward zero |
 | [No rule lets homes fund every premium after a removal](relief-without-locks.md), and none the loss on energy after the slot's end | Both proofs accepted |
-| `SupplyAudit`: a removal excuses unfunded relief like a change of margin | Rejected as first written: one removal excused every slot of its tree, even those that had ended |
+| `SupplyAudit`: a removal excuses unfunded relief like a change of margin | Rejected as first written: one removal excused every slot of its tree, even those that had ended. Accepted with the removal's time |
+| [A slot netted on both sides cannot be cut without headroom](one-sided-netting.md#curtailing-to-one-side-at-the-rebuild) | Accepted for buys and sells on different shards. It does not cover one shard, an ancestor that could make room, or a derating that was pending at the upgrade |
+| `ReleasedResponses` skips the release margin of a home with a release or curtailment since the upgrade | Accepted. It is weaker for those homes only |
 
 ## Finds
 
 | Find | Trigger |
 |---|---|
+| A derating showed as effective with 9 kW firm above its 2 kW | A parent recovers from an older state, and gets the derating before it has synchronized with its children. Seed 502,775 of the mixed simulation |
 | Homes paid less than the merit-order cost, at a premium of zero, and the supply spread ended at −£0.03 | The slot ends, or a derating arrives, between a sale of relief and its purchase. The simulation heals before a slot ends, so it cannot show the first |
 | A revocation or a change of parameters gets 409, although the only other change was acknowledged up to 5 s earlier | A restart of all nodes, on a simulated clock and busy cores, until trading resumes. The inferred cause is that the halted clocks still differ |
 | Adding a feeder that was added before, with another rating, gets 503 and the advice to repeat the call, each time | The control shard accepts it as a repeat, and the shard's refusal becomes 503 |
@@ -73,4 +76,14 @@ It also checks that no order is delivered in an outage, and runs `audit`.
 
 The runs shared four cores with other work, where the checker asks for six.
 
-RUNS
+| Seed | Faults | Decisions | Result |
+|---|---|---|---|
+| 14 | 11, and a restore | 109,641 | No violation. It reached the checker's limit of 430 s during the forced recovery, which was therefore not checked |
+| 15 | 13, a restore and a forced recovery | 81,946 | No violation |
+| 14, beside three busy loops | 4 kills of all nodes | 8,316 | 2 false 409s |
+| 21, mixed | 7 | 37,438 | 4 false 409s after a kill of all nodes |
+| 22, mixed, with 1,000 more commands/s | 5, a restore and a forced recovery | 35,585 | No violation |
+| 23, mixed, with 500 more commands/s | 8, a restore and a forced recovery | 83,994 | No violation. `audit` passed, and showed an unfunded premium of −£0.06, which was not traced |
+
+The mixed runs catch 27 of the checker's 28 planted errors. They miss 5 kW too much at the supply point, so they show nothing about its limit beyond `audit`.
+An earlier run of seed 14 left the cluster unhealthy 60 s after a kill of all nodes. That did not repeat in 8 such kills, after which every feeder decided within 18 to 49 s.

@@ -35,7 +35,8 @@ Failing seeds by kind. The workload and the checks changed between the columns, 
 | An order that waits beside headroom | 9 | 109 |
 
 The target for order and progress was 10 in 100,000, and is missed by a factor of 36. [Grants by claims](grants-by-claims.md#what-remains) has the causes of those that were traced.
-Seeds 103,337 and 104,511 are expected failures. Seed 182 failed solvency after relief between shards, and has passed since grants were rewritten, which changed its timing. No fix is known for it, and seeds 244,831 and 259,588 fail solvency.
+Seed 182 failed solvency after relief between shards, and has passed since grants were rewritten, which changed its timing.
+Seeds 103,337, 104,511, 244,831 and 259,588 failed for money or a derating. They have since been fixed, and `MixedSimulationTest` runs them.
 
 Planted faults, with the failing seeds of 300. `PlantedFaultTest` keeps the first three.
 
