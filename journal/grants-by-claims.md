@@ -40,6 +40,37 @@ The second row includes two fixes to [limits inside a slot](limits-inside-a-slot
   with minimum powers now includes its holdback.
 - The first version also closed the row on a feeder whose own opposite fills offset the order. That doubled the seeds with a waiting order, from 6 to 13.
 
+## Freed headroom
+
+Seeds 200,001 to 215,000 of the [mixed simulation](mixed-simulation.md) broke the order of levels 32 times. A trace of one row in every market showed these causes.
+
+| Cause | Change | Of the 32, failing after it |
+|---|---|---|
+| An oversized gold order claims nothing. It learned that it fits two round trips after a cancel, and bronze had booked by then | A summary has the least such step. The parent signals each child the floor at which that step fits, and from that floor on the feeder is closed to lower levels | |
+| A parent whose link was stale dropped its ancestors' flags, and did not clear the row again once the link was fresh | Parents pass the flags on. Only a feeder ignores them while it is cut off | 10, with the row above |
+| Ahead of the ranked slots a claim was the mean power, so gold with a long window got a fraction, and bronze the rest | A claim is what the order could book in that slot | |
+| The exception for offset orders let bronze book across zero | It ends at zero, and does not apply to a pledge | |
+| An oversized order used up its device's rating, so its sibling requested nothing | It leaves the rating to its siblings | 2, with the two rows above |
+| Only a claim with minimum powers included its holdback | Every claim does | 1 |
+| A release stopped at its minimum power, and a lower level booked the rest of its grant | While a release is pending, a gold claim closes the row | 0 |
+
+Other seeds showed three more, once each:
+
+- From the gate on, bronze booked the first part of a grant for a gold minimum. The feeder now keeps the row while its target covers that minimum.
+- My first version ignored the step of a stale child, and so repeated the second cause. A step is now ignored only while it fits and its child cannot claim it.
+- A claim of 14 W was below the least step of 100 W, so its share was reassigned. A claim is now at least that step.
+
+Two options were rejected without a measurement. Returning all freed headroom to the parent costs every amendment a round trip, and does not help an oversized order.
+Closing the row whenever oversized gold waits would leave the remainder unsold.
+
+The first six changes moved the share of the optimum by −0.1 to 0.0 point on six one-day cases of seed 7101. The city and suburb fortnights stayed at 91.1% and 98.3%.
+Their cost in CPU was not measured.
+
+Both failures of the curtailment order in seeds 200,001 to 265,000 (220,973 and 228,520) were the check's. It looked for bronze at the end of the slot, outside a feeder's limit. It now reads the limit's period.
+
+I suspected the rules for minimum powers of the city's worst homes on seed 7101, at 62.4% and 64.1%. But 0.2.0 gives 62.7% and 62.8% there, and over
+[six seeds](../docs/allocation-quality.md#fairness) the means differ by under a point.
+
 ## What remains
 
 Of 5,000 seeds of `MixedSimulationTest`, 10 break the order of levels, down from 78, and 12 fail another check. An independent test grouped them:

@@ -488,7 +488,9 @@ final class CurveBuilder {
         long watts = demand.getClaimWatts(slot, level);
         if (watts > 0) {
             long floor = curve.get(Summary.FLOOR);
-            watts = Holdback.computeAllowance(horizon, floor + watts, slot, level.ordinal()) - floor;
+            watts = Holdback.computeAllowance(
+                            horizon, floor + Math.max(watts, book.offers.getMinOpenWatts(slot)), slot, level.ordinal())
+                    - floor;
         }
         curve.add(column, watts);
     }
