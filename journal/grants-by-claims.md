@@ -66,7 +66,7 @@ Closing the row whenever oversized gold waits would leave the remainder unsold.
 The first six changes moved the share of the optimum by −0.1 to 0.0 point on six one-day cases of seed 7101. The city and suburb fortnights stayed at 91.1% and 98.3%.
 Their cost in CPU was not measured.
 
-Both failures of the curtailment order in seeds 200,001 to 265,000 (220,973 and 228,520) were the check's. It looked for bronze at the end of the slot, outside a feeder's limit. It now reads the limit's period.
+Two failures of the curtailment order (seeds 220,973 and 228,520) were the check's. It looked for bronze at the end of the slot, outside a feeder's limit. It now reads the limit's period.
 
 I suspected the rules for minimum powers of the city's worst homes on seed 7101, at 62.4% and 64.1%. But 0.2.0 gives 62.7% and 62.8% there, and over
 [six seeds](../docs/allocation-quality.md#fairness) the means differ by under a point.
