@@ -40,6 +40,15 @@ The second row includes two fixes to [limits inside a slot](limits-inside-a-slot
   with minimum powers now includes its holdback.
 - The first version also closed the row on a feeder whose own opposite fills offset the order. That doubled the seeds with a waiting order, from 6 to 13.
 
+## The first mixed simulation
+
+Of 5,000 seeds of `MixedSimulationTest`, 10 broke the order of levels, down from 78, and 12 failed another check. An independent test grouped them:
+
+- Headroom that a cancel frees is still booked by bronze on the same feeder, while gold waits on another.
+- Freed headroom that would complete a gold minimum goes to bronze.
+- With part-slot orders before the gate, a feeder holds a grant that it neither books nor returns.
+- A feeder keeps headroom for a pending release that does not fit, while a sibling's release would.
+
 ## Freed headroom
 
 Seeds 200,001 to 215,000 of the [mixed simulation](mixed-simulation.md) broke the order of levels 32 times. A trace of one row in every market showed these causes.
@@ -73,9 +82,11 @@ I suspected the rules for minimum powers of the city's worst homes on seed 7101,
 
 ## What remains
 
-Of 5,000 seeds of `MixedSimulationTest`, 10 break the order of levels, down from 78, and 12 fail another check. An independent test grouped them:
+Before the last change, seeds 300,001 to 340,000 broke the order of levels twice in serving, and both pass with it. They broke it twice in curtailing.
 
-- Headroom that a cancel frees is still booked by bronze on the same feeder, while gold waits on another.
-- Freed headroom that would complete a gold minimum goes to bronze.
-- With part-slot orders before the gate, a feeder holds a grant that it neither books nor returns.
-- A feeder keeps headroom for a pending release that does not fit, while a sibling's release would.
+| Seeds | Cause |
+|---|---|
+| 238,264 | An order with under 36 s in the slot makes no request, but books from the grant that its feeder got for other gold |
+| 306,779, 320,632 and 345,557 | A bronze fill is pledged, although no sell has filled. Its cut waits for the pledge's return, and gold's does not. In the first two, gold's minimum power would have cost it the whole fill anyway. In the third, gold lost 265 Wh |
+
+Gold could count a waiting cut as made. A derating of a feeder that is cut off would then stay pending, where it now finishes, so that was not tried.

@@ -6,16 +6,19 @@ import static org.gridmarket.core.fixture.TestOrder.sell;
 import static org.gridmarket.core.order.ServiceLevel.BRONZE;
 import static org.gridmarket.core.order.ServiceLevel.GOLD;
 
+import org.gridmarket.core.fixture.ExpectedFailure;
 import org.gridmarket.core.fixture.GridBuilder;
 import org.gridmarket.core.fixture.TestGrid;
 import org.gridmarket.core.fixture.TestOrder;
 import org.gridmarket.core.network.Device;
 import org.gridmarket.core.network.DeviceKind;
+import org.gridmarket.core.order.EventType;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Device "a" frees headroom below a limit of 5 kW, while bronze waits on its feeder "left" and gold on "right". */
+/** The order of service levels when the headroom of the feeders "left" and "right" changes below a limit of 5 kW. */
 class FreedHeadroomTest {
     private static final int SLOT = 10;
 
@@ -68,6 +71,28 @@ class FreedHeadroomTest {
 
         assertThat(grid.sumEnergyWh("c")).isEqualTo(2500);
         assertThat(grid.sumEnergyWh("b")).isEqualTo(500);
+    }
+
+    @Test
+    @ExpectedFailure("gold is curtailed while the cut of a bronze fill waits for the return of its pledge")
+    void pledgedBronzeIsCurtailedBeforeGold() {
+        TestGrid grid = createTree(1);
+        grid.setLimits("gsp", 5000, 1000);
+        grid.enrolDevice(new Device("seller", "seller-home", "right", DeviceKind.BATTERY, 5000, 5000, 5000));
+        long startMillis = TestGrid.toSlotMillis(1);
+        placeOrder(
+                grid,
+                "a",
+                buy(250).withPower(1000)
+                        .withWindow(startMillis, startMillis + 900_000)
+                        .withLevel(GOLD));
+        placeOrder(grid, "b", createBuy(2000, 1).withLevel(BRONZE));
+        placeOrder(grid, "seller", sell(2500).withPower(5000).withSlots(1, 1));
+
+        grid.setLimits("left", 2000, 100_000);
+        grid.runTicks(40);
+
+        assertThat(grid.listEvents("a")).noneMatch(event -> event.type() == EventType.CURTAILED);
     }
 
     private static TestOrder createBuy(long watts, int slot) {

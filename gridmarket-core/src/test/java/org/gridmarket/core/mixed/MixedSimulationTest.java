@@ -36,6 +36,13 @@ class MixedSimulationTest {
     void freedHeadroomGoesToGoldFirst() {
         assertCheckHolds(
                 Check.LEVEL_ORDER, 305, 746, 2883, 3770, 3833, 200_498, 201_077, 205_591, 206_771, 211_998, 212_902);
+        assertCheckHolds(Check.LEVEL_ORDER, 203_076, 247_028, 258_355, 300_642);
+    }
+
+    @Test
+    @ExpectedFailure("an order that is too short for a request books a part of the grant for gold")
+    void shortOrderLeavesTheGrantToItsClaim() {
+        assertCheckHolds(Check.LEVEL_ORDER, 238_264);
     }
 
     @Test
