@@ -12,6 +12,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
+import org.gridmarket.core.fixture.ExpectedFailure;
 import org.gridmarket.core.fixture.GridBuilder;
 import org.gridmarket.core.fixture.RecordedEvent;
 import org.gridmarket.core.fixture.ReleaseFixture;
@@ -170,6 +171,18 @@ class InterruptedTradesUpgradeTest {
         assertThat(List.of(sumPowerWatts(shards, "a", 1), sumPowerWatts(shards, "c", 1)))
                 .containsOnly(0L);
         assertThat(shards.getChangeStatus("substation").isPending()).isFalse();
+    }
+
+    /** The file has the same fills and limits, with all markets on one shard. */
+    @Test
+    @ExpectedFailure("one commit could curtail both feeders, but they are curtailed in turns, which need headroom")
+    void outageCurtailsNettingOnBothSidesOnOneShard() throws IOException {
+        ReleasedShards shards = ReleasedShards.readResource("two-sided-outage-one-shard-format-3.bin.gz");
+
+        shards.runTicks(SETTLING_TICK_COUNT);
+
+        assertThat(List.of(sumPowerWatts(shards, "a", 1), sumPowerWatts(shards, "c", 1)))
+                .containsOnly(0L);
     }
 
     @ParameterizedTest
