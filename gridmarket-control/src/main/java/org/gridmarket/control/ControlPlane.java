@@ -50,7 +50,7 @@ public final class ControlPlane implements AutoCloseable {
     private final LocalReplicas replicas;
     private final MembershipReconciler membership;
     private final ParameterReconciler parameters;
-    private final FailureDetector failureDetector = new FailureDetector();
+    private final NodeReplacer replacer;
     private final ControlPeers peers;
     private final LeaderBalancer leaderBalancer;
     private final MemoryAdmission memoryAdmission = new MemoryAdmission(this::fetchStatus);
@@ -85,6 +85,7 @@ public final class ControlPlane implements AutoCloseable {
                 shardHost,
                 () -> new ControlReplica(replication, directory.getLogDirectory(), initialState, cache));
         peers = new ControlPeers(transport, cache, replicas::findControlReplica, this::describeNode);
+        replacer = new NodeReplacer(peers, createProposer());
         membership = new MembershipReconciler(peers, createProposer());
         parameters = new ParameterReconciler(peers, createProposer());
         leaderBalancer = new LeaderBalancer(nodeId, peers);
@@ -130,7 +131,7 @@ public final class ControlPlane implements AutoCloseable {
 
     /** Assigns a node's replicas to a spare, and returns before they have moved. It blocks. */
     public ControlView replaceNode(String nodeId) throws InterruptedException {
-        return createProposer().updateState(view -> MembershipChanges.replaceNode(view, nodeId, this::canTakeReplicas));
+        return replacer.drainNode(nodeId);
     }
 
     public ControlView getView() {
@@ -246,7 +247,7 @@ public final class ControlPlane implements AutoCloseable {
         for (Map.Entry<Integer, ReplicatedLog<?>> entry : logs.entrySet()) {
             membership.reconcileShard(getView().getShard(entry.getKey()), entry.getValue());
         }
-        replaceDeadNodes(logs);
+        replacer.repairCell(Maps.transformValues(logs, ReplicatedLog::getStatus));
         completeUpgradeIfReady(logs.get(CellLayout.CONTROL_SHARD_ID));
     }
 
@@ -291,21 +292,6 @@ public final class ControlPlane implements AutoCloseable {
         }
     }
 
-    private void replaceDeadNodes(Map<Integer, ReplicatedLog<?>> logs) throws InterruptedException {
-        List<String> deadNodeIds = failureDetector.listDeadNodeIds(
-                getView(), Maps.transformValues(logs, ReplicatedLog::getStatus), System.nanoTime());
-        for (String deadNodeId : deadNodeIds) {
-            if (MembershipChanges.listSpareIds(getView()).stream().anyMatch(this::canTakeReplicas)
-                    && !peers.fetchStatus(deadNodeId).getReachable()) {
-                LOGGER.warn(
-                        "Replacing {}, which has been unreachable for {} s",
-                        deadNodeId,
-                        getView().getReplacementDelay().toSeconds());
-                replaceNode(deadNodeId);
-            }
-        }
-    }
-
     @SuppressWarnings("FutureReturnValueIgnored") // The next step repeats a snapshot that failed.
     private synchronized void applyPause() {
         boolean paused = isPaused();
@@ -319,9 +305,6 @@ public final class ControlPlane implements AutoCloseable {
         }
     }
 
-    private boolean canTakeReplicas(String nodeId) {
-        return MembershipChanges.canTakeReplicas(peers.fetchStatus(nodeId));
-    }
 
     private List<ShardLeader> listLeaders() {
         return shardHost.listReplicas().stream()

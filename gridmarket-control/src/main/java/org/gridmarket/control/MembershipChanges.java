@@ -9,6 +9,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.gridmarket.control.placement.CellLayout;
 import org.gridmarket.core.InvalidInputException;
 import org.gridmarket.core.Limits;
@@ -45,10 +46,11 @@ public final class MembershipChanges {
                 throw new InvalidInputException("node id '" + member.getId() + "' has been used before");
             }
         }
+        Sites.checkSites(Stream.concat(view.getState().getMembersList().stream(), members.stream()).toList());
         ControlChange.Builder change = ControlChanges.startChange(view).addAllMembers(members);
         if (request.getFormCells()) {
             change.addAllShards(CellLayout.assignNewCells(
-                    members.stream().map(Member::getId).toList(),
+                    members,
                     view.getState().getShardsCount()));
         }
         return change.build();
@@ -191,7 +193,7 @@ public final class MembershipChanges {
                 && node.getRulesVersion() == MarketShard.RULES_VERSION;
     }
 
-    /** Gives all of a node's replicas to one spare, so that the cell stays three nodes. */
+    /** Gives all of a node's replicas to one spare, so that the cell stays three nodes. It prefers another site, then another host. */
     static ControlChange replaceNode(ControlView view, String nodeId, Predicate<String> canTakeReplicas) {
         requireMember(view, nodeId);
         List<ShardAssignment> shards = view.listShardsOfNode(nodeId).stream()
@@ -208,9 +210,10 @@ public final class MembershipChanges {
         Set<String> cellHosts = listTargetIds(shards.get(0)).stream()
                 .map(id -> requireMember(view, id).getHost())
                 .collect(Collectors.toSet());
+        Set<String> cellSites = Sites.listOtherSites(view, shards.get(0), nodeId);
         String spareId = listSpareIds(view).stream()
-                .sorted(Comparator.comparing(
-                        id -> cellHosts.contains(requireMember(view, id).getHost())))
+                .sorted(Comparator.comparing((String id) -> cellSites.contains(Sites.getSite(view, id)))
+                        .thenComparing(id -> cellHosts.contains(requireMember(view, id).getHost())))
                 .filter(canTakeReplicas)
                 .findFirst()
                 .orElseThrow(() -> new InvalidInputException(

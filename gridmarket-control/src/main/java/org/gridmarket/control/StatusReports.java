@@ -94,6 +94,7 @@ public final class StatusReports {
             if (droppedCount > 0) {
                 status.addProblems(droppedCount + DROPPED_INPUTS);
             }
+            Sites.describeProblem(view, shard).ifPresent(status::addProblems);
             cluster.addShards(status.setMarketCount(marketCounts.getOrDefault(shard.getId(), 0)));
         }
         return cluster.build();
@@ -103,6 +104,7 @@ public final class StatusReports {
     public static boolean needsOperator(String problem) {
         return problem.endsWith(LOST_TRADES)
                 || problem.endsWith(UNCONFIRMED_RECOVERY)
+                || problem.endsWith(Sites.MISSING_SITE)
                 || problem.endsWith(DROPPED_INPUTS);
     }
 

@@ -48,6 +48,7 @@ import picocli.CommandLine.Option;
             MembershipCommands.AddNodes.class,
             MembershipCommands.Drain.class,
             MembershipCommands.RemoveNode.class,
+            MembershipCommands.SetSites.class,
             MembershipCommands.SetReplacementDelay.class,
             MembershipCommands.RenewCertificates.class,
             RecoveryCommands.Pause.class,
@@ -80,8 +81,15 @@ public final class ClusterCommand {
                 required = true,
                 split = ",",
                 paramLabel = "HOST",
-                description = "One name or IP address per node. Each three in a row hold the same shards.")
+                description = "One name or IP address per node. Without --sites, each three in a row hold the same shards.")
         List<String> hosts;
+
+        @Option(
+                names = "--sites",
+                split = ",",
+                paramLabel = "SITE",
+                description = "Each host's site, in the same order. Each cell then spans three sites.")
+        List<String> sites = new ArrayList<>();
 
         @Option(names = "--output-directory", required = true, paramLabel = "D", description = "Receives the files.")
         Path outputDirectory;
@@ -219,7 +227,7 @@ public final class ClusterCommand {
         protected boolean execute(PrintWriter output) throws IOException {
             ClusterDirectory directory = new ClusterDirectory(target.outputDirectory);
             directory.createCluster(new ClusterSpecification(
-                    target.hosts, network.basePort, spareCount, clock.createDefinition(null), network.tls));
+                    target.hosts, target.sites, network.basePort, spareCount, clock.createDefinition(null), network.tls));
             printBundles(output, directory);
             output.println("Then run 'gridmarket cluster load --scenario SCENARIO --cluster "
                     + directory.getClusterFilePath() + "'.");

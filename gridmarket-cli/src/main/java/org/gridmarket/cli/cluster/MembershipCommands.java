@@ -3,6 +3,8 @@ package org.gridmarket.cli.cluster;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.util.List;
+import java.util.ArrayList;
+import java.util.Map;
 import java.util.stream.Collectors;
 import org.gridmarket.server.launcher.ClusterMaintenance;
 import org.gridmarket.server.launcher.ClusterSpecification;
@@ -28,6 +30,13 @@ final class MembershipCommands {
         private List<String> hosts;
 
         @Option(
+                names = "--sites",
+                split = ",",
+                paramLabel = "SITE",
+                description = "Each host's site, in the same order. Required if the cluster has sites.")
+        private List<String> sites = new ArrayList<>();
+
+        @Option(
                 names = "--base-port",
                 paramLabel = "P",
                 description = "The first port on a host that has no node yet (default: ${DEFAULT-VALUE}).")
@@ -40,7 +49,7 @@ final class MembershipCommands {
 
         @Override
         String runMaintenance(ClusterMaintenance maintenance) throws IOException {
-            return maintenance.addNodes(getDirectory(), hosts, basePort, formsCells).stream()
+            return maintenance.addNodes(getDirectory(), hosts, sites, basePort, formsCells).stream()
                     .map(member -> "\n  " + getDirectory().getBundleDirectory(member.getId()) + "  " + member.getHost())
                     .collect(Collectors.joining(
                             "", "Start each bundle on its host, or run 'cluster start' for local nodes:", ""));
@@ -73,6 +82,18 @@ final class MembershipCommands {
                 localNodes.stopNode(nodeId);
             }
             return nodeId + " is removed. " + (runsLocally ? "Delete" : "Stop it, and delete") + " its bundle.";
+        }
+    }
+
+    @Command(name = "set-sites", description = "Gives nodes their sites. The first call must name every node.")
+    static final class SetSites extends MaintenanceAction {
+        @Parameters(arity = "1..*", split = ",", paramLabel = "NODE=SITE", description = "A node's id and its site.")
+        private Map<String, String> sitesByNodeId;
+
+        @Override
+        String runMaintenance(ClusterMaintenance maintenance) {
+            maintenance.setSites(sitesByNodeId);
+            return "The sites are set. Spares move replicas out of a shared site; 'cluster status' lists what remains.";
         }
     }
 

@@ -2,6 +2,11 @@ package org.gridmarket.cli.cluster;
 
 import java.io.PrintWriter;
 import java.util.Locale;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import org.gridmarket.protocol.control.Member;
 import java.util.stream.Collectors;
 import org.gridmarket.control.MemberAddresses;
 import org.gridmarket.control.placement.CellLayout;
@@ -11,9 +16,10 @@ import org.gridmarket.protocol.control.NodeStatus;
 import org.gridmarket.protocol.control.ShardAssignment;
 import org.gridmarket.protocol.control.ShardStatus;
 
-/** Prints a cluster's status as two tables. */
+/** Prints a cluster's status as tables. */
 final class StatusTable {
     private static final String NODE_ROW = "%-10s %-24s %-22s %s%n";
+    private static final String SITE_ROW = "%-16s %-28s %s%n";
     private static final String SHARD_ROW = "%-10s %7s  %-10s %-28s %s%n";
 
     private StatusTable() {}
@@ -35,6 +41,7 @@ final class StatusTable {
                             + describeDiskState(node)
                             + describeMemoryState(node));
         }
+        printSites(output, status);
         for (MoveStatus move : status.getRunningMovesList()) {
             output.printf(
                     "%nMove %d is taking markets from shard %d to shard %d%n",
@@ -55,6 +62,31 @@ final class StatusTable {
                     (shard.getProblemsCount() == 0 ? "ok" : String.join("; ", shard.getProblemsList()))
                             + describeStandby(status, assignment.getId()));
         }
+    }
+
+    /** Prints each site's nodes, and whether the spares of the other sites could replace those that hold replicas. */
+    private static void printSites(PrintWriter output, ClusterStatus status) {
+        Set<String> assignedIds = status.getShardsList().stream()
+                .flatMap(shard -> shard.getAssignment().getReplicaNodeIdsList().stream())
+                .collect(Collectors.toSet());
+        Map<String, List<String>> nodeIdsBySite = status.getNodesList().stream()
+                .map(NodeStatus::getMember)
+                .filter(member -> !member.getSite().isEmpty())
+                .collect(Collectors.groupingBy(
+                        Member::getSite, TreeMap::new, Collectors.mapping(Member::getId, Collectors.toList())));
+        if (!nodeIdsBySite.isEmpty()) {
+            output.printf("%n" + SITE_ROW, "SITE", "IF IT IS LOST", "NODES");
+        }
+        nodeIdsBySite.forEach((site, nodeIds) -> {
+            long assignedCount = nodeIds.stream().filter(assignedIds::contains).count();
+            long spareCount = status.getNodesList().stream()
+                    .filter(node -> node.getServing()
+                            && !node.getMember().getSite().equals(site)
+                            && !assignedIds.contains(node.getMember().getId()))
+                    .count();
+            String repair = "spares replace " + Math.min(spareCount, assignedCount) + " of " + assignedCount;
+            output.printf(SITE_ROW, site, repair, String.join(",", nodeIds));
+        });
     }
 
     private static String describeStandby(ClusterStatus status, int shardId) {

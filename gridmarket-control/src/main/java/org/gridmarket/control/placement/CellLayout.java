@@ -3,6 +3,16 @@ package org.gridmarket.control.placement;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.ArrayDeque;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import org.gridmarket.protocol.control.Member;
 import org.gridmarket.core.InvalidInputException;
 import org.gridmarket.core.Limits;
 import org.gridmarket.protocol.control.ShardAssignment;
@@ -24,9 +34,7 @@ public final class CellLayout {
      * cells, so markets that are spread over consecutive shards load different machines.
      */
     public static List<ShardAssignment> assignShards(List<String> nodeIds, int minimumSpareCount) {
-        Limits.checkRange("node count", nodeIds.size(), CELL_SIZE, MAX_NODE_COUNT);
-        Limits.checkRange("spare node count", minimumSpareCount, 0, nodeIds.size() - CELL_SIZE);
-        int cellCount = (nodeIds.size() - minimumSpareCount) / CELL_SIZE;
+        int cellCount = countCells(nodeIds.size(), minimumSpareCount);
         List<ShardAssignment> shards = new ArrayList<>();
         shards.add(createAssignment(CONTROL_SHARD_ID, nodeIds, 0, 0));
         for (int leaderIndex = 0; leaderIndex < CELL_SIZE; leaderIndex++) {
@@ -37,13 +45,51 @@ public final class CellLayout {
         return shards;
     }
 
-    /** Returns the market shards of new cells, with consecutive ids from {@code firstShardId}. */
-    public static List<ShardAssignment> assignNewCells(List<String> nodeIds, int firstShardId) {
-        if (nodeIds.size() % CELL_SIZE != 0) {
-            throw new InvalidInputException(
-                    "new cells need a multiple of " + CELL_SIZE + " nodes, not " + nodeIds.size());
+    /**
+     * Returns the ids of {@code members} in the order for {@link #assignShards}, so that each cell has three sites. Taking each cell from
+     * the three largest remaining sites succeeds whenever any choice does, and spreads the spares too. Without sites the order is kept.
+     */
+    public static List<String> arrangeBySite(List<Member> members, int minimumSpareCount) {
+        List<String> nodeIds = members.stream().map(Member::getId).toList();
+        if (members.stream().allMatch(member -> member.getSite().isEmpty())) {
+            return nodeIds;
         }
-        return assignShards(nodeIds, 0).stream()
+        Map<String, Deque<String>> idsBySite = new LinkedHashMap<>();
+        members.forEach(member -> idsBySite
+                .computeIfAbsent(member.getSite(), site -> new ArrayDeque<>())
+                .add(member.getId()));
+        Set<String> arrangedIds = new LinkedHashSet<>();
+        int cellCount = countCells(members.size(), minimumSpareCount);
+        for (int cellIndex = 0; cellIndex < cellCount; cellIndex++) {
+            List<Deque<String>> largestSites = idsBySite.values().stream()
+                    .filter(ids -> !ids.isEmpty())
+                    .sorted(Comparator.comparing(ids -> -ids.size()))
+                    .limit(CELL_SIZE)
+                    .toList();
+            if (largestSites.size() < CELL_SIZE) {
+                throw new InvalidInputException("each cell needs nodes in three sites, but the node counts "
+                        + members.stream().collect(Collectors.groupingBy(Member::getSite, TreeMap::new, Collectors.counting()))
+                        + " allow " + cellIndex + " of " + cellCount + " cells; change the sites, or keep more nodes as spares");
+            }
+            largestSites.stream().map(Deque::remove).sorted(Comparator.comparing(nodeIds::indexOf)).forEach(arrangedIds::add);
+        }
+        arrangedIds.addAll(nodeIds);
+        return List.copyOf(arrangedIds);
+    }
+
+    private static int countCells(int nodeCount, int minimumSpareCount) {
+        Limits.checkRange("node count", nodeCount, CELL_SIZE, MAX_NODE_COUNT);
+        Limits.checkRange("spare node count", minimumSpareCount, 0, nodeCount - CELL_SIZE);
+        return (nodeCount - minimumSpareCount) / CELL_SIZE;
+    }
+
+    /** Returns the market shards of new cells, with consecutive ids from {@code firstShardId}. */
+    public static List<ShardAssignment> assignNewCells(List<Member> members, int firstShardId) {
+        if (members.size() % CELL_SIZE != 0) {
+            throw new InvalidInputException(
+                    "new cells need a multiple of " + CELL_SIZE + " nodes, not " + members.size());
+        }
+        return assignShards(arrangeBySite(members, 0), 0).stream()
                 .skip(1)
                 .map(shard -> shard.toBuilder()
                         .setId(firstShardId + shard.getId() - 1)

@@ -202,7 +202,7 @@ public record ClusterBackup(Path directory) {
                     + shardCount + " hosts, not " + newCluster.getMembersCount());
         }
         List<String> nodeIds =
-                newCluster.getMembersList().stream().map(Member::getId).toList();
+ CellLayout.arrangeBySite(newCluster.getMembersList(), newCluster.getMembersCount() - shardCount);
         RecoveryStart recovery = RecoveryStart.newBuilder()
                 .setEpoch(epoch)
                 .setOperatorToken(newCluster.getTokens(0))

@@ -1,6 +1,8 @@
 package org.gridmarket.server.launcher;
 
 import io.grpc.MethodDescriptor;
+import com.google.common.collect.Maps;
+import org.gridmarket.protocol.control.SetSitesRequest;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.time.Duration;
@@ -74,7 +76,7 @@ public final class ClusterMaintenance {
     }
 
     /** Writes a bundle for each host, and makes the nodes members, or completes an interrupted call. The caller starts them. */
-    public List<Member> addNodes(ClusterDirectory directory, List<String> hosts, int basePort, boolean formsCells)
+    public List<Member> addNodes(ClusterDirectory directory, List<String> hosts, List<String> sites, int basePort, boolean formsCells)
             throws IOException {
         ControlState state = readState();
         List<Member> lastMembers = state.getMembersList()
@@ -84,7 +86,7 @@ public final class ClusterMaintenance {
             directory.updateMembership(state);
             return lastMembers;
         }
-        List<Member> members = directory.createBundles(state, hosts, basePort);
+        List<Member> members = directory.createBundles(state, hosts, sites, basePort);
         try {
             callMethod(
                     MaintenanceGrpc.getAddNodesMethod(),
@@ -146,6 +148,14 @@ public final class ClusterMaintenance {
                 MaintenanceGrpc.getRemoveNodeMethod(),
                 NodeReference.newBuilder().setNodeId(nodeId).build());
         directory.updateMembership(readState());
+    }
+
+    public void setSites(Map<String, String> sitesByNodeId) {
+        callMethod(
+                MaintenanceGrpc.getSetSitesMethod(),
+                SetSitesRequest.newBuilder()
+                        .putAllSitesByNodeId(Maps.transformValues(sitesByNodeId, ClusterSpecification::normalizeName))
+                        .build());
     }
 
     public void setReplacementDelay(int seconds) {

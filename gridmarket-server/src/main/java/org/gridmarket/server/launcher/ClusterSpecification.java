@@ -11,6 +11,8 @@ import org.gridmarket.control.ControlView;
 import org.gridmarket.control.MemberAddresses;
 import org.gridmarket.control.placement.CellLayout;
 import org.gridmarket.core.Limits;
+import org.gridmarket.core.InvalidInputException;
+import org.gridmarket.control.Sites;
 import org.gridmarket.core.config.MarketParameters;
 import org.gridmarket.core.market.MarketShard;
 import org.gridmarket.protocol.access.Tokens;
@@ -25,20 +27,35 @@ import org.gridmarket.shard.clock.ClockDefinition;
  * What a new cluster consists of.
  *
  * @param hosts one host name or IP address per node; a host may repeat
+ * @param sites the site of each of {@code hosts}, or empty for a cluster without sites
  * @param basePort each host's first port; a node takes three consecutive ports, for HTTP, gRPC and its peers
  * @param minimumSpareCount how many nodes, at least, hold no replica
  * @param loopbackTls whether to use TLS even if every host is a loopback address
  */
 public record ClusterSpecification(
-        List<String> hosts, int basePort, int minimumSpareCount, ClockDefinition clock, boolean loopbackTls) {
+        List<String> hosts, List<String> sites, int basePort, int minimumSpareCount, ClockDefinition clock, boolean loopbackTls) {
     public static final int DEFAULT_BASE_PORT = 7400;
     public static final int PORTS_PER_NODE = 3;
 
     public ClusterSpecification {
-        hosts = hosts.stream()
-                .map(host -> host.strip().toLowerCase(Locale.ROOT))
-                .toList();
+        hosts = hosts.stream().map(ClusterSpecification::normalizeName).toList();
+        sites = sites.stream().map(ClusterSpecification::normalizeName).toList();
         hosts.forEach(MemberAddresses::checkHost);
+        if (!sites.isEmpty() && sites.size() != hosts.size()) {
+            throw new InvalidInputException(
+                    "there are " + hosts.size() + " hosts but " + sites.size() + " sites; give one site for each host");
+        }
+    }
+
+    /** Creates the specification of a cluster without sites. */
+    public ClusterSpecification(
+            List<String> hosts, int basePort, int minimumSpareCount, ClockDefinition clock, boolean loopbackTls) {
+        this(hosts, List.of(), basePort, minimumSpareCount, clock, loopbackTls);
+    }
+
+    /** Returns the stored form of a host's or a site's name. */
+    static String normalizeName(String name) {
+        return name.strip().toLowerCase(Locale.ROOT);
     }
 
     static String formatNodeId(int nodeIndex) {
@@ -56,6 +73,7 @@ public record ClusterSpecification(
 
     ControlState createInitialState(String operatorSecret) {
         List<Member> members = listMembers();
+        Sites.checkSites(members);
         TokenScope operator = TokenScope.newBuilder()
                 .setName(Tokens.INITIAL_TOKEN_NAME)
                 .setRole(TokenScope.Role.OPERATOR)
@@ -71,7 +89,7 @@ public record ClusterSpecification(
                         .setSpeed(clock.speed()))
                 .addAllMembers(members)
                 .addAllShards(CellLayout.assignShards(
-                        members.stream().map(Member::getId).toList(), minimumSpareCount))
+                        CellLayout.arrangeBySite(members, minimumSpareCount), minimumSpareCount))
                 .addTokens(Tokens.createToken(operator, operatorSecret))
                 .setParameters(Parameters.newBuilder().putAllValues(MarketParameters.DEFAULTS.toMap()))
                 .build();
@@ -94,6 +112,7 @@ public record ClusterSpecification(
             members.add(Member.newBuilder()
                     .setId(formatNodeId(state.getMembersCount() + state.getRemovedMemberIdsCount() + members.size()))
                     .setHost(host)
+.setSite(sites.isEmpty() ? "" : sites.get(members.size()))
                     .setHttpPort(firstPort)
                     .setGrpcPort(firstPort + 1)
                     .setPeerPort(firstPort + 2)

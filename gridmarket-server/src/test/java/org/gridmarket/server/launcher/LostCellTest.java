@@ -40,7 +40,7 @@ class LostCellTest {
             ClusterMaintenance maintenance = new ClusterMaintenance(client);
             ClusterDirectory files = new ClusterDirectory(directory);
             cluster.stopNode("node-3");
-            maintenance.addNodes(files, Collections.nCopies(3, LoopbackPorts.HOST), 0, true);
+            maintenance.addNodes(files, Collections.nCopies(3, LoopbackPorts.HOST), List.of(), 0, true);
 
             try (LocalCluster newCell = new LocalCluster(options)) {
                 startNodes(newCell, NEW_NODE_IDS);

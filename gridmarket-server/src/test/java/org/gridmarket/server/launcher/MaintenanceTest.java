@@ -112,13 +112,13 @@ class MaintenanceTest {
                                     .build())
                     .join();
             files.renewCertificates(false);
-            assertThatThrownBy(() -> maintenance.addNodes(files, List.of(LoopbackPorts.HOST), 0, true))
+            assertThatThrownBy(() -> maintenance.addNodes(files, List.of(LoopbackPorts.HOST), List.of(), 0, true))
                     .hasMessageContaining("multiple of 3");
             assertThat(files.getBundleDirectory("node-4")).doesNotExist();
 
             List<String> hosts = Collections.nCopies(3, LoopbackPorts.HOST);
-            var members = maintenance.addNodes(files, hosts, 0, true);
-            assertThat(maintenance.addNodes(files, hosts, 0, true))
+            var members = maintenance.addNodes(files, hosts, List.of(), 0, true);
+            assertThat(maintenance.addNodes(files, hosts, List.of(), 0, true))
                     .as("a repeat")
                     .isEqualTo(members);
 

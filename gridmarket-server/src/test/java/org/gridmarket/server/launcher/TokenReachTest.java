@@ -144,7 +144,7 @@ class TokenReachTest {
                 GridClient operator = GridClient.create(original.getClusterFile())) {
             ClusterMaintenance maintenance = new ClusterMaintenance(operator);
             ClusterDirectory files = new ClusterDirectory(directory);
-            maintenance.addNodes(files, Collections.nCopies(2, LoopbackPorts.HOST), 0, false);
+            maintenance.addNodes(files, Collections.nCopies(2, LoopbackPorts.HOST), List.of(), 0, false);
             try (LocalCluster spares = new LocalCluster(options)) {
                 spares.startNode("node-4");
                 spares.startNode("node-5");

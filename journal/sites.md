@@ -1,0 +1,24 @@
+# Sites
+
+## Problem
+
+A cell was three consecutive hosts, and a spare was chosen by host alone. A list of hosts sorted by data centre put a whole cell in one,
+and a replacement could put two replicas in one. Status showed neither.
+
+## Decisions
+
+| Question | Choice | Rejected, without building it |
+|---|---|---|
+| Which hosts form a cell? | One from each of the three largest remaining sites. That succeeds whenever any choice does, and leaves the spares spread | Refusing a list whose consecutive hosts share a site. Hosts are usually listed by site |
+| A site is lost, and only the other two have spares | Replace anyway. The cell then survives a further machine, and the loss of the site that has one replica | Waiting for a third site. Two replicas survive nothing |
+| The site returns | The cell's leaders move one of the two replicas back, once per replacement delay at most | An operator's command. The cluster would stay exposed for as long as nobody read its status |
+| A drain has no spare in a third site | Refused | Allowing it. The drained node is then the only spare of its site, so it would get the replicas back |
+| Must spares span three sites? | Status shows how many of each site's nodes the other sites' spares could replace | Failing the status. The smallest production cluster has one spare |
+
+A node's site is a field of its membership, so a recovery restores it with the other changes of nodes.
+
+## A stall that sites exposed
+
+The spares were asked for their status one at a time, and each unreachable one cost a timeout. With sites, those of the lost site are
+preferred, so they came first. All are now asked at once. The commit also no longer waits for dead nodes to learn of it.
+This came from reading the code, and was not timed.
