@@ -48,7 +48,7 @@ public final class Summary {
     /** The flow, at most 0, to which the subtree can curtail inside its opposite allowances, without cutting an opposite fill. */
     public static final int LOWEST_FLOOR = GROSS_POINT + 1;
 
-    /** The least allowance above the floor that the highest level with a claim can use or, without a claim, the queue. It is 0 without a queue. */
+    /** The least allowance above the floor that the first of these can use: releases, gold's claim, silver's, the other {@link #BOOKABLE} demand, and the rest. It is 0 without a queue. */
     public static final int MIN_STEP = LOWEST_FLOOR + 1;
 
     /**
@@ -66,8 +66,14 @@ public final class Summary {
     /** Does for silver what {@link #GOLD_CLAIM} does for gold, ahead of the ranked slots. In those, silver and bronze share one ranking. */
     public static final int SILVER_CLAIM = UNSTARTED + 1;
 
+    /** The least step of the {@link #OVERSIZED} gold orders that fit every capacity in the subtree, or 0. They claim once it fits above. */
+    public static final int GOLD_STEP = SILVER_CLAIM + 1;
+
+    /** The queued power in the bands that can trade once it has headroom. The rest is oversized or yields its slot, and ranks last. */
+    public static final int BOOKABLE = GOLD_STEP + 1;
+
     /** The total allowance that the child has returned, a long. */
-    public static final int RELEASED = SILVER_CLAIM + 1;
+    public static final int RELEASED = BOOKABLE + 1;
 
     /** The {@link Signal#STOP_VERSION} under which the subtree was found to have no fill in the row and to sell none. */
     public static final int DRAINED_VERSION = RELEASED + 2;
@@ -108,10 +114,10 @@ public final class Summary {
         /** By group, the decayed demand that was not served. */
         public static final int UNSERVED_WH = DEMAND_WH + GROUP_COUNT;
 
-        /** The release margin and the supply spread, in the form of {@link #MONEY}. */
+        /** The release margin, the supply spread and the unfunded premium, in the form of {@link #MONEY}. */
         public static final int RENT_PARTS = UNSERVED_WH + GROUP_COUNT;
 
-        public static final int LENGTH = RENT_PARTS + 4;
+        public static final int LENGTH = RENT_PARTS + 6;
 
         private Header() {}
 

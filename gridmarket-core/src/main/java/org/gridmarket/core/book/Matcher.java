@@ -150,6 +150,11 @@ final class Matcher {
                 continue;
             }
             book.prefetchSlot(slot);
+            if (book.boundary.getClaimFlags(Horizon.toRow(slot, orders.getDirection(order))) != 0) {
+                // The row may have opened while the feeder was cut off. It must close, so that the claim's end wakes
+                // the queue.
+                book.offers.refresh(slot);
+            }
             boolean limited = isLimitedByAdvanceShare(order, slot);
             collectSegments(order, slot);
             if (limited) {
@@ -196,9 +201,12 @@ final class Matcher {
                 book.curveTimer.request(ScanPriority.IMMEDIATE);
                 continue;
             }
-            // From the gate on, idle headroom would soon be lost.
-            if (!horizon.hasReachedGate(slot)
-                    && book.offers.getReachableWatts(row) >= orders.getMinWatts(order)
+            // From the gate on, idle headroom would soon be lost, so only a grant that is under way counts.
+            long reachableWatts = book.offers.getReachableWatts(row);
+            long expectedWatts = horizon.hasReachedGate(slot)
+                    ? Math.min(reachableWatts, book.boundary.getTarget(row) - book.positions.getFloor(row))
+                    : reachableWatts;
+            if (expectedWatts >= orders.getMinWatts(order)
                     && evaluator.evaluateWithHeadroom(slot, orders.isDeferred(order)) == Explanation.Constraint.NONE
                     && computeRequestedWatts(order, slot) > 0) {
                 book.offers.reserveRow(row, orders.getLevel(order));
@@ -671,8 +679,10 @@ final class Matcher {
         collectSegments(order, slot);
         long usableWatts = 0;
         for (int segment = 0; segment < segments.size(); segment++) {
-            if (segments.getSeconds(segment) >= MIN_REQUEST_SECONDS) {
-                usableWatts = Math.max(usableWatts, computeUsableWatts(row, segment));
+            int segmentWatts = computeUsableWatts(row, segment);
+            if (segments.getSeconds(segment) >= MIN_REQUEST_SECONDS
+                    && !orders.isBelowMinimum(order, segments.getHeldWatts(segment) + segmentWatts)) {
+                usableWatts = Math.max(usableWatts, segmentWatts);
             }
         }
         return Math.min(watts, usableWatts);

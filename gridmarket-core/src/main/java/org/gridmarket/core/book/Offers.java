@@ -8,7 +8,6 @@ import java.util.List;
 import org.gridmarket.core.IntegerMath;
 import org.gridmarket.core.allowance.Boundary;
 import org.gridmarket.core.allowance.Row;
-import org.gridmarket.core.allowance.Signal;
 import org.gridmarket.core.network.Direction;
 import org.gridmarket.core.order.OrderTable;
 import org.gridmarket.core.policy.AllocationPolicy;
@@ -34,6 +33,7 @@ final class Offers {
     private static final int MINIMUM_AWAITED = 16;
     private static final int RELEASE_AT_MINIMUM = 32;
     private static final int RESERVED = 64;
+    private static final int ROOM_LEFT = 128;
 
     /** Gives a whole Wh in one second. */
     private static final int MAX_SMALL_HEADROOM_WATTS = 3600;
@@ -120,6 +120,11 @@ final class Offers {
         setState(row, RESERVED, RESERVED);
     }
 
+    /** Notes that an order has left room in {@code row} for a minimum power, so that each rise of its headroom wakes the queue. */
+    void markRoomLeft(int row) {
+        setState(row, ROOM_LEFT, ROOM_LEFT);
+    }
+
     boolean isReserved(int row) {
         return (states[row] & RESERVED) != 0;
     }
@@ -185,8 +190,14 @@ final class Offers {
 
     /** Returns the power that {@code level} may still book in {@code row}. */
     long getHeadroom(int row, int level) {
-        return policy.applyHoldback(boundary.getTradingLimit(row), Horizon.toSlot(row), level)
-                - positions.getFloor(row);
+        long limit = policy.applyHoldback(boundary.getTradingLimit(row), Horizon.toSlot(row), level);
+        long floor = positions.getFloor(row);
+        if (boundary.isClaimedAbove(row, level, floor)) {
+            // What an opposite fill on this feeder offsets takes no headroom from a claim, unless it is pledged.
+            boolean isPledged = Math.min(boundary.getAllowance(row), boundary.getTarget(row)) < 0;
+            limit = Math.min(limit, isPledged ? floor : 0);
+        }
+        return limit - floor;
     }
 
     /** Brings {@code slot} up to date after its position, net energy or boundary changed. */
@@ -251,11 +262,13 @@ final class Offers {
         boolean waiting = isAwaited(row);
         // A row stays open with headroom that is too small for a whole Wh or a minimum power, so a rise must wake the
         // queue.
-        int smallWatts = openLevelCount == 0
-                ? 0
-                : (int) Math.min(getHeadroom(row, openLevelCount - 1), MAX_SMALL_HEADROOM_WATTS);
+        int maxSmallWatts = (states[row] & ROOM_LEFT) == 0 ? MAX_SMALL_HEADROOM_WATTS : Integer.MAX_VALUE;
+        int smallWatts = openLevelCount == 0 ? 0 : (int) Math.min(getHeadroom(row, openLevelCount - 1), maxSmallWatts);
+        int oldSmallWatts = rows.get(row, Row.SMALL_HEADROOM_WATTS);
+        // A fill that lifts the floor above the gold floor ends a claim, so the headroom that is left may be new.
         boolean better = cost < getCost(row)
-                || (openLevelCount == oldOpenLevelCount && smallWatts > rows.get(row, Row.SMALL_HEADROOM_WATTS));
+                || smallWatts > oldSmallWatts
+                || (smallWatts != oldSmallWatts && boundary.getGoldFloor(row) != Integer.MIN_VALUE);
         rows.set(row, Row.SMALL_HEADROOM_WATTS, smallWatts);
         if (waiting && (openLevelCount > oldOpenLevelCount || (openLevelCount > 0 && better))) {
             improvedRows.set(row);
@@ -288,14 +301,14 @@ final class Offers {
                 : ScanPriority.ROUTINE;
     }
 
+    /** Returns the least headroom with which a row of {@code slot} is open. */
+    int getMinOpenWatts(int slot) {
+        return horizon.hasReachedGate(slot) ? 1 : MIN_ADVANCE_WATTS;
+    }
+
     private int countOpenLevels(int row) {
-        int minWatts = horizon.hasReachedGate(Horizon.toSlot(row)) ? 1 : MIN_ADVANCE_WATTS;
+        int minWatts = getMinOpenWatts(Horizon.toSlot(row));
         int count = boundary.isOpen(row) && !boundary.isHeld() ? boundary.getOpenLevelCount(row) : 0;
-        int claimFlags = boundary.getClaimFlags(row);
-        // An order that an opposite fill on this feeder offsets takes no headroom from a claim.
-        if (claimFlags != 0 && positions.getFloor(row) >= 0) {
-            count = Math.min(count, (claimFlags & Signal.GOLD_ONLY) != 0 ? 1 : 2);
-        }
         while (count > 0 && getHeadroom(row, count - 1) < minWatts) {
             count--;
         }

@@ -1,18 +1,21 @@
 package org.gridmarket.core.clearing;
 
 import java.util.BitSet;
+import org.gridmarket.core.IntegerMath;
 import org.gridmarket.core.allowance.Capacity;
 import org.gridmarket.core.allowance.Forecast;
 import org.gridmarket.core.allowance.Link;
 import org.gridmarket.core.allowance.RankHistogram;
 import org.gridmarket.core.allowance.Signal;
 import org.gridmarket.core.allowance.Summary;
+import org.gridmarket.core.policy.Holdback;
 import org.gridmarket.core.state.Codec;
 import org.gridmarket.core.time.Horizon;
 
 /** A parent's view of one child: its last summary, and the signal for it. */
 final class Child {
     private final Link link;
+    private final Horizon horizon;
     private final BitSet grossRows;
 
     /** The child's latest forecast version, and the parent's own version that covers it. */
@@ -24,6 +27,7 @@ final class Child {
 
     /** @param grossRows the rows in which the parent accepts no {@linkplain Pledges pledge} */
     Child(String id, Horizon horizon, BitSet grossRows) {
+        this.horizon = horizon;
         this.grossRows = grossRows;
         link = Link.createToChild(id, horizon);
     }
@@ -39,7 +43,7 @@ final class Child {
             return value;
         }
         return switch (column) {
-            case Summary.MIN_STEP, Summary.GOLD_CLAIM ->
+            case Summary.MIN_STEP, Summary.GOLD_CLAIM, Summary.GOLD_STEP, Summary.BOOKABLE ->
                 Math.max(0, value + Math.min(0, link.getIncoming(row, Summary.FLOOR)));
             case Summary.SILVER_CLAIM ->
                 Math.max(
@@ -103,6 +107,19 @@ final class Child {
         boolean separates = unsoldWatts > 0 && watts < getSummary(row, Summary.CAPACITY);
         link.setOutgoing(
                 row, Signal.MAX_ALLOWANCE, Signal.toggleMaxAllowance(separates ? (int) watts : Integer.MAX_VALUE));
+    }
+
+    /** Signals the floor at which the child has freed {@code missingWatts}. In a gross row, a floor below 0 frees nothing. */
+    void setGoldFloor(int row, long missingWatts) {
+        long floor = getSummary(row, Summary.FLOOR) - missingWatts;
+        boolean isUnreachable = missingWatts >= Integer.MAX_VALUE || (floor < 0 && grossRows.get(row));
+        link.setOutgoing(row, Signal.GOLD_FLOOR, isUnreachable ? Integer.MIN_VALUE : IntegerMath.saturate(floor));
+    }
+
+    /** Returns whether the child keeps the row for a gold order that was oversized when the row was last cleared. */
+    boolean hasReachedGoldFloor(int row) {
+        return (link.getOutgoing(row, Signal.TERMS) & Signal.GOLD_OVERSIZED) != 0
+                && link.getIncoming(row, Summary.FLOOR) <= link.getOutgoing(row, Signal.GOLD_FLOOR);
     }
 
     boolean isStopped(int row) {
@@ -185,6 +202,21 @@ final class Child {
             band++;
         }
         return getSummary(row, Summary.BAND_POINTS + band);
+    }
+
+    long getBookableAllowance(int row) {
+        return getSummary(row, Summary.FLOOR) + getSummary(row, Summary.BOOKABLE);
+    }
+
+    /** Returns the allowance with which the child can book its whole queue. */
+    long computeClearingAllowance(int row) {
+        long watts = getSummary(row, Summary.BAND_POINTS);
+        return hasQueue(row) ? addHoldback(row, Math.max(watts, getStartingAllowance(row))) : watts;
+    }
+
+    /** Returns the allowance of which the child's highest claiming level may book {@code openWatts}. */
+    long addHoldback(int row, long openWatts) {
+        return Holdback.computeAllowance(horizon, openWatts, Horizon.toSlot(row), findClaimingLevel(row));
     }
 
     Forecast getForecast() {

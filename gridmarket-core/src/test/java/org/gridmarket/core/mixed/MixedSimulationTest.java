@@ -33,21 +33,22 @@ class MixedSimulationTest {
     }
 
     @Test
-    @ExpectedFailure("a lower level can book freed headroom before gold on another feeder")
     void freedHeadroomGoesToGoldFirst() {
-        assertCheckHolds(Check.LEVEL_ORDER, 305, 746, 2883, 3770, 3833);
+        assertCheckHolds(
+                Check.LEVEL_ORDER, 305, 746, 2883, 3770, 3833, 200_498, 201_077, 205_591, 206_771, 211_998, 212_902);
     }
 
     @Test
-    @ExpectedFailure("before the gate, a feeder can hold a grant that it neither books nor returns")
     void unusedGrantIsReturned() {
-        assertCheckHolds(Check.PROGRESS, 971, 1264, 1833, 2332, 2409);
+        assertCheckHolds(Check.PROGRESS, 971, 1264, 1833, 2332, 2409, 201_385, 201_410, 202_035, 208_231, 209_298);
+        assertCheckHolds(Check.PROGRESS, 209_562, 209_598, 213_225, 215_412, 221_422);
+        assertCheckHolds(Check.PROGRESS_BY_NETTING, 200_131, 201_939);
     }
 
     @Test
     @ExpectedFailure("a recovery can accept pledges on both sides of a slot, which no safe step unwinds")
     void outageFinishesAfterARecovery() {
-        assertCheckHolds(Check.DERATING, 104_511);
+        assertCheckHolds(Check.DERATING, 211_880);
     }
 
     @Test
