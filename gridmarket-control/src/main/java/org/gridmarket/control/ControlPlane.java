@@ -305,7 +305,6 @@ public final class ControlPlane implements AutoCloseable {
         }
     }
 
-
     private List<ShardLeader> listLeaders() {
         return shardHost.listReplicas().stream()
                 .map(ShardReplica::findLeader)

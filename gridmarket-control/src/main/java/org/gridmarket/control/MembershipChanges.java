@@ -46,12 +46,12 @@ public final class MembershipChanges {
                 throw new InvalidInputException("node id '" + member.getId() + "' has been used before");
             }
         }
-        Sites.checkSites(Stream.concat(view.getState().getMembersList().stream(), members.stream()).toList());
+        Sites.checkSites(Stream.concat(view.getState().getMembersList().stream(), members.stream())
+                .toList());
         ControlChange.Builder change = ControlChanges.startChange(view).addAllMembers(members);
         if (request.getFormCells()) {
-            change.addAllShards(CellLayout.assignNewCells(
-                    members,
-                    view.getState().getShardsCount()));
+            change.addAllShards(
+                    CellLayout.assignNewCells(members, view.getState().getShardsCount()));
         }
         return change.build();
     }
@@ -213,7 +213,8 @@ public final class MembershipChanges {
         Set<String> cellSites = Sites.listOtherSites(view, shards.get(0), nodeId);
         String spareId = listSpareIds(view).stream()
                 .sorted(Comparator.comparing((String id) -> cellSites.contains(Sites.getSite(view, id)))
-                        .thenComparing(id -> cellHosts.contains(requireMember(view, id).getHost())))
+                        .thenComparing(
+                                id -> cellHosts.contains(requireMember(view, id).getHost())))
                 .filter(canTakeReplicas)
                 .findFirst()
                 .orElseThrow(() -> new InvalidInputException(

@@ -67,7 +67,8 @@ final class NodeReplacer {
     private void spreadCell(ControlView view, ShardAssignment shard) throws InterruptedException {
         Set<String> spareIds = selectUsableSpares(Sites.listSpreadingSpareIds(view, shard));
         if (!spareIds.isEmpty()) {
-            LOGGER.info("Shard {} has two replicas in one site, so one moves to a spare of {}", shard.getId(), spareIds);
+            LOGGER.info(
+                    "Shard {} has two replicas in one site, so one moves to a spare of {}", shard.getId(), spareIds);
             proposer.updateStateWithoutPropagationWait(latest -> Sites.spreadCell(latest, shard, spareIds::contains));
         }
     }

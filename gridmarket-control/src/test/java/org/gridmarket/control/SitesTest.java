@@ -22,7 +22,8 @@ class SitesTest {
 
         assertThat(view.getState().getShardsList())
                 .hasSize(1 + (sites.length() - spareCount) / 3 * 3)
-                .allSatisfy(shard -> assertThat(Sites.listOtherSites(view, shard, "")).hasSize(3));
+                .allSatisfy(shard ->
+                        assertThat(Sites.listOtherSites(view, shard, "")).hasSize(3));
     }
 
     @Test
@@ -70,9 +71,8 @@ class SitesTest {
     @Test
     void everyNodeHasASiteOrNoneHas() {
         ControlView view = createView("xyz", 0);
-        AddNodesRequest addition = AddNodesRequest.newBuilder()
-                .addMembers(createMember(3, ""))
-                .build();
+        AddNodesRequest addition =
+                AddNodesRequest.newBuilder().addMembers(createMember(3, "")).build();
 
         assertThatThrownBy(() -> MembershipChanges.addNodes(view, addition)).hasMessageContaining("'n3' has no site");
         assertThatThrownBy(() -> Sites.setSites(view, Map.of("n1", ""))).hasMessageContaining("'n1' has no site");

@@ -81,7 +81,8 @@ public final class ClusterCommand {
                 required = true,
                 split = ",",
                 paramLabel = "HOST",
-                description = "One name or IP address per node. Without --sites, each three in a row hold the same shards.")
+                description =
+                        "One name or IP address per node. Without --sites, each three in a row hold the same shards.")
         List<String> hosts;
 
         @Option(
@@ -227,7 +228,12 @@ public final class ClusterCommand {
         protected boolean execute(PrintWriter output) throws IOException {
             ClusterDirectory directory = new ClusterDirectory(target.outputDirectory);
             directory.createCluster(new ClusterSpecification(
-                    target.hosts, target.sites, network.basePort, spareCount, clock.createDefinition(null), network.tls));
+                    target.hosts,
+                    target.sites,
+                    network.basePort,
+                    spareCount,
+                    clock.createDefinition(null),
+                    network.tls));
             printBundles(output, directory);
             output.println("Then run 'gridmarket cluster load --scenario SCENARIO --cluster "
                     + directory.getClusterFilePath() + "'.");

@@ -2,8 +2,8 @@ package org.gridmarket.cli.cluster;
 
 import java.io.IOException;
 import java.io.PrintWriter;
-import java.util.List;
 import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import org.gridmarket.server.launcher.ClusterMaintenance;

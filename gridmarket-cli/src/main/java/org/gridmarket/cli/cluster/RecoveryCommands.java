@@ -79,7 +79,8 @@ final class RecoveryCommands {
             ClusterDirectory directory = new ClusterDirectory(target.outputDirectory);
             try {
                 directory.createCluster(
-                        new ClusterSpecification(target.hosts, target.sites, network.basePort, 0, ClockDefinition.UTC, network.tls),
+                        new ClusterSpecification(
+                                target.hosts, target.sites, network.basePort, 0, ClockDefinition.UTC, network.tls),
                         new ClusterBackup(backupDirectory));
             } catch (IOException exception) {
                 throw new ClusterException("cannot restore " + backupDirectory + ": " + exception, exception);

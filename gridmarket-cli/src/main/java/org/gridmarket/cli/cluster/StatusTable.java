@@ -1,16 +1,16 @@
 package org.gridmarket.cli.cluster;
 
 import java.io.PrintWriter;
-import java.util.Locale;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import org.gridmarket.protocol.control.Member;
 import java.util.stream.Collectors;
 import org.gridmarket.control.MemberAddresses;
 import org.gridmarket.control.placement.CellLayout;
 import org.gridmarket.protocol.control.ClusterStatus;
+import org.gridmarket.protocol.control.Member;
 import org.gridmarket.protocol.control.MoveStatus;
 import org.gridmarket.protocol.control.NodeStatus;
 import org.gridmarket.protocol.control.ShardAssignment;

@@ -1,20 +1,20 @@
 package org.gridmarket.control.placement;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.List;
-import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
-import org.gridmarket.protocol.control.Member;
 import org.gridmarket.core.InvalidInputException;
 import org.gridmarket.core.Limits;
+import org.gridmarket.protocol.control.Member;
 import org.gridmarket.protocol.control.ShardAssignment;
 
 /**
@@ -68,10 +68,15 @@ public final class CellLayout {
                     .toList();
             if (largestSites.size() < CELL_SIZE) {
                 throw new InvalidInputException("each cell needs nodes in three sites, but the node counts "
-                        + members.stream().collect(Collectors.groupingBy(Member::getSite, TreeMap::new, Collectors.counting()))
-                        + " allow " + cellIndex + " of " + cellCount + " cells; change the sites, or keep more nodes as spares");
+                        + members.stream()
+                                .collect(Collectors.groupingBy(Member::getSite, TreeMap::new, Collectors.counting()))
+                        + " allow " + cellIndex + " of " + cellCount
+                        + " cells; change the sites, or keep more nodes as spares");
             }
-            largestSites.stream().map(Deque::remove).sorted(Comparator.comparing(nodeIds::indexOf)).forEach(arrangedIds::add);
+            largestSites.stream()
+                    .map(Deque::remove)
+                    .sorted(Comparator.comparing(nodeIds::indexOf))
+                    .forEach(arrangedIds::add);
         }
         arrangedIds.addAll(nodeIds);
         return List.copyOf(arrangedIds);

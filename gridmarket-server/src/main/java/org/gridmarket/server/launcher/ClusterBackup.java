@@ -34,7 +34,6 @@ import org.gridmarket.protocol.control.ControlState;
 import org.gridmarket.protocol.control.ExportRead;
 import org.gridmarket.protocol.control.Load;
 import org.gridmarket.protocol.control.MarketAssignment;
-import org.gridmarket.protocol.control.Member;
 import org.gridmarket.protocol.control.NodeRequest;
 import org.gridmarket.protocol.control.NodeResponse;
 import org.gridmarket.protocol.control.RecoveryStart;
@@ -202,7 +201,7 @@ public record ClusterBackup(Path directory) {
                     + shardCount + " hosts, not " + newCluster.getMembersCount());
         }
         List<String> nodeIds =
- CellLayout.arrangeBySite(newCluster.getMembersList(), newCluster.getMembersCount() - shardCount);
+                CellLayout.arrangeBySite(newCluster.getMembersList(), newCluster.getMembersCount() - shardCount);
         RecoveryStart recovery = RecoveryStart.newBuilder()
                 .setEpoch(epoch)
                 .setOperatorToken(newCluster.getTokens(0))

@@ -96,10 +96,16 @@ public record ClusterDirectory(Path path) {
      * Writes bundles for new nodes, and returns the nodes. It replaces any bundle that an interrupted attempt left, since
      * that node never became a member.
      */
-    List<Member> createBundles(ControlState state, List<String> hosts, List<String> sites, int basePort) throws IOException {
+    List<Member> createBundles(ControlState state, List<String> hosts, List<String> sites, int basePort)
+            throws IOException {
         NodeBundle template = readBundles().get(0);
         ClusterSpecification specification = new ClusterSpecification(
-                hosts, sites, basePort, 0, ClockDefinition.UTC, template.settings().tls());
+                hosts,
+                sites,
+                basePort,
+                0,
+                ClockDefinition.UTC,
+                template.settings().tls());
         if (specification.usesTls() != template.settings().tls()) {
             throw new InvalidInputException(
                     "the cluster has no TLS, so hosts " + hosts + " must be loopback addresses");

@@ -1,8 +1,7 @@
 package org.gridmarket.server.launcher;
 
-import io.grpc.MethodDescriptor;
 import com.google.common.collect.Maps;
-import org.gridmarket.protocol.control.SetSitesRequest;
+import io.grpc.MethodDescriptor;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.time.Duration;
@@ -40,6 +39,7 @@ import org.gridmarket.protocol.control.PauseReference;
 import org.gridmarket.protocol.control.RecoveryReport;
 import org.gridmarket.protocol.control.ReplacementDelay;
 import org.gridmarket.protocol.control.ReplicaReport;
+import org.gridmarket.protocol.control.SetSitesRequest;
 import org.gridmarket.protocol.control.ShardAssignment;
 import org.gridmarket.protocol.control.ShardStatus;
 
@@ -76,7 +76,8 @@ public final class ClusterMaintenance {
     }
 
     /** Writes a bundle for each host, and makes the nodes members, or completes an interrupted call. The caller starts them. */
-    public List<Member> addNodes(ClusterDirectory directory, List<String> hosts, List<String> sites, int basePort, boolean formsCells)
+    public List<Member> addNodes(
+            ClusterDirectory directory, List<String> hosts, List<String> sites, int basePort, boolean formsCells)
             throws IOException {
         ControlState state = readState();
         List<Member> lastMembers = state.getMembersList()

@@ -9,10 +9,10 @@ import java.util.Map;
 import java.util.UUID;
 import org.gridmarket.control.ControlView;
 import org.gridmarket.control.MemberAddresses;
-import org.gridmarket.control.placement.CellLayout;
-import org.gridmarket.core.Limits;
-import org.gridmarket.core.InvalidInputException;
 import org.gridmarket.control.Sites;
+import org.gridmarket.control.placement.CellLayout;
+import org.gridmarket.core.InvalidInputException;
+import org.gridmarket.core.Limits;
 import org.gridmarket.core.config.MarketParameters;
 import org.gridmarket.core.market.MarketShard;
 import org.gridmarket.protocol.access.Tokens;
@@ -33,7 +33,12 @@ import org.gridmarket.shard.clock.ClockDefinition;
  * @param loopbackTls whether to use TLS even if every host is a loopback address
  */
 public record ClusterSpecification(
-        List<String> hosts, List<String> sites, int basePort, int minimumSpareCount, ClockDefinition clock, boolean loopbackTls) {
+        List<String> hosts,
+        List<String> sites,
+        int basePort,
+        int minimumSpareCount,
+        ClockDefinition clock,
+        boolean loopbackTls) {
     public static final int DEFAULT_BASE_PORT = 7400;
     public static final int PORTS_PER_NODE = 3;
 
@@ -112,7 +117,7 @@ public record ClusterSpecification(
             members.add(Member.newBuilder()
                     .setId(formatNodeId(state.getMembersCount() + state.getRemovedMemberIdsCount() + members.size()))
                     .setHost(host)
-.setSite(sites.isEmpty() ? "" : sites.get(members.size()))
+                    .setSite(sites.isEmpty() ? "" : sites.get(members.size()))
                     .setHttpPort(firstPort)
                     .setGrpcPort(firstPort + 1)
                     .setPeerPort(firstPort + 2)

@@ -10,6 +10,7 @@ import org.gridmarket.control.ControlProposer;
 import org.gridmarket.control.ControlView;
 import org.gridmarket.control.ControlWrite;
 import org.gridmarket.control.MembershipChanges;
+import org.gridmarket.control.Sites;
 import org.gridmarket.core.InvalidInputException;
 import org.gridmarket.protocol.access.Caller;
 import org.gridmarket.protocol.control.AddNodesRequest;
@@ -24,6 +25,7 @@ import org.gridmarket.protocol.control.NodeResponse;
 import org.gridmarket.protocol.control.PauseReference;
 import org.gridmarket.protocol.control.RecoveryReport;
 import org.gridmarket.protocol.control.ReplacementDelay;
+import org.gridmarket.protocol.control.SetSitesRequest;
 import org.gridmarket.protocol.control.UnconfirmedItems;
 import org.gridmarket.shard.rpc.CallExecutors;
 import org.gridmarket.shard.rpc.Statuses;
@@ -65,6 +67,11 @@ public final class MaintenanceService extends MaintenanceGrpc.MaintenanceImplBas
     @Override
     public void removeNode(NodeReference node, StreamObserver<ChangeResponse> observer) {
         runChange(observer, () -> proposer.updateState(view -> MembershipChanges.removeNode(view, node.getNodeId())));
+    }
+
+    @Override
+    public void setSites(SetSitesRequest request, StreamObserver<ChangeResponse> observer) {
+        runChange(observer, () -> proposer.updateState(view -> Sites.setSites(view, request.getSitesByNodeIdMap())));
     }
 
     @Override

@@ -67,6 +67,7 @@ class SiteLossTest {
     private static void awaitCell(ClusterMaintenance maintenance, String... nodeIds) {
         awaitCondition()
                 .untilAsserted(() -> assertThat(maintenance.readState().getShardsList())
-                        .allSatisfy(shard -> assertThat(shard.getReplicaNodeIdsList()).containsExactlyInAnyOrder(nodeIds)));
+                        .allSatisfy(shard ->
+                                assertThat(shard.getReplicaNodeIdsList()).containsExactlyInAnyOrder(nodeIds)));
     }
 }
