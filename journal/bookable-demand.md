@@ -22,6 +22,11 @@ an order that yields. The method was to print, for the failing row, each market'
 | An amendment without a valid quote kept the advance limit of the old terms | 215,412 | New terms clear it |
 | A claim treated a negative capacity as a pledge | 237,281 | It reads the allowance and the target |
 | No pass over the queue followed: headroom rose above the room left for a minimum power, or while a level closed, or a claim began or ended without a signal | 221,422, 244,436, 232,188, 238,658 | Each wakes the queue |
+| The same after a claim had raised the awaited headroom, or under a limit inside the slot | 416,905, 406,602 | A row in which an order was limited wakes the queue at each rise |
+| A gold step above its feeder's capacity hid the steps of all siblings. The 100 W step had made this common | 420,563 | Such a step has the lowest priority |
+| A claim closed a substation whose own sells offset its buys, although its parent could not net them | 416,888 | That child gets no claim flags |
+| A release lowered the reported floor, so the end of a waiting curtailment changed no compared power. The targets stayed mandatory | 412,253 | A row with a reported `REQUIRED` is always reported again |
+| The deadband kept a pledge of 1 W, and with it the netting side | 420,349 | It keeps no target below the top rent point |
 
 `UnusedGrantTest` has five of them as scripts, each of which failed before. Seed 5,136 of the fault simulation also stopped idling.
 
@@ -42,9 +47,10 @@ an order that yields. The method was to print, for the failing row, each market'
 |---|---|---|
 | Share of the optimum, seed 7101: city, suburb, rural, scarce day, evening peak, export day | 93.2, 97.3, 98.0, 97.8, 97.9, 94.8 | 93.2, 97.3, 98.0, 97.8, 97.9, 94.7 |
 
-The second column includes the changes to [claims](grants-by-claims.md). The causes were fixed in three batches, so no single rule has a rate of its own.
+The second column includes the changes to [claims](grants-by-claims.md). The causes were fixed in batches, so no single rule has a rate of its own.
 
 ## Wrong guesses
 
-- I expected one cause, a request that differs from what the matcher books. That was four of thirteen. The rest were the parent's order of demands, and missed passes.
+- I expected one cause, a request that differs from what the matcher books. That was four of eighteen. The rest were the parent's order of demands, and missed passes.
+- After the first fixes, 26,000 new seeds had 7 failures. After those, 36,500 further seeds had 8. The tail has many causes of one or two seeds each.
 - I expected the fixes to delete code. One formula for the holdback replaced two, and the core still grew.

@@ -312,6 +312,10 @@ public final class Boundary {
             // The parent serves a release before all other demand, and its end may leave every power unchanged.
             return true;
         }
+        if (link.getOutgoing(row, Summary.REQUIRED) > 0) {
+            // The parent counts on a curtailment still to come, and would order it a second time.
+            return true;
+        }
         long reportedWatts = link.getOutgoing(row, column);
         if (watts == reportedWatts) {
             return false;
@@ -325,10 +329,6 @@ public final class Boundary {
         }
         if (column == Summary.FLOOR && (watts > getAllowance(row) || watts <= getGoldFloor(row))) {
             // A curtailment or a gold order waits for a grant, or fills have lost their allowance.
-            return true;
-        }
-        if (link.getOutgoing(row, Summary.REQUIRED) > 0) {
-            // The parent counts on a curtailment still to come, and would order it a second time.
             return true;
         }
         if (watts <= 0 && reportedWatts <= 0 && target > 0 && getRentLevel(row) == 0) {

@@ -561,6 +561,7 @@ final class Matcher {
             if (limit.overlaps(gapStart, end)
                     && headroom < homeBookings.getMaxWatts(segments.getSlot())
                     && segments.canSplit()) {
+                book.offers.watchHeadroom(row);
                 long limitStart = Math.max(gapStart, limit.startSecond());
                 long limitEnd = Math.min(end, limit.endSecond());
                 if (gapStart < limitStart) {

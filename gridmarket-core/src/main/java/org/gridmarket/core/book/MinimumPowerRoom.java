@@ -57,7 +57,7 @@ final class MinimumPowerRoom {
         long watts = limitByHoldback(order, row, heldWatts, unusedWatts, headroom);
         if (watts < Math.min(unusedWatts, headroom)) {
             hasLeftRoom |= book.horizon.hasReachedGate(Horizon.toSlot(row));
-            book.offers.markRoomLeft(row);
+            book.offers.watchHeadroom(row);
         }
         if (nextMinimum == null || watts == 0) {
             return watts;

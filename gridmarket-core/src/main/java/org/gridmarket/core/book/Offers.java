@@ -33,7 +33,7 @@ final class Offers {
     private static final int MINIMUM_AWAITED = 16;
     private static final int RELEASE_AT_MINIMUM = 32;
     private static final int RESERVED = 64;
-    private static final int ROOM_LEFT = 128;
+    private static final int WATCHED = 128;
 
     /** Gives a whole Wh in one second. */
     private static final int MAX_SMALL_HEADROOM_WATTS = 3600;
@@ -111,7 +111,7 @@ final class Offers {
     void awaitMinimum(int row, int level, int minWatts) {
         int watts = IntegerMath.saturate(getFreeWatts(row) + minWatts - getHeadroom(row, level));
         awaitedWatts[row] = (states[row] & MINIMUM_AWAITED) == 0 ? watts : Math.min(watts, awaitedWatts[row]);
-        setState(row, MINIMUM_AWAITED, MINIMUM_AWAITED);
+        setState(row, MINIMUM_AWAITED | WATCHED, MINIMUM_AWAITED | WATCHED);
     }
 
     /** Closes {@code row} to the levels below {@code level}, until the next pass over the queue that considers it. */
@@ -120,9 +120,9 @@ final class Offers {
         setState(row, RESERVED, RESERVED);
     }
 
-    /** Notes that an order has left room in {@code row} for a minimum power, so that each rise of its headroom wakes the queue. */
-    void markRoomLeft(int row) {
-        setState(row, ROOM_LEFT, ROOM_LEFT);
+    /** Makes each rise of the headroom of {@code row} wake the queue, because an order has not taken all that there is. */
+    void watchHeadroom(int row) {
+        setState(row, WATCHED, WATCHED);
     }
 
     boolean isReserved(int row) {
@@ -262,7 +262,7 @@ final class Offers {
         boolean waiting = isAwaited(row);
         // A row stays open with headroom that is too small for a whole Wh or a minimum power, so a rise must wake the
         // queue.
-        int maxSmallWatts = (states[row] & ROOM_LEFT) == 0 ? MAX_SMALL_HEADROOM_WATTS : Integer.MAX_VALUE;
+        int maxSmallWatts = (states[row] & WATCHED) == 0 ? MAX_SMALL_HEADROOM_WATTS : Integer.MAX_VALUE;
         int smallWatts = openLevelCount == 0 ? 0 : (int) Math.min(getHeadroom(row, openLevelCount - 1), maxSmallWatts);
         int oldSmallWatts = rows.get(row, Row.SMALL_HEADROOM_WATTS);
         // A fill that lifts the floor above the gold floor ends a claim, so the headroom that is left may be new.

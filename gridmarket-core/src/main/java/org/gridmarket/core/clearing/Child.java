@@ -98,7 +98,11 @@ final class Child {
         if (maySell(row) && (terms & Signal.OVERLOADED) != 0) {
             link.stampOutgoing(row, Signal.STOP_VERSION);
         }
-        link.setOutgoing(row, Signal.TERMS, terms);
+        // In a gross row, no claim elsewhere can use what the child's opposite fills free.
+        boolean hasOnlyOwnHeadroom =
+                grossRows.get(row) && getTarget(row) <= 0 && link.getIncoming(row, Summary.FLOOR) < 0;
+        link.setOutgoing(
+                row, Signal.TERMS, hasOnlyOwnHeadroom ? terms & ~(Signal.GOLD_ONLY | Signal.NO_BRONZE) : terms);
     }
 
     /** Signals the floor plus {@code unsoldWatts}. A value that separates no orders is left out, which saves its messages. */
@@ -208,9 +212,9 @@ final class Child {
         return getSummary(row, Summary.FLOOR) + getSummary(row, Summary.BOOKABLE);
     }
 
-    /** Returns the allowance with which the child can book its whole queue. */
+    /** Returns the allowance with which the child can book its whole queue, and needs no pledge. */
     long computeClearingAllowance(int row) {
-        long watts = getSummary(row, Summary.BAND_POINTS);
+        long watts = getSummary(row, Summary.RENT_POINTS + Summary.RENT_LEVEL_COUNT - 1);
         return hasQueue(row) ? addHoldback(row, Math.max(watts, getStartingAllowance(row))) : watts;
     }
 

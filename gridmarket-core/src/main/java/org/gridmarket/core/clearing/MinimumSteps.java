@@ -30,6 +30,11 @@ final class MinimumSteps {
 
     /** Returns the index of the demand whose step the child reports: releases, gold, silver, bronze, and then the demoted. */
     private static int findStepPriority(Child child, int row) {
+        if (child.getStartingAllowance(row) == child.getSummary(row, Summary.FLOOR)
+                && child.getSummary(row, Summary.MIN_STEP) > 0) {
+            // Its step exceeds its capacity.
+            return Integer.MAX_VALUE;
+        }
         if (child.hasPendingRelease(row)) {
             return -1;
         }
