@@ -33,6 +33,7 @@ while their round runs on another shard (seed 310,384).
 | [No rule lets homes fund every premium after a removal](relief-without-locks.md), and none the loss on energy after the slot's end | Both proofs accepted |
 | `SupplyAudit`: a removal excuses unfunded relief like a change of margin | Rejected as first written: one removal excused every slot of its tree, even those that had ended. Accepted with the removal's time |
 | [A slot netted on both sides cannot be cut without headroom](one-sided-netting.md#curtailing-to-one-side-at-the-rebuild) | Accepted for buys and sells on different shards. It does not cover one shard, an ancestor that could make room, or a derating that was pending at the upgrade |
+| `CURTAILMENT_ORDER` reads the period of the limit, and not the end of its slot | Accepted. It is stricter inside that period |
 | `ReleasedResponses` skips the release margin of a home with a release or curtailment since the upgrade | Accepted. It is weaker for those homes only |
 
 ## Finds

@@ -64,9 +64,8 @@ class MixedSimulationTest {
     }
 
     @Test
-    @ExpectedFailure("on several shards, the supplier and the spread can hold less than the merit-order cost")
     void supplierAndSpreadHoldTheCost() {
-        assertCheckHolds(Check.SOLVENCY, 244_831);
+        assertCheckHolds(Check.SOLVENCY, 208, 244_831, 310_384);
     }
 
     private static void assertCheckHolds(Check check, long... seeds) {
