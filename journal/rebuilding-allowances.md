@@ -20,6 +20,9 @@ A new link has totals of zero, so the same path can reserve the flow of a feeder
 
 The two ends still exchange their granted and released totals first. Without them, a parent would not know what a healthy child is still selling.
 
+Until that exchange a parent confirms no change. It once did, from its rolled-back totals, and showed a 2 kW limit as effective above 9 kW of fills
+(seed 502,775 of the mixed simulation).
+
 ## Waiting for the siblings
 
 A cut of recovered fills is safe only if no sibling relies on them, and a sibling may have lost entries too. The parent therefore orders it once every child has answered a signal

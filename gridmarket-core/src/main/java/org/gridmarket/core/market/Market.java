@@ -355,7 +355,9 @@ final class Market {
                 : link.getIncomingHeader(Signal.Header.RESERVED_FORECAST_VERSION);
         boolean hadExcess = capacity.hasExcess();
         boolean hasExcessBelow = allocator instanceof Clearing clearing && clearing.hasExcessBelow();
-        if (capacity.confirmChanges(this::computeExcessWatts, reservedVersion)) {
+        // A synchronizing parent's totals may be below what its children hold.
+        boolean knowsExposure = isFeeder() || boundary.getRecoveryPhase() != RecoveryPhase.SYNCHRONIZING;
+        if (knowsExposure && capacity.confirmChanges(this::computeExcessWatts, reservedVersion)) {
             if (allocator instanceof Clearing clearing) {
                 clearing.updateForecasts();
             }

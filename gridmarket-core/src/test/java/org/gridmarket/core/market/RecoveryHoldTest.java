@@ -135,6 +135,39 @@ class RecoveryHoldTest {
         assertThat(listEnergiesWh("e", "f")).containsOnly((long) ORDER_WH);
     }
 
+    @Test
+    void deratingOfARolledBackParentIsPendingUntilTheFlowFits() {
+        TestGrid tree = GridBuilder.describeTree(LIMIT_WATTS, 2 * LIMIT_WATTS, 2 * LIMIT_WATTS)
+                .addNode("other", "gsp", 2 * LIMIT_WATTS)
+                .addDevices("other", "e")
+                .assignShard("substation", 1)
+                .build();
+        tree.place("e", buy(ORDER_WH));
+        tree.runPriceRounds();
+        TestShard shard = tree.getShard("substation");
+        var snapshotWithoutAllowance = Snapshots.takeSnapshot(shard.getEngine());
+        tree.cancel("e");
+        tree.place("a", buy(4500));
+        tree.runPriceRounds();
+        tree.setChecksEnabled(false);
+        shard.rollBack(snapshotWithoutAllowance);
+        shard.changeLeader(0);
+        tree.applyInput(shard, engine -> engine.beginRecovery(EPOCH));
+
+        tree.apply(new Operation.SetLimit(
+                "substation", TestGrid.toSlotMillis(1), TestGrid.toSlotMillis(2), 2000, LIMIT_WATTS));
+        tree.runTicks(40);
+
+        assertThat(tree.getFlowWatts("substation", 1)).isEqualTo(9000);
+        assertThat(tree.getChangeStatus("substation").isPending()).isTrue();
+        tree.apply(new Operation.OpenMarket("substation"));
+        for (int tick = 0; tick < 200 && tree.getChangeStatus("substation").isPending(); tick++) {
+            tree.runTicks(1);
+        }
+        assertThat(tree.getChangeStatus("substation").isPending()).isFalse();
+        assertThat(tree.getFlowWatts("substation", 1)).isLessThanOrEqualTo(2000);
+    }
+
     private void recoverShard(String marketId) {
         grid.setChecksEnabled(false);
         grid.applyInput(grid.getShard(marketId), shard -> shard.beginRecovery(EPOCH));
