@@ -43,12 +43,15 @@ import org.gridmarket.replication.ReplicaDirectories;
 import org.gridmarket.replication.SnapshotSupplier;
 import org.gridmarket.shard.ShardDirectory;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A backup directory: one snapshot of each shard, with its event history and log archive, and the control state. That is
  * written last, so an interrupted backup cannot be restored.
  */
 public record ClusterBackup(Path directory) {
+    private static final Logger LOGGER = LoggerFactory.getLogger(ClusterBackup.class);
     private static final Duration LEADER_POLL_INTERVAL = Duration.ofMillis(500);
     static final String STATE_FILE_NAME = "control-state.bin";
     private static final int COPY_THREAD_COUNT = 16;
@@ -113,6 +116,8 @@ public record ClusterBackup(Path directory) {
                 }
                 if (attempt == 1) {
                     deadlineNanos = System.nanoTime() + RETRY_TIMEOUT.toNanos();
+                    LOGGER.warn(
+                            "The backup is retried for {} s: {}", RETRY_TIMEOUT.toSeconds(), exception.getMessage());
                 } else if (System.nanoTime() - deadlineNanos > 0) {
                     throw new ClusterException(
                             "the backup failed " + attempt + " times; " + exception.getMessage(), exception);
