@@ -53,4 +53,5 @@ The second column includes the changes to [claims](grants-by-claims.md). The cau
 
 - I expected one cause, a request that differs from what the matcher books. That was four of eighteen. The rest were the parent's order of demands, and missed passes.
 - After the first fixes, 26,000 new seeds had 7 failures. After those, 36,500 further seeds had 8. The tail has many causes of one or two seeds each.
+- The lowest priority for an unusable step first lost to a sibling without any demand, so the merged step was 0. That failed 16 of 28,500 seeds.
 - I expected the fixes to delete code. One formula for the holdback replaced two, and the core still grew.

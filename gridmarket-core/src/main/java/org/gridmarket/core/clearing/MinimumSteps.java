@@ -12,6 +12,7 @@ final class MinimumSteps {
     /** Returns the {@link Summary#MIN_STEP} of a parent of {@code children}. */
     static long mergeSteps(Child[] children, int row) {
         int level = Arrays.stream(children)
+                .filter(child -> getDemandWatts(child, row) > child.getSummary(row, Summary.FLOOR))
                 .mapToInt(child -> findStepPriority(child, row))
                 .min()
                 .orElse(0);
