@@ -45,6 +45,8 @@ while their round runs on another shard (seed 310,384).
 | A revocation or a change of parameters gets 409, although the only other change was acknowledged up to 5 s earlier | A restart of all nodes, on a simulated clock and busy cores, until trading resumes. The inferred cause is that the halted clocks still differ |
 | Adding a feeder that was added before, with another rating, gets 503 and the advice to repeat the call, each time | The control shard accepts it as a repeat, and the shard's refusal becomes 503 |
 
+The false 409 is open, and has no test. The loss after a slot's end is a documented limit. The rest were fixed.
+
 ## Attempts to lift a restriction
 
 These ran over HTTP and the command line against three real nodes. None lifted a restriction, apart from the two documented cases below.
