@@ -1,0 +1,40 @@
+# What one node holds as the cluster grows
+
+## Problem
+
+No node's cost may grow with the cluster. [gateways.md](gateways.md) saw 24 nodes saturate at 10,000 commands/s, but nobody had counted what grows.
+
+## Method
+
+`bench --nodes N --devices 12000N --rate 100N --clients 30 --quote-clients 1`, unpinned on 8 cores, without TLS. After the warm-up, `ss -tni` gave
+each node's sockets and the data segments that it sent in 8 s, and `jcmd GC.class_histogram` its live streams. One run for each size.
+
+## Counts at 3d99f717
+
+| For one node | 3 nodes | 6 nodes | 12 nodes | Law |
+|---|---|---|---|---|
+| Trading streams that its gateway opens | 3 | 6 | 12 | N |
+| Trading streams that its leader serves | 4 | 7 | 13 | N + quote subscribers |
+| gRPC connections to and from other nodes | 8 | 14 to 16 | 26 to 29 | 2N + 2 |
+| Peer connections | 4 | 10 | 22 | 2(N − 1) |
+| Client connections | 31 | 29 to 31 | 28 to 31 | Every client |
+| Segments/s on gRPC connections between nodes, mean | 202 | 211 | 246 | Commands, and 4N for ticks |
+| Segments/s on peer connections, median | 249 | 246 | 248 | Constant |
+| The same on the node that leads the supply point | 270 | 298 | 370 | 11 for each node |
+
+- Every node had a peer connection to every other, because a gateway asks each leader's node for a token.
+- At this low rate a batch holds one command, so the segments follow commands. At the peak each stream has a message in every round, in both directions: 2N for each node.
+- Every client connects to every node, because its subscription opens direct streams before it changes to a gateway. The connections then stay idle.
+
+These were read from the code, and not counted:
+
+| Call | Cost | On which node |
+|---|---|---|
+| `GetClusterStatus` | N requests, and N idle connections afterwards | The one that is asked |
+| A change of the control state | N requests that announce the version | The one that is asked |
+| The long poll for control changes | One request in 5 s for each node | The three nodes of the control shard get N |
+| `GetRoutingTable` | One call in 5 s for each subscribed client. The answer is empty unless the version has changed, and then lists every node and market | The client's first seed |
+| The market clock | At most four peers, once a second | Every node |
+
+The trading path is the only part that grows at the rate of rounds. [cell-relay.md](cell-relay.md) removes it. The others cost a message for each node
+every few seconds: at 1,000 nodes, 200 requests a second on the control shard's nodes.
