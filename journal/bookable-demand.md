@@ -45,9 +45,15 @@ an order that yields. The method was to print, for the failing row, each market'
 
 | Measurement | Before | After |
 |---|---|---|
+| Mixed seeds in which an order waits beside headroom | 50 of 30,000 | 3 of 39,500 new ones, from 600,001 |
 | Share of the optimum, seed 7101: city, suburb, rural, scarce day, evening peak, export day | 93.2, 97.3, 98.0, 97.8, 97.9, 94.8 | 93.2, 97.3, 98.0, 97.8, 97.9, 94.7 |
 
-The second column includes the changes to [claims](grants-by-claims.md). The causes were fixed in batches, so no single rule has a rate of its own.
+The shares precede the last five rules. The second column includes the changes to [claims](grants-by-claims.md). The causes were fixed in batches, so no single rule has a rate of its own.
+
+## What remains
+
+In seeds 506,986 and 610,988 the feeder holds the headroom, and the order passes the matcher's evaluation of the slot. Neither was traced further.
+The first follows a rise of the feeder's own limit. In the second, the order may have left room for a minimum power while less was reachable.
 
 ## Wrong guesses
 

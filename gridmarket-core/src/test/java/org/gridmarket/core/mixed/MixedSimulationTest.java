@@ -49,7 +49,16 @@ class MixedSimulationTest {
     void unusedGrantIsReturned() {
         assertCheckHolds(Check.PROGRESS, 971, 1264, 1833, 2332, 2409, 201_385, 201_410, 202_035, 208_231, 209_298);
         assertCheckHolds(Check.PROGRESS, 209_562, 209_598, 213_225, 215_412, 221_422);
-        assertCheckHolds(Check.PROGRESS_BY_NETTING, 200_131, 201_939);
+        assertCheckHolds(Check.PROGRESS, 232_188, 237_281, 238_658, 242_489, 244_436);
+        assertCheckHolds(Check.PROGRESS, 406_602, 412_253, 416_888, 416_905, 420_563, 510_780);
+        assertCheckHolds(Check.PROGRESS_BY_NETTING, 200_131, 201_939, 238_691, 420_349);
+    }
+
+    @Test
+    @ExpectedFailure("an order can stay queued although its feeder holds headroom that it could book")
+    void queuedOrderBooksTheHeadroomOfItsFeeder() {
+        assertCheckHolds(Check.PROGRESS, 506_986);
+        assertCheckHolds(Check.PROGRESS_BY_NETTING, 610_988);
     }
 
     @Test
