@@ -10,6 +10,7 @@ import static org.gridmarket.protocol.v1.OrderProto.Command.MAX_POWER_WATTS_FIEL
 import static org.gridmarket.protocol.v1.OrderProto.Command.MIN_POWER_WATTS_FIELD_NUMBER;
 import static org.gridmarket.protocol.v1.OrderProto.Command.ORDER_ID_FIELD_NUMBER;
 import static org.gridmarket.protocol.v1.OrderProto.Command.QUOTE_VERSION_FIELD_NUMBER;
+import static org.gridmarket.protocol.v1.OrderProto.Command.REQUIRED_OWNER_FIELD_NUMBER;
 import static org.gridmarket.protocol.v1.OrderProto.Command.SEQUENCE_FIELD_NUMBER;
 import static org.gridmarket.protocol.v1.OrderProto.Command.SERVICE_LEVEL_FIELD_NUMBER;
 import static org.gridmarket.protocol.v1.OrderProto.Command.SIDE_FIELD_NUMBER;
@@ -46,6 +47,9 @@ public final class CommandBatchWriter {
         }
         writer.writeVarintField(QUOTE_VERSION_FIELD_NUMBER, command.quoteVersion());
         writer.writeVarintField(SUBMISSION_ID_FIELD_NUMBER, command.submissionId());
+        if (command.requiredOwner() != null) {
+            writer.writePresentStringField(REQUIRED_OWNER_FIELD_NUMBER, command.requiredOwner());
+        }
         writer.endNested(contentOffset);
     }
 

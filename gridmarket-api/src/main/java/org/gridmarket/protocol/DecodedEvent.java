@@ -1,5 +1,6 @@
 package org.gridmarket.protocol;
 
+import static org.gridmarket.protocol.v1.OrderProto.DeviceEvent.AGGREGATOR_ID_FIELD_NUMBER;
 import static org.gridmarket.protocol.v1.OrderProto.DeviceEvent.CHANGES_FIELD_NUMBER;
 import static org.gridmarket.protocol.v1.OrderProto.DeviceEvent.COMMAND_FIELD_NUMBER;
 import static org.gridmarket.protocol.v1.OrderProto.DeviceEvent.DEVICE_ID_FIELD_NUMBER;
@@ -92,6 +93,11 @@ public final class DecodedEvent implements DeviceEvent {
     }
 
     @Override
+    public String getAggregatorId() {
+        return getFields().aggregatorId;
+    }
+
+    @Override
     public long getSequence() {
         return getFields().sequence;
     }
@@ -112,10 +118,11 @@ public final class DecodedEvent implements DeviceEvent {
         return getFields().command;
     }
 
-    /** Returns whether {@code command}, which has the device and sequence of the decided one, is a retry of it. */
+    /** Returns whether {@code command}, which has the device and sequence of the decided one, is a retry of it by the same owner. */
     public boolean isDecisionOf(Command command) {
         Command original = getCommand();
         return original != null
+                && (command.requiredOwner() == null || command.requiredOwner().equals(getAggregatorId()))
                 && original.computeFingerprint() == command.computeFingerprint()
                 && (command.submissionId() == Command.NO_SUBMISSION_ID
                         || command.submissionId() == getFields().submissionId);
@@ -244,6 +251,7 @@ public final class DecodedEvent implements DeviceEvent {
         private final long[] changes;
         private String deviceId = "";
         private String feederId = "";
+        private String aggregatorId = "";
         private String orderId = "";
         private long sequence;
         private long timeMillis;
@@ -281,6 +289,7 @@ public final class DecodedEvent implements DeviceEvent {
                     case CHANGES_FIELD_NUMBER -> packedChanges = reader.readNestedField();
                     case RELEASE_MARGINS_FIELD_NUMBER -> packedMargins = reader.readNestedField();
                     case SUBMISSION_ID_FIELD_NUMBER -> submissionId = reader.readVarintField();
+                    case AGGREGATOR_ID_FIELD_NUMBER -> aggregatorId = reader.readStringField();
                     default -> reader.skipField();
                 }
             }

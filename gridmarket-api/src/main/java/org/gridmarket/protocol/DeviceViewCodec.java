@@ -1,5 +1,7 @@
 package org.gridmarket.protocol;
 
+import java.util.Optional;
+import org.gridmarket.core.network.Ownership;
 import org.gridmarket.core.order.OrderTerms;
 import org.gridmarket.core.view.DeviceDetail;
 import org.gridmarket.core.view.Explanation;
@@ -10,8 +12,14 @@ public final class DeviceViewCodec {
     private DeviceViewCodec() {}
 
     public static ViewProto.DeviceDetail encode(DeviceDetail detail) {
-        return ViewProto.DeviceDetail.newBuilder()
-                .setDevice(NetworkCodec.encode(detail.device()))
+        ViewProto.DeviceDetail.Builder message = ViewProto.DeviceDetail.newBuilder();
+        Optional.ofNullable(detail.pendingAggregatorId()).ifPresent(message::setPendingAggregatorId);
+        detail.transfers()
+                .forEach(transfer -> message.addTransfersBuilder()
+                        .setFromAggregatorId(transfer.fromAggregatorId())
+                        .setLastEventSequence(transfer.lastEventSequence())
+                        .setTimeMillis(transfer.timeMillis()));
+        return message.setDevice(NetworkCodec.encode(detail.device()))
                 .setRemoved(detail.removed())
                 .setNextSequence(detail.nextSequence())
                 .setLastEventSequence(detail.lastEventSequence())
@@ -43,7 +51,14 @@ public final class DeviceViewCodec {
                 detail.getLastEventSequence(),
                 detail.getLastPosition(),
                 Lists.map(detail.getOrdersList(), DeviceViewCodec::decodeOrder),
-                Lists.map(detail.getTrimmedFillsList(), DeviceViewCodec::decodeFill));
+                Lists.map(detail.getTrimmedFillsList(), DeviceViewCodec::decodeFill),
+                Lists.map(
+                        detail.getTransfersList(),
+                        transfer -> new Ownership.Transfer(
+                                transfer.getFromAggregatorId(),
+                                transfer.getLastEventSequence(),
+                                transfer.getTimeMillis())),
+                detail.hasPendingAggregatorId() ? detail.getPendingAggregatorId() : null);
     }
 
     public static Explanation decode(ViewProto.Explanation explanation) {

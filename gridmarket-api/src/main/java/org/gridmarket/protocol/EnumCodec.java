@@ -19,7 +19,7 @@ public final class EnumCodec<E extends Enum<E>> {
     static final EnumCodec<DeviceKind> DEVICE_KIND = new EnumCodec<>("device kind", DeviceKind.values());
     static final EnumCodec<Action> ACTION = new EnumCodec<>("action", Action.values());
     static final EnumCodec<Side> SIDE = new EnumCodec<>("side", Side.values());
-    static final EnumCodec<ServiceLevel> SERVICE_LEVEL = new EnumCodec<>("service level", ServiceLevel.values());
+    public static final EnumCodec<ServiceLevel> SERVICE_LEVEL = new EnumCodec<>("service level", ServiceLevel.values());
     static final EnumCodec<EventType> EVENT_TYPE = new EnumCodec<>("event type", EventType.values());
     static final EnumCodec<OrderStatus> ORDER_STATUS = new EnumCodec<>("order status", OrderStatus.values());
     static final EnumCodec<RefusalReason> REFUSAL_REASON = new EnumCodec<>("refusal reason", RefusalReason.values());

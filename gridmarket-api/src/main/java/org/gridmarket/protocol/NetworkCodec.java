@@ -28,7 +28,8 @@ public final class NetworkCodec {
                 .setFeederId(device.feederId())
                 .setKindValue(EnumCodec.DEVICE_KIND.encode(device.kind()))
                 .setMaxImportWatts(device.maxImportWatts())
-                .setMaxExportWatts(device.maxExportWatts());
+                .setMaxExportWatts(device.maxExportWatts())
+                .setAggregatorId(device.aggregatorId());
         return (device.hasDefaultMinPower() ? message : message.setMinPowerWatts(device.minPowerWatts())).build();
     }
 
@@ -56,7 +57,8 @@ public final class NetworkCodec {
                 kind,
                 device.getMaxImportWatts(),
                 device.getMaxExportWatts(),
-                device.hasMinPowerWatts() ? device.getMinPowerWatts() : kind.getDefaultMinPowerWatts());
+                device.hasMinPowerWatts() ? device.getMinPowerWatts() : kind.getDefaultMinPowerWatts(),
+                device.getAggregatorId());
     }
 
     public static MarketParameters decode(OperationProto.MarketParameters parameters) {

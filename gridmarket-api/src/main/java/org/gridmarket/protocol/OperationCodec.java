@@ -1,6 +1,7 @@
 package org.gridmarket.protocol;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 import org.gridmarket.core.InvalidInputException;
@@ -39,6 +40,8 @@ public final class OperationCodec {
             message.getEnrolDevicesBuilder().addAllDevices(Lists.map(enrol.devices(), NetworkCodec::encode));
         } else if (operation instanceof Operation.RemoveDevices remove) {
             message.getRemoveDevicesBuilder().addAllDeviceIds(remove.deviceIds());
+        } else if (operation instanceof Operation.ChangeDevice change) {
+            message.setChangeDevice(encodeChangeDevice(change));
         } else if (operation instanceof Operation.SetBaseLoad baseLoad) {
             message.setSetBaseLoad(encodeSetBaseLoad(baseLoad));
         } else if (operation instanceof Operation.PublishSupply supply) {
@@ -82,6 +85,7 @@ public final class OperationCodec {
                         marketId, Lists.map(message.getEnrolDevices().getDevicesList(), NetworkCodec::decode));
             case REMOVE_DEVICES ->
                 new Operation.RemoveDevices(marketId, message.getRemoveDevices().getDeviceIdsList());
+            case CHANGE_DEVICE -> decodeChangeDevice(marketId, message.getChangeDevice());
             case SET_BASE_LOAD -> decodeSetBaseLoad(marketId, message.getSetBaseLoad());
             case PUBLISH_SUPPLY -> decodePublishSupply(marketId, message.getPublishSupply());
             case ADD_LIMIT -> decodeAddLimit(marketId, message.getAddLimit());
@@ -97,6 +101,26 @@ public final class OperationCodec {
     private static Operation decodeAddMarket(OperationProto.AddMarket add) {
         return new Operation.AddMarket(
                 NetworkCodec.decode(add.getNode()), add.getAncestorIdsList(), add.getChildIdsList());
+    }
+
+    private static OperationProto.ChangeDevice encodeChangeDevice(Operation.ChangeDevice change) {
+        OperationProto.ChangeDevice.Builder message =
+                OperationProto.ChangeDevice.newBuilder().setDeviceId(change.deviceId());
+        Optional.ofNullable(change.maxImportWatts()).ifPresent(message::setMaxImportWatts);
+        Optional.ofNullable(change.maxExportWatts()).ifPresent(message::setMaxExportWatts);
+        Optional.ofNullable(change.minPowerWatts()).ifPresent(message::setMinPowerWatts);
+        Optional.ofNullable(change.aggregatorId()).ifPresent(message::setAggregatorId);
+        return message.build();
+    }
+
+    private static Operation decodeChangeDevice(String marketId, OperationProto.ChangeDevice change) {
+        return new Operation.ChangeDevice(
+                marketId,
+                change.getDeviceId(),
+                change.hasMaxImportWatts() ? change.getMaxImportWatts() : null,
+                change.hasMaxExportWatts() ? change.getMaxExportWatts() : null,
+                change.hasMinPowerWatts() ? change.getMinPowerWatts() : null,
+                change.hasAggregatorId() ? change.getAggregatorId() : null);
     }
 
     private static Operation decodeSetLimit(String marketId, OperationProto.SetLimit limit) {

@@ -14,8 +14,9 @@ public final class CommandOutcomes {
     static final CommandResult MOVING = new CommandResult.Failed(
             new ClientException(ClientException.Kind.UNAVAILABLE, "the device's feeder is moving to another shard"));
 
-    public static final CommandResult FORBIDDEN = new CommandResult.Failed(
-            new ClientException(ClientException.Kind.PERMISSION_DENIED, "the token may not command this device"));
+    public static final CommandResult FORBIDDEN = new CommandResult.Failed(new ClientException(
+            ClientException.Kind.PERMISSION_DENIED,
+            "the token may not command this device, or order this service level"));
 
     private CommandOutcomes() {}
 

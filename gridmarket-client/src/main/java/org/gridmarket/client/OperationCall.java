@@ -202,6 +202,7 @@ final class OperationCall {
         return !header.hasSeenVersion()
                 && (operation instanceof Operation.SetMargin
                         || operation instanceof Operation.EnrolDevices
+                        || operation instanceof Operation.ChangeDevice
                         || operation instanceof Operation.RemoveDevices);
     }
 
@@ -264,6 +265,9 @@ final class OperationCall {
                     }
                     if (response.getSuperseded()) {
                         throw new ClientException(ClientException.Kind.SUPERSEDED, response.getError());
+                    }
+                    if (response.getForbidden()) {
+                        throw new ClientException(ClientException.Kind.PERMISSION_DENIED, response.getError());
                     }
                     if (response.getNotFound()) {
                         throw new ClientException(ClientException.Kind.NOT_FOUND, response.getError());

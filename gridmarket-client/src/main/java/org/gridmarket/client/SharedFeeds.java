@@ -37,7 +37,8 @@ final class SharedFeeds {
                 change.addOpenedBuilder()
                         .setId(lastId)
                         .setEvents(open.getEvents())
-                        .addAllDeviceIdPrefixes(scope.prefixes());
+                        .addAllDeviceIdPrefixes(scope.prefixes())
+                        .setAggregatorId(scope.aggregatorId());
             }
         });
         return change.getOpenedCount() + change.getClosedIdsCount() == 0 ? null : change.build();

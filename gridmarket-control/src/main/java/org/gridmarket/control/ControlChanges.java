@@ -1,5 +1,6 @@
 package org.gridmarket.control;
 
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -8,6 +9,8 @@ import org.gridmarket.core.InvalidInputException;
 import org.gridmarket.core.Limits;
 import org.gridmarket.core.config.MarketParameters;
 import org.gridmarket.core.config.Parameter;
+import org.gridmarket.protocol.access.Caller;
+import org.gridmarket.protocol.access.Permission;
 import org.gridmarket.protocol.control.BaseLoadFile;
 import org.gridmarket.protocol.control.BeginLoadRequest;
 import org.gridmarket.protocol.control.ControlChange;
@@ -16,7 +19,6 @@ import org.gridmarket.protocol.control.MarketAssignment;
 import org.gridmarket.protocol.control.MarketDefinition;
 import org.gridmarket.protocol.control.Parameters;
 import org.gridmarket.protocol.control.Token;
-import org.gridmarket.protocol.control.TokenScope;
 
 /**
  * The rules of the control state. Each method plans the change that a request needs at one version. It returns {@link
@@ -129,6 +131,11 @@ final class ControlChanges {
         if (existing != null) {
             throw new InvalidInputException("token '" + token.getScope().getName() + "' already exists");
         }
+        if (new Caller(token.getScope()).describeExpiry().isPresent()) {
+            throw new InvalidInputException(
+                    "expiresAt " + Instant.ofEpochMilli(token.getScope().getExpiresMillis())
+                            + " is not after the real time " + Instant.now());
+        }
         Limits.checkRange("token count", view.getState().getTokensCount() + 1L, 1, MAX_TOKEN_COUNT);
         return startChange(view).addTokens(token).build();
     }
@@ -140,10 +147,12 @@ final class ControlChanges {
         boolean hasOtherOperator = view.getState().getTokensList().stream()
                 .filter(token -> token.getUnconfirmedEpoch() == 0)
                 .map(Token::getScope)
-                .anyMatch(scope -> scope.getRole() == TokenScope.Role.OPERATOR
+                .anyMatch(scope -> new Caller(scope).hasPermission(Permission.ADMINISTRATION)
+                        && !scope.hasExpiresMillis()
                         && !scope.getName().equals(name));
         if (!hasOtherOperator) {
-            throw new InvalidInputException("token '" + name + "' is the last operator token; create another first");
+            throw new InvalidInputException("token '" + name
+                    + "' is the last operator token that may administer and never expires; create another first");
         }
         return startChange(view).addRemovedTokenNames(name).build();
     }

@@ -16,6 +16,7 @@ import org.gridmarket.client.ClientException;
 import org.gridmarket.client.GridClient;
 import org.gridmarket.core.InvalidInputException;
 import org.gridmarket.protocol.access.Caller;
+import org.gridmarket.protocol.access.Permission;
 import org.gridmarket.protocol.access.TokenInterceptor;
 import org.gridmarket.protocol.access.Tokens;
 import org.gridmarket.protocol.change.ChangeHeaders;
@@ -185,7 +186,12 @@ public final class ControlService extends ControlGrpc.ControlImplBase implements
 
     @Override
     public void addFeeder(AddFeederRequest request, StreamObserver<ChangeResponse> observer) {
-        runOperatorCall(observer, markets -> toResponse(markets.addFeeder(request)));
+        runOperatorCall(observer, markets -> {
+            if (request.getBaseLoadWattsCount() > 0) {
+                Caller.getCurrent().require(Permission.FORECASTS);
+            }
+            return toResponse(markets.addFeeder(request));
+        });
     }
 
     @Override
@@ -236,7 +242,7 @@ public final class ControlService extends ControlGrpc.ControlImplBase implements
 
     private <T> void runOperatorCall(StreamObserver<T> observer, OperatorCall<T> call) {
         Statuses.respond(observer, () -> {
-            Caller.getCurrent().requireOperator();
+            Caller.getCurrent().require(Permission.ADMINISTRATION);
             Context context = Context.current();
             GridClient callerClient = client.withToken(TokenInterceptor.SECRET_KEY.get())
                     .withChangeOptions(ChangeOptions.forProxy(new ChangeOrigin(null, context::isCancelled))

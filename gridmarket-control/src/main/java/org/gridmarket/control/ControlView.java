@@ -59,8 +59,7 @@ public final class ControlView {
                 .collect(Collectors.toUnmodifiableSet());
         callersBySecretHash = state.getTokensList().stream()
                 .filter(token -> token.getUnconfirmedEpoch() == 0)
-                .collect(Collectors.toUnmodifiableMap(
-                        Token::getSecretSha256, token -> Tokens.toCaller(token.getScope())));
+                .collect(Collectors.toUnmodifiableMap(Token::getSecretSha256, token -> new Caller(token.getScope())));
     }
 
     /** Returns the next version, or this one if {@code change} is based on another version. */

@@ -10,6 +10,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Function;
 import org.gridmarket.core.change.ChangeKind;
+import org.gridmarket.protocol.access.Tokens;
 import org.gridmarket.protocol.control.AddFeederRequest;
 import org.gridmarket.protocol.control.Parameters;
 import org.gridmarket.protocol.control.ReplacementDelay;
@@ -58,11 +59,7 @@ public record ControlWrite(
             return token == null
                     ? ChangeValue.getDefaultInstance()
                     : ChangeValue.newBuilder()
-                            .putAttributes(
-                                    "role", token.getScope().getRole().name().toLowerCase(Locale.ROOT))
-                            .putAttributes(
-                                    "deviceIdPrefixes",
-                                    String.join(", ", token.getScope().getDeviceIdPrefixesList()))
+                            .putAllAttributes(Tokens.describeScope(token.getScope()))
                             .build();
         });
     }

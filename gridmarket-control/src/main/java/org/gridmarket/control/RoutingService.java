@@ -105,7 +105,8 @@ public final class RoutingService extends RoutingServiceGrpc.RoutingServiceImplB
         observer.onNext(GetCallerResponse.newBuilder()
                 .setName(caller.name())
                 .setRole(caller.role().name())
-                .addAllDeviceIdPrefixes(caller.deviceIdPrefixes())
+                .addAllDeviceIdPrefixes(caller.token().getDeviceIdPrefixesList())
+                .setTokenScope(caller.token().toByteString())
                 .build());
         observer.onCompleted();
     }

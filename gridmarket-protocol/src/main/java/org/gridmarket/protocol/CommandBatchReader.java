@@ -10,6 +10,7 @@ import static org.gridmarket.protocol.v1.OrderProto.Command.MAX_POWER_WATTS_FIEL
 import static org.gridmarket.protocol.v1.OrderProto.Command.MIN_POWER_WATTS_FIELD_NUMBER;
 import static org.gridmarket.protocol.v1.OrderProto.Command.ORDER_ID_FIELD_NUMBER;
 import static org.gridmarket.protocol.v1.OrderProto.Command.QUOTE_VERSION_FIELD_NUMBER;
+import static org.gridmarket.protocol.v1.OrderProto.Command.REQUIRED_OWNER_FIELD_NUMBER;
 import static org.gridmarket.protocol.v1.OrderProto.Command.SEQUENCE_FIELD_NUMBER;
 import static org.gridmarket.protocol.v1.OrderProto.Command.SERVICE_LEVEL_FIELD_NUMBER;
 import static org.gridmarket.protocol.v1.OrderProto.Command.SIDE_FIELD_NUMBER;
@@ -22,6 +23,7 @@ import org.gridmarket.core.order.Action;
 import org.gridmarket.core.order.Command;
 import org.gridmarket.core.order.OrderTerms;
 import org.gridmarket.protocol.v1.OrderProto;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads an encoded {@code CommandBatch}. The constructor checks only the batch's framing and size, so a malformed
@@ -69,13 +71,19 @@ public final class CommandBatchReader {
      * @throws InvalidInputException if the command is malformed; the reader has then moved past it
      */
     public Command readNext() {
+        return readNext(null);
+    }
+
+    /** As {@link #readNext()}. A {@code requiredOwner} that is not null replaces the command's. */
+    public Command readNext(@Nullable String requiredOwner) {
         if (!batch.seekField(OrderProto.CommandBatch.COMMANDS_FIELD_NUMBER)) {
             throw new IllegalStateException("all " + count + " commands of the batch have been read");
         }
-        return readCommand(batch.readNestedField());
+        return readCommand(batch.readNestedField(), requiredOwner);
     }
 
-    private Command readCommand(WireReader reader) {
+    private Command readCommand(WireReader reader, @Nullable String requiredOwner) {
+        String ownerOfCommand = null;
         String deviceId = "";
         String orderId = "";
         long sequence = 0;
@@ -102,6 +110,7 @@ public final class CommandBatchReader {
                 case SERVICE_LEVEL_FIELD_NUMBER -> terms.serviceLevel = reader.readVarintField();
                 case LIMIT_PRICE_FIELD_NUMBER ->
                     terms.limitPrice = Limits.checkPrice("limit price", reader.readSignedField());
+                case REQUIRED_OWNER_FIELD_NUMBER -> ownerOfCommand = reader.readStringField();
                 default -> reader.skipField();
             }
         }
@@ -113,7 +122,8 @@ public final class CommandBatchReader {
                 orderId,
                 terms.isEmpty() ? null : terms.toTerms(),
                 quoteVersion,
-                submissionId);
+                submissionId,
+                requiredOwner == null ? ownerOfCommand : requiredOwner);
     }
 
     /** The fields of {@link OrderTerms} before validation. */

@@ -1,5 +1,6 @@
 package org.gridmarket.protocol;
 
+import static org.gridmarket.protocol.v1.OrderProto.DeviceEvent.AGGREGATOR_ID_FIELD_NUMBER;
 import static org.gridmarket.protocol.v1.OrderProto.DeviceEvent.CHANGES_FIELD_NUMBER;
 import static org.gridmarket.protocol.v1.OrderProto.DeviceEvent.COMMAND_FIELD_NUMBER;
 import static org.gridmarket.protocol.v1.OrderProto.DeviceEvent.DEVICE_ID_FIELD_NUMBER;
@@ -49,6 +50,7 @@ public final class EventEncoder {
         if (command != null) {
             writer.writeVarintField(SUBMISSION_ID_FIELD_NUMBER, command.submissionId());
         }
+        writer.writeStringField(AGGREGATOR_ID_FIELD_NUMBER, event.getAggregatorId());
         return writer.getLength();
     }
 

@@ -24,6 +24,11 @@ public final class EventFields {
         return reader.seekField(OrderProto.DeviceEvent.FEEDER_ID_FIELD_NUMBER) ? reader.readStringField() : "";
     }
 
+    public static String readAggregatorId(byte[] bytes, int offset, int length) {
+        WireReader reader = new WireReader(bytes, offset, length);
+        return reader.seekField(OrderProto.DeviceEvent.AGGREGATOR_ID_FIELD_NUMBER) ? reader.readStringField() : "";
+    }
+
     public static long readSequence(byte[] bytes, int offset, int length) {
         WireReader reader = new WireReader(bytes, offset, length);
         return reader.seekField(OrderProto.DeviceEvent.SEQUENCE_FIELD_NUMBER) ? reader.readVarintField() : 0;

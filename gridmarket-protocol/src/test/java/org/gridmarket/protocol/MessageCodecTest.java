@@ -19,6 +19,7 @@ import org.gridmarket.core.network.Direction;
 import org.gridmarket.core.network.FileRow;
 import org.gridmarket.core.network.NetworkNode;
 import org.gridmarket.core.network.NodeKind;
+import org.gridmarket.core.network.Ownership;
 import org.gridmarket.core.network.ScheduledLimit;
 import org.gridmarket.core.order.Action;
 import org.gridmarket.core.order.EventType;
@@ -148,7 +149,15 @@ class MessageCodecTest {
             DeviceDetail.Order order = new DeviceDetail.Order(
                     "o", terms, OrderStatus.PARTIAL, 5, List.of(new DeviceDetail.Fill(6, 7, -8, -9)));
             DeviceDetail device = new DeviceDetail(
-                    DEVICE, true, 1, 2, -1, List.of(order), List.of(new DeviceDetail.Fill(5, 6, -7, -8)));
+                    DEVICE,
+                    true,
+                    1,
+                    2,
+                    -1,
+                    List.of(order),
+                    List.of(new DeviceDetail.Fill(5, 6, -7, -8)),
+                    List.of(new Ownership.Transfer("acme", 1, 9)),
+                    "");
             Explanation explanation = new Explanation(
                     "f",
                     order,

@@ -8,6 +8,7 @@ import org.gridmarket.core.market.CommandOutcome;
 import org.gridmarket.core.market.MarketShard;
 import org.gridmarket.core.order.Command;
 import org.gridmarket.protocol.CommandBatchReader;
+import org.gridmarket.protocol.access.CommandRights;
 import org.gridmarket.protocol.access.DeviceScope;
 import org.gridmarket.protocol.v1.UndecidedCommand;
 import org.gridmarket.protocol.v1.log.ScopedCommandBatch;
@@ -39,13 +40,15 @@ final class BatchExecutor {
         rejections.clear();
         repeats.clear();
         long startPosition = records.getEndPosition();
-        DeviceScope scope = new DeviceScope(batch.getDeviceIdPrefixesList());
+        CommandRights rights = new CommandRights(
+                new DeviceScope(batch.getDeviceIdPrefixesList(), batch.getAggregatorId()), batch.getForbiddenLevels());
+        String requiredOwner = rights.scope().findRequiredOwner();
         CommandBatchReader reader = new CommandBatchReader(batch.getCommands());
         for (int index = 0; index < reader.getCount(); ) {
-            InvalidInputException failure = readWindow(reader, reader.getCount() - index);
+            InvalidInputException failure = readWindow(reader, reader.getCount() - index, requiredOwner);
             markets.prefetch(window);
             for (Command command : window) {
-                admitCommand(index++, command, scope);
+                admitCommand(index++, command, rights);
             }
             if (failure != null) {
                 reject(index++, UndecidedCommand.newBuilder().setMalformed(String.valueOf(failure.getMessage())));
@@ -60,11 +63,12 @@ final class BatchExecutor {
     }
 
     /** Refills the window, and returns the error of a malformed command that ends it early. */
-    private @Nullable InvalidInputException readWindow(CommandBatchReader reader, int remainingCount) {
+    private @Nullable InvalidInputException readWindow(
+            CommandBatchReader reader, int remainingCount, @Nullable String requiredOwner) {
         window.clear();
         try {
             while (window.size() < Math.min(remainingCount, MarketShard.PREFETCH_WINDOW_SIZE)) {
-                window.add(reader.readNext());
+                window.add(reader.readNext(requiredOwner));
             }
             return null;
         } catch (InvalidInputException exception) {
@@ -72,8 +76,8 @@ final class BatchExecutor {
         }
     }
 
-    private void admitCommand(int index, Command command, DeviceScope scope) {
-        if (!scope.contains(command.deviceId())) {
+    private void admitCommand(int index, Command command, CommandRights rights) {
+        if (!rights.permits(command)) {
             reject(index, UndecidedCommand.newBuilder().setForbidden(true));
         } else if (guard.admitNext(command, BatchExecutor::computeFingerprint)) {
             executeCommand(index, command);
@@ -87,6 +91,8 @@ final class BatchExecutor {
         observer.onCommand(command, outcome);
         if (outcome instanceof CommandOutcome.Repeated repeated) {
             repeats.add(new BatchOutcome.Repeat(index, command, repeated.lastPosition()));
+        } else if (outcome instanceof CommandOutcome.Forbidden) {
+            reject(index, UndecidedCommand.newBuilder().setForbidden(true));
         } else if (outcome instanceof CommandOutcome.Gap gap) {
             reject(index, UndecidedCommand.newBuilder().setExpectedSequence(gap.expectedSequence()));
         } else if (outcome instanceof CommandOutcome.UnknownDevice && handoff.hasMovingMarkets()) {

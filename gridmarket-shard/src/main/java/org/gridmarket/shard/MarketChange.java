@@ -3,6 +3,7 @@ package org.gridmarket.shard;
 import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.function.Supplier;
 import org.gridmarket.core.Units;
 import org.gridmarket.core.change.Change;
@@ -89,6 +90,8 @@ final class MarketChange {
             return ChangeRecord.Action.PUBLISH_SUPPLY;
         } else if (operation instanceof Operation.EnrolDevices) {
             return ChangeRecord.Action.ENROL_DEVICES;
+        } else if (operation instanceof Operation.ChangeDevice) {
+            return ChangeRecord.Action.CHANGE_DEVICE;
         }
         return operation instanceof Operation.RemoveDevices ? ChangeRecord.Action.REMOVE_DEVICES : null;
     }
@@ -102,7 +105,14 @@ final class MarketChange {
         boolean hasSeenVersion = header.hasSeenVersion() && !header.getIsVersionImplicit();
         String versionAdvice = " needs the version that the caller has seen: read the market, and send its"
                 + " requestedVersion as If-Match (--if-match, seen_version)";
-        if (header.hasSeenVersion()
+        Optional<String> foreignDeviceId = header.getRequiredOwner().isEmpty()
+                ? Optional.empty()
+                : settings.findForeignDevice(operation, header.getRequiredOwner());
+        if (foreignDeviceId.isPresent()) {
+            result.setForbidden(true)
+                    .setError(
+                            "token '" + header.getCaller() + "' does not cover device '" + foreignDeviceId.get() + "'");
+        } else if (header.hasSeenVersion()
                 && settings.getChangeLog().isOutdated(change, header.getSeenVersion(), settings.getVersion())) {
             String subject = "the " + kind.name().toLowerCase(Locale.ROOT).replace('_', ' ') + " settings of market '"
                     + operation.marketId() + "'";
@@ -147,6 +157,8 @@ final class MarketChange {
                 .setNewValue(ChangeRecords.encodeValues(newValues, oldValues));
         if (current instanceof Operation.LimitChange limit) {
             record.setSubject(limit.limitId());
+        } else if (current instanceof Operation.ChangeDevice device) {
+            record.setSubject(device.deviceId());
         } else if (current instanceof Operation.Publication publication) {
             record.setIssuedMillis(Math.min(publication.issuedMillis(), settings.getUploadMillis()));
         }

@@ -125,8 +125,9 @@ public final class ShardState {
     }
 
     /** Returns the statement of {@code device}, which must be on this shard. It reads the disk. */
-    public DeviceStatement readStatement(DeviceDetail device, long fromMillis, long toMillis) throws IOException {
-        return new StatementReader(history, device, fromMillis, toMillis)
+    public DeviceStatement readStatement(DeviceDetail device, long fromMillis, long toMillis, long afterSequence)
+            throws IOException {
+        return new StatementReader(history, device, fromMillis, toMillis, afterSequence)
                 .readStatement(
                         getArrivals().getArrival(device.device().feederId()),
                         getArrivals().getMissingBeforeMillis());

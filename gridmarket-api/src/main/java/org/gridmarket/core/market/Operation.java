@@ -19,6 +19,7 @@ import org.gridmarket.core.network.Network;
 import org.gridmarket.core.network.NetworkNode;
 import org.gridmarket.core.network.ScheduledLimit;
 import org.gridmarket.core.pricing.SlotSupply;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An operator's input to a shard. Constructors check the form and {@link MarketShard#apply} checks the rest. Applying
@@ -109,6 +110,28 @@ public sealed interface Operation {
     record RemoveDevices(String marketId, List<String> deviceIds) implements OnMarket {
         public RemoveDevices {
             deviceIds = List.copyOf(deviceIds);
+        }
+    }
+
+    /** Changes the attributes of a device that are not null. */
+    record ChangeDevice(
+            String marketId,
+            String deviceId,
+            @Nullable Long maxImportWatts,
+            @Nullable Long maxExportWatts,
+            @Nullable Long minPowerWatts,
+            @Nullable String aggregatorId)
+            implements OnMarket {
+        public Device applyTo(Device device) {
+            return new Device(
+                    device.id(),
+                    device.homeId(),
+                    device.feederId(),
+                    device.kind(),
+                    Objects.requireNonNullElse(maxImportWatts, device.maxImportWatts()),
+                    Objects.requireNonNullElse(maxExportWatts, device.maxExportWatts()),
+                    Objects.requireNonNullElse(minPowerWatts, device.minPowerWatts()),
+                    Objects.requireNonNullElse(aggregatorId, device.aggregatorId()));
         }
     }
 

@@ -6,6 +6,7 @@ import org.gridmarket.core.Limits;
  * A flexible device. All devices of a home are on one feeder and share one fairness history.
  *
  * @param minPowerWatts the lowest power, other than zero, that the device can follow in either direction
+ * @param aggregatorId the owner, or {@link #NO_AGGREGATOR}
  */
 public record Device(
         String id,
@@ -14,7 +15,11 @@ public record Device(
         DeviceKind kind,
         long maxImportWatts,
         long maxExportWatts,
-        long minPowerWatts) {
+        long minPowerWatts,
+        String aggregatorId) {
+    /** The owner of a device that belongs to the tokens with a prefix of its id. */
+    public static final String NO_AGGREGATOR = "";
+
     public Device {
         Limits.checkId("device id", id);
         Limits.checkId("home id", homeId);
@@ -22,12 +27,30 @@ public record Device(
         Limits.checkPower("max import", maxImportWatts, 0, Limits.MAX_DEVICE_WATTS);
         Limits.checkPower("max export", maxExportWatts, 0, Limits.MAX_DEVICE_WATTS);
         Limits.checkPower("min power", minPowerWatts, 0, Limits.MAX_DEVICE_WATTS);
+        if (!aggregatorId.equals(NO_AGGREGATOR)) {
+            Limits.checkId("aggregator id", aggregatorId);
+        }
+    }
+
+    public Device(
+            String id,
+            String homeId,
+            String feederId,
+            DeviceKind kind,
+            long maxImportWatts,
+            long maxExportWatts,
+            long minPowerWatts) {
+        this(id, homeId, feederId, kind, maxImportWatts, maxExportWatts, minPowerWatts, NO_AGGREGATOR);
     }
 
     /** Creates a device with the minimum power of its kind. */
     public Device(
             String id, String homeId, String feederId, DeviceKind kind, long maxImportWatts, long maxExportWatts) {
         this(id, homeId, feederId, kind, maxImportWatts, maxExportWatts, kind.getDefaultMinPowerWatts());
+    }
+
+    public Device withAggregatorId(String newAggregatorId) {
+        return new Device(id, homeId, feederId, kind, maxImportWatts, maxExportWatts, minPowerWatts, newAggregatorId);
     }
 
     public boolean hasDefaultMinPower() {

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param terms the order's new terms; null exactly when {@code action} is a cancel
  * @param quoteVersion the quote at which the order must fill whole, or {@link #NO_QUOTE}
  * @param submissionId tells this command's retries from an equal command of another writer, or {@link #NO_SUBMISSION_ID}
+ * @param requiredOwner the aggregator id that the device must have, with which a gateway sends its caller's command, or null
  */
 public record Command(
         String deviceId,
@@ -20,7 +21,8 @@ public record Command(
         String orderId,
         @Nullable OrderTerms terms,
         long quoteVersion,
-        long submissionId) {
+        long submissionId,
+        @Nullable String requiredOwner) {
     public static final long NO_QUOTE = 0;
     public static final long NO_SUBMISSION_ID = 0;
 
@@ -43,6 +45,17 @@ public record Command(
             @Nullable OrderTerms terms,
             long quoteVersion) {
         this(deviceId, sequence, action, orderId, terms, quoteVersion, NO_SUBMISSION_ID);
+    }
+
+    public Command(
+            String deviceId,
+            long sequence,
+            Action action,
+            String orderId,
+            @Nullable OrderTerms terms,
+            long quoteVersion,
+            long submissionId) {
+        this(deviceId, sequence, action, orderId, terms, quoteVersion, submissionId, null);
     }
 
     /** Returns a hash of the payload, which tells a repeat from another command with the same sequence. */

@@ -1,5 +1,6 @@
 package org.gridmarket.core.order;
 
+import org.gridmarket.core.network.Device;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,6 +17,11 @@ public interface DeviceEvent {
     String getDeviceId();
 
     String getFeederId();
+
+    /** Returns the device's owner at the time of the event. */
+    default String getAggregatorId() {
+        return Device.NO_AGGREGATOR;
+    }
 
     /** Returns the device's gapless event number; the first is 1. */
     long getSequence();

@@ -3,20 +3,36 @@ package org.gridmarket.protocol.access;
 import io.grpc.Context;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
+import java.time.Instant;
+import java.util.EnumSet;
 import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.Set;
+import org.gridmarket.core.InvalidInputException;
+import org.gridmarket.core.network.Device;
+import org.gridmarket.protocol.control.TokenScope;
 
 /**
- * The authenticated identity behind a call. The token check stores it under {@link #CONTEXT_KEY}. A {@code require}
- * method throws {@code PERMISSION_DENIED}.
- *
- * @param name the token's name; callers with the same name share one admission quota
- * @param deviceIdPrefixes an aggregator's scope: see {@link DeviceScope}
+ * The authenticated identity behind a call, with the rights of its token. The token check stores it under {@link #CONTEXT_KEY}. A
+ * {@code require} method throws {@code PERMISSION_DENIED}.
  */
-public record Caller(String name, Role role, List<String> deviceIdPrefixes) {
+public record Caller(TokenScope token) {
     public static final Context.Key<Caller> CONTEXT_KEY = Context.key("gridmarket-caller");
 
     public Caller {
-        deviceIdPrefixes = List.copyOf(deviceIdPrefixes);
+        if (token.getRole() == TokenScope.Role.ROLE_UNSPECIFIED || token.getRole() == TokenScope.Role.UNRECOGNIZED) {
+            throw new InvalidInputException(
+                    "token '" + token.getName() + "' has the unknown role " + token.getRoleValue());
+        }
+    }
+
+    public Caller(String name, Role role, List<String> deviceIdPrefixes) {
+        this(TokenScope.newBuilder()
+                .setName(name)
+                .setRole(TokenScope.Role.valueOf(role.name()))
+                .addAllDeviceIdPrefixes(deviceIdPrefixes)
+                .build());
     }
 
     /** Returns the caller of the current gRPC call, or throws {@code UNAUTHENTICATED}. */
@@ -30,27 +46,70 @@ public record Caller(String name, Role role, List<String> deviceIdPrefixes) {
         return caller;
     }
 
-    public boolean canReadAllDevices() {
-        return role != Role.AGGREGATOR;
+    /** Returns the token's name. Callers with the same name share one admission quota. */
+    public String name() {
+        return token.getName();
     }
 
-    public boolean canReadDevice(String deviceId) {
-        return getScope().contains(deviceId);
+    public Role role() {
+        return switch (token.getRole()) {
+            case OPERATOR -> Role.OPERATOR;
+            case READ_ONLY -> Role.READ_ONLY;
+            default -> Role.AGGREGATOR;
+        };
+    }
+
+    /** Returns the refusal of a token that has expired by this node's wall clock. */
+    public Optional<String> describeExpiry() {
+        return token.hasExpiresMillis() && System.currentTimeMillis() >= token.getExpiresMillis()
+                ? Optional.of("token '" + name() + "' expired at " + Instant.ofEpochMilli(token.getExpiresMillis()))
+                : Optional.empty();
+    }
+
+    public Set<Permission> listPermissions() {
+        if (role() == Role.OPERATOR && token.getPermissionsCount() == 0) {
+            return EnumSet.allOf(Permission.class);
+        }
+        Set<Permission> permissions =
+                role() == Role.READ_ONLY ? EnumSet.of(Permission.BILLING) : EnumSet.noneOf(Permission.class);
+        token.getPermissionsList().forEach(permission -> permissions.add(Permission.valueOf(permission.name())));
+        return permissions;
+    }
+
+    public boolean hasPermission(Permission permission) {
+        return listPermissions().contains(permission);
+    }
+
+    public boolean canReadAllDevices() {
+        return role() != Role.AGGREGATOR;
+    }
+
+    public boolean canReadDevice(Device device) {
+        return getScope().contains(device.id(), device.aggregatorId());
     }
 
     public DeviceScope getScope() {
-        return canReadAllDevices() ? DeviceScope.ALL : new DeviceScope(deviceIdPrefixes);
+        return canReadAllDevices()
+                ? DeviceScope.ALL
+                : new DeviceScope(token.getDeviceIdPrefixesList(), token.getAggregatorId());
     }
 
-    public void requireOperator() {
-        if (role != Role.OPERATOR) {
-            throw createDenial("is not an operator token");
+    public CommandRights getCommandRights() {
+        return new CommandRights(getScope(), CommandRights.toForbiddenLevels(token.getServiceLevelsValueList()));
+    }
+
+    public void require(Permission permission) {
+        if (!hasPermission(permission)) {
+            throw createDenial((role() == Role.OPERATOR ? "lacks" : "is not an operator token, so it lacks")
+                    + " the permission '" + permission.name().toLowerCase(Locale.ROOT) + "'");
         }
     }
 
     public void requireTrader() {
-        if (role == Role.READ_ONLY) {
+        if (role() == Role.READ_ONLY) {
             throw createDenial("is read-only");
+        } else if (role() == Role.OPERATOR) {
+            require(Permission.TRADING);
         }
     }
 
@@ -60,15 +119,34 @@ public record Caller(String name, Role role, List<String> deviceIdPrefixes) {
         }
     }
 
-    public void requireDevice(String deviceId) {
-        if (!canReadDevice(deviceId)) {
-            throw createDenial("does not cover device '" + deviceId + "'");
+    /** Checks what the id alone decides, so that a token with prefixes does not learn which other devices exist. */
+    public void requireDeviceId(String deviceId) {
+        if (!getScope().mayContain(deviceId)) {
+            throw createDeviceDenial(deviceId);
         }
     }
 
-    private StatusRuntimeException createDenial(String reason) {
+    public void requireDevice(Device device) {
+        if (!canReadDevice(device)) {
+            throw createDeviceDenial(device.id());
+        }
+    }
+
+    public void requireScope(DeviceScope scope) {
+        scope.prefixes().forEach(this::requireDeviceId);
+        String requiredOwner = getScope().findRequiredOwner();
+        if (requiredOwner != null && !requiredOwner.equals(scope.findRequiredOwner())) {
+            throw createDenial("does not cover the devices of another aggregator");
+        }
+    }
+
+    private StatusRuntimeException createDeviceDenial(String deviceId) {
+        return createDenial("does not cover device '" + deviceId + "'");
+    }
+
+    public StatusRuntimeException createDenial(String reason) {
         return Status.PERMISSION_DENIED
-                .withDescription("token '" + name + "' " + reason)
+                .withDescription("token '" + name() + "' " + reason)
                 .asRuntimeException();
     }
 }

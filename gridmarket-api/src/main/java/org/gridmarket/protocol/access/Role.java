@@ -2,7 +2,7 @@ package org.gridmarket.protocol.access;
 
 /** What a token permits. */
 public enum Role {
-    /** Every call. */
+    /** Every read, and the calls of the token's {@link Permission}s. */
     OPERATOR,
     /** Every read, and no change. */
     READ_ONLY,

@@ -5,9 +5,17 @@ import com.google.protobuf.ByteString;
 import io.grpc.Metadata;
 import java.nio.charset.StandardCharsets;
 import java.security.SecureRandom;
+import java.time.Instant;
 import java.util.Base64;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.stream.Collectors;
 import org.gridmarket.core.InvalidInputException;
 import org.gridmarket.core.Limits;
+import org.gridmarket.core.order.ServiceLevel;
+import org.gridmarket.protocol.EnumCodec;
 import org.gridmarket.protocol.control.Token;
 import org.gridmarket.protocol.control.TokenScope;
 
@@ -57,35 +65,83 @@ public final class Tokens {
     /** Validates {@code scope} and returns the stored form of a token, which does not contain {@code secret}. */
     public static Token createToken(TokenScope scope, String secret) {
         Limits.checkId("token name", scope.getName());
-        if (toRole(scope) == Role.AGGREGATOR) {
+        Role role = new Caller(scope).role();
+        checkAttribute(
+                scope,
+                role == Role.AGGREGATOR || scope.getDeviceIdPrefixesCount() == 0,
+                "device id prefixes, which need the aggregator role");
+        checkAttribute(
+                scope,
+                role == Role.AGGREGATOR || scope.getAggregatorId().isEmpty(),
+                "an aggregatorId, which needs the aggregator role");
+        checkAttribute(
+                scope,
+                role == Role.AGGREGATOR || scope.getServiceLevelsCount() == 0,
+                "serviceLevels, which need the aggregator role");
+        checkAttribute(
+                scope,
+                role == Role.OPERATOR || scope.getPermissionsCount() == 0,
+                "permissions, which need the operator role");
+        checkAttribute(
+                scope,
+                scope.getDeviceQuota() == 0 || !scope.getAggregatorId().isEmpty(),
+                "a deviceQuota, which needs an aggregatorId");
+        if (!scope.getAggregatorId().isEmpty()) {
+            Limits.checkId("aggregator id", scope.getAggregatorId());
+            checkAttribute(scope, scope.getDeviceIdPrefixesCount() == 0, "both an aggregatorId and device id prefixes");
+        } else if (role == Role.AGGREGATOR) {
             Limits.checkRange(
-                    "an aggregator's device id prefix count",
+                    "without an aggregatorId, an aggregator's device id prefix count",
                     scope.getDeviceIdPrefixesCount(),
                     1,
                     MAX_DEVICE_ID_PREFIXES);
             scope.getDeviceIdPrefixesList().forEach(prefix -> Limits.checkId("device id prefix", prefix));
-        } else if (scope.getDeviceIdPrefixesCount() > 0) {
-            throw new InvalidInputException(
-                    "token '" + scope.getName() + "' has device id prefixes, which need the aggregator role");
         }
+        Limits.checkRange("device quota", scope.getDeviceQuota(), 0, Integer.MAX_VALUE);
+        Limits.checkTime("expiry", scope.getExpiresMillis());
+        scope.getServiceLevelsValueList().forEach(EnumCodec.SERVICE_LEVEL::decode);
+        scope.getPermissionsValueList()
+                .forEach(number -> Limits.checkRange("permission", number, 1, Permission.values().length));
         return Token.newBuilder()
                 .setScope(scope)
                 .setSecretSha256(hashSecret(secret))
                 .build();
     }
 
-    public static Caller toCaller(TokenScope scope) {
-        return new Caller(scope.getName(), toRole(scope), scope.getDeviceIdPrefixesList());
+    private static void checkAttribute(TokenScope scope, boolean isValid, String attribute) {
+        if (!isValid) {
+            throw new InvalidInputException("token '" + scope.getName() + "' has " + attribute);
+        }
     }
 
-    private static Role toRole(TokenScope scope) {
-        return switch (scope.getRole()) {
-            case OPERATOR -> Role.OPERATOR;
-            case READ_ONLY -> Role.READ_ONLY;
-            case AGGREGATOR -> Role.AGGREGATOR;
-            case ROLE_UNSPECIFIED, UNRECOGNIZED ->
-                throw new InvalidInputException(
-                        "token '" + scope.getName() + "' has the unknown role " + scope.getRoleValue());
-        };
+    /** Returns the attributes that are set, as text, by their names in the HTTP API. */
+    public static Map<String, String> describeScope(TokenScope scope) {
+        Map<String, String> attributes = new LinkedHashMap<>();
+        attributes.put("role", formatNames(List.of(scope.getRole())));
+        attributes.put("deviceIdPrefixes", String.join(", ", scope.getDeviceIdPrefixesList()));
+        attributes.put("aggregatorId", scope.getAggregatorId());
+        attributes.put("permissions", formatNames(scope.getPermissionsList()));
+        attributes.put("serviceLevels", formatNames(listServiceLevels(scope)));
+        attributes.put("deviceQuota", scope.getDeviceQuota() == 0 ? "" : Long.toString(scope.getDeviceQuota()));
+        attributes.put(
+                "expiresAt",
+                scope.hasExpiresMillis()
+                        ? Instant.ofEpochMilli(scope.getExpiresMillis()).toString()
+                        : "");
+        attributes.values().removeIf(String::isEmpty);
+        return attributes;
+    }
+
+    /** Returns the levels that the token lists. None means all. */
+    public static List<ServiceLevel> listServiceLevels(TokenScope scope) {
+        return scope.getServiceLevelsValueList().stream()
+                .map(EnumCodec.SERVICE_LEVEL::decode)
+                .toList();
+    }
+
+    private static String formatNames(List<? extends Enum<?>> constants) {
+        return constants.stream()
+                .map(constant -> constant.name().toLowerCase(Locale.ROOT))
+                .collect(Collectors.joining(", "));
     }
 }

@@ -76,7 +76,10 @@ public final class ChangeHeaders implements ServerInterceptor {
         if (header.getReason().chars().anyMatch(Character::isISOControl)) {
             throw new InvalidInputException("reason contains a line break or another control character");
         }
-        return header.toBuilder().setCaller(caller.name()).build();
+        return header.toBuilder()
+                .setCaller(caller.name())
+                .setRequiredOwner(caller.token().getAggregatorId())
+                .build();
     }
 
     public static String generateKey() {

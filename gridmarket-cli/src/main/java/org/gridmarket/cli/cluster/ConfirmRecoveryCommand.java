@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import org.gridmarket.client.ChangeOptions;
@@ -18,6 +19,7 @@ import org.gridmarket.core.Limits;
 import org.gridmarket.core.network.NetworkNode;
 import org.gridmarket.core.network.ScheduledLimit;
 import org.gridmarket.core.view.MarketDetail;
+import org.gridmarket.protocol.access.Tokens;
 import org.gridmarket.protocol.control.RecoveryReport;
 import org.gridmarket.protocol.control.TokenScope;
 import org.gridmarket.server.launcher.ClusterMaintenance;
@@ -116,11 +118,13 @@ final class ConfirmRecoveryCommand extends ClusterAction {
             output.println("Tokens that are refused:");
         }
         for (TokenScope token : tokens) {
-            output.println("  " + token.getName() + ": "
-                    + token.getRole().name().toLowerCase(Locale.ROOT).replace('_', '-')
-                    + (token.getDeviceIdPrefixesCount() == 0
-                            ? ""
-                            : " of " + String.join(", ", token.getDeviceIdPrefixesList())));
+            Map<String, String> attributes = Tokens.describeScope(token);
+            String role = attributes.getOrDefault("role", "").replace('_', '-');
+            String prefixes =
+                    attributes.containsKey("deviceIdPrefixes") ? " of " + attributes.get("deviceIdPrefixes") : "";
+            attributes.keySet().removeAll(Set.of("role", "deviceIdPrefixes"));
+            output.println(
+                    "  " + token.getName() + ": " + role + prefixes + (attributes.isEmpty() ? "" : " " + attributes));
         }
     }
 

@@ -22,7 +22,7 @@ import org.gridmarket.gateway.http.RemoteAuthenticator;
 import org.gridmarket.gateway.http.Response;
 import org.gridmarket.gateway.http.Router;
 import org.gridmarket.protocol.access.Caller;
-import org.gridmarket.protocol.access.Role;
+import org.gridmarket.protocol.access.Permission;
 import org.gridmarket.server.launcher.ClusterSpecification;
 import org.gridmarket.server.launcher.LocalCluster;
 import org.gridmarket.server.launcher.LoopbackPorts;
@@ -81,7 +81,7 @@ public final class DemoServer implements AutoCloseable {
     private static void addTrigger(Gateway gateway, String name, Supplier<String> trigger) {
         gateway.add(HttpMethod.POST, "/demo/" + name, (request, client) -> {
             Caller caller = request.requireCaller();
-            if (caller.role() != Role.OPERATOR) {
+            if (!caller.hasPermission(Permission.ADMINISTRATION)) {
                 throw HttpException.permissionDenied("token '" + caller.name() + "' is not an operator token");
             }
             return CompletableFuture.completedFuture(Response.json(Map.of("message", trigger.get())));

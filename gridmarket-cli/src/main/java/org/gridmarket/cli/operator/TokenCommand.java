@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -30,17 +31,52 @@ public final class TokenCommand {
         @Option(
                 names = "--device-prefix",
                 paramLabel = "PREFIX",
-                description = "An aggregator owns the devices with this id prefix. May be repeated.")
+                description =
+                        "An aggregator owns the devices with this id prefix and no aggregator id. May be repeated.")
         private List<String> prefixes = new ArrayList<>();
+
+        @Option(
+                names = "--aggregator-id",
+                paramLabel = "ID",
+                description = "In place of prefixes: the token owns the devices with this aggregator id.")
+        private @Nullable String aggregatorId;
+
+        @Option(
+                names = "--service-level",
+                split = ",",
+                paramLabel = "LEVEL",
+                description = "The levels that an aggregator may order: gold, silver, bronze (default: all).")
+        private @Nullable List<String> serviceLevels;
+
+        @Option(
+                names = "--device-quota",
+                paramLabel = "COUNT",
+                description =
+                        "An aggregator with an id may enrol devices while it has at most this many (default: none).")
+        private @Nullable Long deviceQuota;
+
+        @Option(
+                names = "--permission",
+                split = ",",
+                paramLabel = "PERMISSION",
+                description =
+                        "An operator's rights beyond reading: limits, forecasts, billing, administration, trading (default: all).")
+        private @Nullable List<String> permissions;
+
+        @Option(
+                names = "--expires-at",
+                paramLabel = "TIME",
+                description =
+                        "The real time from which the token is refused, such as 2030-01-15T00:00:00Z (default: never).")
+        private @Nullable String expiresAt;
 
         @Override
         boolean execute(ApiClient api) {
-            return printResponse(sendChange(
-                    api,
-                    "POST",
-                    "/v1/tokens",
-                    Map.of("name", name, "role", role, "deviceIdPrefixes", prefixes),
-                    CONTROL_VERSION_PATH));
+            Map<String, Object> token = ApiClient.collectFields(
+                    "name", name, "role", role, "deviceIdPrefixes", prefixes, "expiresAt", expiresAt);
+            token.putAll(ApiClient.collectFields("aggregatorId", aggregatorId, "deviceQuota", deviceQuota));
+            token.putAll(ApiClient.collectFields("serviceLevels", serviceLevels, "permissions", permissions));
+            return printResponse(sendChange(api, "POST", "/v1/tokens", token, CONTROL_VERSION_PATH));
         }
     }
 

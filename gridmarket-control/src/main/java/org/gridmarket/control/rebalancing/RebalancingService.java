@@ -22,6 +22,7 @@ import org.gridmarket.control.ControlPlane;
 import org.gridmarket.control.ControlView;
 import org.gridmarket.core.market.ShardQueries;
 import org.gridmarket.protocol.access.Caller;
+import org.gridmarket.protocol.access.Permission;
 import org.gridmarket.protocol.access.TokenInterceptor;
 import org.gridmarket.protocol.control.ControlChange;
 import org.gridmarket.protocol.control.CpuTimes;
@@ -64,7 +65,7 @@ public final class RebalancingService extends RebalancingGrpc.RebalancingImplBas
     @Override
     public void startMove(StartMoveRequest request, StreamObserver<MoveStatus> observer) {
         Statuses.respond(observer, () -> {
-            Caller.getCurrent().requireOperator();
+            Caller.getCurrent().require(Permission.ADMINISTRATION);
             Function<ControlView, ControlChange> planner = createStartPlanner(request);
             return listCreatedMarketIds(request)
                     .thenCompose(createdIds -> starts.submitChange(view -> {

@@ -117,8 +117,8 @@ public final class SupplyAudit {
             getTree(limit.marketId()).limitChanges.add(limit);
         } else if (operation instanceof Operation.SetMargin margin) {
             getTree(margin.marketId()).hasMarginChange |= !unopenedMarketIds.contains(margin.marketId());
-        } else if (operation instanceof Operation.RemoveDevices removal) {
-            getTree(removal.marketId()).removalsMillis.add(marketMillis);
+        } else if (operation instanceof Operation.RemoveDevices || operation instanceof Operation.ChangeDevice) {
+            getTree(((Operation.OnMarket) operation).marketId()).removalsMillis.add(marketMillis);
         } else if (operation instanceof Operation.SetBaseLoad baseLoad) {
             getBaseLoads(baseLoad.marketId())
                     .addUpdate(baseLoad.loads(), marketMillis, unopenedMarketIds.contains(baseLoad.marketId()));

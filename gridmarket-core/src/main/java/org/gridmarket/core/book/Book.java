@@ -44,6 +44,7 @@ final class Book {
     final TrimmedFills trimmedFills = new TrimmedFills();
     final ReliefReservations reliefReservations = new ReliefReservations(this);
     final UnconfirmedSales unconfirmedSales = new UnconfirmedSales(this);
+    final RatingChanges ratingChanges = new RatingChanges(this);
     final PartSlotLimits partSlotLimits = new PartSlotLimits(this);
     final FillCloser fillCloser = new FillCloser(this);
     final MarketMaker maker;
@@ -152,9 +153,14 @@ final class Book {
         return 1L << (orders.getHome(order) % Long.SIZE);
     }
 
-    /** Returns whether the removal of its device has cancelled the order. */
+    /** Returns whether the removal or the transfer of its device has cancelled the order. */
     boolean isOfRemovedDevice(int order) {
-        return orders.isCancelled(order) && devices.isRemoved(orders.getDevice(order));
+        return orders.isCancelled(order) && devices.isSuspended(orders.getDevice(order));
+    }
+
+    /** Returns whether the order may have fills that others rely on, and that must be released all the same. */
+    boolean hasForcedRelease(int order) {
+        return isOfRemovedDevice(order) || ratingChanges.isBlocked(orders.getDevice(order));
     }
 
     OrderStatus getStatus(int order) {

@@ -23,10 +23,12 @@ import org.jspecify.annotations.Nullable;
 public final class BookQueries {
     private final Book book;
     private final OrderTable orders;
+    private final DeviceChanges deviceChanges;
 
     private final List<String> pathIds;
 
-    BookQueries(Book book, List<String> pathIds) {
+    BookQueries(Book book, DeviceChanges deviceChanges, List<String> pathIds) {
+        this.deviceChanges = deviceChanges;
         this.book = book;
 
         this.pathIds = pathIds;
@@ -34,8 +36,7 @@ public final class BookQueries {
     }
 
     public DeviceDetail describeDevice(int device) {
-        List<DeviceDetail.Order> liveOrders = IntStream.iterate(
-                        orders.getFirstOfDevice(device), order -> order != OrderTable.NONE, orders::getNextOfDevice)
+        List<DeviceDetail.Order> liveOrders = IntStream.of(deviceChanges.listOrders(device))
                 .boxed()
                 .sorted((left, right) -> Integer.signum(orders.getArrivalStamp(left) - orders.getArrivalStamp(right)))
                 .map(this::describeOrder)
@@ -56,7 +57,9 @@ public final class BookQueries {
                 devices.getLastEventSequence(device),
                 devices.getLastPosition(device),
                 liveOrders,
-                book.trimmedFills.listFills(device, book.horizon.getClock().getMarketMillis()));
+                book.trimmedFills.listFills(device, book.horizon.getClock().getMarketMillis()),
+                deviceChanges.listTransfers(device),
+                deviceChanges.findPendingOwner(device));
     }
 
     private DeviceDetail.Order describeOrder(int order) {

@@ -75,7 +75,7 @@ final class CommandHandler {
         if (terms == null) {
             return null;
         }
-        if (book.devices.isRemoved(device)) {
+        if (book.devices.isSuspended(device)) {
             return RefusalReason.DEVICE_REMOVED;
         }
         if (command.action() == Action.PLACE && book.horizon.getRules().isDiskFull()) {
@@ -154,6 +154,11 @@ final class CommandHandler {
         trader.commit(order);
         trader.emit(order, EventType.RELEASED, null);
         closer.closeIfReleased(order);
+    }
+
+    /** Begins the order's transaction, and releases what no longer fits its device's rating and minimum power. */
+    void reapplyTerms(int order) {
+        applyTerms(order, orders.getTerms(order), true);
     }
 
     /** Begins the order's transaction, and releases what no longer fits. Null {@code terms} cancel the order. */

@@ -27,7 +27,7 @@ import org.gridmarket.core.time.Horizon;
  * fills are curtailed together until the row with the lower limit can be emptied.
  *
  * <p>A cut that gets only part of that headroom can leave a fill below its order's minimum power. The device cannot follow that <i>remainder</i>, so it is curtailed too.
- * A removed device follows none of its fills, so they are all remainders.
+ * A removed device follows none of its fills, so they are all remainders, like a fill above a lowered rating that others rely on.
  */
 final class Curtailer {
     /** A limit that no position reaches, in either direction, and whose sum with another one cannot overflow. */
@@ -149,7 +149,7 @@ final class Curtailer {
     private List<Remainder> listRemainders() {
         List<Remainder> remainders = new ArrayList<>();
         for (int order = 0; order < orders.getRowCount(); order++) {
-            if (orders.isLive(order) && (orders.getMinWatts(order) > 0 || book.isOfRemovedDevice(order))) {
+            if (orders.isLive(order) && (orders.getMinWatts(order) > 0 || book.hasForcedRelease(order))) {
                 book.readSchedule(order);
                 for (int fill = 0; fill < schedule.size(); fill++) {
                     if (isRemainder(order, fill)) {
@@ -199,6 +199,7 @@ final class Curtailer {
     private boolean isRemainder(int order, int fill) {
         return schedule.givesRelief(fill)
                 && (book.isOfRemovedDevice(order)
+                        || book.ratingChanges.isBlockedExcess(order, fill)
                         || (orders.isBelowMinimum(order, schedule.getWatts(fill))
                                 && (!orders.isReleasePending(order) || remainderRows.get(getRow(order, fill)))));
     }
@@ -366,7 +367,7 @@ final class Curtailer {
             }
         }
         book.partSlotLimits.storeSchedule(order);
-        trader.commitAndEmitChanges(order, book.isOfRemovedDevice(order) ? EventType.RELEASED : EventType.CURTAILED);
+        trader.commitAndEmitChanges(order, book.hasForcedRelease(order) ? EventType.RELEASED : EventType.CURTAILED);
         if (curtailed) {
             book.workspace.curtailmentBudget.consume(1 + fillCount);
             orders.setDeferred(order, false);

@@ -1,5 +1,6 @@
 package org.gridmarket.core.book;
 
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -9,7 +10,6 @@ import org.gridmarket.core.allowance.Link;
 import org.gridmarket.core.allowance.Summary;
 import org.gridmarket.core.network.Device;
 import org.gridmarket.core.order.DeviceTable;
-import org.gridmarket.core.order.OrderTable;
 import org.gridmarket.core.state.Codec;
 
 /** Adds devices to a feeder and removes them. */
@@ -17,12 +17,12 @@ public final class Enrolment {
 
     private final Book book;
     private final DeviceTable devices;
-    private final CommandHandler commandHandler;
+    private final DeviceChanges changes;
     private final Curtailer curtailer;
     private long activeDeviceCount;
 
-    Enrolment(Book book, CommandHandler commandHandler, Curtailer curtailer) {
-        this.commandHandler = commandHandler;
+    Enrolment(Book book, DeviceChanges changes, Curtailer curtailer) {
+        this.changes = changes;
         this.curtailer = curtailer;
         this.book = book;
         devices = book.devices;
@@ -72,20 +72,12 @@ public final class Enrolment {
             return;
         }
         if (removed) {
-            book.unconfirmedSales.markRemoved(device);
-        }
-        int order = book.orders.getFirstOfDevice(device);
-        while (order != OrderTable.NONE) {
-            int nextOrder = book.orders.getNextOfDevice(order);
-            if (!removed) {
-                requeueOrder(order);
-            } else if (!book.orders.isCancelled(order)) {
-                commandHandler.cancelForRemoval(order);
+            changes.cancelOrders(device);
+        } else {
+            Arrays.stream(changes.listOrders(device)).forEach(this::requeueOrder);
+            if (book.orders.getReleasePendingCount() > 0) {
+                curtailer.requestCheck();
             }
-            order = nextOrder;
-        }
-        if (book.orders.getReleasePendingCount() > 0) {
-            curtailer.requestCheck();
         }
     }
 

@@ -31,6 +31,7 @@ final class EventBuffer implements DeviceEvent {
 
     private String deviceId = "";
     private String feederId = "";
+    private String aggregatorId = "";
     private String orderId = "";
     private long sequence;
     private long previousPosition;
@@ -90,6 +91,7 @@ final class EventBuffer implements DeviceEvent {
         command = newCommand;
         feederId = book.feederId;
         deviceId = newCommand == null ? devices.getId(device) : newCommand.deviceId();
+        aggregatorId = devices.getAggregatorId(device);
         sequence = devices.getLastEventSequence(device);
         previousPosition = devices.getLastPosition(device);
         devices.setLastPosition(device, book.workspace.output.onEvent(this));
@@ -104,6 +106,11 @@ final class EventBuffer implements DeviceEvent {
     @Override
     public String getFeederId() {
         return feederId;
+    }
+
+    @Override
+    public String getAggregatorId() {
+        return aggregatorId;
     }
 
     @Override

@@ -38,6 +38,7 @@ public final class Feeder implements Allocator {
     private final Curtailer curtailer;
 
     private final CurveBuilder curveBuilder;
+    private final DeviceChanges deviceChanges;
     private final Enrolment enrolment;
     private final BookQueries queries;
 
@@ -73,8 +74,9 @@ public final class Feeder implements Allocator {
         reliefTrader = new ReliefTrader(book, this, trader, closer, matcher, reliefQuoter, this::requestCurvesNow);
 
         curveBuilder = new CurveBuilder(book, matcher, reliefQuoter, releaser);
-        enrolment = new Enrolment(book, commandHandler, curtailer);
-        queries = new BookQueries(book, pathIds);
+        deviceChanges = new DeviceChanges(book, trader, commandHandler, closer, curtailer);
+        enrolment = new Enrolment(book, deviceChanges, curtailer);
+        queries = new BookQueries(book, deviceChanges, pathIds);
         List<Object> objects = new ArrayList<>(List.of(commandHandler, trader, releaser, closer, curtailer));
         matcher.collectHotObjects(objects);
         book.collectHotObjects(objects);
@@ -104,6 +106,10 @@ public final class Feeder implements Allocator {
 
     public Enrolment getEnrolment() {
         return enrolment;
+    }
+
+    public DeviceChanges getDeviceChanges() {
+        return deviceChanges;
     }
 
     public ReliefExecutor getReliefExecutor() {
@@ -284,6 +290,7 @@ public final class Feeder implements Allocator {
             requestCurvesNow();
         }
         queueServer.servePendingReleases();
+        deviceChanges.continueChanges();
         if (canServeQueue()) {
             queueTimer.start(book.orders.getQueuedCount());
             queueServer.serveOrders();
@@ -299,6 +306,7 @@ public final class Feeder implements Allocator {
         boolean busy = curtailer.isActive()
                 || book.supply.isReportDue()
                 || releaser.isRetryDue()
+                || deviceChanges.isPending()
                 || crosser.hasUnfinishedSweep()
                 || !book.urgentRows.isEmpty();
         return busy ? 0 : Math.min(closer.getNextExpiryMillis(), book.fillCloser.getNextEndMillis());
@@ -361,6 +369,7 @@ public final class Feeder implements Allocator {
         curtailer.transfer(codec);
         crosser.transfer(codec);
         enrolment.transfer(codec);
+        deviceChanges.transfer(codec);
         curveBuilder.transfer(codec);
         nextCurveMillis = codec.transfer(nextCurveMillis);
         hasClosedSlot = codec.transfer(hasClosedSlot);

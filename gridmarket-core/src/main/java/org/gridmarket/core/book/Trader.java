@@ -233,9 +233,9 @@ final class Trader {
                         && orders.getIndex().getOrderCount(orders.getHome(order), opposite) > 0);
     }
 
-    /** The fills of a removed device are released, even where they must make way as in a curtailment. */
+    /** The fills that a device cannot follow are released, even where they must make way as in a curtailment. */
     private void change(int order, int slot, int fill, int newWatts, FillKind kind, boolean crossed) {
-        boolean isRelease = kind == FillKind.CURTAILMENT && book.isOfRemovedDevice(order);
+        boolean isRelease = kind == FillKind.CURTAILMENT && book.hasForcedRelease(order);
         change(order, slot, fill, newWatts, isRelease ? FillKind.RELEASE : kind, crossed, 0);
     }
 
@@ -439,7 +439,7 @@ final class Trader {
         book.fillCloser.trackFills(schedule);
         boolean queued = orders.getUnfilledWh(order) > 0
                 && !orders.isCancelled(order)
-                && !book.devices.isRemoved(orders.getDevice(order));
+                && !book.devices.isSuspended(orders.getDevice(order));
         if (queued && !orders.isQueued(order)) {
             orders.recordDenial(order, 0, horizon.getTradingSecond());
         }

@@ -170,6 +170,10 @@ public final class MarketShard {
         }
         Feeder feeder = deviceIndex.getFeeder(location);
         int device = DeviceIndex.getRow(location);
+        String requiredOwner = command.requiredOwner();
+        if (requiredOwner != null && !requiredOwner.equals(feeder.getDevices().getAggregatorId(device))) {
+            return CommandOutcome.FORBIDDEN;
+        }
         long expectedSequence = feeder.getDevices().getNextCommandSequence(device);
         if (command.sequence() < expectedSequence) {
             return new CommandOutcome.Repeated(feeder.getDevices().getLastPosition(device));

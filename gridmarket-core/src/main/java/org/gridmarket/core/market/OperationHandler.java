@@ -1,17 +1,19 @@
 package org.gridmarket.core.market;
 
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import org.gridmarket.core.Hashing;
 import org.gridmarket.core.InvalidInputException;
 import org.gridmarket.core.Units;
 import org.gridmarket.core.allowance.Capacity;
+import org.gridmarket.core.book.DeviceChanges;
 import org.gridmarket.core.book.Feeder;
 import org.gridmarket.core.change.Change;
 import org.gridmarket.core.change.ChangeLog;
@@ -64,6 +66,10 @@ final class OperationHandler {
             enrolDevices(market, enrol.devices());
         } else if (operation instanceof Operation.RemoveDevices remove) {
             removeDevices(market, remove.deviceIds());
+        } else if (operation instanceof Operation.ChangeDevice change) {
+            int row = findRow(market, change.deviceId());
+            DeviceChanges changes = requireFeeder(market).getDeviceChanges();
+            changes.changeDevice(row, change.applyTo(changes.getRequestedAttributes(row)));
         } else if (operation instanceof Operation.Publication || operation instanceof Operation.LimitChange) {
             SettingQueries settings = new SettingQueries(market, deviceIndex);
             Operation current = settings.removeOutdatedValues((Operation.OnMarket) operation);
@@ -189,14 +195,14 @@ final class OperationHandler {
     private void enrolDevices(Market market, List<Device> devices) {
         Feeder feeder = requireFeeder(market);
         List<Device> newDevices = new ArrayList<>();
-        IntArrayList knownRows = new IntArrayList();
+        Map<Integer, Device> knownDevicesByRow = new TreeMap<>();
         Set<Long> newHashes = new HashSet<>();
         for (Device device : devices) {
             int location = deviceIndex.find(device.id());
             long hash = Hashing.hashText(device.id());
             if (location != DeviceIndex.ABSENT) {
-                checkUnchanged(device, location);
-                knownRows.add(DeviceIndex.getRow(location));
+                checkRepeatedEnrolment(device, location);
+                knownDevicesByRow.put(DeviceIndex.getRow(location), device);
             } else if (deviceIndex.containsHash(hash) || !newHashes.add(hash)) {
                 throw new InvalidInputException(
                         "device id '" + device.id() + "' is listed twice, or has the same hash as another id");
@@ -210,7 +216,12 @@ final class OperationHandler {
         feeder.getEnrolment().enrol(newDevices);
         deviceIndex.addDevices(market, feeder.getDevices(), firstRow);
         markets.getHomeIndex().addHomes(market, firstHome);
-        knownRows.forEach((int row) -> feeder.getEnrolment().setRemoved(row, false));
+        knownDevicesByRow.forEach((row, device) -> {
+            if (feeder.getDevices().isRemoved(row)) {
+                feeder.getDeviceChanges().changeDevice(row, device);
+                feeder.getEnrolment().setRemoved(row, false);
+            }
+        });
     }
 
     /** Stored data of earlier releases may have a home on several feeders. Each of those can still enrol its devices. */
@@ -224,28 +235,36 @@ final class OperationHandler {
         });
     }
 
-    private void checkUnchanged(Device device, int location) {
-        String feederId = deviceIndex.getMarket(location).getNode().id();
-        Device enrolled =
-                deviceIndex.getFeeder(location).getDevices().getAttributes(DeviceIndex.getRow(location), feederId);
-        if (!enrolled.equals(device)) {
+    /** A removed device returns with any attributes, but to its own home and feeder, which hold its history. */
+    private void checkRepeatedEnrolment(Device device, int location) {
+        Feeder feeder = deviceIndex.getFeeder(location);
+        Device enrolled = feeder.getDeviceChanges().getRequestedAttributes(DeviceIndex.getRow(location));
+        if (!enrolled.equals(device) && !feeder.getDevices().isRemoved(DeviceIndex.getRow(location))) {
             throw new InvalidInputException(
                     "device '" + device.id() + "' is already enrolled with other attributes: " + enrolled);
+        }
+        if (!enrolled.homeId().equals(device.homeId()) || !enrolled.feederId().equals(device.feederId())) {
+            throw new InvalidInputException("removed device '" + device.id() + "' can be enrolled again only in home '"
+                    + enrolled.homeId() + "' on feeder '" + enrolled.feederId() + "'");
         }
     }
 
     private void removeDevices(Market market, List<String> deviceIds) {
         Feeder feeder = requireFeeder(market);
-        for (String deviceId : deviceIds) {
-            int location = deviceIndex.find(deviceId);
-            if (location == DeviceIndex.ABSENT || deviceIndex.getMarket(location) != market) {
-                throw new InvalidInputException("device '" + deviceId + "' is not enrolled on feeder '"
-                        + market.getNode().id() + "'");
-            }
+        for (int row : deviceIds.stream()
+                .mapToInt(deviceId -> findRow(market, deviceId))
+                .toArray()) {
+            feeder.getEnrolment().setRemoved(row, true);
         }
-        for (String deviceId : deviceIds) {
-            feeder.getEnrolment().setRemoved(DeviceIndex.getRow(deviceIndex.find(deviceId)), true);
+    }
+
+    private int findRow(Market market, String deviceId) {
+        int location = deviceIndex.find(deviceId);
+        if (location == DeviceIndex.ABSENT || deviceIndex.getMarket(location) != market) {
+            throw new InvalidInputException("device '" + deviceId + "' is not enrolled on feeder '"
+                    + market.getNode().id() + "'");
         }
+        return DeviceIndex.getRow(location);
     }
 
     private static Feeder requireFeeder(Market market) {

@@ -4,6 +4,7 @@ import java.util.EnumMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -132,17 +133,41 @@ public final class SettingQueries {
             return () -> new SettingValues.SupplyValues(supply.slots().stream()
                     .flatMap(slot -> Stream.ofNullable(market.getSupply().findSlot(slot.startMillis())))
                     .toList());
+        } else if (operation instanceof Operation.ChangeDevice change) {
+            return () -> new SettingValues.DeviceAttributes(
+                    findDevice(change.deviceId()).orElse(null));
         }
         return () -> new SettingValues.DeviceValues(
                 listDeviceIds(operation).stream().filter(this::isEnrolled).toList());
     }
 
-    /** Returns the devices that {@code operation} enrols or removes. */
+    /** Returns the devices that {@code operation} enrols, changes or removes. */
     public static List<String> listDeviceIds(Operation operation) {
         if (operation instanceof Operation.EnrolDevices enrolment) {
             return enrolment.devices().stream().map(Device::id).toList();
+        } else if (operation instanceof Operation.ChangeDevice change) {
+            return List.of(change.deviceId());
         }
         return operation instanceof Operation.RemoveDevices removal ? removal.deviceIds() : List.of();
+    }
+
+    /** Returns a known device of {@code operation} whose owner, once no transfer is pending, is not {@code aggregatorId}. */
+    public Optional<String> findForeignDevice(Operation operation, String aggregatorId) {
+        return listDeviceIds(operation).stream()
+                .flatMap(deviceId -> findDevice(deviceId).stream())
+                .filter(device -> !device.aggregatorId().equals(aggregatorId))
+                .map(Device::id)
+                .findFirst();
+    }
+
+    private Optional<Device> findDevice(String deviceId) {
+        int location = deviceIndex.find(deviceId);
+        return location == DeviceIndex.ABSENT
+                ? Optional.empty()
+                : Optional.of(deviceIndex
+                        .getFeeder(location)
+                        .getDeviceChanges()
+                        .getRequestedAttributes(DeviceIndex.getRow(location)));
     }
 
     private boolean isEnrolled(String deviceId) {

@@ -3,9 +3,11 @@ package org.gridmarket.core.market;
 import java.util.List;
 import java.util.Map;
 import org.gridmarket.core.network.BaseLoad;
+import org.gridmarket.core.network.Device;
 import org.gridmarket.core.network.Direction;
 import org.gridmarket.core.network.ScheduledLimit;
 import org.gridmarket.core.pricing.SlotSupply;
+import org.jspecify.annotations.Nullable;
 
 /** A market's present values of what one operation writes. */
 public sealed interface SettingValues {
@@ -27,4 +29,7 @@ public sealed interface SettingValues {
 
     /** The operation's devices that are enrolled and not removed. */
     record DeviceValues(List<String> enrolledIds) implements SettingValues {}
+
+    /** The attributes of a changed device, or null if the device is unknown. */
+    record DeviceAttributes(@Nullable Device device) implements SettingValues {}
 }

@@ -1,5 +1,6 @@
 package org.gridmarket.core.order;
 
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
@@ -16,8 +17,12 @@ import org.gridmarket.core.state.TextColumn;
 public final class DeviceTable {
     private static final List<DeviceKind> KINDS = List.of(DeviceKind.values());
 
-    /** The kind's ordinal, complemented once the device is removed. */
-    private static final int KIND = 0;
+    /** The kind's ordinal, {@link #TRANSFERRING} and the owner's index in {@link #aggregatorIds}, complemented once the device is removed. */
+    private static final int STATE = 0;
+
+    private static final int KIND_MASK = 0x7F;
+    private static final int TRANSFERRING = 0x80;
+    private static final int OWNER_SHIFT = 8;
 
     private static final int HOME = 1;
 
@@ -37,6 +42,9 @@ public final class DeviceTable {
     private final TextColumn deviceIds = new TextColumn(devices, ID, INLINE_ID_WORDS);
     private final Table homes = new Table(0, 1);
     private final TextColumn homeIds = new TextColumn(homes, 0, 0);
+
+    /** Starts with {@link Device#NO_AGGREGATOR}. */
+    private List<String> aggregatorIds = List.of(Device.NO_AGGREGATOR);
 
     public int getDeviceCount() {
         return devices.getRowCount();
@@ -72,15 +80,21 @@ public final class DeviceTable {
         int device = devices.appendRow();
         deviceIds.set(device, attributes.id());
         devices.set(device, HOME, home);
+        setEquipment(device, attributes);
+        setAggregatorId(device, attributes.aggregatorId());
+        setLastPosition(device, DeviceEvent.NO_POSITION);
+        return device;
+    }
+
+    /** Sets the kind, the ratings and the minimum power. */
+    public void setEquipment(int device, Device attributes) {
         devices.set(device, RATING_WATTS, (int) attributes.maxImportWatts());
         devices.set(device, RATING_WATTS + 1, (int) attributes.maxExportWatts());
-        devices.set(device, KIND, attributes.kind().ordinal());
+        setStateBits(device, KIND_MASK, attributes.kind().ordinal());
         devices.set(
                 device,
                 MIN_WATTS_OFFSET,
                 (int) attributes.minPowerWatts() - attributes.kind().getDefaultMinPowerWatts());
-        setLastPosition(device, DeviceEvent.NO_POSITION);
-        return device;
     }
 
     public Device getAttributes(int device, String feederId) {
@@ -91,7 +105,8 @@ public final class DeviceTable {
                 getKind(device),
                 getRatingWatts(device, Direction.IMPORT),
                 getRatingWatts(device, Direction.EXPORT),
-                getMinWatts(device));
+                getMinWatts(device),
+                getAggregatorId(device));
     }
 
     public int getMinWatts(int device) {
@@ -111,7 +126,29 @@ public final class DeviceTable {
     }
 
     public DeviceKind getKind(int device) {
-        return KINDS.get(isRemoved(device) ? ~devices.get(device, KIND) : devices.get(device, KIND));
+        return KINDS.get(getState(device) & KIND_MASK);
+    }
+
+    public String getAggregatorId(int device) {
+        int index = getState(device) >>> OWNER_SHIFT;
+        return index == 0 ? Device.NO_AGGREGATOR : aggregatorIds.get(index);
+    }
+
+    public void setAggregatorId(int device, String aggregatorId) {
+        if (!aggregatorIds.contains(aggregatorId)) {
+            aggregatorIds = new ArrayList<>(aggregatorIds);
+            aggregatorIds.add(aggregatorId);
+        }
+        setStateBits(device, -1 << OWNER_SHIFT, aggregatorIds.indexOf(aggregatorId) << OWNER_SHIFT);
+    }
+
+    private int getState(int device) {
+        return isRemoved(device) ? ~devices.get(device, STATE) : devices.get(device, STATE);
+    }
+
+    private void setStateBits(int device, int mask, int bits) {
+        int state = (getState(device) & ~mask) | bits;
+        devices.set(device, STATE, isRemoved(device) ? ~state : state);
     }
 
     public int getRatingWatts(int device, Direction direction) {
@@ -119,12 +156,20 @@ public final class DeviceTable {
     }
 
     public boolean isRemoved(int device) {
-        return devices.get(device, KIND) < 0;
+        return devices.get(device, STATE) < 0;
     }
 
     public void setRemoved(int device, boolean removed) {
-        int ordinal = getKind(device).ordinal();
-        devices.set(device, KIND, removed ? ~ordinal : ordinal);
+        devices.set(device, STATE, removed ? ~getState(device) : getState(device));
+    }
+
+    /** Returns whether the device takes no order, because it is removed or waits for its next owner. */
+    public boolean isSuspended(int device) {
+        return (devices.get(device, STATE) & (Integer.MIN_VALUE | TRANSFERRING)) != 0;
+    }
+
+    public void setTransferring(int device, boolean transferring) {
+        setStateBits(device, TRANSFERRING, transferring ? TRANSFERRING : 0);
     }
 
     public long getNextCommandSequence(int device) {
@@ -164,6 +209,9 @@ public final class DeviceTable {
         deviceIds.transfer(codec);
         homes.transfer(codec);
         homeIds.transfer(codec);
+        if (codec.getVersion() > 3) {
+            aggregatorIds = codec.transferList(aggregatorIds, "", codec::transfer);
+        }
     }
 
     public void collectHotObjects(List<Object> objects) {

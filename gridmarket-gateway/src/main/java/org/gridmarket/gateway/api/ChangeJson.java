@@ -22,6 +22,7 @@ record ChangeJson(
         ChangeRecord.Action action,
         @Nullable String marketId,
         @Nullable String limitId,
+        @Nullable String deviceId,
         @Nullable String tokenName,
         long version,
         @Nullable Instant issuedAt,
@@ -36,13 +37,15 @@ record ChangeJson(
     static ChangeJson of(ChangeRecord change) {
         String marketId = Strings.emptyToNull(change.getMarketId());
         String subject = Strings.emptyToNull(change.getSubject());
+        boolean isOfDevice = change.getAction() == ChangeRecord.Action.CHANGE_DEVICE;
         return new ChangeJson(
                 Instant.ofEpochMilli(change.getTimeMillis()),
                 change.getCaller(),
                 change.getReason(),
                 change.getAction(),
                 marketId,
-                marketId == null ? null : subject,
+                marketId == null || isOfDevice ? null : subject,
+                isOfDevice ? subject : null,
                 marketId == null ? subject : null,
                 change.getVersion(),
                 change.hasIssuedMillis() ? Instant.ofEpochMilli(change.getIssuedMillis()) : null,
@@ -86,6 +89,8 @@ record ChangeJson(
                                 .toList());
             case ENROL_DEVICES, REMOVE_DEVICES ->
                 members.put("enrolledDeviceIds", List.copyOf(value.getEnrolledDeviceIdsList()));
+            case CHANGE_DEVICE ->
+                members.replaceAll((name, text) -> name.endsWith("Kw") ? new BigDecimal(text.toString()) : text);
             default -> {}
         }
         return members;

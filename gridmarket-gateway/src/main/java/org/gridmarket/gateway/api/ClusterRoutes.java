@@ -13,8 +13,6 @@ import org.gridmarket.gateway.http.Gateway;
 import org.gridmarket.gateway.http.Request;
 import org.gridmarket.gateway.http.Response;
 import org.gridmarket.protocol.access.Caller;
-import org.gridmarket.protocol.access.Role;
-import org.gridmarket.protocol.access.Tokens;
 import org.gridmarket.protocol.control.AddFeederRequest;
 import org.gridmarket.protocol.control.ControlGrpc;
 import org.gridmarket.protocol.control.GetClusterStatusRequest;
@@ -22,17 +20,10 @@ import org.gridmarket.protocol.control.GetParametersRequest;
 import org.gridmarket.protocol.control.ListTokensRequest;
 import org.gridmarket.protocol.control.Parameters;
 import org.gridmarket.protocol.control.RevokeTokenRequest;
-import org.gridmarket.protocol.control.TokenScope;
 
 /** Calls the control service: cluster status, new feeders, parameters and tokens. */
 final class ClusterRoutes {
     private ClusterRoutes() {}
-
-    private record TokenJson(String name, Role role, List<String> deviceIdPrefixes) {
-        static TokenJson of(Caller caller) {
-            return new TokenJson(caller.name(), caller.role(), caller.deviceIdPrefixes());
-        }
-    }
 
     static void addTo(Gateway gateway) {
         CachedQuery<Response> status = new CachedQuery<>(MarketCache.MAX_AGE);
@@ -95,22 +86,14 @@ final class ClusterRoutes {
                         Response.json(Map.of(
                                 "tokens",
                                 list.getTokensList().stream()
-                                        .map(Tokens::toCaller)
+                                        .map(Caller::new)
                                         .map(TokenJson::of)
                                         .toList())),
                         list.getControlVersion()));
     }
 
     private static CompletableFuture<Response> createToken(Request request, Field body, GridClient client) {
-        body.asObject("name", "role", "deviceIdPrefixes");
-        Field prefixes = body.get("deviceIdPrefixes");
-        TokenScope scope = TokenScope.newBuilder()
-                .setName(body.get("name").asId())
-                .setRole(TokenScope.Role.valueOf(
-                        body.get("role").asEnum(Role.class).name()))
-                .addAllDeviceIdPrefixes(prefixes.isPresent() ? prefixes.asList(Field::asText) : List.of())
-                .build();
-        return client.callAnyNode(ControlGrpc.getCreateTokenMethod(), scope)
+        return client.callAnyNode(ControlGrpc.getCreateTokenMethod(), TokenJson.readScope(body))
                 .thenApply(token -> Response.json(Map.of("token", token.getSecret())));
     }
 

@@ -24,8 +24,6 @@ import org.gridmarket.gateway.http.HttpException;
 import org.gridmarket.gateway.http.Request;
 import org.gridmarket.gateway.http.Response;
 import org.gridmarket.protocol.WireLimits;
-import org.gridmarket.protocol.access.Caller;
-import org.gridmarket.protocol.access.Role;
 import org.jspecify.annotations.Nullable;
 
 /** Places, amends and cancels orders. */
@@ -66,10 +64,7 @@ final class CommandRoutes {
     }
 
     private static CompletableFuture<Response> submitBatch(Request request, GridClient client) {
-        Caller caller = request.requireCaller();
-        if (caller.role() == Role.READ_ONLY) {
-            throw HttpException.permissionDenied("token '" + caller.name() + "' is read-only");
-        }
+        request.requireCaller().requireTrader();
         Field list = request.parseJsonBody().asObject("commands").get("commands");
         List<Field> items = list.asList(item -> item);
         if (items.size() > WireLimits.MAX_BATCH_COMMANDS) {

@@ -4,6 +4,7 @@ import java.math.RoundingMode;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Function;
 import org.gridmarket.core.Limits;
 import org.gridmarket.core.Units;
 import org.gridmarket.core.market.Operation;
@@ -19,6 +20,7 @@ import org.gridmarket.core.order.Side;
 import org.gridmarket.core.pricing.SlotSupply;
 import org.gridmarket.core.pricing.Tranche;
 import org.gridmarket.gateway.http.Field;
+import org.jspecify.annotations.Nullable;
 
 /** Converts request bodies, in kW, kWh and pounds per MWh, to core types. */
 final class RequestBodies {
@@ -128,6 +130,27 @@ final class RequestBodies {
                 feederId, body.asObject("devices").get("devices").asList(device -> readDevice(feederId, device)));
     }
 
+    /** Returns the change for a feeder id. An empty {@code aggregatorId} removes the owner. */
+    static Function<String, Operation> readDeviceChange(String deviceId, Field body) {
+        body.asObject("maxImportKw", "maxExportKw", "minPowerKw", "aggregatorId");
+        if (body.listMemberNames().stream().noneMatch(name -> body.get(name).isPresent())) {
+            throw body.reject("expected maxImportKw, maxExportKw, minPowerKw or aggregatorId");
+        }
+        Long importWatts = readOptionalWatts(body.get("maxImportKw"));
+        Long exportWatts = readOptionalWatts(body.get("maxExportKw"));
+        Long minWatts = readOptionalWatts(body.get("minPowerKw"));
+        String aggregatorId = body.get("aggregatorId")
+                .asOptional()
+                .map(field -> field.hasText("") ? Device.NO_AGGREGATOR : field.asId())
+                .orElse(null);
+        return feederId ->
+                new Operation.ChangeDevice(feederId, deviceId, importWatts, exportWatts, minWatts, aggregatorId);
+    }
+
+    private static @Nullable Long readOptionalWatts(Field kilowatts) {
+        return kilowatts.isPresent() ? readWatts(kilowatts, 0, Limits.MAX_DEVICE_WATTS) : null;
+    }
+
     static long readNodeWatts(Field kilowatts) {
         return readWatts(kilowatts, 0, Limits.MAX_NODE_WATTS);
     }
@@ -164,7 +187,7 @@ final class RequestBodies {
     }
 
     private static Device readDevice(String feederId, Field device) {
-        device.asObject("deviceId", "homeId", "kind", "maxImportKw", "maxExportKw", "minPowerKw");
+        device.asObject("deviceId", "homeId", "kind", "maxImportKw", "maxExportKw", "minPowerKw", "aggregatorId");
         DeviceKind kind = device.get("kind").asEnum(DeviceKind.class);
         Field minPower = device.get("minPowerKw");
         return new Device(
@@ -174,9 +197,8 @@ final class RequestBodies {
                 kind,
                 readWatts(device.get("maxImportKw"), 0, Limits.MAX_DEVICE_WATTS),
                 readWatts(device.get("maxExportKw"), 0, Limits.MAX_DEVICE_WATTS),
-                minPower.isPresent()
-                        ? readWatts(minPower, 0, Limits.MAX_DEVICE_WATTS)
-                        : kind.getDefaultMinPowerWatts());
+                minPower.isPresent() ? readWatts(minPower, 0, Limits.MAX_DEVICE_WATTS) : kind.getDefaultMinPowerWatts(),
+                device.get("aggregatorId").asOptional().map(Field::asId).orElse(Device.NO_AGGREGATOR));
     }
 
     private static long readWatts(Field kilowatts, long minimumWatts, long maximumWatts) {

@@ -1,5 +1,7 @@
 package org.gridmarket.gateway.http;
 
+import io.grpc.Status;
+import io.grpc.StatusRuntimeException;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeoutException;
 import org.eclipse.jetty.http.HttpStatus;
@@ -32,6 +34,11 @@ public final class Failures {
         }
         if (cause instanceof InvalidInputException) {
             return HttpException.invalidInput(message);
+        }
+        if (cause instanceof StatusRuntimeException exception
+                && exception.getStatus().getCode() == Status.Code.PERMISSION_DENIED) {
+            return HttpException.permissionDenied(
+                    String.valueOf(exception.getStatus().getDescription()));
         }
         if (cause instanceof RejectedExecutionException) {
             return HttpException.unavailable("node is shutting down");

@@ -3,14 +3,16 @@ package org.gridmarket.gateway.http;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.cache.CacheLoader;
 import com.google.common.cache.LoadingCache;
+import com.google.protobuf.InvalidProtocolBufferException;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.gridmarket.client.ClientException;
 import org.gridmarket.client.GridClient;
 import org.gridmarket.protocol.access.Caller;
-import org.gridmarket.protocol.access.Role;
+import org.gridmarket.protocol.control.TokenScope;
 import org.gridmarket.protocol.v1.GetCallerRequest;
+import org.gridmarket.protocol.v1.GetCallerResponse;
 import org.gridmarket.protocol.v1.RoutingServiceGrpc;
 
 /** Resolves tokens by asking any node, for a gateway that runs outside the nodes. An answer is reused for a second. */
@@ -32,10 +34,17 @@ public final class RemoteAuthenticator implements Authenticator {
         return callersBySecret.getUnchecked(secret);
     }
 
+    private static Caller decodeCaller(GetCallerResponse response) {
+        try {
+            return new Caller(TokenScope.parseFrom(response.getTokenScope()));
+        } catch (InvalidProtocolBufferException exception) {
+            throw new IllegalStateException("the node sent a malformed token_scope", exception);
+        }
+    }
+
     private static CompletableFuture<Optional<Caller>> fetchCaller(GridClient client) {
         return client.callAnyNode(RoutingServiceGrpc.getGetCallerMethod(), GetCallerRequest.getDefaultInstance())
-                .thenApply(caller -> Optional.of(
-                        new Caller(caller.getName(), Role.valueOf(caller.getRole()), caller.getDeviceIdPrefixesList())))
+                .thenApply(caller -> Optional.of(decodeCaller(caller)))
                 .exceptionallyCompose(failure -> Gateway.hasKind(failure, ClientException.Kind.UNAUTHENTICATED)
                         ? CompletableFuture.completedFuture(Optional.empty())
                         : CompletableFuture.failedFuture(failure));

@@ -55,12 +55,13 @@ record DeviceFinder(Caller caller, Queries queries, NetworkCache cache) {
 
     /** Returns the device, or nothing if it is unknown or another caller's. */
     CompletableFuture<List<Device>> findById(String deviceId) {
-        if (!caller.canReadDevice(deviceId)) {
+        if (!caller.getScope().mayContain(deviceId)) {
             return CompletableFuture.completedFuture(List.of());
         }
         return queries.getDevice(deviceId)
                 .thenApply(detail -> List.of(detail.device()))
                 .exceptionallyCompose(failure -> Gateway.hasKind(failure, ClientException.Kind.NOT_FOUND)
+                                || Gateway.hasKind(failure, ClientException.Kind.PERMISSION_DENIED)
                         ? CompletableFuture.completedFuture(List.of())
                         : CompletableFuture.failedFuture(failure));
     }

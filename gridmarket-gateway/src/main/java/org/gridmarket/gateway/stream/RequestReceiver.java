@@ -13,8 +13,9 @@ import org.gridmarket.core.order.Command;
 import org.gridmarket.protocol.CommandBatchReader;
 import org.gridmarket.protocol.access.Caller;
 import org.gridmarket.protocol.access.CallerCounter;
-import org.gridmarket.protocol.access.DeviceScope;
+import org.gridmarket.protocol.access.CommandRights;
 import org.gridmarket.protocol.v1.GatewayRequest;
+import org.jspecify.annotations.Nullable;
 
 /** The inbound half of a client's stream. It checks each command, and passes it to its shard. */
 final class RequestReceiver implements StreamObserver<GatewayRequest> {
@@ -28,7 +29,8 @@ final class RequestReceiver implements StreamObserver<GatewayRequest> {
     private static final int MIN_COMMANDS_PER_TOKEN = 512;
 
     private final Caller caller;
-    private final DeviceScope scope;
+    private final CommandRights rights;
+    private final @Nullable String requiredOwner;
     private final GridClient client;
     private final GatewayHost host;
     private final CallerCounter pendingCommands;
@@ -38,7 +40,8 @@ final class RequestReceiver implements StreamObserver<GatewayRequest> {
     RequestReceiver(
             Caller caller, GridClient client, GatewayHost host, CallerCounter pendingCommands, ResponseSender sender) {
         this.caller = caller;
-        this.scope = caller.getScope();
+        this.rights = caller.getCommandRights();
+        this.requiredOwner = rights.scope().findRequiredOwner();
         this.client = client;
         this.host = host;
         this.pendingCommands = pendingCommands;
@@ -111,12 +114,12 @@ final class RequestReceiver implements StreamObserver<GatewayRequest> {
     private void submitCommand(CommandBatchReader reader, String feederId, Consumer<CommandResult> callback) {
         Command command;
         try {
-            command = reader.readNext();
+            command = reader.readNext(requiredOwner);
         } catch (InvalidInputException exception) {
             callback.accept(new CommandResult.Malformed(String.valueOf(exception.getMessage())));
             return;
         }
-        if (!scope.contains(command.deviceId())) {
+        if (!rights.permits(command)) {
             callback.accept(CommandOutcomes.FORBIDDEN);
         } else if (feederId.isEmpty()) {
             client.submit(command).thenAccept(callback);

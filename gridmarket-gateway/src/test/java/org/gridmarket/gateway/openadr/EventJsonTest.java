@@ -27,7 +27,7 @@ class EventJsonTest {
         Device battery = new Device("battery", "home", "feeder", DeviceKind.BATTERY, 5000, 5000);
 
         EventJson event = EventJson.ofSchedule(
-                new DeviceDetail(battery, false, 3, 2, 0, List.of(buy, sell), List.of()),
+                new DeviceDetail(battery, false, 3, 2, 0, List.of(buy, sell), List.of(), List.of(), null),
                 new Quote("feeder", 1, 0, 0, List.of()),
                 MarketParameters.DEFAULTS,
                 20 * MINUTE_MILLIS);
@@ -76,7 +76,8 @@ class EventJsonTest {
                 List.of(new DeviceDetail.Fill(20 * MINUTE_MILLIS + 1000, 30 * MINUTE_MILLIS, 5000, 0)));
         Device device = new Device("ev", "home", "feeder", DeviceKind.EV, 5000, 0);
         return describeInterval(EventJson.ofSchedule(
-                        new DeviceDetail(device, false, 3, 2, 0, List.of(order), List.of(trimmedFills)),
+                        new DeviceDetail(
+                                device, false, 3, 2, 0, List.of(order), List.of(trimmedFills), List.of(), null),
                         new Quote("feeder", 1, 0, 0, List.of()),
                         MarketParameters.DEFAULTS,
                         20 * MINUTE_MILLIS + 300)

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Authenticates every gRPC call by its bearer token. It checks the token again for each message of a stream, in both
- * directions, so a revocation also ends the streams that are already open.
+ * directions, so a revocation or an expiry also ends the streams that are already open.
  */
 public final class TokenInterceptor implements ServerInterceptor {
     /** The call's bearer token, for a service that calls other nodes on the caller's behalf. */
@@ -62,7 +62,7 @@ public final class TokenInterceptor implements ServerInterceptor {
                 ? header.substring(SCHEME.length()).strip()
                 : "";
         ByteString secretHash = Tokens.hashSecret(secret);
-        Caller caller = callersBySecretHash.apply(secretHash);
+        Caller caller = findValidCaller(secretHash);
         boolean isUnavailable = !isConfirmed.getAsBoolean()
                 && !call.getMethodDescriptor()
                         .getFullMethodName()
@@ -79,10 +79,18 @@ public final class TokenInterceptor implements ServerInterceptor {
         return revocableCall.wrapListener(Contexts.interceptCall(context, revocableCall, headers, next));
     }
 
+    private @Nullable Caller findValidCaller(ByteString secretHash) {
+        Caller caller = callersBySecretHash.apply(secretHash);
+        return caller == null || caller.describeExpiry().isPresent() ? null : caller;
+    }
+
     private Status getRefusal(String secret) {
         return findRetryReason
                 .apply(secret)
                 .map(Status.UNAVAILABLE::withDescription)
+                .or(() -> Optional.ofNullable(callersBySecretHash.apply(Tokens.hashSecret(secret)))
+                        .flatMap(Caller::describeExpiry)
+                        .map(Status.UNAUTHENTICATED::withDescription))
                 .orElse(INVALID_TOKEN);
     }
 
@@ -122,7 +130,7 @@ public final class TokenInterceptor implements ServerInterceptor {
         }
 
         private boolean closeIfRevoked() {
-            if (!revoked && callersBySecretHash.apply(secretHash) == null) {
+            if (!revoked && findValidCaller(secretHash) == null) {
                 revoked = true;
                 close(getRefusal(secret), new Metadata());
             }

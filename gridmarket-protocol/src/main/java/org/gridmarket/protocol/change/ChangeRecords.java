@@ -5,12 +5,15 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import org.gridmarket.core.Limits;
+import org.gridmarket.core.Units;
 import org.gridmarket.core.change.ChangeLog;
 import org.gridmarket.core.market.SettingValues;
 import org.gridmarket.core.network.BaseLoad;
+import org.gridmarket.core.network.Device;
 import org.gridmarket.core.network.Direction;
 import org.gridmarket.protocol.LimitViewCodec;
 import org.gridmarket.protocol.OperationCodec;
@@ -60,6 +63,15 @@ public final class ChangeRecords {
                             MAX_TRANCHE_COUNT / slotTrancheCount,
                             message)
                     .forEach(slot -> message.addSlots(OperationCodec.encodeSupply(slot)));
+        } else if (values instanceof SettingValues.DeviceAttributes attributes) {
+            Device device = Objects.requireNonNull(attributes.device());
+            message.putAttributes(
+                            "maxImportKw", Units.toKilo(device.maxImportWatts()).toPlainString())
+                    .putAttributes(
+                            "maxExportKw", Units.toKilo(device.maxExportWatts()).toPlainString())
+                    .putAttributes(
+                            "minPowerKw", Units.toKilo(device.minPowerWatts()).toPlainString())
+                    .putAttributes("aggregatorId", device.aggregatorId());
         } else {
             message.addAllEnrolledDeviceIds(selectDifferent(
                     ((SettingValues.DeviceValues) values).enrolledIds(),

@@ -23,15 +23,17 @@ import org.gridmarket.shard.history.ExpiredEventsException;
 import org.gridmarket.shard.history.HistoryReader;
 import org.gridmarket.shard.history.RecentRecords;
 import org.gridmarket.shard.history.RecordKind;
+import org.jspecify.annotations.Nullable;
 
 /** A cursor in a shard's history, with a filter by feeder and by the caller's scope. One thread at a time moves it. */
 final class EventSubscription {
     private final ShardState state;
     private final RecentRecords recentRecords;
     private final DeviceScope scope;
+    private final @Nullable String requiredOwner;
     private final List<byte[]> prefixes;
 
-    /** Whether the index of recent events, which compares only the bytes of a prefix, selects no device outside the scope. */
+    /** Whether the index of recent events, which compares only the bytes of a prefix, selects no device id outside the scope. */
     private final boolean isIndexExact;
 
     private final Set<String> feederIds;
@@ -45,6 +47,7 @@ final class EventSubscription {
         long endPosition = state.getHistory().getEndPosition();
         Limits.checkRange("feeder count", request.getFeederIdsCount(), 0, Limits.MAX_MARKETS_PER_SHARD);
         this.scope = scope;
+        this.requiredOwner = scope.findRequiredOwner();
         this.isIndexExact = scope.hasOnlyTerminatedPrefixes();
         this.prefixes = scope.prefixes().stream()
                 .map(prefix -> prefix.getBytes(StandardCharsets.UTF_8))
@@ -108,14 +111,18 @@ final class EventSubscription {
         long nextPosition = position;
         Predicate<String> feederFilter = this::includesFeeder;
         EntryRecords.Visitor collector = (eventPosition, bytes, offset, length) -> {
-            if (isIndexExact ? matchesFeeder(bytes, offset, length) : matches(bytes, offset, length)) {
+            if (isIndexExact
+                    ? matchesFeeder(bytes, offset, length)
+                            && (scope.hasAggregatorId() || matchesOwner(bytes, offset, length))
+                    : matches(bytes, offset, length)) {
                 events.add(eventPosition, bytes, offset, length);
             }
         };
         while (nextPosition < limitPosition
                 && nextPosition >= state.getHistory().getRetainedPosition()) {
             EntryRecords entry = recentRecords.find(nextPosition);
-            if (entry == null || !entry.tryVisitEvents(nextPosition, endPosition, prefixes, collector)) {
+            if (entry == null
+                    || !entry.tryVisitEvents(nextPosition, endPosition, prefixes, scope.aggregatorId(), collector)) {
                 break;
             }
             nextPosition = Math.min(endPosition, entry.getEndPosition());
@@ -171,6 +178,12 @@ final class EventSubscription {
     }
 
     private boolean matches(byte[] bytes, int offset, int length) {
-        return matchesFeeder(bytes, offset, length) && scope.contains(EventFields.readDeviceId(bytes, offset, length));
+        return matchesFeeder(bytes, offset, length)
+                && scope.mayContain(EventFields.readDeviceId(bytes, offset, length))
+                && matchesOwner(bytes, offset, length);
+    }
+
+    private boolean matchesOwner(byte[] bytes, int offset, int length) {
+        return requiredOwner == null || requiredOwner.equals(EventFields.readAggregatorId(bytes, offset, length));
     }
 }

@@ -47,7 +47,7 @@ final class OperationService extends OperationServiceGrpc.OperationServiceImplBa
     public void applyOperations(ApplyOperationsRequest request, StreamObserver<ApplyOperationsResponse> observer) {
         Statuses.respond(observer, () -> {
             Caller caller = Caller.getCurrent();
-            caller.requireOperator();
+            OperationAccess.checkOperations(caller, request.getOperationsList());
             if (request.getOperationsList().stream().anyMatch(OperationProto.Operation::hasConfigure)) {
                 throw new InvalidInputException(
                         "a shard takes its parameters from the control state; call SetParameters");

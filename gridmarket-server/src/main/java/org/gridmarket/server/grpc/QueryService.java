@@ -20,6 +20,7 @@ import org.gridmarket.protocol.DeviceViewCodec;
 import org.gridmarket.protocol.MarketViewCodec;
 import org.gridmarket.protocol.NetworkCodec;
 import org.gridmarket.protocol.access.DeviceScope;
+import org.gridmarket.protocol.access.Permission;
 import org.gridmarket.protocol.v1.CountDevicesResponse;
 import org.gridmarket.protocol.v1.DeviceStatement;
 import org.gridmarket.protocol.v1.ExplainOrderRequest;
@@ -128,9 +129,7 @@ final class QueryService extends QueryServiceGrpc.QueryServiceImplBase {
                 return queries.listDevices(request.getMarketId());
             });
             Limits.checkRange("offset", Integer.toUnsignedLong(request.getOffset()), 0, Limits.MAX_DEVICES_PER_FEEDER);
-            var readable = devices.stream()
-                    .filter(device -> caller.canReadDevice(device.id()))
-                    .toList();
+            var readable = devices.stream().filter(caller::canReadDevice).toList();
             ListDevicesResponse.Builder response = ListDevicesResponse.newBuilder();
             int index = request.getOffset();
             for (long byteCount = 0; index < readable.size() && byteCount < MAX_DEVICE_PAGE_BYTES; index++) {
@@ -160,31 +159,37 @@ final class QueryService extends QueryServiceGrpc.QueryServiceImplBase {
     @Override
     public void getDevice(GetDeviceRequest request, StreamObserver<ViewProto.DeviceDetail> observer) {
         runner.runLinearizable(request.getShardId(), observer, (caller, leader) -> {
-            caller.requireDevice(request.getDeviceId());
             var device = query(leader, queries -> queries.findDevice(request.getDeviceId()));
-            return DeviceViewCodec.encode(Statuses.requireFound(device, "device '" + request.getDeviceId() + "'"));
+            return DeviceAccess.encodeDetail(
+                    caller, DeviceAccess.requireReadable(caller, request.getDeviceId(), device));
         });
     }
 
     @Override
     public void getDeviceStatement(GetDeviceStatementRequest request, StreamObserver<DeviceStatement> observer) {
         runner.runLinearizable(request.getShardId(), observer, (caller, leader) -> {
-            caller.requireDevice(request.getDeviceId());
-            var device = query(leader, queries -> queries.findDevice(request.getDeviceId()));
+            if (caller.canReadAllDevices()) {
+                caller.require(Permission.BILLING);
+            }
+            var device = DeviceAccess.requireReadable(
+                    caller, request.getDeviceId(), query(leader, queries -> queries.findDevice(request.getDeviceId())));
             return leader.getState()
                     .readStatement(
-                            Statuses.requireFound(device, "device '" + request.getDeviceId() + "'"),
+                            device,
                             request.getFromMillis(),
-                            request.getToMillis());
+                            request.getToMillis(),
+                            DeviceAccess.getLastHiddenSequence(caller, device));
         });
     }
 
     @Override
     public void explainOrder(ExplainOrderRequest request, StreamObserver<ViewProto.Explanation> observer) {
         runner.runLinearizable(request.getShardId(), observer, (caller, leader) -> {
-            caller.requireDevice(request.getDeviceId());
-            var explanation =
-                    query(leader, queries -> queries.findExplanation(request.getDeviceId(), request.getOrderId()));
+            var explanation = query(leader, queries -> {
+                DeviceAccess.checkReadable(
+                        caller, request.getDeviceId(), queries.findDeviceWithoutOrders(request.getDeviceId()));
+                return queries.findExplanation(request.getDeviceId(), request.getOrderId());
+            });
             String description = "live order '" + request.getOrderId() + "' of device '" + request.getDeviceId() + "'";
             return DeviceViewCodec.encode(Statuses.requireFound(explanation, description));
         });
@@ -199,8 +204,8 @@ final class QueryService extends QueryServiceGrpc.QueryServiceImplBase {
                             (queries, marketId) -> queries.listHomeDevices(marketId, request.getHomeId()))
                     .stream()
                     .flatMap(List::stream)
-                    .filter(detail -> caller.canReadDevice(detail.device().id()))
-                    .forEach(detail -> response.addDevices(DeviceViewCodec.encode(detail)));
+                    .filter(detail -> caller.canReadDevice(detail.device()))
+                    .forEach(detail -> response.addDevices(DeviceAccess.encodeDetail(caller, detail)));
             return response.build();
         });
     }
@@ -209,6 +214,7 @@ final class QueryService extends QueryServiceGrpc.QueryServiceImplBase {
     public void listSettlement(ListSettlementRequest request, StreamObserver<ListSettlementResponse> observer) {
         runner.runLinearizable(request.getShardId(), observer, (caller, leader) -> {
             caller.requireAllDevices();
+            caller.require(Permission.BILLING);
             long periodToMillis = Math.max(request.getToMillis(), request.getPeriodToMillis());
             Optional<String> gap = leader.getState()
                     .query(view ->
@@ -280,7 +286,7 @@ final class QueryService extends QueryServiceGrpc.QueryServiceImplBase {
 
     private static int countDevicesInScope(ShardQueries queries, String marketId, DeviceScope scope) {
         return (int) queries.listDevices(marketId).stream()
-                .filter(device -> scope.contains(device.id()))
+                .filter(device -> scope.contains(device.id(), device.aggregatorId()))
                 .count();
     }
 

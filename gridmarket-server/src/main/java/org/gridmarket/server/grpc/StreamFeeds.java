@@ -102,13 +102,17 @@ final class StreamFeeds {
 
     private Feed openFeed(ChangeFeeds.Feed request) {
         try {
-            Limits.checkRange("device id prefix count", request.getDeviceIdPrefixesCount(), 1, MAX_PREFIX_COUNT);
-            request.getDeviceIdPrefixesList().forEach(caller::requireDevice);
-            EventSubscription events = new EventSubscription(
-                    new DeviceScope(request.getDeviceIdPrefixesList()), request.getEvents(), leader);
+            DeviceScope scope = new DeviceScope(request.getDeviceIdPrefixesList(), request.getAggregatorId());
+            Limits.checkRange(
+                    "device id prefix count",
+                    scope.prefixes().size(),
+                    scope.hasAggregatorId() ? 0 : 1,
+                    scope.hasAggregatorId() ? 0 : MAX_PREFIX_COUNT);
+            caller.requireScope(scope);
+            EventSubscription events = new EventSubscription(scope, request.getEvents(), leader);
             int idCount =
                     request.getDeviceIdPrefixesCount() + request.getEvents().getFeederIdsCount();
-            return new Feed(events, null, BYTES_PER_FEED * idCount + 2 * request.getSerializedSize());
+            return new Feed(events, null, BYTES_PER_FEED * Math.max(1, idCount) + 2 * request.getSerializedSize());
         } catch (InvalidInputException | StatusRuntimeException exception) {
             return new Feed(null, exception, BYTES_PER_FEED + request.getSerializedSize());
         }

@@ -5,6 +5,7 @@ import java.util.concurrent.CompletableFuture;
 import org.gridmarket.core.InvalidInputException;
 import org.gridmarket.protocol.CommandBatchReader;
 import org.gridmarket.protocol.access.Caller;
+import org.gridmarket.protocol.access.CommandRights;
 import org.gridmarket.protocol.v1.SubmitBatch;
 import org.gridmarket.protocol.v1.TradeRequest;
 import org.gridmarket.protocol.v1.log.ScopedCommandBatch;
@@ -78,9 +79,12 @@ final class TradeReceiver implements StreamObserver<TradeRequest> {
     private void submitBatch(ShardLeader shardLeader, SubmitBatch batch) {
         caller.requireTrader();
         int commandCount = new CommandBatchReader(batch.getCommands()).getCount();
+        CommandRights rights = caller.getCommandRights();
         ScopedCommandBatch scopedBatch = ScopedCommandBatch.newBuilder()
                 .setCommands(batch.getCommands())
-                .addAllDeviceIdPrefixes(caller.getScope().prefixes())
+                .addAllDeviceIdPrefixes(rights.scope().prefixes())
+                .setAggregatorId(rights.scope().aggregatorId())
+                .setForbiddenLevels(rights.forbiddenLevels())
                 .build();
         long batchId = batch.getBatchId();
         long idealSendNanos = shardLeader.getRounds().getLeaderArrivals().computeIdealSendNanos(batch.getSendNanos());

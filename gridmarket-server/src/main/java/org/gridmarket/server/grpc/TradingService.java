@@ -15,6 +15,7 @@ import org.gridmarket.protocol.DecodedEvent;
 import org.gridmarket.protocol.WireLimits;
 import org.gridmarket.protocol.access.Caller;
 import org.gridmarket.protocol.access.CallerCounter;
+import org.gridmarket.protocol.access.DeviceScope;
 import org.gridmarket.protocol.v1.GetLeaderRequest;
 import org.gridmarket.protocol.v1.GetLeaderResponse;
 import org.gridmarket.protocol.v1.ListDeviceEventsRequest;
@@ -89,14 +90,12 @@ final class TradingService extends TradingServiceGrpc.TradingServiceImplBase {
 
     @Override
     public void listDeviceEvents(ListDeviceEventsRequest request, StreamObserver<ListDeviceEventsResponse> observer) {
-        runner.runLinearizable(request.getShardId(), observer, (caller, leader) -> {
-            caller.requireDevice(request.getDeviceId());
-            return readEventPage(request, leader.getState());
-        });
+        runner.runLinearizable(
+                request.getShardId(), observer, (caller, leader) -> readEventPage(request, caller, leader.getState()));
     }
 
-    private static ListDeviceEventsResponse readEventPage(ListDeviceEventsRequest request, ShardState state)
-            throws IOException {
+    private static ListDeviceEventsResponse readEventPage(
+            ListDeviceEventsRequest request, Caller caller, ShardState state) throws IOException {
         String deviceId = request.getDeviceId();
         long afterSequence = Limits.checkRange(
                 "after sequence", request.getAfterSequence(), EventPage.OLDEST_RETAINED, Long.MAX_VALUE);
@@ -104,8 +103,8 @@ final class TradingService extends TradingServiceGrpc.TradingServiceImplBase {
         ListDeviceEventsResponse.Builder response = ListDeviceEventsResponse.newBuilder();
         record Capture(DeviceDetail device, MarketHistory market) {}
         Capture capture = state.query(view -> {
-            DeviceDetail found = Statuses.requireFound(
-                    view.queries().findDeviceWithoutOrders(deviceId), "device '" + deviceId + "'");
+            DeviceDetail found = DeviceAccess.requireReadable(
+                    caller, deviceId, view.queries().findDeviceWithoutOrders(deviceId));
             return new Capture(
                     found,
                     view.handoff().getHistories().getHistory(found.device().feederId()));
@@ -122,6 +121,7 @@ final class TradingService extends TradingServiceGrpc.TradingServiceImplBase {
             // Read again, because more events may have expired during the walk.
             response.setExpiredBeforeMillis(afterSequence == 0 ? 0 : state.readExpiredBeforeMillis());
         }
+        afterSequence = Math.max(afterSequence, DeviceAccess.getLastHiddenSequence(caller, device));
         long pageSize = limit == 0 ? WireLimits.MAX_PAGE_EVENTS : Math.min(limit, WireLimits.MAX_PAGE_EVENTS);
         long eventCount = Math.min(pageSize, device.lastEventSequence() - afterSequence);
         if (eventCount > 0) {
@@ -170,14 +170,15 @@ final class TradingService extends TradingServiceGrpc.TradingServiceImplBase {
         ShardQueries queries = view.queries();
         LocateDevicesResponse.Builder response = LocateDevicesResponse.newBuilder()
                 .setHasMovingMarkets(view.handoff().hasMovingMarkets());
+        DeviceScope scope = caller.getScope();
         for (String deviceId : request.getDeviceIdsList()) {
-            DeviceDetail detail = caller.canReadDevice(deviceId) ? queries.findDeviceWithoutOrders(deviceId) : null;
-            if (detail != null) {
+            DeviceDetail detail = scope.mayContain(deviceId) ? queries.findDeviceWithoutOrders(deviceId) : null;
+            if (detail != null && scope.contains(deviceId, detail.device().aggregatorId())) {
                 response.addDevicesBuilder()
                         .setDeviceId(deviceId)
                         .setFeederId(detail.device().feederId())
                         .setNextSequence(detail.nextSequence());
-            } else if (!caller.canReadDevice(deviceId)) {
+            } else if (detail != null || !scope.mayContain(deviceId)) {
                 response.addForbiddenDeviceIds(deviceId);
             }
         }

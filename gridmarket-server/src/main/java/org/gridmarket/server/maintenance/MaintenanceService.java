@@ -13,6 +13,7 @@ import org.gridmarket.control.MembershipChanges;
 import org.gridmarket.control.Sites;
 import org.gridmarket.core.InvalidInputException;
 import org.gridmarket.protocol.access.Caller;
+import org.gridmarket.protocol.access.Permission;
 import org.gridmarket.protocol.control.AddNodesRequest;
 import org.gridmarket.protocol.control.ChangeResponse;
 import org.gridmarket.protocol.control.ControlState;
@@ -101,7 +102,7 @@ public final class MaintenanceService extends MaintenanceGrpc.MaintenanceImplBas
     @Override
     public void callNode(NodeRequest request, StreamObserver<NodeResponse> observer) {
         Statuses.respond(observer, () -> {
-            Caller.getCurrent().requireOperator();
+            Caller.getCurrent().require(Permission.ADMINISTRATION);
             if (request.hasGatewayNodeId()) {
                 // Such a token would outlive the revocation of the operator's own.
                 throw new InvalidInputException("only a node may request a gateway token");
@@ -130,7 +131,7 @@ public final class MaintenanceService extends MaintenanceGrpc.MaintenanceImplBas
     }
 
     private <T> CompletableFuture<T> runCall(BlockingCall<T> call) {
-        Caller.getCurrent().requireOperator();
+        Caller.getCurrent().require(Permission.ADMINISTRATION);
         return CompletableFuture.supplyAsync(
                 () -> {
                     try {

@@ -29,8 +29,12 @@ record NodeTokens(ControlCache cache) implements Authenticator {
         if (view.isUnconfirmedToken(secret)) {
             return CompletableFuture.failedFuture(HttpException.unauthenticated(UNCONFIRMED_RECOVERY));
         }
-        return CompletableFuture.completedFuture(
-                Optional.ofNullable(view.getCallersBySecretHash().get(Tokens.hashSecret(secret))));
+        Optional<Caller> caller =
+                Optional.ofNullable(view.getCallersBySecretHash().get(Tokens.hashSecret(secret)));
+        Optional<String> expiry = caller.flatMap(Caller::describeExpiry);
+        return expiry.isPresent()
+                ? CompletableFuture.failedFuture(HttpException.unauthenticated(expiry.get()))
+                : CompletableFuture.completedFuture(caller);
     }
 
     /** Over gRPC an unconfirmed token is retryable too, because a client ends its streams when its token is invalid. */

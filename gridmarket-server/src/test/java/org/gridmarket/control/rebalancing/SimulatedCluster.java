@@ -272,7 +272,7 @@ final class SimulatedCluster implements MoveDriver.Cluster, AutoCloseable {
     DeviceStatement readStatement(int shardId, long fromMillis) throws IOException {
         ShardState state = getState(shardId);
         return state.readStatement(
-                state.query(view -> view.queries().findDevice(DEVICE_ID)), fromMillis, Limits.MAX_TIME_MILLIS);
+                state.query(view -> view.queries().findDevice(DEVICE_ID)), fromMillis, Limits.MAX_TIME_MILLIS, 0);
     }
 
     /** Compares each order's energy and amount with the emitted events. */

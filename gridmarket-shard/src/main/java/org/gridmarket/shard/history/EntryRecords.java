@@ -7,13 +7,16 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.gridmarket.protocol.EventFields;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The history records of one log entry, in memory. It is thread-safe.
  *
- * <p>Its events are indexed once for each length of device id prefix that readers ask for. A reader then visits only its own
+ * <p>Its events are indexed once for each length of device id prefix that readers ask for, and once by owner. A reader then visits only its own
  * events, so the cost of an entry does not grow with the number of subscribers.
  */
 public final class EntryRecords {
@@ -26,6 +29,7 @@ public final class EntryRecords {
     private final ByteBuffer buffer;
     private final IntArrayList eventOffsets = new IntArrayList();
     private final Int2ObjectMap<PrefixIndex> indexesByPrefixLength = new Int2ObjectArrayMap<>();
+    private @Nullable Map<String, BitSet> eventsByAggregatorId;
     private boolean scanned;
     private boolean hasMove;
 
@@ -62,15 +66,18 @@ public final class EntryRecords {
 
     /**
      * Visits, in order, the streamed events in {@code [fromPosition, toPosition)} whose device id starts with one of {@code
-     * prefixes}. Returns false, having visited nothing, if the entry moves markets.
+     * prefixes}, or that belong to a non-empty {@code aggregatorId}. Returns false, having visited nothing, if the entry moves markets.
      */
     public synchronized boolean tryVisitEvents(
-            long fromPosition, long toPosition, List<byte[]> prefixes, Visitor visitor) {
+            long fromPosition, long toPosition, List<byte[]> prefixes, String aggregatorId, Visitor visitor) {
         scanRecords();
         if (hasMove) {
             return false;
         }
         BitSet matches = new BitSet(eventOffsets.size());
+        if (!aggregatorId.isEmpty()) {
+            matches.or(findEventsOfAggregator(aggregatorId));
+        }
         for (byte[] prefix : prefixes) {
             indexesByPrefixLength
                     .computeIfAbsent(prefix.length, (int length) -> new PrefixIndex(length))
@@ -83,6 +90,21 @@ public final class EntryRecords {
             }
         }
         return true;
+    }
+
+    private BitSet findEventsOfAggregator(String aggregatorId) {
+        if (eventsByAggregatorId == null) {
+            eventsByAggregatorId = new HashMap<>();
+            for (int event = 0; event < eventOffsets.size(); event++) {
+                int offset = eventOffsets.getInt(event);
+                String ownerId = EventFields.readAggregatorId(
+                        bytes, offset + RecordLayout.HEADER_BYTES, RecordLayout.getPayloadLength(buffer, offset));
+                eventsByAggregatorId
+                        .computeIfAbsent(ownerId, unused -> new BitSet())
+                        .set(event);
+            }
+        }
+        return eventsByAggregatorId.getOrDefault(aggregatorId, new BitSet());
     }
 
     private void scanRecords() {

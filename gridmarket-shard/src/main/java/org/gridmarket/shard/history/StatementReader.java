@@ -37,13 +37,16 @@ public final class StatementReader {
     private final DeviceDetail device;
     private final long fromMillis;
     private final long toMillis;
+    private final long afterSequence;
     private final Map<Long, Entry> entriesBySequence = new TreeMap<>();
 
     /** One event, with the sum of its changes in the period if it has any. */
     private record Entry(
             String orderId, boolean startsOrder, @Nullable Line line) {}
 
-    public StatementReader(History history, DeviceDetail device, long fromMillis, long toMillis) {
+    /** @param afterSequence the last event to leave out, or 0 */
+    public StatementReader(History history, DeviceDetail device, long fromMillis, long toMillis, long afterSequence) {
+        this.afterSequence = afterSequence;
         this.history = history;
         this.device = device;
         this.fromMillis = fromMillis;
@@ -146,6 +149,9 @@ public final class StatementReader {
     }
 
     private void addEvent(DeviceEvent event) {
+        if (event.getSequence() <= afterSequence) {
+            return;
+        }
         Line line = null;
         for (int index = 0; index < event.getChangeCount(); index++) {
             if (event.getChangeStartMillis(index) >= fromMillis && event.getChangeStartMillis(index) < toMillis) {

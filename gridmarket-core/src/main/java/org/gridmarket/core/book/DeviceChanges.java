@@ -1,0 +1,197 @@
+package org.gridmarket.core.book;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.gridmarket.core.network.Device;
+import org.gridmarket.core.network.Ownership;
+import org.gridmarket.core.order.DeviceTable;
+import org.gridmarket.core.order.EventType;
+import org.gridmarket.core.order.FillKind;
+import org.gridmarket.core.order.OrderTable;
+import org.gridmarket.core.order.Schedule;
+import org.gridmarket.core.state.Codec;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Changes the rating, minimum power and owner of an enrolled device. Both can need releases that others rely on, so a change stays
+ * pending until the {@link Curtailer} has made room. An owner takes over only a device without orders, so no order has two owners.
+ */
+public final class DeviceChanges {
+    private final Book book;
+    private final DeviceTable devices;
+    private final OrderTable orders;
+    private final Trader trader;
+    private final CommandHandler commandHandler;
+    private final OrderCloser closer;
+    private final Curtailer curtailer;
+    private final NavigableMap<Long, String> pendingOwnersByDevice = new TreeMap<>();
+    private final NavigableMap<Long, List<Ownership.Transfer>> transfersByDevice = new TreeMap<>();
+
+    DeviceChanges(Book book, Trader trader, CommandHandler commandHandler, OrderCloser closer, Curtailer curtailer) {
+        this.book = book;
+        this.trader = trader;
+        this.commandHandler = commandHandler;
+        this.closer = closer;
+        this.curtailer = curtailer;
+        devices = book.devices;
+        orders = book.orders;
+    }
+
+    /** Returns the device's attributes as they will be once no change is pending. */
+    public Device getRequestedAttributes(int device) {
+        return devices.getAttributes(device, book.feederId)
+                .withAggregatorId(pendingOwnersByDevice.getOrDefault((long) device, devices.getAggregatorId(device)));
+    }
+
+    @Nullable
+    String findPendingOwner(int device) {
+        return pendingOwnersByDevice.get((long) device);
+    }
+
+    List<Ownership.Transfer> listTransfers(int device) {
+        return transfersByDevice.getOrDefault((long) device, List.of());
+    }
+
+    /** Gives the device all of {@code attributes} but the ids of the device, its home and its feeder. */
+    public void changeDevice(int device, Device attributes) {
+        Device previous = getRequestedAttributes(device);
+        if (!attributes.aggregatorId().equals(previous.aggregatorId())) {
+            pendingOwnersByDevice.put((long) device, attributes.aggregatorId());
+            devices.setTransferring(device, true);
+            cancelOrders(device);
+        }
+        if (!attributes.withAggregatorId(previous.aggregatorId()).equals(previous)) {
+            int deviceCount = devices.isRemoved(device) ? 0 : 1;
+            book.policy.countDevice(device, -deviceCount);
+            devices.setEquipment(device, attributes);
+            book.policy.countDevice(device, deviceCount);
+            reapplyTerms(device);
+            book.ratingChanges.pendingDevices.set(device);
+            releaseExcess(device);
+        }
+        completeTransfer(device);
+    }
+
+    /** Cancels the orders of a {@linkplain DeviceTable#isSuspended suspended} device. */
+    void cancelOrders(int device) {
+        book.unconfirmedSales.markRemoved(device);
+        for (int order : listOrders(device)) {
+            if (!orders.isCancelled(order)) {
+                commandHandler.cancelForRemoval(order);
+            }
+        }
+        if (orders.getReleasePendingCount() > 0) {
+            curtailer.requestCheck();
+        }
+    }
+
+    private void reapplyTerms(int device) {
+        for (int order : listOrders(device)) {
+            if (orders.isCancelled(order) || orders.getDeadline(order) <= book.horizon.getTradingSecond()) {
+                continue;
+            }
+            if (devices.getRatingWatts(device, orders.getDirection(order)) == 0) {
+                commandHandler.cancelForRemoval(order);
+            } else {
+                commandHandler.reapplyTerms(order);
+                commitReleases(order);
+            }
+        }
+    }
+
+    /** Releases what exceeds the rating together with the device's other orders, and what a release has had to leave so far. */
+    private void releaseExcess(int device) {
+        if (!book.horizon.getClock().isCurrentQuoteValid()) {
+            return;
+        }
+        boolean blocked = false;
+        for (int order : listOrders(device)) {
+            blocked |= !releaseExcessOfOrder(order);
+        }
+        book.ratingChanges.pendingDevices.set(device, blocked);
+        if (blocked != book.ratingChanges.isBlocked(device)) {
+            book.ratingChanges.blockedDevices.set(device, blocked);
+            curtailer.requestCheck();
+        }
+    }
+
+    /** Returns whether the headroom allowed the whole release. */
+    private boolean releaseExcessOfOrder(int order) {
+        Schedule schedule = book.readSchedule(order);
+        if (IntStream.range(0, schedule.size())
+                .allMatch(fill -> book.ratingChanges.computeExcessWatts(order, fill) <= 0)) {
+            return true;
+        }
+        book.reliefReservations.markChanged(order);
+        trader.begin(order);
+        boolean complete = true;
+        for (int fill = schedule.size() - 1; fill >= 0; fill--) {
+            long excessWatts = book.ratingChanges.computeExcessWatts(order, fill);
+            complete &= excessWatts <= 0 || trader.reduce(order, fill, excessWatts, FillKind.RELEASE) >= excessWatts;
+        }
+        commitReleases(order);
+        return complete;
+    }
+
+    private void commitReleases(int order) {
+        trader.commitAndEmitChanges(order, EventType.RELEASED);
+        book.markWindowImproved(order, ScanPriority.PROMPT);
+        closer.closeIfReleased(order);
+    }
+
+    private void completeTransfer(int device) {
+        String nextOwner = findPendingOwner(device);
+        if (nextOwner == null || orders.getFirstOfDevice(device) != OrderTable.NONE) {
+            return;
+        }
+        pendingOwnersByDevice.remove((long) device);
+        devices.setTransferring(device, false);
+        if (!nextOwner.equals(devices.getAggregatorId(device))) {
+            List<Ownership.Transfer> transfers = new ArrayList<>(listTransfers(device));
+            transfers.add(new Ownership.Transfer(
+                    devices.getAggregatorId(device),
+                    devices.getLastEventSequence(device),
+                    book.horizon.getClock().getMarketMillis()));
+            transfersByDevice.put((long) device, List.copyOf(transfers));
+            devices.setAggregatorId(device, nextOwner);
+        }
+    }
+
+    boolean isPending() {
+        return !pendingOwnersByDevice.isEmpty() || !book.ratingChanges.pendingDevices.isEmpty();
+    }
+
+    void continueChanges() {
+        if (isPending()) {
+            ((BitSet) book.ratingChanges.pendingDevices.clone()).stream().forEach(this::releaseExcess);
+            List.copyOf(pendingOwnersByDevice.keySet()).forEach(device -> completeTransfer(device.intValue()));
+        }
+    }
+
+    int[] listOrders(int device) {
+        return IntStream.iterate(
+                        orders.getFirstOfDevice(device), order -> order != OrderTable.NONE, orders::getNextOfDevice)
+                .toArray();
+    }
+
+    void transfer(Codec codec) {
+        if (codec.getVersion() > 3) {
+            book.ratingChanges.transfer(codec);
+            codec.transferMap(pendingOwnersByDevice, "", codec::transfer);
+            codec.transferMap(
+                    transfersByDevice,
+                    List.of(),
+                    transfers -> codec.transferList(
+                            transfers,
+                            new Ownership.Transfer("", 0, 0),
+                            transfer -> new Ownership.Transfer(
+                                    codec.transfer(transfer.fromAggregatorId()),
+                                    codec.transfer(transfer.lastEventSequence()),
+                                    codec.transfer(transfer.timeMillis()))));
+        }
+    }
+}

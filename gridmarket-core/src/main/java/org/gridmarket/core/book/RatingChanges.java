@@ -1,0 +1,57 @@
+package org.gridmarket.core.book;
+
+import java.util.BitSet;
+import org.gridmarket.core.order.OrderTable;
+import org.gridmarket.core.order.Schedule;
+import org.gridmarket.core.state.Codec;
+
+/** The devices whose rating or minimum power has changed, for as long as they may hold fills that they cannot follow. */
+final class RatingChanges {
+    private final Book book;
+    final BitSet pendingDevices = new BitSet();
+
+    /** The pending devices whose release lacks headroom, for which the {@link Curtailer} makes room. */
+    final BitSet blockedDevices = new BitSet();
+
+    RatingChanges(Book book) {
+        this.book = book;
+    }
+
+    boolean isBlocked(int device) {
+        return blockedDevices.get(device);
+    }
+
+    boolean isBlockedExcess(int order, int fill) {
+        return isBlocked(book.orders.getDevice(order)) && computeExcessWatts(order, fill) > 0;
+    }
+
+    /** Returns the power of a fill in the workspace's schedule that its device cannot follow. The device's earlier orders keep theirs. */
+    long computeExcessWatts(int order, int fill) {
+        OrderTable orders = book.orders;
+        Schedule schedule = book.workspace.schedule;
+        long startSecond = Math.max(schedule.getStart(fill), book.horizon.getTradingSecond());
+        long endSecond = schedule.getEnd(fill);
+        if (startSecond >= endSecond) {
+            return 0;
+        }
+        long watts = schedule.getPeakWatts(startSecond, endSecond);
+        if (orders.isBelowMinimum(order, schedule.givesRelief(fill) ? schedule.getWatts(fill) : watts)) {
+            return schedule.getWatts(fill);
+        }
+        for (int other = orders.getFirstSibling(order);
+                other != OrderTable.NONE;
+                other = orders.getNextSibling(other)) {
+            if (orders.getArrivalStamp(other) - orders.getArrivalStamp(order) < 0) {
+                orders.loadSchedule(other, book.workspace.otherSchedule);
+                watts += book.workspace.otherSchedule.getPeakWatts(startSecond, endSecond);
+            }
+        }
+        long ratingWatts = book.devices.getRatingWatts(orders.getDevice(order), orders.getDirection(order));
+        return Math.min(schedule.getWatts(fill), watts - ratingWatts);
+    }
+
+    void transfer(Codec codec) {
+        codec.transferBits(pendingDevices);
+        codec.transferBits(blockedDevices);
+    }
+}
