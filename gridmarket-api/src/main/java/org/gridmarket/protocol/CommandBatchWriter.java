@@ -48,7 +48,7 @@ public final class CommandBatchWriter {
         writer.writeVarintField(QUOTE_VERSION_FIELD_NUMBER, command.quoteVersion());
         writer.writeVarintField(SUBMISSION_ID_FIELD_NUMBER, command.submissionId());
         if (command.requiredOwner() != null) {
-            writer.writePresentStringField(REQUIRED_OWNER_FIELD_NUMBER, command.requiredOwner());
+            writer.writeStringField(REQUIRED_OWNER_FIELD_NUMBER, command.requiredOwner());
         }
         writer.endNested(contentOffset);
     }

@@ -100,16 +100,6 @@ final class WireWriter {
     }
 
     /** Writes an optional field, whose zero differs from its absence. */
-    /** Writes the field even if {@code text} is empty. */
-    void writePresentStringField(int field, String text) {
-        if (text.isEmpty()) {
-            writeTag(field, WireReader.DELIMITED);
-            writeVarint(0);
-        } else {
-            writeStringField(field, text);
-        }
-    }
-
     void writePresentVarintField(int field, long value) {
         writeTag(field, WireReader.VARINT);
         writeVarint(value);

@@ -50,7 +50,9 @@ public final class EventEncoder {
         if (command != null) {
             writer.writeVarintField(SUBMISSION_ID_FIELD_NUMBER, command.submissionId());
         }
-        writer.writeStringField(AGGREGATOR_ID_FIELD_NUMBER, event.getAggregatorId());
+        if (!event.getAggregatorId().isEmpty()) {
+            writer.writeStringField(AGGREGATOR_ID_FIELD_NUMBER, event.getAggregatorId());
+        }
         return writer.getLength();
     }
 

@@ -72,6 +72,8 @@ class MessageCodecTest {
                 new Operation.OpenMarket("f"),
                 new Operation.AddChild("g", "f"),
                 new Operation.EnrolDevices("f", List.of(DEVICE)),
+                new Operation.ChangeDevice("f", "d", 0L, null, 3L, ""),
+                new Operation.ChangeDevice("f", "d", null, 2L, null, null),
                 new Operation.RemoveDevices("f", List.of("d")),
                 new Operation.SetBaseLoad("f", List.of(new BaseLoad(1_800_000, -5))),
                 new Operation.PublishSupply("g", List.of(new SlotSupply(1_800_000, List.of(new Tranche(-1, 2))))),
