@@ -45,7 +45,6 @@ final class OperatorRoutes {
                 (request, client) -> describeMarket(request, client, OperatorRoutes::describeChange));
         gateway.addChange(HttpMethod.POST, "/v1/markets/{marketId}/supply", createPublisher(RequestBodies::readSupply));
         gateway.addChange(HttpMethod.POST, "/v1/markets/{marketId}/devices", OperatorRoutes::enrolDevices);
-        gateway.addChange(HttpMethod.PATCH, "/v1/devices/{deviceId}", OperatorRoutes::changeDevice);
         gateway.addChange(HttpMethod.DELETE, "/v1/devices/{deviceId}", OperatorRoutes::removeDevice);
     }
 
@@ -113,16 +112,6 @@ final class OperatorRoutes {
 
     private static CompletableFuture<Response> enrolDevices(Request request, Field body, GridClient client) {
         return applyOperation(client, RequestBodies.readEnrolment(request.getPathId("marketId"), body));
-    }
-
-    private static CompletableFuture<Response> changeDevice(Request request, Field body, GridClient client) {
-        String deviceId = request.getPathId("deviceId");
-        return client.getQueries()
-                .getFeederId(deviceId)
-                .thenApply(RequestBodies.readDeviceChange(deviceId, body))
-                .thenCompose(client.getOperations()::apply)
-                .thenCompose(applied -> client.getQueries().getDevice(deviceId))
-                .thenApply(device -> Response.json(DeviceJson.Detail.of(device)));
     }
 
     private static CompletableFuture<Response> removeDevice(Request request, Field body, GridClient client) {
