@@ -8,6 +8,7 @@ import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import org.gridmarket.core.Hashing;
 import org.gridmarket.core.IntegerMath;
+import org.gridmarket.core.migration.LegacyEdgeShifts;
 import org.gridmarket.core.migration.LegacySlices;
 import org.gridmarket.core.state.Codec;
 import org.gridmarket.core.state.PackedTable;
@@ -59,6 +60,8 @@ public final class Link {
     private SupplySignal supplySignal = SupplySignal.NONE;
 
     /** The report that a child sends, or that a parent has received. */
+    private final LegacyEdgeShifts legacyShifts = new LegacyEdgeShifts();
+
     private SupplyReport supplyReport = SupplyReport.NONE;
 
     /** As {@link #curves} and {@link #supplyReport}, these travel downward and upward. */
@@ -554,6 +557,11 @@ public final class Link {
         }
     }
 
+    /** Returns what {@link #transfer} has read from a format before version 4. No snapshot holds it. */
+    public LegacyEdgeShifts getLegacyShifts() {
+        return legacyShifts;
+    }
+
     public void transfer(Codec codec) {
         transferRows(outgoing, toParent, codec);
         transferRows(incoming, !toParent, codec);
@@ -581,8 +589,9 @@ public final class Link {
             supplyReport = SupplyReport.createUpgraded(LegacySlices.VERSION_1_WEIGHT, 0, SlotValues.ZEROS);
         }
         if (codec.getVersion() > 1) {
-            supplySignal = supplySignal.transfer(codec);
-            supplyReport = supplyReport.transfer(codec);
+            boolean legacy = codec.getVersion() < 4;
+            supplySignal = legacy ? SupplySignal.readLegacy(codec, legacyShifts) : supplySignal.transfer(codec);
+            supplyReport = legacy ? SupplyReport.readLegacy(codec, legacyShifts) : supplyReport.transfer(codec);
             supplyChangeVersion = codec.transfer(supplyChangeVersion);
             outgoingRelief = outgoingRelief.transfer(codec);
             incomingRelief = incomingRelief.transfer(codec);

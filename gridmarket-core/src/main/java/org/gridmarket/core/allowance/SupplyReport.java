@@ -1,5 +1,6 @@
 package org.gridmarket.core.allowance;
 
+import org.gridmarket.core.migration.LegacyEdgeShifts;
 import org.gridmarket.core.migration.LegacySlices;
 import org.gridmarket.core.state.Codec;
 
@@ -32,10 +33,14 @@ public record SupplyReport(
         return new SupplyReport(weight, heldShare, 0, importsWh, 0, SlotValues.ZEROS, SlotValues.ZEROS, true);
     }
 
+    static SupplyReport readLegacy(Codec reader, LegacyEdgeShifts shifts) {
+        LegacySlices.Report<SlotValues> stored = LegacySlices.readReport(reader, SlotValues.ZEROS::transfer, shifts);
+        return createUpgraded(stored.weight(), stored.heldShare(), stored.importsWh());
+    }
+
     SupplyReport transfer(Codec codec) {
         if (codec.getVersion() < 4) {
-            LegacySlices.Report<SlotValues> stored = LegacySlices.readReport(codec, SlotValues.ZEROS::transfer);
-            return createUpgraded(stored.weight(), stored.heldShare(), stored.importsWh());
+            return readLegacy(codec, new LegacyEdgeShifts());
         }
         return new SupplyReport(
                 codec.transfer(weight),

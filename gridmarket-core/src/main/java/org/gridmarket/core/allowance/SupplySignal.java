@@ -1,5 +1,6 @@
 package org.gridmarket.core.allowance;
 
+import org.gridmarket.core.migration.LegacyEdgeShifts;
 import org.gridmarket.core.migration.LegacySlices;
 import org.gridmarket.core.state.Codec;
 
@@ -21,9 +22,10 @@ public record SupplySignal(int share, Round round, SlotValues transferredWh, boo
      *
      * @param open whether the feeders should make offers. Otherwise the round has been committed
      * @param levelsWh the tree's reported net import when the round opened
+     * @param connected whether every feeder was reachable then
      */
-    public record Round(long id, boolean open, SlotValues levelsWh) {
-        static final Round NONE = new Round(0, false, SlotValues.ZEROS);
+    public record Round(long id, boolean open, SlotValues levelsWh, boolean connected) {
+        static final Round NONE = new Round(0, false, SlotValues.ZEROS, false);
 
         public boolean isOpen(long roundId) {
             return open && id == roundId;
@@ -48,18 +50,26 @@ public record SupplySignal(int share, Round round, SlotValues transferredWh, boo
     }
 
     SupplySignal withRecoveryRound(long linkVersion) {
-        return withRound(new Round(-linkVersion, true, round.levelsWh), cutOff);
+        return withRound(new Round(-linkVersion, true, round.levelsWh, false), cutOff);
+    }
+
+    static SupplySignal readLegacy(Codec reader, LegacyEdgeShifts shifts) {
+        LegacySlices.Signal<SlotValues> stored = LegacySlices.readSignal(reader, SlotValues.ZEROS::transfer, shifts);
+        return new SupplySignal(
+                stored.share(), new Round(0, false, stored.levelsWh(), false), stored.transferredWh(), stored.cutOff());
     }
 
     SupplySignal transfer(Codec codec) {
         if (codec.getVersion() < 4) {
-            LegacySlices.Signal<SlotValues> stored = LegacySlices.readSignal(codec, SlotValues.ZEROS::transfer);
-            return new SupplySignal(
-                    stored.share(), new Round(0, false, stored.levelsWh()), stored.transferredWh(), stored.cutOff());
+            return readLegacy(codec, new LegacyEdgeShifts());
         }
         return new SupplySignal(
                 codec.transfer(share),
-                new Round(codec.transfer(round.id), codec.transfer(round.open), round.levelsWh.transfer(codec)),
+                new Round(
+                        codec.transfer(round.id),
+                        codec.transfer(round.open),
+                        round.levelsWh.transfer(codec),
+                        codec.transfer(round.connected)),
                 transferredWh.transfer(codec),
                 codec.transfer(cutOff));
     }

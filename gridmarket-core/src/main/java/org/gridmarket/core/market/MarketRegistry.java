@@ -93,17 +93,22 @@ final class MarketRegistry {
         updateLinks(market);
     }
 
-    /** See {@link FeederSupply#equalizeLoads}. */
-    void equalizeLoads() {
+    /** See {@link FeederSupply#equalizeLoads} and {@link FeederSupply#canDepart}. */
+    boolean prepareDeparture(List<String> marketIds) {
+        List<FeederSupply> departing = new ArrayList<>();
         Map<String, List<FeederSupply>> feedersByRootId = new HashMap<>();
         for (Market market : listParentsFirst()) {
             if (market.getAllocator() instanceof Feeder feeder) {
                 feedersByRootId
                         .computeIfAbsent(market.getRootId(), id -> new ArrayList<>())
                         .add(feeder.getSupply());
+                if (marketIds.contains(market.getNode().id())) {
+                    departing.add(feeder.getSupply());
+                }
             }
         }
         feedersByRootId.values().forEach(FeederSupply::equalizeLoads);
+        return feedersByRootId.values().stream().allMatch(feeders -> FeederSupply.canDepart(feeders, departing));
     }
 
     /** Connects {@code market} to its parent and children on this shard, or disconnects it if it has left. */

@@ -214,10 +214,13 @@ public final class MarketShard {
         context.runScheduledRelief();
     }
 
-    /** Must directly precede the encoding of markets that are then removed, so that each feeder takes its part of the shard's load. */
-    public void prepareDeparture() {
+    /**
+     * Must directly precede the encoding and removal of {@code marketIds}, so that each feeder takes its part of the shard's load. Returns
+     * false if they must stay until a supply round has ended.
+     */
+    public boolean prepareDeparture(List<String> marketIds) {
         wakeAllMarkets();
-        markets.equalizeLoads();
+        return markets.prepareDeparture(marketIds);
     }
 
     /** Returns the encoding of one market, equal on all replicas, for a handoff or a comparison. */

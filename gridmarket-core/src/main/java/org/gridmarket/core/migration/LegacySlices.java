@@ -8,7 +8,7 @@ import org.gridmarket.core.state.Codec;
 
 /**
  * Reads the supply state of format versions 2 and 3, in which each feeder had a slice of the curves and trades waited for depth. Shares,
- * committed transfers and the supplier's periods carry over. Open rounds, the offsets of single edges and all waits are discarded.
+ * committed transfers and the supplier's periods carry over. Open rounds and the offsets of single edges become {@link LegacyEdgeShifts}, and all waits are discarded.
  */
 public final class LegacySlices {
     /** Stands in until a child of format version 1, which had no weights, sends its first report. */
@@ -27,7 +27,7 @@ public final class LegacySlices {
         return codec.getVersion() == 2 || codec.getVersion() == 3 ? 1 : 0;
     }
 
-    public static <T> Signal<T> readSignal(Codec reader, Function<Codec, T> readValues) {
+    public static <T> Signal<T> readSignal(Codec reader, Function<Codec, T> readValues, LegacyEdgeShifts shifts) {
         int share = reader.transfer(0);
         skipNumbers(reader, 2);
         skipSlotValues(reader, 1);
@@ -35,19 +35,23 @@ public final class LegacySlices {
         skipSlotValues(reader, reader.getVersion() > 2 ? 5 : 1);
         skipNumbers(reader, reader.getVersion() > 2 ? 1 : 0);
         T transferredWh = readValues.apply(reader);
-        skipEdgeValues(reader);
+        shifts.readOffsets(reader);
         return new Signal<>(share, levelsWh, transferredWh, reader.transfer(false));
     }
 
-    public static <T> Report<T> readReport(Codec reader, Function<Codec, T> readValues) {
+    public static <T> Report<T> readReport(Codec reader, Function<Codec, T> readValues, LegacyEdgeShifts shifts) {
         long weight = reader.transfer(0L);
         int heldShare = reader.transfer(0);
-        skipNumbers(reader, 3);
-        skipSlotValues(reader, 1);
+        skipNumbers(reader, 2);
+        long preparedRoundId = reader.transfer(0L);
+        shifts.readPreparedTransfers(reader);
         T importsWh = readValues.apply(reader);
         skipSlotValues(reader, reader.getVersion() > 2 ? 7 : 3);
         skipNumbers(reader, reader.getVersion() > 2 ? 1 : 0);
-        skipEdgeValues(reader);
+        shifts.readPreparedOffsets(reader);
+        if (preparedRoundId == 0) {
+            shifts.discardPreparedValues();
+        }
         return new Report<>(weight, heldShare, importsWh);
     }
 
@@ -119,13 +123,6 @@ public final class LegacySlices {
         for (int index = 0; index < count; index++) {
             skipNumbers(reader, 1);
             reader.transfer(new long[0]);
-        }
-    }
-
-    private static void skipEdgeValues(Codec reader) {
-        if (reader.getVersion() > 2) {
-            skipNumbers(reader, 1);
-            reader.transferList(List.of(), new long[0], reader::transfer);
         }
     }
 

@@ -27,6 +27,9 @@ import org.jspecify.annotations.Nullable;
 public final class FeederSupply {
     private static final long NO_VERSION = -1;
 
+    /** The first round after an upgrade can have an old level. The answer to the third follows the result of one with a current level. */
+    private static final int UPGRADE_ROUND_COUNT = 3;
+
     private final Boundary boundary;
     private final Horizon horizon;
     private final Link link;
@@ -57,8 +60,18 @@ public final class FeederSupply {
     /** By row, the energy of recent trades. Each answer to a round halves it. */
     private long[] turnoversWh;
 
+    /** By row, the depth that an earlier release had lent. Prices omit it until the feeder has answered {@link #withheldRoundCount} more rounds. */
+    private long[] withheldWh;
+
+    private int withheldRoundCount;
+
     /** Whether the load has changed since the last report. */
     private boolean changed = true;
+
+    /** Whether a trade has followed the last report, and whether a report has included one since the last answer to a round. */
+    private boolean tradeUnreported;
+
+    private boolean tradeReported;
 
     public FeederSupply(Boundary boundary, Ledger ledger) {
         this.boundary = boundary;
@@ -71,6 +84,7 @@ public final class FeederSupply {
         offsetsWh = new long[horizon.getSlotCount()];
         offeredWh = new long[horizon.getSlotCount()];
         turnoversWh = new long[horizon.getRowCount()];
+        withheldWh = new long[horizon.getRowCount()];
     }
 
     SupplyPosition getPosition() {
@@ -82,26 +96,27 @@ public final class FeederSupply {
         if (position.isOlderThan(curves, periodReporter.getPeriods())) {
             position.setCurves(curves, periodReporter.getPeriods());
         }
-        addToPosition(1);
+        addToPosition(position, 1);
     }
 
     public void leave() {
-        addToPosition(-1);
+        addToPosition(position, -1);
     }
 
-    private void addToPosition(int sign) {
-        position.addShare(sign * share, sign);
+    private void addToPosition(SupplyPosition sums, int sign) {
+        sums.addShare(sign * share, sign);
         for (int slot = 0; slot < horizon.getSlotCount(); slot++) {
-            addSlotToPosition(slot, sign);
+            addSlotToPosition(sums, slot, sign);
         }
     }
 
-    private void addSlotToPosition(int slot, int sign) {
-        position.addLoad(horizon.toEpochSlot(slot), sign * getLoadWh(slot));
-        position.addOffer(horizon.toEpochSlot(slot), offeredWh[slot], sign);
+    private void addSlotToPosition(SupplyPosition sums, int slot, int sign) {
+        sums.addLoad(horizon.toEpochSlot(slot), sign * getLoadWh(slot));
+        sums.addOffer(horizon.toEpochSlot(slot), offeredWh[slot], sign);
         for (Direction direction : Direction.BOTH) {
-            position.addTurnover(
-                    horizon.toEpochSlot(slot), direction, sign * turnoversWh[Horizon.toRow(slot, direction)]);
+            sums.addTurnover(horizon.toEpochSlot(slot), direction, sign * turnoversWh[Horizon.toRow(slot, direction)]);
+            sums.addWithheldDepth(
+                    horizon.toEpochSlot(slot), direction, sign * withheldWh[Horizon.toRow(slot, direction)]);
         }
     }
 
@@ -147,6 +162,28 @@ public final class FeederSupply {
         }
     }
 
+    /**
+     * Returns whether {@code departing} can leave the other {@code feeders} of their position, after {@link #equalizeLoads}. An open offer that
+     * exceeds its side's part of a tranche prevents that until its result arrives, because both sides could then sell the same depth.
+     */
+    public static boolean canDepart(List<FeederSupply> feeders, List<FeederSupply> departing) {
+        SupplyPosition whole = feeders.get(0).position;
+        Horizon horizon = feeders.get(0).horizon;
+        SupplyPosition leaving = new SupplyPosition(horizon.getSlotCount());
+        SupplyPosition staying = new SupplyPosition(horizon.getSlotCount());
+        feeders.forEach(feeder -> feeder.addToPosition(departing.contains(feeder) ? leaving : staying, 1));
+        for (FeederSupply feeder : feeders) {
+            SupplySignal.Round round = feeder.link.getSupplySignal().round();
+            for (int slot = 0; slot < horizon.getSlotCount(); slot++) {
+                if (feeder.offeredWh[slot] != 0
+                        && !whole.canSplit(horizon.toEpochSlot(slot), round, leaving, staying)) {
+                    return false;
+                }
+            }
+        }
+        return true;
+    }
+
     /** Moves the slot's net import by {@code importWh}, and its load by {@code loadWh}. The caller refreshes what depends on the prices. */
     void addTrade(int slot, int importWh, long loadWh) {
         boundary.getRows().add(Horizon.toRow(slot, Direction.IMPORT), Row.NET_WH, importWh);
@@ -157,6 +194,7 @@ public final class FeederSupply {
         position.addLoad(horizon.toEpochSlot(slot), loadWh);
         addTurnover(slot, loadWh >= 0 ? Direction.IMPORT : Direction.EXPORT, Math.abs(loadWh));
         changed = true;
+        tradeUnreported = true;
         updatePrices(slot, Boundary.PriceListener.NONE);
     }
 
@@ -227,10 +265,15 @@ public final class FeederSupply {
         }
     }
 
-    /** Returns whether a round waits for the feeder's answer, or the root has yet to learn that it needs one. */
+    /**
+     * Returns whether a round waits for the feeder's answer, or the root has yet to learn that it needs one. The first trade after an answer is
+     * always reported. A limit order makes it with the depth from that round, and the next round would otherwise have the level before it.
+     */
     public boolean isReportDue() {
         return !boundary.isRoot()
-                && (isAnswerDue() || (changed && !link.getSupplyReport().requestsRound()));
+                && (isAnswerDue()
+                        || (changed && !link.getSupplyReport().requestsRound())
+                        || (tradeUnreported && !tradeReported));
     }
 
     private boolean isAnswerDue() {
@@ -245,6 +288,8 @@ public final class FeederSupply {
             return;
         }
         changed = false;
+        tradeReported = !answering && (tradeReported || tradeUnreported);
+        tradeUnreported = false;
         long firstEpochSlot = horizon.toEpochSlot(0);
         long[] importsWh = new long[horizon.getSlotCount()];
         Arrays.setAll(importsWh, boundary::getNetImportWh);
@@ -262,7 +307,7 @@ public final class FeederSupply {
 
     /** Returns whether the offers cover the feeder's part of the whole imbalance. Otherwise a later round must move the rest. */
     private boolean makeOffers(SupplySignal.Round round) {
-        boolean complete = true;
+        boolean complete = withheldRoundCount == 0 || releaseWithheldDepth(round);
         for (int slot = 0; slot < horizon.getSlotCount(); slot++) {
             long epochSlot = horizon.toEpochSlot(slot);
             long targetWh = round.computeTargetWh(epochSlot, position.getShare());
@@ -280,15 +325,26 @@ public final class FeederSupply {
         return complete;
     }
 
+    /** Counts {@code round}, and returns whether it was the last one. A feeder that is cut off may still hold the lent depth. */
+    private boolean releaseWithheldDepth(SupplySignal.Round round) {
+        withheldRoundCount = round.connected() ? withheldRoundCount - 1 : UPGRADE_ROUND_COUNT;
+        if (withheldRoundCount == 0) {
+            addToPosition(position, -1);
+            Arrays.fill(withheldWh, 0);
+            addToPosition(position, 1);
+        }
+        return withheldRoundCount == 0;
+    }
+
     /** Must precede the closing of the slot in the ledger and the boundary. */
     public void closeSlot() {
         periodReporter.closeSlot();
-        addSlotToPosition(0, -1);
+        addSlotToPosition(position, 0, -1);
         transferredWh = shiftSlots(transferredWh);
         offsetsWh = shiftSlots(offsetsWh);
         offeredWh = shiftSlots(offeredWh);
-        turnoversWh =
-                Arrays.copyOfRange(turnoversWh, Horizon.ROWS_PER_SLOT, turnoversWh.length + Horizon.ROWS_PER_SLOT);
+        turnoversWh = shiftRows(turnoversWh);
+        withheldWh = shiftRows(withheldWh);
         knownVersion = NO_VERSION;
         appliedSignal = null;
     }
@@ -297,12 +353,27 @@ public final class FeederSupply {
         return Arrays.copyOfRange(values, 1, values.length + 1);
     }
 
+    private static long[] shiftRows(long[] values) {
+        return Arrays.copyOfRange(values, Horizon.ROWS_PER_SLOT, values.length + Horizon.ROWS_PER_SLOT);
+    }
+
+    private void withholdLentDepth() {
+        for (int slot = 0; slot < horizon.getSlotCount(); slot++) {
+            for (Direction direction : Direction.BOTH) {
+                withheldWh[Horizon.toRow(slot, direction)] =
+                        link.getLegacyShifts().computeMissingDepthWh(horizon.toEpochSlot(slot), direction);
+            }
+        }
+        withheldRoundCount = Arrays.stream(withheldWh).sum() > 0 ? UPGRADE_ROUND_COUNT : 0;
+    }
+
     /** Must follow the transfer of the boundary and the ledger. */
     public void transfer(Codec codec) {
         if (codec.getVersion() < 4) {
             curves = link.getCurves();
             share = link.getSupplySignal().share();
             link.getSupplySignal().transferredWh().addTo(transferredWh, horizon.toEpochSlot(0));
+            withholdLentDepth();
             BitSet republishedSlots = LegacySlices.readFeederSlices(codec);
             periodReporter.setPeriods(
                     codec.getVersion() == 2
@@ -317,6 +388,12 @@ public final class FeederSupply {
         offsetsWh = codec.transfer(offsetsWh);
         offeredWh = codec.transfer(offeredWh);
         turnoversWh = codec.transfer(turnoversWh);
+        withheldRoundCount = codec.transfer(withheldRoundCount);
+        if (withheldRoundCount > 0) {
+            withheldWh = codec.transfer(withheldWh);
+        }
         changed = codec.transfer(changed);
+        tradeUnreported = codec.transfer(tradeUnreported);
+        tradeReported = codec.transfer(tradeReported);
     }
 }

@@ -322,10 +322,11 @@ public final class SupplyBalancer {
         if (roundDue && Math.abs(nowMillis - round.id()) >= intervalMillis) {
             roundPeriodId = link.getPeriods().lastId();
             roundDue = false;
-            return new Round(nowMillis, true, SlotValues.copyOf(horizon.toEpochSlot(0), levelsWh));
+            return new Round(
+                    nowMillis, true, SlotValues.copyOf(horizon.toEpochSlot(0), levelsWh), report.cutOffShare() == 0);
         }
         reportDue = roundDue;
-        return new Round(round.id(), false, round.levelsWh());
+        return new Round(round.id(), false, round.levelsWh(), round.connected());
     }
 
     /** Must follow the transfer of the boundary. */

@@ -4,6 +4,7 @@ import java.util.Arrays;
 import org.gridmarket.core.IntegerMath;
 import org.gridmarket.core.allowance.CurvePeriods;
 import org.gridmarket.core.allowance.SupplyCurves;
+import org.gridmarket.core.allowance.SupplySignal.Round;
 import org.gridmarket.core.network.Direction;
 
 /**
@@ -27,6 +28,9 @@ public final class SupplyPosition {
     /** By direction and then as a ring, the energy of recent trades. */
     private final long[][] turnoversWh;
 
+    /** By direction and then as a ring, the depth that the feeders withhold after an upgrade. */
+    private final long[][] withheldWh;
+
     private long version;
     private long totalShare;
     private int feederCount;
@@ -41,6 +45,7 @@ public final class SupplyPosition {
         offeredFallsWh = new long[ringSize];
         priceVersions = new long[ringSize];
         turnoversWh = new long[Direction.BOTH.size()][ringSize];
+        withheldWh = new long[Direction.BOTH.size()][ringSize];
     }
 
     private int toIndex(long epochSlot) {
@@ -105,6 +110,16 @@ public final class SupplyPosition {
     long getWorstLoadWh(long epochSlot, Direction direction) {
         int index = toIndex(epochSlot);
         return loadsWh[index] + (direction == Direction.IMPORT ? offeredRisesWh[index] : -offeredFallsWh[index]);
+    }
+
+    /** What the feeders of a whole tree withhold, they have lent to each other. */
+    private long getPricedLoadWh(long epochSlot, Direction direction) {
+        return getWorstLoadWh(epochSlot, direction)
+                + (isWhole() ? 0 : direction.getSign() * withheldWh[direction.getIndex()][toIndex(epochSlot)]);
+    }
+
+    void addWithheldDepth(long epochSlot, Direction direction, long energyWh) {
+        addToSlot(withheldWh[direction.getIndex()], epochSlot, energyWh);
     }
 
     void addLoad(long epochSlot, long loadWh) {
@@ -179,12 +194,40 @@ public final class SupplyPosition {
                 : Direction.IMPORT;
     }
 
+    /** Returns whether two parts of this position together have no more excess cost than devices have paid for it, apart from rounding. */
+    boolean canSplit(long epochSlot, Round round, SupplyPosition leaving, SupplyPosition staying) {
+        if (!hasSupply(epochSlot)) {
+            return true;
+        }
+        long priceRange = (long) curves.getPrice(curves.getFirstTranche(epochSlot + 1) - 1)
+                - curves.getPrice(curves.getFirstTranche(epochSlot));
+        // Each departing feeder rounds its load, and each side its edge.
+        return computeExcessCost(epochSlot, round, leaving) + computeExcessCost(epochSlot, round, staying)
+                <= computeExcessCost(epochSlot, round, this) + (leaving.feederCount + 2) * priceRange;
+    }
+
+    /** Returns the most by which the cost of {@code part} exceeds the price of the round's level, over all results of its open offers. */
+    private long computeExcessCost(long epochSlot, Round round, SupplyPosition part) {
+        long levelPrice = curves.findPrice(
+                epochSlot, SupplyCurves.WHOLE_SHARE, round.levelsWh().get(epochSlot));
+        long targetWh = round.computeTargetWh(epochSlot, part.getShare());
+        long excessCost = 0;
+        for (Direction direction : Direction.BOTH) {
+            long loadWh = part.getWorstLoadWh(epochSlot, direction);
+            excessCost = Math.max(
+                    excessCost,
+                    curves.computeCost(epochSlot, part.getShare(), targetWh, loadWh)
+                            - levelPrice * (loadWh - targetWh));
+        }
+        return excessCost;
+    }
+
     boolean hasSupply(long epochSlot) {
         return curves.countTranches(epochSlot) > 0;
     }
 
     private int findTranche(long epochSlot, Direction direction, long tradedWh) {
-        long loadWh = getWorstLoadWh(epochSlot, direction);
+        long loadWh = getPricedLoadWh(epochSlot, direction);
         return curves.findTranche(
                 epochSlot, getShare(), direction == Direction.IMPORT ? loadWh + tradedWh : loadWh - tradedWh - 1);
     }
@@ -197,12 +240,12 @@ public final class SupplyPosition {
     /** Returns the energy in {@code direction} at which the tranche of the Wh after {@code tradedWh} ends. */
     long findTrancheEndWh(long epochSlot, Direction direction, long tradedWh) {
         long endWh = curves.getEndWh(epochSlot, getShare(), findTranche(epochSlot, direction, tradedWh), direction);
-        return direction.getSign() * (endWh - getWorstLoadWh(epochSlot, direction));
+        return direction.getSign() * (endWh - getPricedLoadWh(epochSlot, direction));
     }
 
     /** Returns what a device pays for {@code energyWh} in {@code direction}. */
     long computeAmount(long epochSlot, Direction direction, long energyWh) {
-        long loadWh = getWorstLoadWh(epochSlot, direction);
+        long loadWh = getPricedLoadWh(epochSlot, direction);
         return curves.computeCost(epochSlot, getShare(), loadWh, loadWh + direction.getSign() * energyWh);
     }
 }

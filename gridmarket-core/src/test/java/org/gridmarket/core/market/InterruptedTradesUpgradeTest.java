@@ -17,6 +17,7 @@ import org.gridmarket.core.fixture.GridBuilder;
 import org.gridmarket.core.fixture.RecordedEvent;
 import org.gridmarket.core.fixture.ReleaseFixture;
 import org.gridmarket.core.fixture.ReleasedShards;
+import org.gridmarket.core.fixture.TestOrder;
 import org.gridmarket.core.network.BaseLoad;
 import org.gridmarket.core.order.Action;
 import org.gridmarket.core.order.EventType;
@@ -58,6 +59,32 @@ class InterruptedTradesUpgradeTest {
         assertThat(shards.getDevice("b").orders().get(0).schedule().get(0).amount())
                 .isEqualTo(5000L * 50_000);
         assertThat(sumNetworkRent(shards)).isZero();
+    }
+
+    /** Slot 1 has 4 kWh at 5,000, and then costs 30,000. "a" has just bought 3.5 kWh, with depth that "right" has lent to "left". */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2, 4, 8, 16, 24})
+    void lentDepthIsSoldOnce(int tickCount) throws IOException {
+        ReleasedShards shards = ReleasedShards.readResource("lent-depth-format-3.bin.gz");
+        shards.runTicks(tickCount);
+
+        shards.execute("c", Action.PLACE, ORDER_ID, TestOrder.buy(2000).withLimitPrice(5000));
+        shards.execute("b", Action.PLACE, ORDER_ID, TestOrder.sell(2000).withLimitPrice(30_000));
+        shards.runTicks(2 * SETTLING_TICK_COUNT);
+
+        assertThat(sumPowerWatts(shards, "c", 1)).isBetween(996L, 1000L);
+        assertThat(sumPowerWatts(shards, "b", 1)).isZero();
+    }
+
+    @Test
+    void lentDepthIsWithheldWhileTheBorrowerIsCutOff() throws IOException {
+        ReleasedShards shards = ReleasedShards.readResource("lent-depth-format-3.bin.gz");
+        shards.runTicksWithout("left", SETTLING_TICK_COUNT);
+
+        shards.execute("c", Action.PLACE, ORDER_ID, TestOrder.buy(2000).withLimitPrice(5000));
+        shards.runTicks(2 * SETTLING_TICK_COUNT);
+
+        assertThat(sumPowerWatts(shards, "c", 1)).isBetween(996L, 1000L);
     }
 
     @Test

@@ -11,7 +11,6 @@ import static org.gridmarket.core.supply.GridAccounts.sumAmounts;
 import static org.gridmarket.core.supply.GridAccounts.sumSettlement;
 
 import java.util.List;
-import org.gridmarket.core.fixture.ExpectedFailure;
 import org.gridmarket.core.fixture.GridBuilder;
 import org.gridmarket.core.fixture.RecordedEvent;
 import org.gridmarket.core.fixture.TestGrid;
@@ -38,6 +37,7 @@ class TradeValueTest {
     private static final int LOW_PRICE = 5000;
     private static final int HIGH_PRICE = 100_000;
 
+    private int deferredMoveCount;
     private TestGrid grid;
 
     private void buildTree(int shardCount) {
@@ -421,12 +421,14 @@ class TradeValueTest {
             grid.place(
                     "b", TestOrder.of(oppositeSide, earlyWh).withPower(40_000).withLimitPrice(price));
             grid.getNetwork().setPolicy(message -> List.of());
-            grid.moveMarket("right", grid.getShard("gsp"));
+            boolean moved = grid.moveMarket("right", grid.getShard("gsp"));
+            deferredMoveCount += moved ? 0 : 1;
             grid.place("e", reversal);
             grid.place("f", reversal);
             grid.runTicks(4);
             grid.getNetwork().clearFaults();
             grid.runTicks(60);
+            assertThat(moved || grid.moveMarket("right", grid.getShard("gsp"))).isTrue();
             maxReversedWh = Math.max(
                     maxReversedWh, Math.abs(grid.sumEnergyWh("b") + grid.sumEnergyWh("e") + grid.sumEnergyWh("f")));
         }
@@ -440,12 +442,11 @@ class TradeValueTest {
         assertThat(reverseAroundMove(
                         side, price, 20_000, new Tranche(LOW_PRICE, 8000), new Tranche(HIGH_PRICE, 400_000)))
                 .isEqualTo(8000);
+        assertThat(deferredMoveCount).isZero();
     }
 
     /** The tranche at the high price holds the loads from 2,000 to 8,004 Wh. */
     @Test
-    @ExpectedFailure(
-            "no division of a shard's load is safe if the offer of the feeder that moves exceeds its part of the tranche")
     void feederThatMovesWithAWideOfferSellsNoTrancheTwice() {
         assertThat(reverseAroundMove(
                         Side.BUY,
@@ -455,6 +456,7 @@ class TradeValueTest {
                         new Tranche(HIGH_PRICE, 12_008),
                         new Tranche(2 * HIGH_PRICE, 400_000)))
                 .isEqualTo(6000);
+        assertThat(deferredMoveCount).isPositive();
     }
 
     /** The feeder "right" has not received the publication, and "other" on its shard has. */

@@ -382,7 +382,10 @@ public final class ShardHandoff {
             endMove(Phase.FAILED, "the source does not have all of the markets " + move.getMarketIdsList());
             return;
         }
-        markets.prepareDeparture();
+        if (!markets.prepareDeparture(move.getMarketIdsList())) {
+            // The move stays open, and its driver repeats the step.
+            return;
+        }
         List<HandoffPackage> marketPackages = move.getMarketIdsList().stream()
                 .map(marketId -> createMarketPackage(move, marketId))
                 .toList();
