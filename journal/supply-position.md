@@ -57,7 +57,7 @@ rose by up to 6 points. The change removed about 2,300 lines from the core, net 
   0.2.0 waited for depth. Balancing only near an edge would avoid this case but not a slightly larger one, and would leave the shards unbalanced at every publication.
 - A limit order on a shard with a tiny share converges slowly, and stops when its share of the rest is under 1 Wh.
 - A change of curve, share or placement while shards are unbalanced can [sell a tranche twice](#a-tranche-that-is-sold-twice). One of 400 seeds of `MoneyPropertiesTest` did so for a new feeder.
-  An exact move is not possible with an open offer: its result arrives at the feeder, after that has left the shard for which it offered.
+  A move no longer does.
 - The first order of a new feeder can take a near slot, whose allowance arrives one tick before the others. The suspension used to hide that.
 
 ## Failures
@@ -104,10 +104,30 @@ for each shard's largest *g* over the results of its open offers. An event is sa
 | A new feeder | Outside the promise: it adds a limit and a base load, and shares follow ratings. A sibling may have just bought the depth that its share stands for, so it could otherwise only wait or pay the dearest price |
 | A move without an open offer | Safe. A division by share keeps *g*, and a merge lowers it |
 | A move with an open offer | **A bug.** The shard's depth covered the offer, but the feeder took only its share of that depth: 9 kWh were sold for 8. The division is now by share at the result that is nearest to an edge |
-| The same, if the offer exceeds the feeder's part of the tranche | Open. The shard's results all lie in the tranche, so *g* is 0. The feeder's two extreme results cannot both lie in its part, whatever load it takes, so no division is safe. The loss is at most the offer at the price difference |
+| The same, if the offer exceeds the feeder's part of the tranche | **A bug.** The shard's results all lie in the tranche, so *g* is 0. The feeder's two extreme results cannot both lie in its part, whatever load it takes, so no division is safe. The freeze now compares the sum of *g* of both sides with that of the shard. If it is higher, the move stays open and its driver repeats the step |
 
 Two exact designs for the last case were rejected on paper. A guard as if every feeder had made the largest offer worsens a whole shard's prices for as long as one feeder is cut off.
-A move that waits for the result cannot drain a shard during a partition.
+A move that waits for every open offer cannot drain a shard during a partition. The chosen check waits only for an offer that has no safe division, so such a drain can still wait for the partition's end.
+
+A second reading, by a model that wrote none of the rounds, accepted the verdict on a new curve: the promise names unchanged supply. It accepted the verdict on a new feeder only because the promise names unchanged limits.
+That case is not impossible: the siblings could hand over their share with its part of their own load, as in a move, while the new feeder waits a round trip for its allowance anyway. That was not built.
+
+## The upgrade from slices
+
+A fuzzer ran mixed seeds on the classes of 0.2.0 and continued from its snapshots. Six seeds were insolvent.
+
+| Seeds | Cause |
+|---|---|
+| 1890 | 0.2.0 itself. The deficit of 197,615 units appeared with a curtailment 3.7 s before the upgrade, and did not change afterwards |
+| 88, 1015, 1090, 1534, 2649 | **A bug.** 0.2.0 lent depth by moving single edges, and the upgrade discarded those offsets. A borrower's load then lay in a tranche that it had not paid for, and a lender had its depth back. Queued orders traded on that within two ticks |
+
+No load can represent offsets that differ between edges. Each feeder therefore withholds the most depth that it lacked before any edge, including the results of an open round, as it would for an open offer.
+It releases that at its third consecutive round that opened with every feeder reachable. A tree on one shard withholds nothing. **Wrong guess:** that a feeder could release it once its own shard is balanced. A lender's shard is balanced all along.
+
+## A level that was one round old
+
+Mixed seed 321,047 had not ended after 300 s. A limit order on a shard with a share of 3.6% got half of that share in each round. The result of a round made its feeder request the next one, the order filled after that report,
+and no further report was due. So each round had the level from before the last fill. The first trade after each answer is now reported, and the seed ends in 186 s. Convergence is still geometric, so a smaller share takes longer.
 
 ## Recoveries
 
