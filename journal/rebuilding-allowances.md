@@ -23,6 +23,11 @@ The two ends still exchange their granted and released totals first. Without the
 Until that exchange a parent confirms no change. It once did, from its rolled-back totals, and showed a 2 kW limit as effective above 9 kW of fills
 (seed 502,775 of the mixed simulation).
 
+A recovered child had the same effect on every ancestor: its first updates have no rows, so a 2 kW limit became effective above 10 kW of its fills. A summary now says whether
+a market below is still synchronizing, and no ancestor confirms a change until it has reported. Skipping the whole check, as the first fix did, would also have stopped the curtailment of healthy
+siblings, so only the confirmation waits. The existing excess flag could not serve, because it also stays set while an unrelated market curtails. The price is that a recovered parent with an unreachable child
+keeps its ancestors' changes pending. Before first contact no parent can know of the recovery, and `RecoveryHoldTest` checks what it does afterwards.
+
 ## Waiting for the siblings
 
 A cut of recovered fills is safe only if no sibling relies on them, and a sibling may have lost entries too. The parent therefore orders it once every child has answered a signal

@@ -368,14 +368,16 @@ public final class Capacity {
     /**
      * Confirms pending changes where it can, and returns whether the capacity or the subtree's forecast needs an update.
      *
+     * @param hasUnreportedFlow whether {@code rowExcess} may be too low. The known excess is still curtailed
      * @param ancestorsReservedVersion the latest forecast version that all ancestors have reserved
      */
-    public boolean confirmChanges(IntToLongFunction rowExcess, long ancestorsReservedVersion) {
+    public boolean confirmChanges(
+            IntToLongFunction rowExcess, boolean hasUnreportedFlow, long ancestorsReservedVersion) {
         boolean exceeded = computeExcessWatts(rowExcess) > 0;
         checkDue &= exceeded;
         long nowMillis = horizon.getClock().getRealMillis();
         excessSinceMillis = exceeded ? Math.min(excessSinceMillis, nowMillis) : NO_EXCESS;
-        if (exceeded) {
+        if (exceeded || hasUnreportedFlow) {
             return false;
         }
         boolean hasNewReservation = ancestorsReservedVersion != reservedForecastVersion;

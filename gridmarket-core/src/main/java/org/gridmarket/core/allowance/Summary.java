@@ -86,7 +86,7 @@ public final class Summary {
 
     private Summary() {}
 
-    /** Header fields. A parent sums those from {@link #DEVICE_COUNT} on over its children. */
+    /** Header fields. A parent sums those from {@link #DEVICE_COUNT} to {@link #RENT_PARTS} over its children. */
     public static final class Header {
         public static final int FORECAST_VERSION = 0;
 
@@ -117,7 +117,10 @@ public final class Summary {
         /** The release margin, the supply spread and the unfunded premium, in the form of {@link #MONEY}. */
         public static final int RENT_PARTS = UNSERVED_WH + GROUP_COUNT;
 
-        public static final int LENGTH = RENT_PARTS + 6;
+        /** 1 while the rows may lack committed flow, because a recovered market in the subtree has not reported it yet. */
+        public static final int HAS_UNREPORTED_FLOW = RENT_PARTS + 6;
+
+        public static final int LENGTH = HAS_UNREPORTED_FLOW + 1;
 
         private Header() {}
 

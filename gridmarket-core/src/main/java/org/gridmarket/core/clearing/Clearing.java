@@ -160,6 +160,17 @@ public final class Clearing implements Allocator {
                 .anyMatch(child -> child.getLink().getIncomingHeader(Summary.Header.HAS_EXCESS) != 0);
     }
 
+    /** Returns whether a known recovery of this market or a descendant may have left committed flow that no summary has reported. */
+    public boolean hasUnreportedFlow() {
+        for (Child child : children) {
+            Link link = child.getLink();
+            if (!link.isSynchronized() || link.getIncomingHeader(Summary.Header.HAS_UNREPORTED_FLOW) != 0) {
+                return true;
+            }
+        }
+        return boundary.getRecoveryPhase() == RecoveryPhase.SYNCHRONIZING;
+    }
+
     public void receiveSummary(Link link, Update update) {
         Child child = getChild(link.getPeerId());
         List<ReliefQuote> oldReliefQuotes = link.getIncomingRelief().quotes();

@@ -91,7 +91,7 @@ final class SummaryWriter {
     }
 
     void writeHeader() {
-        long[] totals = new long[Summary.Header.LENGTH];
+        long[] totals = new long[Summary.Header.HAS_UNREPORTED_FLOW];
         totals[Summary.Header.FINAL_SECOND] = horizon.getStartSecond(0);
         for (Child child : children) {
             long finalSecond = child.getLink().getIncomingHeader(Summary.Header.FINAL_SECOND);

@@ -355,9 +355,9 @@ final class Market {
                 : link.getIncomingHeader(Signal.Header.RESERVED_FORECAST_VERSION);
         boolean hadExcess = capacity.hasExcess();
         boolean hasExcessBelow = allocator instanceof Clearing clearing && clearing.hasExcessBelow();
-        // A synchronizing parent's totals may be below what its children hold.
-        boolean knowsExposure = isFeeder() || boundary.getRecoveryPhase() != RecoveryPhase.SYNCHRONIZING;
-        if (knowsExposure && capacity.confirmChanges(this::computeExcessWatts, reservedVersion)) {
+        boolean hasUnreportedFlow = allocator instanceof Clearing clearing && clearing.hasUnreportedFlow();
+        link.setOutgoingHeader(Summary.Header.HAS_UNREPORTED_FLOW, hasUnreportedFlow ? 1 : 0);
+        if (capacity.confirmChanges(this::computeExcessWatts, hasUnreportedFlow, reservedVersion)) {
             if (allocator instanceof Clearing clearing) {
                 clearing.updateForecasts();
             }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.gridmarket.core.fixture.TestOrder.buy;
 import static org.gridmarket.core.fixture.TestOrder.sell;
 
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import org.gridmarket.core.fixture.GridBuilder;
@@ -12,6 +13,7 @@ import org.gridmarket.core.fixture.TestGrid;
 import org.gridmarket.core.fixture.TestShard;
 import org.gridmarket.core.network.NetworkNode;
 import org.gridmarket.core.network.NodeKind;
+import org.gridmarket.core.view.DeviceDetail;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -154,8 +156,7 @@ class RecoveryHoldTest {
         shard.changeLeader(0);
         tree.applyInput(shard, engine -> engine.beginRecovery(EPOCH));
 
-        tree.apply(new Operation.SetLimit(
-                "substation", TestGrid.toSlotMillis(1), TestGrid.toSlotMillis(2), 2000, LIMIT_WATTS));
+        derateFirstFutureSlot(tree, "substation");
         tree.runTicks(40);
 
         assertThat(tree.getFlowWatts("substation", 1)).isEqualTo(9000);
@@ -166,6 +167,85 @@ class RecoveryHoldTest {
         }
         assertThat(tree.getChangeStatus("substation").isPending()).isFalse();
         assertThat(tree.getFlowWatts("substation", 1)).isLessThanOrEqualTo(2000);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"substation, 0", "gsp, 0", "gsp, 2"})
+    void deratingIsPendingUntilARecoveredFeederHasReportedItsFlow(String nodeId, int substationShard) {
+        TestGrid tree = createTreeWithLostCancel(substationShard);
+        // The feeder announces its recovery, and sends no rows until it has a response.
+        tree.getNetwork().setPolicy(message -> message.recipientId().equals("left") ? List.of() : List.of(0));
+        tree.runTicks(2);
+
+        derateFirstFutureSlot(tree, nodeId);
+        tree.runTicks(200);
+
+        assertThat(sumScheduledWatts(tree, "a")).isEqualTo(LIMIT_WATTS);
+        assertThat(tree.getChangeStatus(nodeId).isPending()).isTrue();
+        assertThat(sumScheduledWatts(tree, "e")).isEqualTo(nodeId.equals("gsp") ? 2000 : LIMIT_WATTS);
+        tree.getNetwork().clearFaults();
+        for (int tick = 0; tick < 200 && tree.getChangeStatus(nodeId).isPending(); tick++) {
+            tree.runTicks(1);
+        }
+        assertThat(tree.getChangeStatus(nodeId).isPending()).isFalse();
+        assertThat(nodeId.equals("gsp") ? sumScheduledWatts(tree, "a", "e") : sumScheduledWatts(tree, "a"))
+                .isLessThanOrEqualTo(2000);
+    }
+
+    @Test
+    void flowOfAnUnannouncedRecoveryIsShownAndCurtailedFromFirstContact() {
+        TestGrid tree = createTreeWithLostCancel(0);
+        tree.getNetwork().isolateMarket("left");
+        derateFirstFutureSlot(tree, "substation");
+        tree.runTicks(40);
+        assertThat(tree.getChangeStatus("substation").isPending()).isFalse();
+
+        tree.getNetwork().clearFaults();
+        long maxExcessWatts = 0;
+        for (int tick = 0; tick < 200; tick++) {
+            tree.runTicks(1);
+            maxExcessWatts =
+                    Math.max(maxExcessWatts, tree.getChangeStatus("substation").excessWatts());
+        }
+
+        assertThat(maxExcessWatts).isEqualTo(LIMIT_WATTS - 2000);
+        assertThat(sumScheduledWatts(tree, "a")).isLessThanOrEqualTo(2000);
+    }
+
+    /** Feeder "left" recovers with a fill whose allowance it had released to feeder "other". */
+    private static TestGrid createTreeWithLostCancel(int substationShard) {
+        TestGrid tree = GridBuilder.describeTree(LIMIT_WATTS, 2 * LIMIT_WATTS, 2 * LIMIT_WATTS)
+                .addNode("other", "gsp", 2 * LIMIT_WATTS)
+                .addDevices("other", "e")
+                .assignShard("left", 1)
+                .assignShard("substation", substationShard)
+                .build();
+        tree.place("a", buy(ORDER_WH));
+        tree.runPriceRounds();
+        TestShard shard = tree.getShard("left");
+        var snapshotWithFill = Snapshots.takeSnapshot(shard.getEngine());
+        tree.cancel("a");
+        tree.place("e", buy(ORDER_WH));
+        tree.runPriceRounds();
+        tree.setChecksEnabled(false);
+        shard.rollBack(snapshotWithFill);
+        shard.changeLeader(0);
+        tree.applyInput(shard, engine -> engine.beginRecovery(EPOCH));
+        return tree;
+    }
+
+    /** Reads the schedules, because the fixture's model of the flows still has the lost events. */
+    private static long sumScheduledWatts(TestGrid tree, String... deviceIds) {
+        return Arrays.stream(deviceIds)
+                .flatMap(deviceId -> tree.getDevice(deviceId).orders().stream())
+                .flatMap(order -> order.schedule().stream())
+                .mapToLong(DeviceDetail.Fill::powerWatts)
+                .sum();
+    }
+
+    private static void derateFirstFutureSlot(TestGrid tree, String nodeId) {
+        tree.apply(
+                new Operation.SetLimit(nodeId, TestGrid.toSlotMillis(1), TestGrid.toSlotMillis(2), 2000, LIMIT_WATTS));
     }
 
     private void recoverShard(String marketId) {
