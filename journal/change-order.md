@@ -73,6 +73,20 @@ stopped a node for 5 s with plain calls in its socket. When it resumed, they low
 
 The log has each change's time, so the age only selects a version, and everything after that read is free of clocks. A publication gets a version only if its market has changed since it arrived.
 
+### Clocks that differ after a restart
+
+Any node dates a control change, and any other reads the version. After a restart of all nodes their simulated clocks are halted at different stamps until readings have spread. A call
+on the slower node then seemed older than a change that had been acknowledged seconds before, and got 409. `VersionHistoryTest` sets up those clocks; the real runs were not traced.
+
+| Option | Why not |
+|---|---|
+| Advance the clock to the change's stamp | The period then starts after every change, also one that did overtake the call |
+| Date control changes by the wall clocks | A second agreed clock, with its own error of up to a round trip |
+| **The version is at least the one that the node had received when the call arrived** | Built |
+
+That bound needs no agreed clock, and cannot cover a change that was sent after the call. A change is acknowledged only once every reachable node has it, so the clocks now decide only for a node that
+missed the announcement and has not caught up.
+
 ### Uploading 9,000 forecasts
 
 The aim was 10 s. Three nodes, each with all 9,312 markets, and the client shared four cores. Nearly 90% of a node's samples were in ticks, not in applying the forecasts: a change of a

@@ -33,6 +33,7 @@ public final class ControlCache implements AutoCloseable {
     private final Path lostStateFile;
     private final ControlView seedView;
     private final Set<Waiter> waiters = ConcurrentHashMap.newKeySet();
+    private final VersionHistory versionHistory = new VersionHistory();
     private volatile Content content;
     private volatile @Nullable ControlView viewBeforeRecovery;
     private volatile boolean populated;
@@ -55,6 +56,7 @@ public final class ControlCache implements AutoCloseable {
             LOGGER.warn("The control state will be fetched from a peer: {}", exception.toString());
         }
         content = new Content(new ControlView(state), List.of());
+        versionHistory.addVersion(state.getVersion(), System.nanoTime());
         lostStateFile = file.resolveSibling(file.getFileName() + ".before-recovery");
         try {
             viewBeforeRecovery =
@@ -66,6 +68,10 @@ public final class ControlCache implements AutoCloseable {
 
     public ControlView getView() {
         return content.view();
+    }
+
+    VersionHistory getVersionHistory() {
+        return versionHistory;
     }
 
     /** Returns the view that a forced recovery of the control shard has replaced on this node. It survives a restart. */
@@ -124,6 +130,7 @@ public final class ControlCache implements AutoCloseable {
         if (populated && view.getVersion() == getView().getVersion()) {
             return;
         }
+        versionHistory.addVersion(view.getVersion(), System.nanoTime());
         writer.writeState(view.getState());
         content = new Content(
                 view, List.copyOf(changes.subList(Math.max(0, changes.size() - MAX_RECENT_CHANGES), changes.size())));

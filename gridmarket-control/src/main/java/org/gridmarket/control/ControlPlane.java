@@ -143,7 +143,7 @@ public final class ControlPlane implements AutoCloseable {
     }
 
     public OperatorChanges createOperatorChanges() {
-        return new OperatorChanges(createProposer(), shardHost);
+        return new OperatorChanges(createProposer(), cache.getVersionHistory(), shardHost);
     }
 
     /** Returns this node's replicas by shard id. */

@@ -21,12 +21,14 @@ import org.gridmarket.shard.rpc.CallPeriod;
 /** Commits and records an operator's changes of the control state, under the header of the current gRPC call. Its methods block. */
 public final class OperatorChanges {
     private final ControlProposer proposer;
+    private final VersionHistory versionHistory;
     private final ShardHost shards;
 
     /** @param version the control version that the change created, which a repeat of the call also receives */
     record Execution(ControlView view, long version) {}
 
-    OperatorChanges(ControlProposer proposer, ShardHost shards) {
+    OperatorChanges(ControlProposer proposer, VersionHistory versionHistory, ShardHost shards) {
+        this.versionHistory = versionHistory;
         this.proposer = proposer;
         this.shards = shards;
     }
@@ -111,10 +113,8 @@ public final class OperatorChanges {
 
     /** Returns the version that the state had when a call arrived that is {@code ageMillis} old at the start of this method. */
     long readVersion(long ageMillis) throws InterruptedException {
-        long startNanos = System.nanoTime();
+        long arrivalNanos = System.nanoTime() - TimeUnit.MILLISECONDS.toNanos(ageMillis);
         ControlView view = proposer.readLatestView();
-        return CallPeriod.ofAge(
-                        ageMillis + TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos), shards.getClock())
-                .findVersionAtStart(view.readChangeLog(), view.getVersion());
+        return versionHistory.findVersionAt(arrivalNanos, System.nanoTime(), view, shards.getClock());
     }
 }
