@@ -52,6 +52,9 @@ It first showed only as a negative network rent. No market can post it when it a
 of the sale, and only the buyer's that nothing was bought. So both sides post to a clearing account of the binding market, the *unfunded premium*, whose
 balance is exact after any fault. It adds one account for each depth to a feeder's ledger. A round that is open at an upgrade posts only its purchase there.
 
+`audit` once printed −£0.06 as "paid from the network rent". The postings of that run showed a correct amount under a wrong label. A seller had imported 934 Wh at £100/MWh with no premium, nobody bought the relief, and the
+reversal cost £30/MWh, so the rent gained £0.06538. Rounding made up the rest. Clamping at 0 would have hidden money that the rent account holds, so the report now names a cost or a gain.
+
 ### The energy
 
 Seed 244,831 of the mixed simulation failed solvency. A derating dropped the purchase, and only withdrawn orders reversed unbought energy on the supply curve.

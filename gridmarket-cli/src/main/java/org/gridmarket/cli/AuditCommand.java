@@ -1,6 +1,7 @@
 package org.gridmarket.cli;
 
 import java.io.PrintWriter;
+import java.math.BigInteger;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.Locale;
@@ -52,6 +53,11 @@ final class AuditCommand implements Callable<Integer> {
         return report.isClean() ? Main.EXIT_SUCCESS : Main.EXIT_FAILED_CHECK;
     }
 
+    static String describeUnfundedPremium(BigInteger amount) {
+        return "Unfunded relief premium: a net " + (amount.signum() < 0 ? "gain" : "cost") + " of GBP "
+                + Units.toPounds(amount.abs()).stripTrailingZeros().toPlainString() + " for the network rent";
+    }
+
     private static void printTotals(AuditReport report, PrintWriter output) {
         AuditReport.Totals totals = report.totals();
         output.printf(
@@ -62,9 +68,7 @@ final class AuditCommand implements Callable<Integer> {
                 totals.decisionCount(),
                 totals.eventCount(),
                 totals.maxQuoteAgeMillis());
-        output.printf(
-                "Unfunded relief premium, paid from the network rent: GBP %s%n",
-                Units.toPounds(report.unfundedPremium()).stripTrailingZeros().toPlainString());
+        output.println(describeUnfundedPremium(report.unfundedPremium()));
         if (report.checkedFromMillis() > 0) {
             output.printf(
                     "Some checks start at %s. Older log entries have expired, follow other rules or precede a recovery.%n",

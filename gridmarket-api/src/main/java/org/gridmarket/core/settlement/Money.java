@@ -9,7 +9,7 @@ import java.math.BigInteger;
  * @param rent all that the markets keep: the network rent, the release margin and the supply spread
  * @param releaseMargin the current value of released and curtailed energy, minus its refunds
  * @param supplySpread what devices paid for energy above its merit-order cost
- * @param unfundedPremium what the network rent has paid for relief, minus what orders have paid for it
+ * @param unfundedPremium the network rent's net cost of relief, which is negative for a gain
  */
 public record Money(
         BigInteger charged,

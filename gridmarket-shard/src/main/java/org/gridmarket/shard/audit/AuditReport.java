@@ -7,7 +7,7 @@ import org.gridmarket.core.audit.Violations;
  * The result of an audit.
  *
  * @param checkedFromMillis 0 if all logs are whole; otherwise the market time from which every check was possible
- * @param unfundedPremium what the rent accounts have paid for relief that no order has paid for, in 10^-8 pounds
+ * @param unfundedPremium the rent accounts' net cost of relief in 10^-8 pounds, which is negative for a gain
  */
 public record AuditReport(
         int shardCount, Totals totals, long checkedFromMillis, BigInteger unfundedPremium, Violations violations) {
