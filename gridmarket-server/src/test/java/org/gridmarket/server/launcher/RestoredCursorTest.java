@@ -19,6 +19,7 @@ import org.gridmarket.client.EventPage;
 import org.gridmarket.client.GridClient;
 import org.gridmarket.client.Queries;
 import org.gridmarket.control.rebalancing.MarketMover;
+import org.gridmarket.core.fixture.ExpectedFailure;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -48,9 +49,35 @@ class RestoredCursorTest {
         restoreAndAssertRefusal(backup, directory.resolve("second"), List.of(firstCursor));
     }
 
-    /** Returns a cursor of the restored cluster. */
-    private String restoreAndAssertRefusal(ClusterBackup backup, Path restored, List<String> oldCursors)
-            throws Exception {
+    @Test
+    @ExpectedFailure("a restored cluster cannot tell that another restore has issued the sequence")
+    void plainCursorOfAnEarlierRestoreIsRefusedAfterTheRestoreOfANewerBackup(@TempDir Path directory) throws Exception {
+        ClusterBackup olderBackup = new ClusterBackup(directory.resolve("older"));
+        ClusterBackup newerBackup = new ClusterBackup(directory.resolve("newer"));
+        try (LocalCluster cluster =
+                        InProcessCluster.start(directory.resolve("old"), 3, TestClusters.SCENARIO, TestClusters.CLOCK);
+                GridClient client = GridClient.create(cluster.getClusterFile())) {
+            olderBackup.writeBackup(new ClusterMaintenance(client));
+            client.submitNext(CommandRequest.cancel(IDLE_DEVICE_ID, "missed")).join();
+            client.submitNext(CommandRequest.cancel(IDLE_DEVICE_ID, "next")).join();
+            newerBackup.writeBackup(new ClusterMaintenance(client));
+        }
+        long lostSequence;
+        try (LocalCluster cluster = restoreCluster(olderBackup, directory.resolve("first"));
+                GridClient client = GridClient.create(cluster.getClusterFile())) {
+            client.submitNext(CommandRequest.cancel(IDLE_DEVICE_ID, "lost")).join();
+            lostSequence = client.getQueries()
+                    .listDeviceEvents(IDLE_DEVICE_ID, 0, 10)
+                    .join()
+                    .lastSequence();
+        }
+        try (LocalCluster cluster = restoreCluster(newerBackup, directory.resolve("second"));
+                GridClient client = GridClient.create(cluster.getClusterFile())) {
+            assertIsRefused(client.getQueries().listDeviceEvents(IDLE_DEVICE_ID, lostSequence, 10));
+        }
+    }
+
+    private static LocalCluster restoreCluster(ClusterBackup backup, Path restored) throws Exception {
         ClusterSpecification specification = new ClusterSpecification(
                 Collections.nCopies(3, LoopbackPorts.HOST),
                 LoopbackPorts.findFreeRange(9),
@@ -58,8 +85,13 @@ class RestoredCursorTest {
                 TestClusters.CLOCK,
                 false);
         new ClusterDirectory(restored).createCluster(specification, backup);
+        return LocalCluster.start(TestClusters.createOptions(restored), null);
+    }
 
-        try (LocalCluster cluster = LocalCluster.start(TestClusters.createOptions(restored), null)) {
+    /** Returns a cursor of the restored cluster. */
+    private String restoreAndAssertRefusal(ClusterBackup backup, Path restored, List<String> oldCursors)
+            throws Exception {
+        try (LocalCluster cluster = restoreCluster(backup, restored)) {
             placeFirstOrder(cluster.getClusterFile(), "reissued");
 
             ClusterFile file = cluster.getClusterFile();
