@@ -45,6 +45,7 @@ public final class Main {
             FleetCommand.class,
             MergeCommand.class,
             OrderCommand.class,
+            QueryCommands.ExportOrders.class,
             QueryCommands.ShowQuote.class,
             QueryCommands.ExplainOrder.class,
             QueryCommands.ListMarkets.class,

@@ -25,7 +25,8 @@ class FaultCheckCommandTest {
         assertThat(runCheck("--nodes", "3", "--faults", "1", "--kinds", "power_loss", "--rate", "300"))
                 .as(output::toString)
                 .isZero();
-        assertThat(output.toString()).contains("ok    DURABILITY", "ok    LIMITS", "ok    REPLAY", "ok    AUDIT");
+        assertThat(output.toString())
+                .contains("ok    DURABILITY", "ok    LIMITS", "ok    ORDER_SNAPSHOT", "ok    REPLAY", "ok    AUDIT");
 
         Path fills = directory.resolve("fills.csv");
         Files.writeString(fills, Files.readString(fills).replaceFirst(",fill,", ",release,"));

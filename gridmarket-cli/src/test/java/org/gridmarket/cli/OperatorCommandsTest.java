@@ -86,6 +86,7 @@ class OperatorCommandsTest {
             Thread.sleep(50);
         }
         assertThat(runCommand(0, "explain ev-1 a/b")).containsPattern("order.deadline +2030-01-16T07:00:00Z");
+        assertThat(runCommand(0, "orders")).containsPattern("\nev-1,north-1,\\d+,a/b,filled,buy,20.000,");
         assertThat(runCommand(0, "statement home-1")).containsPattern("home-1,ev-1,a/b,.*,20.000,");
         assertThat(runCommand(0, "settlement --from 2030-01-15"))
                 .startsWith("slot_start,node_id")

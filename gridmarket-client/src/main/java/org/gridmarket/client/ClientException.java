@@ -39,7 +39,8 @@ public final class ClientException extends RuntimeException {
         this.retryAfterMillis = retryAfterMillis;
     }
 
-    static ClientException of(Status status) {
+    /** Returns the failure that a call with {@code status} has. */
+    public static ClientException of(Status status) {
         Kind kind = switch (status.getCode()) {
             case UNAUTHENTICATED -> Kind.UNAUTHENTICATED;
             case PERMISSION_DENIED -> Kind.PERMISSION_DENIED;

@@ -11,6 +11,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.IntFunction;
+import java.util.function.LongConsumer;
 import java.util.function.ToLongFunction;
 import org.gridmarket.core.InvalidInputException;
 import org.gridmarket.core.Limits;
@@ -214,6 +215,16 @@ public final class Queries {
                         QueryServiceGrpc.getGetDeviceMethod(),
                         shardId -> request.setShardId(shardId).build())
                 .thenApply(DeviceViewCodec::decode);
+    }
+
+    /** Returns all of the token's devices with their live orders, and the cursor of the later events. It needs every shard's leader. */
+    public CompletableFuture<OrderSnapshot> listOrders() {
+        return listOrders(byteCount -> {});
+    }
+
+    /** As {@link #listOrders()}. {@code memoryAccount} receives each growth of the snapshot in bytes, and may throw to end the call. */
+    public CompletableFuture<OrderSnapshot> listOrders(LongConsumer memoryAccount) {
+        return new OrderSnapshotReader(this, routing, memoryAccount).readSnapshot();
     }
 
     /** Sums, by order, a device's schedule changes that start in {@code [fromMillis, toMillis)}. */

@@ -86,6 +86,17 @@ public final class QueryCommands {
         }
     }
 
+    @Command(
+            name = "orders",
+            description =
+                    "Prints the token's live orders as CSV. --json adds their schedules, and the cursor of the later events.")
+    public static final class ExportOrders extends ApiCommand {
+        @Override
+        boolean execute(ApiClient api) {
+            return printExport(api, "/v1/orders");
+        }
+    }
+
     private static final class PeriodOptions {
         @Option(
                 names = "--from",

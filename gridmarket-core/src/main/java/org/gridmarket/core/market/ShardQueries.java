@@ -8,6 +8,7 @@ import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.SortedSet;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -29,6 +30,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Read access to a shard, on the shard's thread. A {@code find} method returns null for an unknown id. */
 public final class ShardQueries {
+    public static final int NO_DEVICE = -1;
+
     private final ShardContext context;
     private final MarketRegistry markets;
     private final DeviceIndex deviceIndex;
@@ -221,6 +224,23 @@ public final class ShardQueries {
         return IntStream.range(0, devices.getDeviceCount())
                 .mapToObj(device -> devices.getAttributes(device, feederId))
                 .toList();
+    }
+
+    /**
+     * Passes the devices from {@code firstIndex} on whose last event has at least {@code minPosition} to {@code visitor}. Returns the next
+     * index once it returns false, and otherwise {@link #NO_DEVICE}.
+     */
+    public int visitDevices(String marketId, int firstIndex, long minPosition, Predicate<Device> visitor) {
+        if (markets.get(marketId).getAllocator() instanceof Feeder feeder) {
+            DeviceTable devices = feeder.getDevices();
+            for (int device = firstIndex; device < devices.getDeviceCount(); device++) {
+                if (devices.getLastPosition(device) >= minPosition
+                        && !visitor.test(devices.getAttributes(device, marketId))) {
+                    return device + 1;
+                }
+            }
+        }
+        return NO_DEVICE;
     }
 
     /** Returns the devices that a home has in a market of this shard. It scans every device of that market. */

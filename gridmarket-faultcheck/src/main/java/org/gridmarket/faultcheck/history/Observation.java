@@ -7,6 +7,7 @@ import org.gridmarket.client.EventPage;
 import org.gridmarket.client.Settlement;
 import org.gridmarket.core.network.NetworkNode;
 import org.gridmarket.core.order.Command;
+import org.gridmarket.core.view.DeviceDetail;
 import org.gridmarket.core.view.Quote;
 import org.gridmarket.protocol.DecodedEvent;
 
@@ -47,6 +48,17 @@ public sealed interface Observation {
     record PageRequested(String deviceId, long afterSequence) implements Observation {}
 
     record PageReceived(PageRequested request, EventPage page) implements Observation {}
+
+    /** At most one such request is in progress. */
+    record OrdersRequested() implements Observation {}
+
+    /** Every event before {@code positionsByShardId} has been delivered. */
+    record OrdersReceived(List<DeviceDetail> devices, Map<Integer, Long> positionsByShardId) implements Observation {
+        @Override
+        public String toString() {
+            return "OrdersReceived[" + devices.size() + " devices, " + positionsByShardId + "]";
+        }
+    }
 
     /** A read reported that the events up to {@code lastSequence} have expired. */
     record EventsExpired(String deviceId, long lastSequence, long nanos) implements Observation {}

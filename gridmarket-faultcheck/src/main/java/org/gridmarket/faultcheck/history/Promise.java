@@ -8,6 +8,7 @@ public enum Promise {
     TOKEN_SCOPE("an aggregator receives only its own devices' events"),
     RETENTION("events and decisions expire, but never within the retention"),
     LINEARIZABLE_READS("a read reflects everything acknowledged before it"),
+    ORDER_SNAPSHOT("a snapshot of the live orders reflects exactly the events before its cursor"),
     CHANGE_ORDER("an operator's change executes at most once, and never after a later one"),
     LIMITS("committed flow, base load and margin stay within every effective limit"),
     ORDER_TERMS("every fill is within its order's window, powers, energy and limit price"),

@@ -1,5 +1,6 @@
 package org.gridmarket.faultcheck.workload;
 
+import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
@@ -23,6 +24,7 @@ import org.gridmarket.client.EventSubscription;
 import org.gridmarket.client.Futures;
 import org.gridmarket.client.GridClient;
 import org.gridmarket.client.MarketClock;
+import org.gridmarket.client.OrderSnapshot;
 import org.gridmarket.client.QuoteSubscription;
 import org.gridmarket.client.Settlement;
 import org.gridmarket.client.ShardState;
@@ -98,6 +100,7 @@ public final class Workload implements AutoCloseable {
                 Duration.ofSeconds(1),
                 () -> clock = client.getQueries().getClock().get());
         startLoop(Duration.ofMillis(200), this::sampleFlows);
+        startLoop(Duration.ofSeconds(2), this::listOrders);
         // Several readers, so that one unavailable shard does not stop the reads of all others.
         for (List<Device> devices : Lists.partition(scenario.getDevices(), 300)) {
             Random random = new Random(seeds.nextLong());
@@ -184,6 +187,14 @@ public final class Workload implements AutoCloseable {
         awaitDelivery(
                 events, Maps.transformValues(client.getQueries().listShards().get(), ShardState::historyPosition));
         recorder.addObservation(new Observation.FlowSampleEnded());
+    }
+
+    private void listOrders() throws InterruptedException, ExecutionException, TimeoutException {
+        recorder.addObservation(new Observation.OrdersRequested());
+        OrderSnapshot snapshot = client.getQueries().listOrders().get();
+        awaitDelivery(events, snapshot.getPositions());
+        recorder.addObservation(
+                new Observation.OrdersReceived(ImmutableList.copyOf(snapshot.getDevices()), snapshot.getPositions()));
     }
 
     /** Throws the failure of any loop or subscription that has ended. */

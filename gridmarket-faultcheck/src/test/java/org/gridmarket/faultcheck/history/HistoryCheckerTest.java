@@ -13,9 +13,12 @@ import java.util.Set;
 import java.util.stream.Stream;
 import org.gridmarket.client.EventPage;
 import org.gridmarket.client.MarketClock;
+import org.gridmarket.core.network.Device;
+import org.gridmarket.core.network.DeviceKind;
 import org.gridmarket.core.network.Network;
 import org.gridmarket.core.network.NetworkNode;
 import org.gridmarket.core.network.NodeKind;
+import org.gridmarket.core.view.DeviceDetail;
 import org.gridmarket.protocol.DecodedEvent;
 import org.gridmarket.protocol.v1.OrderProto;
 import org.junit.jupiter.api.Test;
@@ -63,6 +66,23 @@ class HistoryCheckerTest {
                         SAMPLE_END,
                         createDelivery("a", 2, -500)))
                 .containsExactly(Promise.LIMITS);
+    }
+
+    /** The delivered event has no position, so it precedes a cursor at 0 and follows one at -1. */
+    @ParameterizedTest
+    @CsvSource({"0, 1, true", "-1, 0, true", "0, 0, false", "-1, 1, false", "0, -1, false"})
+    void comparesOrderSnapshotWithTheEventsBeforeItsCursor(long position, long lastEventSequence, boolean isValid) {
+        Observation.EventDelivered delivery = (Observation.EventDelivered) createDelivery("a", 1, 500);
+        Device device = new Device(delivery.event().getDeviceId(), "home", "a", DeviceKind.EV, 1000, 0);
+        List<DeviceDetail> devices = lastEventSequence < 0
+                ? List.of()
+                : List.of(new DeviceDetail(device, false, 1, lastEventSequence, 0, List.of(), List.of()));
+
+        assertThat(checkHistory(
+                        new Observation.OrdersRequested(),
+                        delivery,
+                        new Observation.OrdersReceived(devices, Map.of(delivery.shardId(), position))))
+                .isEqualTo(isValid ? Set.of() : Set.of(Promise.ORDER_SNAPSHOT));
     }
 
     @Test

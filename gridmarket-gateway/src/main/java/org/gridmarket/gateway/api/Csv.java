@@ -3,9 +3,11 @@ package org.gridmarket.gateway.api;
 import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import java.util.Locale;
 import java.util.stream.Collectors;
 import org.gridmarket.gateway.http.Request;
 import org.gridmarket.scenario.csv.CsvOutput;
+import org.jspecify.annotations.Nullable;
 
 /** Formats CSV responses with the quoting and formula escaping of the result files. */
 final class Csv {
@@ -17,12 +19,18 @@ final class Csv {
         return request.accepts("text/csv");
     }
 
-    /** Formats ids, instants and decimals as one line. */
-    static String formatRow(Object... values) {
+    /** Formats ids, constants, instants and decimals as one line. Null is an empty field. */
+    static String formatRow(@Nullable Object... values) {
         return Arrays.stream(values).map(Csv::formatField).collect(Collectors.joining(",", "", "\n"));
     }
 
-    private static String formatField(Object value) {
+    private static String formatField(@Nullable Object value) {
+        if (value == null) {
+            return "";
+        }
+        if (value instanceof Enum<?> constant) {
+            return constant.name().toLowerCase(Locale.ROOT);
+        }
         return value instanceof BigDecimal number
                 ? number.toPlainString()
                 : new String(CsvOutput.encodeText(value.toString()), StandardCharsets.UTF_8);

@@ -36,7 +36,7 @@ record EventJson(
 
     static EventJson of(DeviceEvent event) {
         Command command = event.getCommand();
-        OrderTerms amendedTerms = command != null && command.action() == Action.AMEND ? command.terms() : null;
+        OrderTerms terms = command == null || command.action() == Action.CANCEL ? null : command.terms();
         return new EventJson(
                 event.getSequence(),
                 event.getType(),
@@ -45,7 +45,7 @@ record EventJson(
                 event.getFeederId(),
                 event.getOrderId(),
                 command == null ? null : command.sequence(),
-                amendedTerms == null ? null : TermsJson.of(amendedTerms),
+                terms == null ? null : TermsJson.of(terms),
                 event.getStatus(),
                 event.getRefusalReason(),
                 Units.toKilo(event.getFilledWh()),

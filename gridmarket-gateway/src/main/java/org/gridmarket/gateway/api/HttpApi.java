@@ -2,6 +2,7 @@ package org.gridmarket.gateway.api;
 
 import java.util.concurrent.CompletableFuture;
 import org.eclipse.jetty.http.HttpMethod;
+import org.gridmarket.gateway.export.ExportQuota;
 import org.gridmarket.gateway.http.Gateway;
 import org.gridmarket.gateway.http.Response;
 import org.gridmarket.gateway.http.Router;
@@ -23,6 +24,8 @@ public final class HttpApi {
         CommandRoutes.addTo(gateway);
         DeviceRoutes.addTo(gateway);
         FleetEventRoutes.addTo(gateway);
+        ExportQuota exportQuota = new ExportQuota();
+        OrderRoutes.addTo(gateway, exportQuota);
         MarketRoutes.addTo(gateway);
         SettlementRoutes.addTo(gateway);
         OperatorRoutes.addTo(gateway);

@@ -43,6 +43,17 @@ paths:
           content:
             application/json: {schema: {$ref: "#/components/schemas/CommandResults"}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/orders:
+    get:
+      operationId: exportOrders
+      summary: Lists every live order of the token, and the cursor from which /v1/events has exactly the later events.
+      responses:
+        "200":
+          description: Success. The CSV has only the orders, without their schedules.
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/OrderSnapshot"}}
+            text/csv: {schema: {type: string}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/events:
     get:
       operationId: streamFleetEvents
@@ -671,7 +682,7 @@ components:
         commandSequence: {type: integer, format: int64, description: "Present in a decision."}
         requestedTerms:
           type: object
-          description: "In the decision of an amendment, the terms of its command."
+          description: "In the decision of a placement or an amendment, the terms of its command."
           required: [side, energyKwh, deadline, maxPowerKw, serviceLevel]
           properties:
             side: {$ref: "#/components/schemas/Side"}
@@ -794,6 +805,25 @@ components:
         serviceLevel: {$ref: "#/components/schemas/ServiceLevel"}
         limitPricePerMwh: {type: number}
         schedule: {type: array, items: {$ref: "#/components/schemas/Fill"}}
+    DeviceSequences:
+      type: object
+      required: [deviceId, feederId, nextSequence, lastEventSequence]
+      properties:
+        deviceId: {type: string}
+        feederId: {type: string}
+        nextSequence: {type: integer}
+        lastEventSequence: {type: integer}
+    DeviceOrder:
+      allOf:
+        - {$ref: "#/components/schemas/DeviceSequences"}
+        - {$ref: "#/components/schemas/Order"}
+    OrderSnapshot:
+      type: object
+      required: [cursor, orders, idleDevices]
+      properties:
+        cursor: {type: string}
+        orders: {type: array, items: {$ref: "#/components/schemas/DeviceOrder"}}
+        idleDevices: {type: array, description: The devices without a live order., items: {$ref: "#/components/schemas/DeviceSequences"}}
     Explanation:
       type: object
       required: [feederId, order, rank, queuedAheadCount, homeShortfallPercent, levelShortfallPercent, advanceLimitKwh,

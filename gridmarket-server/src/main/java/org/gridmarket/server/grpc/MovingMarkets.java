@@ -79,7 +79,7 @@ public final class MovingMarkets {
         };
     }
 
-    private static StatusRuntimeException createFailure() {
+    static StatusRuntimeException createFailure() {
         return Status.UNAVAILABLE
                 .withDescription("markets are moving from this shard")
                 .asRuntimeException();

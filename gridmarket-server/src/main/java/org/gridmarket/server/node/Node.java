@@ -34,6 +34,7 @@ import org.gridmarket.core.market.MarketShard;
 import org.gridmarket.gateway.api.GatewayWarmUp;
 import org.gridmarket.gateway.api.HttpApi;
 import org.gridmarket.gateway.dashboard.Dashboard;
+import org.gridmarket.gateway.export.OrderSnapshotService;
 import org.gridmarket.gateway.http.Authenticator;
 import org.gridmarket.gateway.http.Gateway;
 import org.gridmarket.gateway.http.HttpLimits;
@@ -185,6 +186,7 @@ public final class Node {
         services.add(addComponent(new ControlService(control, client)).bindService());
         services.add(addComponent(new RebalancingService(cache, control, shards, client))
                 .bindService());
+        services.add(new OrderSnapshotService(client).bindService());
         EventLoop gatewayLoop = eventLoops.next();
         GatewayCredentials credentials = new GatewayCredentials(member.getId(), cache, nodeRequests);
         GridClient gatewayClient = addComponent(GridClient.create(createClientOptions()

@@ -2,6 +2,7 @@ package org.gridmarket.server.http.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.InstanceOfAssertFactories.STRING;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
@@ -118,6 +119,38 @@ class HttpApiTest {
                 .isZero();
         assertThat(api.get(device + "/events?after=1&limit=1").get("events")).containsExactly(events.get(1));
         api.call(410, "GET", device + "/events?after=" + Long.MAX_VALUE, "");
+    }
+
+    @Test
+    void listsOwnOrdersWithTheCursorOfTheNextEvent() throws InterruptedException {
+        String device = enrolDevice("snapshot-busy", "north-1");
+        enrolDevice("snapshot-idle", "south-1");
+        api.post(enrolDevice("unlisted", "south-1") + "/commands", formatCancel(1));
+        ApiCaller aggregator =
+                createTokenCaller("{'name': 'snapshot', 'role': 'aggregator', 'deviceIdPrefixes': ['snapshot-']}");
+        JsonNode accepted =
+                aggregator.post(device + "/commands", formatPlace(1, "buy").replace("30,", "1,"));
+        assertThat(accepted.at("/requestedTerms/deadline").asText()).isEqualTo("2030-01-16T07:00:00Z");
+        waitUntilFilled(device);
+
+        JsonNode snapshot = aggregator.get("/v1/orders");
+
+        assertThat(snapshot.findValuesAsText("deviceId")).containsExactly("snapshot-busy", "snapshot-idle");
+        assertThat(snapshot.findValuesAsText("nextSequence")).containsExactly("2", "1");
+        assertThat(snapshot.at("/orders/0").properties())
+                .containsAll(api.get(device).at("/orders/0").properties());
+        assertThat(aggregator.getText("/v1/orders", "text/csv").lines())
+                .hasSize(2)
+                .last(STRING)
+                .matches(
+                        "snapshot-busy,north-1,2,o1,filled,buy,1.000,1.000,[^,]*,2030-01-16T07:00:00Z,7.000,[^,]*,silver,");
+        JsonNode cancelled = aggregator.post(device + "/commands", formatCancel(2));
+        try (Stream<String> stream =
+                aggregator.openEventStream("/v1/events", snapshot.get("cursor").asText())) {
+            assertThat(stream.filter(line -> line.contains("deviceId")).findFirst())
+                    .get(STRING)
+                    .startsWith("data: {\"events\":[" + Json.encode(cancelled));
+        }
     }
 
     @Test

@@ -1,0 +1,121 @@
+package org.gridmarket.client;
+
+import com.google.common.collect.FluentIterable;
+import com.google.common.collect.Iterables;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.Parser;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import org.gridmarket.core.view.DeviceDetail;
+import org.gridmarket.protocol.DeviceViewCodec;
+import org.gridmarket.protocol.v1.ListOrdersResponse;
+import org.gridmarket.protocol.v1.ScanOrdersRequest;
+import org.gridmarket.protocol.v1.ScanOrdersResponse;
+import org.gridmarket.protocol.v1.ViewProto;
+
+/** All devices of a token with their live orders, and the cursor of the events that they do not reflect. It is immutable. */
+public final class OrderSnapshot {
+    private static final int PAGE_LENGTH = 256;
+
+    private final List<ShardCopy> shards;
+
+    /** The devices of one shard. They stay encoded, which takes a quarter of the memory. */
+    static final class ShardCopy {
+        private final int shardId;
+        private final List<ByteString> pages = new ArrayList<>();
+        private final Map<String, ByteString> changedDevicesById = new HashMap<>();
+        private ScanOrdersResponse.Completion completion = ScanOrdersResponse.Completion.getDefaultInstance();
+        private final ScanOrdersRequest.Builder request;
+
+        ShardCopy(int shardId) {
+            this.shardId = shardId;
+            request = ScanOrdersRequest.newBuilder().setShardId(shardId);
+        }
+
+        ScanOrdersRequest createRequest() {
+            return request.build();
+        }
+
+        String getMoveStamp() {
+            return completion.getMoveStamp();
+        }
+
+        /** Returns the encoded bytes that {@code response} has added. */
+        long addResponse(ScanOrdersResponse response) {
+            long byteCount = 0;
+            if (response.getIsStart()) {
+                pages.clear();
+                changedDevicesById.clear();
+            }
+            for (ByteString page : response.getPagesList()) {
+                pages.add(page);
+                byteCount += page.size();
+            }
+            for (Map.Entry<String, ByteString> device :
+                    response.getChangedDevicesMap().entrySet()) {
+                ByteString previous = changedDevicesById.put(device.getKey(), device.getValue());
+                byteCount += device.getValue().size() - (previous == null ? 0 : previous.size());
+            }
+            request.setState(response.getState());
+            completion = response.getCompletion();
+            return byteCount;
+        }
+
+        private Iterable<ViewProto.DeviceDetail> listDevices() {
+            Set<String> marketIds = new HashSet<>(completion.getMarketIdsList());
+            return FluentIterable.from(pages)
+                    .transformAndConcat(
+                            page -> parse(ListOrdersResponse.parser(), page).getDevicesList())
+                    .filter(detail ->
+                            !changedDevicesById.containsKey(detail.getDevice().getId()))
+                    .append(Iterables.transform(
+                            changedDevicesById.values(), bytes -> parse(ViewProto.DeviceDetail.parser(), bytes)))
+                    .filter(detail -> marketIds.contains(detail.getDevice().getFeederId()));
+        }
+    }
+
+    OrderSnapshot(Collection<ShardCopy> shards) {
+        this.shards = List.copyOf(shards);
+    }
+
+    /** Returns each device once, in no particular order, and decodes it on the way. */
+    public Iterable<DeviceDetail> getDevices() {
+        return Iterables.transform(listMessages(), DeviceViewCodec::decode);
+    }
+
+    /** Returns {@link #getDevices} as pages of messages, for a gateway. */
+    public Iterable<List<ViewProto.DeviceDetail>> getPages() {
+        return Iterables.partition(listMessages(), PAGE_LENGTH);
+    }
+
+    /** Returns, by shard, the position before which the devices reflect every event, and from which they reflect none. */
+    public Map<Integer, Long> getPositions() {
+        Map<Integer, Long> positions = new TreeMap<>();
+        shards.forEach(shard -> positions.put(shard.shardId, shard.completion.getHistoryPosition()));
+        return positions;
+    }
+
+    /** Returns {@link #getPositions} as text, for {@link EventSelection#fromCursor}, the gateway stream or HTTP. */
+    public String getCursor() {
+        return EventSelection.formatCursor(getPositions(), true);
+    }
+
+    private Iterable<ViewProto.DeviceDetail> listMessages() {
+        return FluentIterable.from(shards).transformAndConcat(ShardCopy::listDevices);
+    }
+
+    private static <T> T parse(Parser<T> parser, ByteString bytes) {
+        try {
+            return parser.parseFrom(bytes);
+        } catch (InvalidProtocolBufferException exception) {
+            throw new IllegalStateException("a shard returned malformed devices", exception);
+        }
+    }
+}

@@ -1,0 +1,67 @@
+package org.gridmarket.gateway.export;
+
+import io.grpc.Status;
+import org.gridmarket.client.ClientException;
+import org.gridmarket.protocol.access.Caller;
+import org.gridmarket.protocol.access.CallerCounter;
+
+/** Bounds the exports of whole fleets that a node has in progress, and their memory. It is thread-safe. */
+public final class ExportQuota {
+    private static final int MAX_EXPORTS_PER_TOKEN = 4;
+    private static final int MAX_EXPORTS_PER_ROLE = 64;
+    private static final long MAX_BYTES_PER_ROLE = 256L << 20;
+
+    private final CallerCounter exportCounts = new CallerCounter(MAX_EXPORTS_PER_TOKEN, MAX_EXPORTS_PER_ROLE);
+    private final CallerCounter byteCounts;
+
+    public ExportQuota() {
+        this(MAX_BYTES_PER_ROLE);
+    }
+
+    ExportQuota(long maxBytes) {
+        byteCounts = new CallerCounter(maxBytes, maxBytes);
+    }
+
+    /** Throws a {@link ClientException} of kind {@code OVERLOADED} if {@code caller} has too many exports. */
+    public Reservation reserve(Caller caller) {
+        if (!exportCounts.tryAdd(caller, 1)) {
+            throw createOverload(caller, "have too many exports in progress on this node");
+        }
+        return new Reservation(caller);
+    }
+
+    private static ClientException createOverload(Caller caller, String reason) {
+        return ClientException.of(Status.RESOURCE_EXHAUSTED.withDescription(
+                "token '" + caller.name() + "' and the others of its role " + reason));
+    }
+
+    /** The share of one export. */
+    public final class Reservation {
+        private final Caller caller;
+        private long byteCount;
+        private boolean isReleased;
+
+        private Reservation(Caller caller) {
+            this.caller = caller;
+        }
+
+        /** Throws if the memory is exhausted, or if the export has ended, which stops its remaining reads. */
+        public synchronized void addBytes(long addedBytes) {
+            if (isReleased || !byteCounts.tryAdd(caller, addedBytes)) {
+                throw createOverload(
+                        caller,
+                        "need more memory for exports than this node allows; the Java client has no such limit");
+            }
+            byteCount += addedBytes;
+        }
+
+        /** Only the first call has an effect. */
+        public synchronized void release() {
+            if (!isReleased) {
+                isReleased = true;
+                exportCounts.add(caller, -1);
+                byteCounts.add(caller, -byteCount);
+            }
+        }
+    }
+}

@@ -1,0 +1,151 @@
+package org.gridmarket.server.grpc;
+
+import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
+import org.gridmarket.core.Limits;
+import org.gridmarket.core.market.ShardQueries;
+import org.gridmarket.core.order.DeviceEvent;
+import org.gridmarket.core.view.DeviceDetail;
+import org.gridmarket.protocol.DeviceViewCodec;
+import org.gridmarket.protocol.access.DeviceScope;
+import org.gridmarket.protocol.v1.ListOrdersResponse;
+import org.gridmarket.protocol.v1.OrderScanState;
+import org.gridmarket.protocol.v1.OrderScanState.Mark;
+import org.gridmarket.protocol.v1.ScanOrdersRequest;
+import org.gridmarket.protocol.v1.ScanOrdersResponse;
+import org.gridmarket.protocol.v1.ViewProto;
+import org.gridmarket.protocol.v1.log.HandoffProgress;
+import org.gridmarket.shard.ShardView;
+
+/**
+ * One response of a scan that converges on a consistent copy of a scope's devices while the shard trades. Every change of a
+ * device's orders is an event, so the position of its last event shows whether it has changed since a pass. The leader
+ * keeps no state between responses. See journal/order-snapshot.md.
+ *
+ * <p>Work is counted in units of about 50 ns of the shard's lock, each of which adds at most about 12 bytes to the response.
+ */
+final class OrderScan {
+    private static final int CHANGED_DEVICE_COST = 2;
+    private static final int SELECTED_DEVICE_COST = 16;
+    private static final int ORDER_COST = 16;
+    private static final int FILL_COST = 2;
+
+    private static final int MAX_SLICE_COST = 10_000;
+
+    /** For the first slice of a later pass, which completes the scan if it can hold the devices that one log entry has changed. */
+    private static final int MAX_FINAL_SLICE_COST = 150_000;
+
+    private static final int MAX_RESPONSE_COST = 100_000;
+
+    private final DeviceScope scope;
+    private final OrderScanState.Builder state;
+    private final ScanOrdersResponse.Builder response = ScanOrdersResponse.newBuilder();
+    private long responseCost;
+
+    OrderScan(DeviceScope scope, ScanOrdersRequest request) {
+        Limits.checkRange(
+                "device_index",
+                Integer.toUnsignedLong(request.getState().getDeviceIndex()),
+                0,
+                Limits.MAX_DEVICES_PER_FEEDER);
+        this.scope = scope;
+        this.state = request.getState().toBuilder();
+        response.setIsStart(!request.hasState());
+    }
+
+    /** Reads the next devices under the shard's lock, and returns whether the response is finished. */
+    boolean readSlice(ShardView view) {
+        if (view.handoff().hasMovingMarkets()) {
+            throw MovingMarkets.createFailure();
+        }
+        if (state.getEpochsHash() != view.epochs().hashCode()) {
+            // A recovery may have reverted devices that the scan has read, which no position would show.
+            state.clear().setEpochsHash(view.epochs().hashCode());
+            response.clear().setIsStart(true);
+        }
+        List<String> marketIds =
+                view.queries().listMarketIds().stream().sorted().toList();
+        boolean startsPass = !state.hasPassStart();
+        if (startsPass) {
+            state.setPassStart(createMark(view, marketIds)).clearMarketId().clearDeviceIndex();
+        }
+        boolean mayBeFinal = startsPass && state.hasPreviousPassStart();
+        if (readDevices(view, marketIds, mayBeFinal ? MAX_FINAL_SLICE_COST : MAX_SLICE_COST)) {
+            state.setPreviousPassStart(state.getPassStart()).clearPassStart();
+            if (startsPass) {
+                HandoffProgress progress = view.handoff().getProgress();
+                response.getCompletionBuilder()
+                        .setHistoryPosition(view.epochs().toPosition(view.historyPosition()))
+                        .addAllMarketIds(marketIds)
+                        .setMoveStamp(progress.getMoveId() + " " + progress.getPhaseValue());
+            }
+        }
+        return response.hasCompletion() || responseCost >= MAX_RESPONSE_COST;
+    }
+
+    ScanOrdersResponse createResponse() {
+        return response.setState(state).build();
+    }
+
+    private static Mark createMark(ShardView view, List<String> marketIds) {
+        return Mark.newBuilder()
+                .setHistoryOffset(view.historyPosition())
+                .setArrivalOffset(marketIds.stream()
+                        .mapToLong(marketId -> getArrivalOffset(view, marketId))
+                        .max()
+                        .orElse(0))
+                .build();
+    }
+
+    private static long getArrivalOffset(ShardView view, String marketId) {
+        return view.handoff().getArrivals().getArrival(marketId).getStartPosition();
+    }
+
+    /** Returns whether the pass has ended within {@code maxCost}. */
+    private boolean readDevices(ShardView view, List<String> marketIds, int maxCost) {
+        long endCost = responseCost + maxCost;
+        ListOrdersResponse.Builder page = ListOrdersResponse.newBuilder();
+        int nextIndex = ShardQueries.NO_DEVICE;
+        int searchResult = Collections.binarySearch(marketIds, state.getMarketId());
+        for (String marketId : marketIds.subList(searchResult < 0 ? ~searchResult : searchResult, marketIds.size())) {
+            int firstIndex = marketId.equals(state.getMarketId()) ? state.getDeviceIndex() : 0;
+            nextIndex = view.queries().visitDevices(marketId, firstIndex, getMinPosition(view, marketId), device -> {
+                responseCost += CHANGED_DEVICE_COST;
+                if (scope.contains(device.id())) {
+                    addDevice(Objects.requireNonNull(view.queries().findDevice(device.id())), page);
+                }
+                return responseCost < endCost;
+            });
+            if (nextIndex != ShardQueries.NO_DEVICE) {
+                state.setMarketId(marketId).setDeviceIndex(nextIndex);
+                break;
+            }
+        }
+        if (page.getDevicesCount() > 0) {
+            response.addPages(page.build().toByteString());
+        }
+        return nextIndex == ShardQueries.NO_DEVICE;
+    }
+
+    /** The events of a market that has arrived since the previous pass were copied before it, so all its devices count as changed. */
+    private long getMinPosition(ShardView view, String marketId) {
+        Mark previous = state.getPreviousPassStart();
+        return state.hasPreviousPassStart() && getArrivalOffset(view, marketId) <= previous.getArrivalOffset()
+                ? previous.getHistoryOffset()
+                : DeviceEvent.NO_POSITION;
+    }
+
+    private void addDevice(DeviceDetail detail, ListOrdersResponse.Builder page) {
+        responseCost += SELECTED_DEVICE_COST;
+        for (DeviceDetail.Order order : detail.orders()) {
+            responseCost += ORDER_COST + (long) FILL_COST * order.schedule().size();
+        }
+        ViewProto.DeviceDetail message = DeviceViewCodec.encode(detail);
+        if (state.hasPreviousPassStart()) {
+            response.putChangedDevices(detail.device().id(), message.toByteString());
+        } else {
+            page.addDevices(message);
+        }
+    }
+}
