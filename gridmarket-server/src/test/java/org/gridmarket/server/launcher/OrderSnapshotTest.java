@@ -1,5 +1,11 @@
 package org.gridmarket.server.launcher;
 
+import java.util.HashSet;
+import org.gridmarket.protocol.v1.OrderScanServiceGrpc;
+import org.gridmarket.protocol.v1.ScanOrdersRequest;
+import org.gridmarket.protocol.v1.ScanOrdersResponse;
+import java.util.Set;
+import java.util.function.Supplier;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
@@ -169,6 +175,26 @@ class OrderSnapshotTest {
         } finally {
             channel.shutdownNow();
         }
+    }
+
+    @Test
+    void scanReadsADeviceAgainThatChangesAfterItsPage() {
+        int shardId = Futures.await(operator.getQueries().getRoutingTable()).getShardId("north-1");
+        ScanOrdersRequest.Builder request = ScanOrdersRequest.newBuilder().setShardId(shardId);
+        Supplier<ScanOrdersResponse> scan = () ->
+                Futures.await(operator.callLeader(shardId, OrderScanServiceGrpc.getScanOrdersMethod(), request.build()));
+        ScanOrdersResponse response = scan.get();
+        assertThat(response.hasCompletion()).isFalse();
+
+        TestClusters.assertDecided(TestClusters.placeOrder(operator, "ev-1", "north-1", "late"));
+
+        Set<String> changedIds = new HashSet<>();
+        while (!response.hasCompletion()) {
+            request.setState(response.getState());
+            response = scan.get();
+            changedIds.addAll(response.getChangedDevicesMap().keySet());
+        }
+        assertThat(changedIds).contains("ev-1").doesNotContain("battery-1");
     }
 
     @Test
