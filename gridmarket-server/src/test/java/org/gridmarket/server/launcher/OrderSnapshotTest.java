@@ -1,11 +1,5 @@
 package org.gridmarket.server.launcher;
 
-import java.util.HashSet;
-import org.gridmarket.protocol.v1.OrderScanServiceGrpc;
-import org.gridmarket.protocol.v1.ScanOrdersRequest;
-import org.gridmarket.protocol.v1.ScanOrdersResponse;
-import java.util.Set;
-import java.util.function.Supplier;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
@@ -22,9 +16,11 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -32,6 +28,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BinaryOperator;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.gridmarket.client.CommandRequest;
@@ -57,7 +54,10 @@ import org.gridmarket.protocol.control.StartMoveRequest;
 import org.gridmarket.protocol.control.TokenScope;
 import org.gridmarket.protocol.v1.ListOrdersRequest;
 import org.gridmarket.protocol.v1.ListOrdersResponse;
+import org.gridmarket.protocol.v1.OrderScanServiceGrpc;
 import org.gridmarket.protocol.v1.OrderSnapshotServiceGrpc;
+import org.gridmarket.protocol.v1.ScanOrdersRequest;
+import org.gridmarket.protocol.v1.ScanOrdersResponse;
 import org.gridmarket.protocol.v1.ViewProto;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -181,8 +181,8 @@ class OrderSnapshotTest {
     void scanReadsADeviceAgainThatChangesAfterItsPage() {
         int shardId = Futures.await(operator.getQueries().getRoutingTable()).getShardId("north-1");
         ScanOrdersRequest.Builder request = ScanOrdersRequest.newBuilder().setShardId(shardId);
-        Supplier<ScanOrdersResponse> scan = () ->
-                Futures.await(operator.callLeader(shardId, OrderScanServiceGrpc.getScanOrdersMethod(), request.build()));
+        Supplier<ScanOrdersResponse> scan = () -> Futures.await(
+                operator.callLeader(shardId, OrderScanServiceGrpc.getScanOrdersMethod(), request.build()));
         ScanOrdersResponse response = scan.get();
         assertThat(response.hasCompletion()).isFalse();
 
