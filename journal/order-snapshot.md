@@ -26,6 +26,7 @@ copy is then exact at that position. Such a slice may hold about 4,000 devices, 
 The passes of one response follow each other on the leader, so a round trip does not delay convergence.
 
 - **Arrivals.** Copied events have positions from before the arrival, so an arrived feeder's devices would look unchanged. A pass reads them all.
+- **Transfers.** A device that a later pass finds with another owner is sent as an empty entry. Otherwise its cancelled order would stay in the copy.
 - **Several shards.** Their positions need not be simultaneous unless a market moves. The client therefore completes every shard twice, and
   accepts when no shard's move id or phase has changed in between.
 - **Cost.** A later version replaces an earlier one, so nothing can be sent before the end. The gateway holds the encoded pages, under a quota.

@@ -76,7 +76,8 @@ public final class OrderSnapshot {
                     .filter(detail ->
                             !changedDevicesById.containsKey(detail.getDevice().getId()))
                     .append(Iterables.transform(
-                            changedDevicesById.values(), bytes -> parse(ViewProto.DeviceDetail.parser(), bytes)))
+                            Iterables.filter(changedDevicesById.values(), bytes -> !bytes.isEmpty()),
+                            bytes -> parse(ViewProto.DeviceDetail.parser(), bytes)))
                     .filter(detail -> marketIds.contains(detail.getDevice().getFeederId()));
         }
     }

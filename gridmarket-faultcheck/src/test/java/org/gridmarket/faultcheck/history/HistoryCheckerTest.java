@@ -76,7 +76,8 @@ class HistoryCheckerTest {
         Device device = new Device(delivery.event().getDeviceId(), "home", "a", DeviceKind.EV, 1000, 0);
         List<DeviceDetail> devices = lastEventSequence < 0
                 ? List.of()
-                : List.of(new DeviceDetail(device, false, 1, lastEventSequence, 0, List.of(), List.of()));
+                : List.of(new DeviceDetail(
+                        device, false, 1, lastEventSequence, 0, List.of(), List.of(), List.of(), null));
 
         assertThat(checkHistory(
                         new Observation.OrdersRequested(),

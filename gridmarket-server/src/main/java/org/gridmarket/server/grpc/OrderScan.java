@@ -1,5 +1,6 @@
 package org.gridmarket.server.grpc;
 
+import com.google.protobuf.ByteString;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
@@ -7,7 +8,7 @@ import org.gridmarket.core.Limits;
 import org.gridmarket.core.market.ShardQueries;
 import org.gridmarket.core.order.DeviceEvent;
 import org.gridmarket.core.view.DeviceDetail;
-import org.gridmarket.protocol.DeviceViewCodec;
+import org.gridmarket.protocol.access.Caller;
 import org.gridmarket.protocol.access.DeviceScope;
 import org.gridmarket.protocol.v1.ListOrdersResponse;
 import org.gridmarket.protocol.v1.OrderScanState;
@@ -38,18 +39,20 @@ final class OrderScan {
 
     private static final int MAX_RESPONSE_COST = 100_000;
 
+    private final Caller caller;
     private final DeviceScope scope;
     private final OrderScanState.Builder state;
     private final ScanOrdersResponse.Builder response = ScanOrdersResponse.newBuilder();
     private long responseCost;
 
-    OrderScan(DeviceScope scope, ScanOrdersRequest request) {
+    OrderScan(Caller caller, ScanOrdersRequest request) {
         Limits.checkRange(
                 "device_index",
                 Integer.toUnsignedLong(request.getState().getDeviceIndex()),
                 0,
                 Limits.MAX_DEVICES_PER_FEEDER);
-        this.scope = scope;
+        this.caller = caller;
+        this.scope = caller.getScope();
         this.state = request.getState().toBuilder();
         response.setIsStart(!request.hasState());
     }
@@ -91,6 +94,7 @@ final class OrderScan {
     private static Mark createMark(ShardView view, List<String> marketIds) {
         return Mark.newBuilder()
                 .setHistoryOffset(view.historyPosition())
+                .setMarketMillis(view.queries().getMarketMillis())
                 .setArrivalOffset(marketIds.stream()
                         .mapToLong(marketId -> getArrivalOffset(view, marketId))
                         .max()
@@ -112,8 +116,10 @@ final class OrderScan {
             int firstIndex = marketId.equals(state.getMarketId()) ? state.getDeviceIndex() : 0;
             nextIndex = view.queries().visitDevices(marketId, firstIndex, getMinPosition(view, marketId), device -> {
                 responseCost += CHANGED_DEVICE_COST;
-                if (scope.contains(device.id())) {
+                if (scope.contains(device.id(), device.aggregatorId())) {
                     addDevice(Objects.requireNonNull(view.queries().findDevice(device.id())), page);
+                } else if (state.hasPreviousPassStart() && hasLeftScope(view, device.id())) {
+                    response.putChangedDevices(device.id(), ByteString.EMPTY);
                 }
                 return responseCost < endCost;
             });
@@ -136,12 +142,19 @@ final class OrderScan {
                 : DeviceEvent.NO_POSITION;
     }
 
+    /** Returns whether a transfer since the previous pass may have taken the device from the scope. */
+    private boolean hasLeftScope(ShardView view, String deviceId) {
+        return Objects.requireNonNull(view.queries().findDeviceWithoutOrders(deviceId)).transfers().stream()
+                .anyMatch(transfer -> scope.contains(deviceId, transfer.fromAggregatorId())
+                        && transfer.timeMillis() >= state.getPreviousPassStart().getMarketMillis());
+    }
+
     private void addDevice(DeviceDetail detail, ListOrdersResponse.Builder page) {
         responseCost += SELECTED_DEVICE_COST;
         for (DeviceDetail.Order order : detail.orders()) {
             responseCost += ORDER_COST + (long) FILL_COST * order.schedule().size();
         }
-        ViewProto.DeviceDetail message = DeviceViewCodec.encode(detail);
+        ViewProto.DeviceDetail message = DeviceAccess.encodeDetail(caller, detail);
         if (state.hasPreviousPassStart()) {
             response.putChangedDevices(detail.device().id(), message.toByteString());
         } else {

@@ -8,6 +8,7 @@ import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
+import com.google.protobuf.ByteString;
 import io.grpc.Grpc;
 import io.grpc.InsecureChannelCredentials;
 import io.grpc.ManagedChannel;
@@ -16,11 +17,9 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
-import java.util.Set;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -71,6 +70,14 @@ class OrderSnapshotTest {
     private static final List<String> FEEDER_IDS = List.of("north-1", "south-1");
     private static final int DEVICE_COUNT = 12_000;
     private static final int SNAPSHOT_COUNT = 12;
+    private static final OrderTerms TERMS = new OrderTerms(
+            Side.BUY,
+            50,
+            TestClusters.CLOCK.startMillis() + TimeUnit.HOURS.toMillis(4),
+            TestClusters.CLOCK.startMillis() + TimeUnit.HOURS.toMillis(12),
+            100,
+            ServiceLevel.GOLD,
+            OrderTerms.NO_LIMIT_PRICE);
 
     private static LocalCluster cluster;
     private static GridClient operator;
@@ -179,22 +186,24 @@ class OrderSnapshotTest {
 
     @Test
     void scanReadsADeviceAgainThatChangesAfterItsPage() {
-        int shardId = Futures.await(operator.getQueries().getRoutingTable()).getShardId("north-1");
-        ScanOrdersRequest.Builder request = ScanOrdersRequest.newBuilder().setShardId(shardId);
-        Supplier<ScanOrdersResponse> scan = () -> Futures.await(
-                operator.callLeader(shardId, OrderScanServiceGrpc.getScanOrdersMethod(), request.build()));
-        ScanOrdersResponse response = scan.get();
-        assertThat(response.hasCompletion()).isFalse();
+        assertThat(scanChanges(
+                        operator,
+                        () -> TestClusters.assertDecided(TestClusters.placeOrder(operator, "ev-1", "north-1", "late"))))
+                .containsKey("ev-1")
+                .doesNotContainKey("battery-1");
+    }
 
-        TestClusters.assertDecided(TestClusters.placeOrder(operator, "ev-1", "north-1", "late"));
-
-        Set<String> changedIds = new HashSet<>();
-        while (!response.hasCompletion()) {
-            request.setState(response.getState());
-            response = scan.get();
-            changedIds.addAll(response.getChangedDevicesMap().keySet());
+    @Test
+    void scanDropsADeviceThatIsTransferredAfterItsPage() {
+        TestClusters.assertDecided(aggregator
+                .submitNext(CommandRequest.place("a-2", "transferred", TERMS))
+                .join());
+        try {
+            assertThat(scanChanges(aggregator, () -> transferDevice("a-2", "other")))
+                    .containsEntry("a-2", ByteString.EMPTY);
+        } finally {
+            transferDevice("a-2", Device.NO_AGGREGATOR);
         }
-        assertThat(changedIds).contains("ev-1").doesNotContain("battery-1");
     }
 
     @Test
@@ -243,27 +252,43 @@ class OrderSnapshotTest {
         }
     }
 
+    /** Runs {@code change} after the first response of a scan of north-1's shard, and returns the devices of the later passes. */
+    private static Map<String, ByteString> scanChanges(GridClient client, Runnable change) {
+        int shardId = Futures.await(client.getQueries().getRoutingTable()).getShardId("north-1");
+        ScanOrdersRequest.Builder request = ScanOrdersRequest.newBuilder().setShardId(shardId);
+        Supplier<ScanOrdersResponse> scan = () ->
+                Futures.await(client.callLeader(shardId, OrderScanServiceGrpc.getScanOrdersMethod(), request.build()));
+        ScanOrdersResponse response = scan.get();
+        assertThat(response.hasCompletion()).isFalse();
+        change.run();
+        Map<String, ByteString> changedDevices = new HashMap<>();
+        while (!response.hasCompletion()) {
+            request.setState(response.getState());
+            response = scan.get();
+            changedDevices.putAll(response.getChangedDevicesMap());
+        }
+        return changedDevices;
+    }
+
+    private static void transferDevice(String deviceId, String aggregatorId) {
+        Futures.await(operator.getOperations()
+                .apply(new Operation.ChangeDevice("north-1", deviceId, null, null, null, aggregatorId)));
+        await().until(() ->
+                Futures.await(operator.getQueries().getDevice(deviceId)).pendingAggregatorId() == null);
+    }
+
     private static String getFeederId(int deviceIndex) {
         return FEEDER_IDS.get(deviceIndex % FEEDER_IDS.size());
     }
 
     private static void sendCommands(AtomicBoolean isRunning) {
         Random random = new Random(1);
-        long startMillis = TestClusters.CLOCK.startMillis() + TimeUnit.HOURS.toMillis(4);
-        OrderTerms terms = new OrderTerms(
-                Side.BUY,
-                50,
-                startMillis,
-                startMillis + TimeUnit.HOURS.toMillis(8),
-                100,
-                ServiceLevel.GOLD,
-                OrderTerms.NO_LIMIT_PRICE);
         while (isRunning.get()) {
             random.ints(20, 1, DEVICE_COUNT)
                     .mapToObj(index -> aggregator.submitNext(
                             random.nextInt(3) == 0
                                     ? CommandRequest.cancel("a-" + index, "o")
-                                    : CommandRequest.place("a-" + index, "o", terms),
+                                    : CommandRequest.place("a-" + index, "o", TERMS),
                             getFeederId(index)))
                     .toList()
                     .forEach(result -> TestClusters.assertDecided(result.join()));
