@@ -22,6 +22,8 @@ import org.gridmarket.core.network.BaseLoad;
 import org.gridmarket.core.order.Action;
 import org.gridmarket.core.order.EventType;
 import org.gridmarket.core.order.FillKind;
+import org.gridmarket.core.pricing.SlotSupply;
+import org.gridmarket.core.pricing.Tranche;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -85,6 +87,23 @@ class InterruptedTradesUpgradeTest {
         shards.runTicks(2 * SETTLING_TICK_COUNT);
 
         assertThat(sumPowerWatts(shards, "c", 1)).isBetween(996L, 1000L);
+    }
+
+    /** The net import ends at 5 kWh, of which the new supply has 4 kWh at the low price. */
+    @Test
+    @ExpectedFailure(
+            "the sale moved load on the supply curve and the purchase does not, so the loads miss the net import")
+    void reliefThatSpansTheUpgradeLeavesThePriceOfTheNetImport() throws IOException {
+        ReleasedShards shards = ReleasedShards.readResource("relief-sold-format-3.bin.gz");
+        shards.runTicks(SETTLING_TICK_COUNT);
+        List<Tranche> tranches = List.of(new Tranche(5000, 8000), new Tranche(30_000, 400_000));
+        shards.apply(new Operation.PublishSupply("gsp", List.of(new SlotSupply(toSlotMillis(1), tranches))));
+        shards.runTicks(SETTLING_TICK_COUNT);
+
+        shards.execute("d", Action.PLACE, ORDER_ID, TestOrder.sell(100).withLimitPrice(30_000));
+        shards.runTicks(SETTLING_TICK_COUNT);
+
+        assertThat(sumPowerWatts(shards, "d", 1)).isEqualTo(-200);
     }
 
     @Test
