@@ -35,6 +35,10 @@ while their round runs on another shard (seed 310,384).
 | [A slot netted on both sides cannot be cut without headroom](one-sided-netting.md#curtailing-to-one-side-at-the-rebuild) | Accepted for buys and sells on different shards. It does not cover one shard, an ancestor that could make room, or a derating that was pending at the upgrade |
 | `CURTAILMENT_ORDER` reads the period of the limit, and not the end of its slot | Accepted. It is stricter inside that period |
 | `ReleasedResponses` skips the release margin of a home with a release or curtailment since the upgrade | Accepted. It is weaker for those homes only |
+| `LossyRecovery` adds its feeder with a forecast of 0 W | Accepted. Without one the feeder gets no headroom, and the fault cannot reach its checks. The forecast takes no headroom, and both assertions are unchanged |
+| [No rule keeps gapless sequences, every plain cursor and no skipped event](recovery-epoch.md#plain-sequences-examined-again) | Proof accepted |
+| A plain `after=N` works until the device's first event after a recovery | Safe while each recovery continues the history of the one before. **Rejected otherwise:** after restores of an older and then a newer backup, a client with an event of the first restore gets 200. It keeps that lost event and misses the one with the same sequence, until the device's next event, which may never come. `RestoredCursorTest` has the case |
+| `BookMemoryTest.lowPowerFillsOfAcceptedOrdersNeverFillTheMemory` replaces an expected failure | Accepted. The old test never reported pressure, so it demanded one remedy. The new one has the same workload and tolerance, and bounds the memory. It is narrower: such orders still book further slots only at the gate, now from 80%, as the manual says. Under high pressure it checks the first gate only |
 
 ## Finds
 
@@ -45,7 +49,7 @@ while their round runs on another shard (seed 310,384).
 | A revocation or a change of parameters gets 409, although the only other change was acknowledged up to 5 s earlier | A restart of all nodes, on a simulated clock and busy cores, until trading resumes. The inferred cause is that the halted clocks still differ |
 | Adding a feeder that was added before, with another rating, gets 503 and the advice to repeat the call, each time | The control shard accepts it as a repeat, and the shard's refusal becomes 503 |
 
-The false 409 is open, and has no test. The loss after a slot's end is a documented limit. The rest were fixed.
+The loss after a slot's end is a documented limit. The rest were fixed.
 
 ## Attempts to lift a restriction
 
@@ -86,7 +90,7 @@ The runs shared four cores with other work, where the checker asks for six.
 | 14, beside three busy loops | 4 kills of all nodes | 8,316 | 2 false 409s |
 | 21, mixed | 7 | 37,438 | 4 false 409s after a kill of all nodes |
 | 22, mixed, with 1,000 more commands/s | 5, a restore and a forced recovery | 35,585 | No violation |
-| 23, mixed, with 500 more commands/s | 8, a restore and a forced recovery | 83,994 | No violation. `audit` passed, and showed an unfunded premium of −£0.06, which was not traced |
+| 23, mixed, with 500 more commands/s | 8, a restore and a forced recovery | 83,994 | No violation. `audit` passed, and showed an unfunded premium of −£0.06, which was [a gain](relief-without-locks.md#the-amount) |
 
 The mixed runs catch 27 of the checker's 28 planted errors. They miss 5 kW too much at the supply point, so they show nothing about its limit beyond `audit`.
 An earlier run of seed 14 left the cluster unhealthy 60 s after a kill of all nodes. That did not repeat in 8 such kills, after which every feeder decided within 18 to 49 s.
