@@ -15,6 +15,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class FlowMeter {
     private static final long WINDOW_SECONDS = MeasuredFlow.MAX_AGE_MILLIS / 1000;
+
+    /** For this long after a change, a reduction ignores a fall within the deadband, so that noise does not refill and curtail in turn. */
+    private static final long DEADBAND_SECONDS = 300;
+
     private static final long NO_MEASUREMENT = -1;
 
     private final DirectionState[] states = {new DirectionState(), new DirectionState()};
@@ -25,19 +29,25 @@ public final class FlowMeter {
         final SlidingMaximum expectedWatts = new SlidingMaximum();
         final SlidingMaximum negatedExpectedWatts = new SlidingMaximum();
         long reductionWatts;
+        long changeSecond;
 
-        boolean updateReduction(long measuredWatts, long fromSecond) {
-            long oldWatts = reductionWatts;
-            reductionWatts = Math.max(
+        boolean updateReduction(long measuredWatts, long fromSecond, long deadbandWatts) {
+            long watts = Math.max(
                     0,
                     IntegerMath.clamp(
-                            oldWatts,
+                            reductionWatts,
                             measuredWatts - expectedWatts.findMaximum(fromSecond),
                             measuredWatts + negatedExpectedWatts.findMaximum(fromSecond)));
-            if (reductionWatts > oldWatts) {
+            long ignoredFallWatts = fromSecond - changeSecond < DEADBAND_SECONDS ? deadbandWatts : 0;
+            if (watts <= reductionWatts && watts >= reductionWatts - ignoredFallWatts) {
+                return false;
+            }
+            if (watts > reductionWatts) {
                 negatedExpectedWatts.discardHistory();
             }
-            return reductionWatts != oldWatts;
+            reductionWatts = watts;
+            changeSecond = fromSecond;
+            return true;
         }
     }
 
@@ -52,7 +62,7 @@ public final class FlowMeter {
     }
 
     /** Keeps the latest measurement, and returns whether a reduction has changed. One that arrives stale changes none. */
-    public boolean acceptMeasurement(long newTimeMillis, long newImportWatts, long nowMillis) {
+    public boolean acceptMeasurement(long newTimeMillis, long newImportWatts, long nowMillis, long deadbandPermille) {
         if (newTimeMillis < timeMillis || (newTimeMillis == timeMillis && newImportWatts == importWatts)) {
             return false;
         }
@@ -62,9 +72,10 @@ public final class FlowMeter {
             return false;
         }
         long fromSecond = Math.min(timeMillis, nowMillis) / 1000 - WINDOW_SECONDS;
+        long deadbandWatts = Math.abs(importWatts) * deadbandPermille / IntegerMath.PERMILLE;
         boolean changed = false;
         for (Direction direction : Direction.BOTH) {
-            changed |= states[direction.getIndex()].updateReduction(direction.getSign() * importWatts, fromSecond);
+            changed |= states[direction.getIndex()].updateReduction(direction.getSign() * importWatts, fromSecond, deadbandWatts);
         }
         return changed;
     }
@@ -95,6 +106,7 @@ public final class FlowMeter {
             state.expectedWatts.transfer(codec);
             state.negatedExpectedWatts.transfer(codec);
             state.reductionWatts = codec.transfer(state.reductionWatts);
+            state.changeSecond = codec.transfer(state.changeSecond);
         }
     }
 }

@@ -107,6 +107,20 @@ class MeasurementTest {
     }
 
     @Test
+    void smallFallWaitsForFiveMinutes() {
+        TestGrid grid = GridBuilder.describeTree(100_000, 30_000, 20_000).set(Parameter.DEADBAND_PERMILLE, 30).build();
+        reportFlow(grid, "left", 0, 10_000);
+
+        advanceSeconds(grid, 280);
+        reportFlow(grid, "left", 0, 9800);
+        assertThat(getMeasurement(grid, "left").importReductionWatts()).isEqualTo(10_000);
+
+        advanceSeconds(grid, 20);
+        reportFlow(grid, "left", 0, 9800);
+        assertThat(getMeasurement(grid, "left").importReductionWatts()).isEqualTo(9800);
+    }
+
+    @Test
     void forecastIsPartOfTheExpectedFlow() {
         TestGrid grid = GridBuilder.describeTree(100_000, 30_000, 20_000).build();
         grid.apply(new Operation.SetBaseLoad("left", List.of(new BaseLoad(toSlotMillis(0), 5000))));

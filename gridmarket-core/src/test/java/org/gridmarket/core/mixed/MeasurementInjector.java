@@ -1,6 +1,6 @@
 package org.gridmarket.core.mixed;
 
-import org.gridmarket.core.fixture.RandomChoices;
+import org.gridmarket.core.simulation.RandomChoices;
 import org.gridmarket.core.fixture.TestGrid;
 import org.gridmarket.core.market.Operation;
 import org.gridmarket.core.view.MeasuredFlow;

@@ -1,5 +1,6 @@
 package org.gridmarket.gateway.api;
 
+import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.eclipse.jetty.http.HttpMethod;
@@ -16,35 +17,33 @@ import org.gridmarket.gateway.http.Response;
 final class MeasurementRoutes {
     private MeasurementRoutes() {}
 
-    private record ReceiptJson(int measurementCount, long staleCount) {}
+    private record ReceiptJson(int measurementCount, int staleCount) {}
 
     static void addTo(Gateway gateway) {
         gateway.add(HttpMethod.POST, "/v1/measurements", MeasurementRoutes::reportMeasurements);
     }
 
     private static CompletableFuture<Response> reportMeasurements(Request request, GridClient client) {
-        Field elements = request.parseOptionalJsonBody().asObject("measurements", "reason").get("measurements");
-        // The whole body is checked before any shard gets its part.
-        return client.getQueries().getClock().thenComposeAsync(clock -> {
-            long nowMillis = clock.readingMillis();
-            List<Operation.ReportMeasurement> measurements = elements.asList(element -> readMeasurement(element, nowMillis));
-            long staleCount = measurements.stream()
-                    .filter(measurement -> MeasuredFlow.isStale(measurement.timeMillis(), nowMillis))
-                    .count();
-            return client.getOperations()
-                    .applyAll(measurements)
-                    .thenApply(applied -> Response.json(new ReceiptJson(measurements.size(), staleCount)));
+        List<Field> elements = request.parseJsonBody().asObject("measurements", "reason").get("measurements").asList(element -> element);
+        List<Operation.ReportMeasurement> measurements = elements.stream().map(MeasurementRoutes::readMeasurement).toList();
+        return client.getQueries().getClock().thenCompose(clock -> {
+            int staleCount = 0;
+            for (int index = 0; index < measurements.size(); index++) {
+                long timeMillis = measurements.get(index).timeMillis();
+                // A shard checks this too, but only after other shards have applied their parts.
+                if (timeMillis > clock.readingMillis() + MeasuredFlow.MAX_AGE_MILLIS) {
+                    throw elements.get(index).get("time").reject("it is over a minute after the market time " + Instant.ofEpochMilli(clock.readingMillis()));
+                }
+                staleCount += MeasuredFlow.isStale(timeMillis, clock.readingMillis()) ? 1 : 0;
+            }
+            ReceiptJson receipt = new ReceiptJson(measurements.size(), staleCount);
+            return client.getOperations().applyAll(measurements).thenApply(applied -> Response.json(receipt));
         });
     }
 
-    private static Operation.ReportMeasurement readMeasurement(Field element, long nowMillis) {
+    private static Operation.ReportMeasurement readMeasurement(Field element) {
         String marketId = element.asObject("marketId", "time", "powerKw").get("marketId").asId();
-        Field time = element.get("time");
-        long timeMillis = time.validate(() -> {
-            long millis = time.asTimeMillis();
-            Operation.Publication.checkNotFuture("time", millis, nowMillis);
-            return millis;
-        });
+        long timeMillis = element.get("time").asTimeMillis();
         Field power = element.get("powerKw");
         return power.validate(() -> new Operation.ReportMeasurement(marketId, timeMillis, Units.fromKilo(power.asDecimal())));
     }
