@@ -14,7 +14,7 @@ record MeasurementInjector(RandomChoices random, TestGrid grid, GridLedger ledge
         long timeMillis = nowMillis - ageMillis;
         long watts = node.sumBaseWatts(Slots.toSlot(nowMillis))
                 + node.netImport.getWatts(nowMillis + 1000)
-                + random.chooseInt(0, 1, 1, -1) * random.drawInt(0, 12_000);
+                + (long) random.chooseInt(0, 1, 1, -1) * random.drawInt(0, 12_000);
         findings.trace(() -> "MEASUREMENT of %s, %d ms old: %d W".formatted(node, ageMillis, watts));
         ledger.slots.forEach(accounts -> accounts.markDerated(true));
 
