@@ -50,10 +50,22 @@ an order that yields. The method was to print, for the failing row, each market'
 
 The shares precede the last five rules. The second column includes the changes to [claims](grants-by-claims.md). The causes were fixed in batches, so no single rule has a rate of its own.
 
+## Changes that nothing detected
+
+| Cause | Seeds | Rule now |
+|---|---|---|
+| Under a limit inside the slot, a full row made no request. A release reported the position with that empty queue, and the row then counted as current | 631,794, 636,436 | Each change of such a row rebuilds its curve |
+| A row detects a rise in the headroom of its lowest open level. Under a claim that is only what the feeder offsets, here 1 W, so a grant for gold woke nothing | 506,986 | Each change of an offset row under a claim wakes the queue |
+| An order had left room for a minimum power. The maximum flow then rose, and the headroom did not | 610,988 | That rise wakes the queue of a watched row |
+| The allowance for a holdback was computed from a share rounded to 0.1%. Of 8,006 W, 69 W opened instead of 100 | 706,126 | It is the exact inverse |
+
 ## What remains
 
-In seeds 506,986 and 610,988 the feeder holds the headroom, and the order passes the matcher's evaluation of the slot. Neither was traced further.
-The first follows a rise of the feeder's own limit. In the second, the order may have left room for a minimum power while less was reachable.
+Seeds 700,001 to 716,000 then had one waiting order, and one break of the order of levels, in seed 703,667, which was not traced.
+
+| Seed | Cause |
+|---|---|
+| 700,052 | A feeder with a negative export capacity keeps a pledge that serves only a sibling's slack. The import row therefore stays gross, and a buy cannot use a sell's headroom |
 
 ## Wrong guesses
 

@@ -123,8 +123,11 @@ final class CurveBuilder {
         }
         BitSet slots = changes.pollSlots();
         for (int row = book.changedRows.nextSetBit(0); row >= 0; row = book.changedRows.nextSetBit(row + 1)) {
-            if (Horizon.toDirection(row) == direction && isOutdated(row)) {
-                slots.set(Horizon.toSlot(row));
+            if (Horizon.toDirection(row) == direction) {
+                book.offers.checkUntrackedHeadroom(row, book.reportedMaxFlows.get(row, 0));
+                if (isOutdated(row)) {
+                    slots.set(Horizon.toSlot(row));
+                }
             }
         }
         // An order that fills in another slot leaves this queue without changing this row.
@@ -179,6 +182,8 @@ final class CurveBuilder {
         return book.boundary.isWorthReporting(row, Summary.FLOOR, book.positions.getFloor(row))
                 || inputs.get(row, ENERGY_PRICE) != book.boundary.getEnergyPrice(row)
                 || hasNewLimit(row)
+                // Such a limit caps the requests by the floor, so a release can create one.
+                || !book.partSlotLimits.getLimits(row).isEmpty()
                 || (book.hasReportedQueue(row) && book.reportedMaxFlows.get(row, 0) != book.boundary.getMaxFlow(row))
                 || book.boundary.isWorthReporting(row, Summary.POSITION, book.positions.getWatts(row))
                 || (book.boundary.getTarget(row) <= book.positions.getWatts(row) && hasUnreportedSales(row));

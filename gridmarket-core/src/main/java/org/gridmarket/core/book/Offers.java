@@ -287,6 +287,20 @@ final class Offers {
         setState(row, OPEN_LEVEL_COUNT, waiting ? Math.min(openLevelCount, oldOpenLevelCount) : openLevelCount);
     }
 
+    /**
+     * Wakes the queue after a change of {@code row} that {@link #refreshRow} cannot detect in the headroom of the lowest open level.
+     * Under a claim, that is only what the feeder offsets. The room that an order leaves depends on the maximum flow.
+     */
+    void checkUntrackedHeadroom(int row, int oldMaxFlow) {
+        boolean isOffsetUnderClaim = boundary.getClaimFlags(row) != 0 && positions.getFloor(row) < 0;
+        if (isOpenTo(row, 0)
+                && isAwaited(row)
+                && (isOffsetUnderClaim || ((states[row] & WATCHED) != 0 && boundary.getMaxFlow(row) > oldMaxFlow))) {
+            improvedRows.set(row);
+            queueTimer.request(ScanPriority.ROUTINE);
+        }
+    }
+
     /** Ahead of the gate nothing perishes, so a lower price or a little headroom can wait. */
     private ScanPriority computePriority(int row, int openLevelCount, int oldOpenLevelCount) {
         boolean atGate = horizon.hasReachedGate(Horizon.toSlot(row));

@@ -24,7 +24,11 @@ public final class Holdback {
 
     /** Returns the allowance of which {@code level} may book {@code openWatts} in {@code slot} now. */
     public static long computeAllowance(Horizon horizon, long openWatts, int slot, int level) {
-        long openPermille = Math.max(1, computeOpenWatts(horizon, IntegerMath.PERMILLE, slot, level));
-        return Math.max(openWatts, -Math.floorDiv(-openWatts * IntegerMath.PERMILLE, openPermille));
+        long leadSeconds = IntegerMath.clamp(horizon.getSecondsToGate(slot), 0, RAMP_SECONDS);
+        long totalShare = (long) IntegerMath.PERMILLE * RAMP_SECONDS;
+        long heldShare = leadSeconds * horizon.getRules().get(Parameter.HOLDBACK_PERMILLE) * (level + 1);
+        return openWatts <= 0
+                ? openWatts
+                : -Math.floorDiv(-openWatts * totalShare, Math.max(RAMP_SECONDS, totalShare - heldShare));
     }
 }

@@ -51,14 +51,29 @@ class MixedSimulationTest {
         assertCheckHolds(Check.PROGRESS, 209_562, 209_598, 213_225, 215_412, 221_422);
         assertCheckHolds(Check.PROGRESS, 232_188, 237_281, 238_658, 242_489, 244_436);
         assertCheckHolds(Check.PROGRESS, 406_602, 412_253, 416_888, 416_905, 420_563, 510_780);
-        assertCheckHolds(Check.PROGRESS_BY_NETTING, 200_131, 201_939, 238_691, 420_349);
+        assertCheckHolds(Check.PROGRESS_BY_NETTING, 200_131, 201_939, 238_691, 420_349, 706_126);
     }
 
     @Test
-    @ExpectedFailure("an order can stay queued although its feeder holds headroom that it could book")
     void queuedOrderBooksTheHeadroomOfItsFeeder() {
         assertCheckHolds(Check.PROGRESS, 506_986);
         assertCheckHolds(Check.PROGRESS_BY_NETTING, 610_988);
+    }
+
+    @Test
+    void releaseUnderAPartSlotLimitRenewsTheRequests() {
+        assertCheckHolds(Check.PROGRESS, 631_794, 636_436);
+    }
+
+    @Test
+    @ExpectedFailure("a pledge that serves only a sibling's slack keeps the opposite row from netting")
+    void pledgeForSlackIsReturned() {
+        assertCheckHolds(Check.PROGRESS_BY_NETTING, 700_052);
+    }
+
+    @Test
+    void supplyRoundHasTheLevelAfterTheLastFill() {
+        assertCheckHolds(Check.TERMINATION, 321_047);
     }
 
     @Test
