@@ -65,7 +65,7 @@ Seeds 700,001 to 716,000 then had one waiting order, and one break of the order 
 
 | Seed | Cause |
 |---|---|
-| 700,052 | A feeder with a negative export capacity keeps a pledge that serves only a sibling's slack. The import row therefore stays gross, and a buy cannot use a sell's headroom |
+| 700,052 | A feeder with a negative export capacity keeps a pledge that serves only a sibling's slack. The import row therefore stays gross, and a buy cannot use a sell's headroom. A later change of the supply rounds altered the seed, which now passes |
 
 ## Wrong guesses
 

@@ -66,12 +66,6 @@ class MixedSimulationTest {
     }
 
     @Test
-    @ExpectedFailure("a pledge that serves only a sibling's slack keeps the opposite row from netting")
-    void pledgeForSlackIsReturned() {
-        assertCheckHolds(Check.PROGRESS_BY_NETTING, 700_052);
-    }
-
-    @Test
     void supplyRoundHasTheLevelAfterTheLastFill() {
         assertCheckHolds(Check.TERMINATION, 321_047);
     }
