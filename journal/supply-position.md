@@ -124,8 +124,8 @@ A fuzzer ran mixed seeds on the classes of 0.2.0 and continued from its snapshot
 No load can represent offsets that differ between edges. Each feeder therefore withholds the most depth that it lacked before any edge, including the results of an open round, as it would for an open offer.
 It releases that at its third consecutive round that opened with every feeder reachable. A tree on one shard withholds nothing. **Wrong guess:** that a feeder could release it once its own shard is balanced. A lender's shard is balanced all along.
 
-Seed 219 is open. 0.2.0 moved load with both sides of relief, and the present rules move it with neither. A sale before the upgrade and its purchase after it leave the sum of the loads off by that energy.
-A feeder cannot tell on which side of the upgrade the other trade fell, so converting its stored relief loads only moves the fault to another instant. An exact fix would mark the round that was open at the upgrade, and let both its sides move load.
+Seed 219 was another bug. 0.2.0 moved load with both sides of relief, and the present rules move it with neither. A sale before the upgrade and its purchase after it left the sum of the loads off by that energy.
+A feeder cannot tell on which side of the upgrade the other trade fell, so converting its stored relief loads only moves the fault to another instant. A sale or purchase step that is read from an earlier format therefore has a mark, `ReliefCall.movesLoad`. The rest of its round inherits it, and both sides move load.
 
 ## A level that was one round old
 

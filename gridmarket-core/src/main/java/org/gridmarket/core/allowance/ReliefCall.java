@@ -15,6 +15,8 @@ import org.gridmarket.core.state.Codec;
  * @param unusableLots in a {@link ReliefStep#BUY} request, the sold relief that is below its buyers' minimum powers because offers
  *     of the child's subtree were not sold
  * @param unfundedLots in such a request, the sold relief that an ancestor can pass on to neither a buyer nor a withdrawn seller
+ * @param movesLoad whether the round's sale began under format version 3 or earlier. Such a sale moved load on the supply curve, so the rest
+ *     of the round must too, or the loads would not sum to the net import
  */
 public record ReliefCall(
         long sequence,
@@ -23,19 +25,20 @@ public record ReliefCall(
         List<ReliefLot> lots,
         boolean exact,
         List<ReliefLot> unusableLots,
-        List<ReliefLot> unfundedLots) {
+        List<ReliefLot> unfundedLots,
+        boolean movesLoad) {
     public static final ReliefCall NONE = new ReliefCall(0, ReliefStep.CLOSE, 0, List.of());
 
     public ReliefCall(long sequence, ReliefStep step, int depth, List<ReliefLot> lots) {
-        this(sequence, step, depth, lots, false, List.of(), List.of());
+        this(sequence, step, depth, lots, false, List.of(), List.of(), false);
     }
 
     public ReliefCall withLots(ReliefStep newStep, List<ReliefLot> newLots) {
-        return new ReliefCall(sequence, newStep, depth, newLots, exact, List.of(), List.of());
+        return new ReliefCall(sequence, newStep, depth, newLots, exact, List.of(), List.of(), movesLoad);
     }
 
     public ReliefCall withUnboughtLots(List<ReliefLot> newUnusableLots, List<ReliefLot> newUnfundedLots) {
-        return new ReliefCall(sequence, step, depth, lots, exact, newUnusableLots, newUnfundedLots);
+        return new ReliefCall(sequence, step, depth, lots, exact, newUnusableLots, newUnfundedLots, movesLoad);
     }
 
     /** Returns all the sold relief that a {@link ReliefStep#BUY} request carries, as one lot for each row. */
@@ -54,13 +57,16 @@ public record ReliefCall(
     }
 
     public ReliefCall transfer(Codec codec) {
+        long storedSequence = codec.transfer(sequence);
+        ReliefStep storedStep = ReliefStep.values()[codec.transfer(step.ordinal())];
         return new ReliefCall(
-                codec.transfer(sequence),
-                ReliefStep.values()[codec.transfer(step.ordinal())],
+                storedSequence,
+                storedStep,
                 codec.transfer(depth),
                 ReliefLot.transferLots(codec, lots),
                 codec.getVersion() > 2 && codec.transfer(exact),
                 codec.getVersion() > 3 ? ReliefLot.transferLots(codec, unusableLots) : List.of(),
-                codec.getVersion() > 3 ? ReliefLot.transferLots(codec, unfundedLots) : List.of());
+                codec.getVersion() > 3 ? ReliefLot.transferLots(codec, unfundedLots) : List.of(),
+                codec.getVersion() > 3 ? codec.transfer(movesLoad) : storedStep.isTrading());
     }
 }

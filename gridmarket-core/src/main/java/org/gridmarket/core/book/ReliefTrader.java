@@ -127,7 +127,7 @@ final class ReliefTrader implements ReliefExecutor {
                 execution.serveReservations();
                 execution.serveBuyers();
                 List<ReliefLot> chargedLots = execution.chargeWithdrawnBids();
-                request.unusableLots().forEach(lot -> chargedLots.addAll(chargeWithdrawnOffers(lot, request.depth())));
+                request.unusableLots().forEach(lot -> chargedLots.addAll(chargeWithdrawnOffers(lot, request)));
                 reverseUnfundedRelief(request, chargedLots, execution.listExecutedLots());
             }
             case CLOSE -> {
@@ -170,24 +170,24 @@ final class ReliefTrader implements ReliefExecutor {
     }
 
     /** Returns the charged part of {@code unusableLot}, which is all of it if the feeder has a withdrawn offer in its row. */
-    private List<ReliefLot> chargeWithdrawnOffers(ReliefLot unusableLot, int depth) {
+    private List<ReliefLot> chargeWithdrawnOffers(ReliefLot unusableLot, ReliefCall request) {
         List<Reservation> offers = filterRow(reservations.getReservations(true), unusableLot);
         long[] watts = unusableLot.divideWatts(offers.stream().mapToLong(Reservation::watts));
         for (int index = 0; index < watts.length; index++) {
-            chargePremium(offers.get(index), unusableLot.withWatts(watts[index]), depth);
+            chargePremium(offers.get(index), unusableLot.withWatts(watts[index]), request);
         }
         return offers.isEmpty() ? List.of() : List.of(unusableLot);
     }
 
     /** Charges the order of {@code reservation} what the sellers of {@code lot} have received above the energy price. */
-    private void chargePremium(Reservation reservation, ReliefLot lot, int depth) {
+    private void chargePremium(Reservation reservation, ReliefLot lot, ReliefCall request) {
         int row = horizon.findTradingRow(lot.rowId());
         if (row < 0) {
             return;
         }
         int order = findOrder(reservation);
         trader.begin(order);
-        trader.chargePremium(order, row, computeSoldWh(lot, row), lot, depth);
+        trader.chargePremium(order, row, computeSoldWh(lot, row), lot, request);
         trader.commitAndEmitChanges(order, EventType.RELEASED);
     }
 
@@ -200,7 +200,7 @@ final class ReliefTrader implements ReliefExecutor {
                         ReliefLot.findWatts(boughtLots, lot.rowId()), quoter.getRemainingSeconds(row));
                 long unfundedWh = computeSoldWh(lot, row) - boughtWh;
                 if (unfundedWh > 0) {
-                    trader.postUnboughtRelief(row, unfundedWh, lot, request.depth(), false);
+                    trader.postUnboughtRelief(row, unfundedWh, lot, request, false);
                 }
             }
         }
@@ -473,7 +473,7 @@ final class ReliefTrader implements ReliefExecutor {
                 for (Reservation bid : filterRow(reservations.getReservations(false), lots.get(index))) {
                     long watts = bid.isChanged() ? Math.min(unboughtWatts, bid.watts() - sumFilledWatts(bid)) : 0;
                     if (watts > 0) {
-                        chargePremium(bid, lots.get(index).withWatts(watts), request.depth());
+                        chargePremium(bid, lots.get(index).withWatts(watts), request);
                         chargedLots.add(lots.get(index).withWatts(watts));
                         unboughtWatts -= watts;
                     }
@@ -507,7 +507,7 @@ final class ReliefTrader implements ReliefExecutor {
                     getRow(lot),
                     (int) watts,
                     selling ? lot : lot.withCost(computeBuyerCost(order, lot)),
-                    request.depth());
+                    request);
             hasTraded = true;
             requestCurves.run();
             if (selling) {

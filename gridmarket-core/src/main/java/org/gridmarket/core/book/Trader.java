@@ -2,6 +2,7 @@ package org.gridmarket.core.book;
 
 import org.gridmarket.core.IntegerMath;
 import org.gridmarket.core.Units;
+import org.gridmarket.core.allowance.ReliefCall;
 import org.gridmarket.core.allowance.ReliefLot;
 import org.gridmarket.core.network.Direction;
 import org.gridmarket.core.order.Command;
@@ -306,11 +307,9 @@ final class Trader {
 
     /**
      * Adds {@code watts} over the rest of the slot of {@code congestedRow} at the price of {@code lot}.
-     * The caller checks the headroom.
-     *
-     * @param depth the depth of the market whose rent account pays the sellers and charges the buyers
+     * The caller checks the headroom. The rent account at the depth of {@code request} pays the sellers and charges the buyers.
      */
-    void tradeRelief(int order, int congestedRow, int watts, ReliefLot lot, int depth) {
+    void tradeRelief(int order, int congestedRow, int watts, ReliefLot lot, ReliefCall request) {
         int slot = Horizon.toSlot(congestedRow);
         long startSecond = Math.max(horizon.getStartSecond(slot), horizon.getTradingSecond());
         int fill = schedule.findOrInsert(startSecond, (int) (horizon.getEndSecond(slot) - startSecond), true);
@@ -321,10 +320,10 @@ final class Trader {
         long amount = Math.max(value, (long) book.workspace.homeBookings.getCostFloor(slot) * energyWh);
         long[] oldAccounts = book.beginPosting(slot);
         book.ledger.postDevice(slot, orders.getDirection(order), amount);
-        long energyAmount = book.energy.tradeRelief(slot, importWh, lot.energyPrice());
-        book.ledger.postPremium(slot, depth, value - energyAmount);
+        long energyAmount = book.energy.tradeRelief(slot, importWh, lot.energyPrice(), request.movesLoad());
+        book.ledger.postPremium(slot, request.depth(), value - energyAmount);
         if (orders.getDirection(order) != Horizon.toDirection(congestedRow)) {
-            book.unconfirmedSales.addSale(order, congestedRow, energyWh, lot, depth);
+            book.unconfirmedSales.addSale(order, congestedRow, energyWh, lot, request.depth());
         }
         book.ledger.postReleaseMargin(slot, amount - value);
         book.emitPosting(slot, oldAccounts, importWh, true);
@@ -337,9 +336,9 @@ final class Trader {
      * Charges the order for {@code energyWh} of relief that has been sold in {@code congestedRow} and has no buyer: the premium, and any
      * loss from reversing the purchase on the supply curve. The event has it as a release of no power.
      */
-    void chargePremium(int order, int congestedRow, long energyWh, ReliefLot lot, int depth) {
+    void chargePremium(int order, int congestedRow, long energyWh, ReliefLot lot, ReliefCall request) {
         int slot = Horizon.toSlot(congestedRow);
-        long amount = postUnboughtRelief(congestedRow, energyWh, lot, depth, true);
+        long amount = postUnboughtRelief(congestedRow, energyWh, lot, request, true);
         if (amount > 0) {
             long endSecond = horizon.getEndSecond(slot);
             event.addChange(
@@ -349,19 +348,22 @@ final class Trader {
     }
 
     /**
-     * Reverses on the supply curve the purchase of {@code energyWh} of sold relief. The rent account at {@code depth} keeps the cost, unless
+     * Reverses on the supply curve the purchase of {@code energyWh} of sold relief. The rent account of the round keeps the cost, unless
      * it {@code isCharged} to a device.
      *
      * @return the device's amount
      */
-    long postUnboughtRelief(int congestedRow, long energyWh, ReliefLot lot, int depth, boolean isCharged) {
+    long postUnboughtRelief(int congestedRow, long energyWh, ReliefLot lot, ReliefCall request, boolean isCharged) {
         int slot = Horizon.toSlot(congestedRow);
         long[] oldAccounts = book.beginPosting(slot);
         long loss = book.energy.unwindRelief(
-                slot, Horizon.toDirection(congestedRow).getSign() * (int) energyWh, lot.energyPrice());
+                slot,
+                Horizon.toDirection(congestedRow).getSign() * (int) energyWh,
+                lot.energyPrice(),
+                request.movesLoad());
         long amount = isCharged ? lot.computePremium(congestedRow) * energyWh + Math.max(0, loss) : 0;
         book.ledger.postDevice(slot, Direction.IMPORT, amount);
-        book.ledger.postPremium(slot, depth, amount - loss);
+        book.ledger.postPremium(slot, request.depth(), amount - loss);
         book.emitPosting(slot, oldAccounts, 0, false);
         book.offers.refresh(slot);
         return amount;

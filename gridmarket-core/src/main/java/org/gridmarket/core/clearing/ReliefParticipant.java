@@ -39,7 +39,8 @@ final class ReliefParticipant {
                         addLinkMargin(request),
                         request.exact(),
                         request.unusableLots(),
-                        request.unfundedLots())));
+                        request.unfundedLots(),
+                        request.movesLoad())));
         link.flushRelief(network);
         requested = true;
     }

@@ -72,7 +72,7 @@ final class MatchSearch {
     private ReliefCall planListing(ReliefCall request) {
         listingCount++;
         return new ReliefCall(
-                0, ReliefStep.ASK, request.depth(), List.of(remainingLots.get(0)), true, List.of(), List.of());
+                0, ReliefStep.ASK, request.depth(), List.of(remainingLots.get(0)), true, List.of(), List.of(), false);
     }
 
     /** Returns the step that lists the bids for the cheapest of {@code sortedOffers}. */

@@ -92,11 +92,13 @@ public final class EnergyPricer {
     /**
      * Posts one side of a relief trade at {@code energyPrice}, and returns its amount. If the other side can be on another shard, it does
      * not move the load: nobody would have paid for the cheap energy that the seller's shard gains.
+     *
+     * @param movesLoad whether it moves the load regardless, because the other side does
      */
-    public long tradeRelief(int slot, int importWh, int energyPrice) {
+    public long tradeRelief(int slot, int importWh, int energyPrice, boolean movesLoad) {
         long amount = (long) importWh * energyPrice;
         ledger.postSupply(slot, amount);
-        supply.addTrade(slot, importWh, supply.getPosition().isWhole() ? importWh : 0);
+        supply.addTrade(slot, importWh, movesLoad || supply.getPosition().isWhole() ? importWh : 0);
         return amount;
     }
 
@@ -105,7 +107,7 @@ public final class EnergyPricer {
      *
      * @return what the reversal loses against {@code energyPrice}, which the caller must charge. A gain is negative
      */
-    public long unwindRelief(int slot, int importWh, int energyPrice) {
-        return tradeRelief(slot, importWh, energyPrice) + trade(slot, -importWh, false);
+    public long unwindRelief(int slot, int importWh, int energyPrice, boolean movesLoad) {
+        return tradeRelief(slot, importWh, energyPrice, movesLoad) + trade(slot, -importWh, false);
     }
 }

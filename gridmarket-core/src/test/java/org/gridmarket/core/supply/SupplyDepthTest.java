@@ -81,6 +81,18 @@ class SupplyDepthTest {
         grid.finishAudit();
     }
 
+    /** The second round must have the level after the fill that the first has allowed. */
+    @Test
+    void limitOrderGetsItsShareOfTheRestInEachRound() {
+        TestGrid grid = buildTree(4);
+        grid.place("a", buy(5000).withLimitPrice(LOW_PRICE));
+        grid.runTicks(40);
+
+        assertThat(grid.listEvents("a"))
+                .extracting(event -> (long) event.filledWh())
+                .startsWith(2000L, 3000L, 3500L, 3750L, 3875L);
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {1, 4})
     void sellerGetsTheHighPriceOnlyForTheSupplyThatItDisplaces(int shardCount) {
