@@ -37,7 +37,7 @@ while their round runs on another shard (seed 310,384).
 | `ReleasedResponses` skips the release margin of a home with a release or curtailment since the upgrade | Accepted. It is weaker for those homes only |
 | `LossyRecovery` adds its feeder with a forecast of 0 W | Accepted. Without one the feeder gets no headroom, and the fault cannot reach its checks. The forecast takes no headroom, and both assertions are unchanged |
 | [No rule keeps gapless sequences, every plain cursor and no skipped event](recovery-epoch.md#plain-sequences-examined-again) | Proof accepted |
-| A plain `after=N` works until the device's first event after a recovery | Safe while each recovery continues the history of the one before. **Rejected otherwise:** after restores of an older and then a newer backup, a client with an event of the first restore gets 200. It keeps that lost event and misses the one with the same sequence, until the device's next event, which may never come. `RestoredCursorTest` has the case |
+| A plain `after=N` works until the device's first event after a recovery | Safe while each recovery continues the history of the one before. **Rejected otherwise:** after restores of an older and then a newer backup, a client with an event of the first restore gets 200. It keeps that lost event and misses the one with the same sequence, until the device's next event, which may never come. The rule was removed, and `RestoredCursorTest` has the case |
 | `BookMemoryTest.lowPowerFillsOfAcceptedOrdersNeverFillTheMemory` replaces an expected failure | Accepted. The old test never reported pressure, so it demanded one remedy. The new one has the same workload and tolerance, and bounds the memory. It is narrower: such orders still book further slots only at the gate, now from 80%, as the manual says. Under high pressure it checks the first gate only |
 
 ## Finds

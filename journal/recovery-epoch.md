@@ -72,9 +72,11 @@ a lost R+1 exists. Without gaps the next event has that number, so one of the th
 | Gapless sequences | Each recovery jumps past anything issued | Sound only with a random jump, since two restores of one backup share an epoch. A client that pages by its event count, or checks for gaps as the released manual allows, then fails with no error that says what to send. So do our own subscription, `fleet`, the audit and the walk along a history chain. Not built |
 | Safety | Accept N once the token has read the device again | Processes share tokens, and the mark would have to be replicated for each token and device |
 | Safety | Accept N up to R, and return the later events | After a restore of an older backup and then of a newer one, a client passes the second recovery with a number from the first, and gets no 410 |
-| Plain sequences | **Accept N while the device has had no event since its first recovery** | Kept. No sequence has been issued twice yet, so a restored history can be read with plain paging. Nobody receives a later event through a plain N above 0 |
+| Safety | Accept N while the device has had no event since its first recovery | Built in cff34d03, so that a restored history could be read with plain paging, and removed. It assumed that no sequence had been issued twice yet, which one cluster cannot know |
+| Plain sequences | **Refuse every N above 0** | Kept |
 
-The last rule reads the device's last event, for plain requests after a recovery only. After those two restores it delays the 410 until the device's next event.
+The third rule was expected only to delay the 410 after those two restores. But the device's next event may never come, and until then the client keeps a lost event and misses the one with the same
+sequence. `RestoredCursorTest` has the case.
 
 A position in the stream of all events is refused only if it lies after the loss, since an earlier one provably skips nothing.
 

@@ -251,10 +251,10 @@ public final class Queries {
 
     /**
      * Returns up to {@code limit} (at most 1,000) of a device's events, from sequence {@code afterSequence + 1}. A positive {@code afterSequence}
-     * fails as {@code EXPIRED} once the device has had an event after a restore or a forced recovery.
+     * fails as {@code EXPIRED} after a restore or a forced recovery.
      */
     public CompletableFuture<EventPage> listDeviceEvents(String deviceId, long afterSequence, int limit) {
-        return requestEvents(deviceId, afterSequence, limit, ListDeviceEventsRequest.newBuilder());
+        return listDeviceEvents(deviceId, afterSequence, 0, limit);
     }
 
     /**
@@ -262,16 +262,11 @@ public final class Queries {
      * without that recovery's id fails as {@code EXPIRED}.
      */
     public CompletableFuture<EventPage> listDeviceEvents(String deviceId, long afterSequence, long epochId, int limit) {
-        return requestEvents(
-                deviceId,
-                afterSequence,
-                limit,
-                ListDeviceEventsRequest.newBuilder().setEpochId(epochId));
-    }
-
-    private CompletableFuture<EventPage> requestEvents(
-            String deviceId, long afterSequence, int limit, ListDeviceEventsRequest.Builder request) {
-        request.setDeviceId(deviceId).setAfterSequence(afterSequence).setLimit(limit);
+        ListDeviceEventsRequest.Builder request = ListDeviceEventsRequest.newBuilder()
+                .setDeviceId(deviceId)
+                .setAfterSequence(afterSequence)
+                .setEpochId(epochId)
+                .setLimit(limit);
         return callDevice(
                         deviceId,
                         TradingServiceGrpc.getListDeviceEventsMethod(),

@@ -100,7 +100,7 @@ public final class EntryApplier {
                 recoveryEpoch = RecoveryEpochs.getEpoch(term);
                 // The epoch must also cover the events of the slots that advanceClock closes.
                 output.startEpoch(entry.getRecoveryPlan().getEpochId());
-                handoff.applyRecoveryPlan(entry.getRecoveryPlan(), recoveryEpoch, entry.getMarketMillis());
+                handoff.applyRecoveryPlan(entry.getRecoveryPlan(), recoveryEpoch);
             }
 
             markets.advanceClock(term, entry.getMarketMillis(), entry.getMonotonicMillis());

@@ -8,19 +8,18 @@ import org.gridmarket.client.Queries;
 import org.gridmarket.core.order.DeviceEvent;
 import org.gridmarket.gateway.http.Field;
 import org.gridmarket.gateway.http.HttpException;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The last event that a client has of a device. A recovery issues sequences again, and {@code epochId} distinguishes the
- * new event from the lost one. It is null if the client gave a sequence alone.
+ * new event from the lost one. It is 0 if the client gave a sequence alone.
  */
-record EventCursor(long sequence, @Nullable Long epochId) {
+record EventCursor(long sequence, long epochId) {
     private static final Pattern FORMAT = Pattern.compile("([0-9]{1,18})@([0-9]{1,18})");
 
     /** Reads {@code SEQUENCE} or {@code SEQUENCE@EPOCH_ID}. An absent field selects the oldest retained event. */
     static EventCursor read(Field field) {
         if (!hasEpochId(field)) {
-            return new EventCursor(field.asLongOrElse(0, Long.MAX_VALUE, EventPage.OLDEST_RETAINED), null);
+            return new EventCursor(field.asLongOrElse(0, Long.MAX_VALUE, EventPage.OLDEST_RETAINED), 0);
         }
         Matcher matcher = FORMAT.matcher(field.asText());
         if (!matcher.matches()) {
@@ -34,10 +33,7 @@ record EventCursor(long sequence, @Nullable Long epochId) {
     }
 
     CompletableFuture<EventPage> readPage(Queries queries, String deviceId, int limit) {
-        CompletableFuture<EventPage> result = epochId == null
-                ? queries.listDeviceEvents(deviceId, sequence, limit)
-                : queries.listDeviceEvents(deviceId, sequence, epochId, limit);
-        return result.thenApply(page -> {
+        return queries.listDeviceEvents(deviceId, sequence, epochId, limit).thenApply(page -> {
             if (sequence > page.lastSequence()) {
                 throw HttpException.expired("device '" + deviceId + "' has no event " + sequence
                         + "; a restore or a forced recovery may have lost it");

@@ -11,7 +11,6 @@ import org.gridmarket.client.EventPage;
 import org.gridmarket.core.Limits;
 import org.gridmarket.core.market.ShardQueries;
 import org.gridmarket.core.view.DeviceDetail;
-import org.gridmarket.protocol.DecodedEvent;
 import org.gridmarket.protocol.WireLimits;
 import org.gridmarket.protocol.access.Caller;
 import org.gridmarket.protocol.access.CallerCounter;
@@ -25,7 +24,6 @@ import org.gridmarket.protocol.v1.LocateDevicesResponse;
 import org.gridmarket.protocol.v1.TradeRequest;
 import org.gridmarket.protocol.v1.TradeResponse;
 import org.gridmarket.protocol.v1.TradingServiceGrpc;
-import org.gridmarket.protocol.v1.log.MarketHistory;
 import org.gridmarket.shard.ShardHost;
 import org.gridmarket.shard.ShardLeader;
 import org.gridmarket.shard.ShardReplica;
@@ -101,18 +99,18 @@ final class TradingService extends TradingServiceGrpc.TradingServiceImplBase {
                 "after sequence", request.getAfterSequence(), EventPage.OLDEST_RETAINED, Long.MAX_VALUE);
         long limit = Limits.checkRange("limit", request.getLimit(), 0, Integer.MAX_VALUE);
         ListDeviceEventsResponse.Builder response = ListDeviceEventsResponse.newBuilder();
-        record Capture(DeviceDetail device, MarketHistory market) {}
-        Capture capture = state.query(view -> {
+        DeviceDetail device = state.query(view -> {
             DeviceDetail found = DeviceAccess.requireReadable(
                     caller, deviceId, view.queries().findDeviceWithoutOrders(deviceId));
-            return new Capture(
-                    found,
-                    view.handoff().getHistories().getHistory(found.device().feederId()));
+            response.setEpochId(view.handoff()
+                    .getHistories()
+                    .getHistory(found.device().feederId())
+                    .getEpochId());
+            return found;
         });
-        DeviceDetail device = capture.device();
+        response.setLastSequence(device.lastEventSequence());
+        checkCursor(request, response);
         DeviceHistory history = state.getDeviceHistory();
-        checkCursor(request, device, capture.market(), history);
-        response.setEpochId(capture.market().getEpochId()).setLastSequence(device.lastEventSequence());
         if (afterSequence == EventPage.OLDEST_RETAINED) {
             long expiredBeforeMillis = state.readExpiredBeforeMillis();
             afterSequence = expiredBeforeMillis == 0
@@ -131,39 +129,20 @@ final class TradingService extends TradingServiceGrpc.TradingServiceImplBase {
         return response.build();
     }
 
-    private static void checkCursor(
-            ListDeviceEventsRequest request, DeviceDetail device, MarketHistory market, DeviceHistory history)
-            throws IOException {
+    private static void checkCursor(ListDeviceEventsRequest request, ListDeviceEventsResponse.Builder page) {
         long sequence = request.getAfterSequence();
-        if (sequence <= 0 || request.getEpochId() == market.getEpochId()) {
-            return;
-        }
         String problem = null;
-        if (sequence > device.lastEventSequence() && market.getEpochId() == 0) {
-            problem = "device '" + request.getDeviceId() + "' does not have event " + sequence + " of the cursor";
-        } else if (market.getEpochId() != 0
-                && (request.hasEpochId()
-                        || sequence > device.lastEventSequence()
-                        || hasEventSince(market.getFirstRecoveryMillis(), device, history))) {
+        if (sequence > 0 && page.getEpochId() != 0 && page.getEpochId() != request.getEpochId()) {
             problem = "a restore or a forced recovery may have issued event " + sequence + " of device '"
                     + request.getDeviceId()
                     + "' again; read its events from the start, and continue from each page's cursor, which has epoch id "
-                    + market.getEpochId();
+                    + page.getEpochId();
+        } else if (sequence > page.getLastSequence() && request.getEpochId() != page.getEpochId()) {
+            problem = "device '" + request.getDeviceId() + "' does not have event " + sequence + " of the cursor";
         }
         if (problem != null) {
             throw Status.OUT_OF_RANGE.withDescription(problem).asRuntimeException();
         }
-    }
-
-    /** The device must have an event. */
-    private static boolean hasEventSince(long marketMillis, DeviceDetail device, DeviceHistory history)
-            throws IOException {
-        long sequence = device.lastEventSequence();
-        return DecodedEvent.decodeBatch(
-                                history.listEvents(device.device().id(), device.lastPosition(), sequence, sequence))
-                        .get(0)
-                        .getTimeMillis()
-                >= marketMillis;
     }
 
     private static LocateDevicesResponse findDevices(LocateDevicesRequest request, Caller caller, ShardView view) {

@@ -19,7 +19,6 @@ import org.gridmarket.client.EventPage;
 import org.gridmarket.client.GridClient;
 import org.gridmarket.client.Queries;
 import org.gridmarket.control.rebalancing.MarketMover;
-import org.gridmarket.core.fixture.ExpectedFailure;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -50,7 +49,6 @@ class RestoredCursorTest {
     }
 
     @Test
-    @ExpectedFailure("a restored cluster cannot tell that another restore has issued the sequence")
     void plainCursorOfAnEarlierRestoreIsRefusedAfterTheRestoreOfANewerBackup(@TempDir Path directory) throws Exception {
         ClusterBackup olderBackup = new ClusterBackup(directory.resolve("older"));
         ClusterBackup newerBackup = new ClusterBackup(directory.resolve("newer"));
@@ -114,16 +112,17 @@ class RestoredCursorTest {
                     .as("after a move")
                     .isEqualTo(200);
             assertThat(fetchEvents(file, "1").statusCode()).as("after a move").isEqualTo(410);
-            assertPlainCursorIsValidUntilTheNextEvent(file);
+            assertPlainCursorOfAnIdleDeviceIsRefused(file);
             return newCursor;
         }
     }
 
-    private static void assertPlainCursorIsValidUntilTheNextEvent(ClusterFile cluster) {
+    private static void assertPlainCursorOfAnIdleDeviceIsRefused(ClusterFile cluster) {
         try (GridClient client = GridClient.create(cluster)) {
             Queries queries = client.getQueries();
-            assertThat(queries.listDeviceEvents(IDLE_DEVICE_ID, 1, 10).join().lastSequence())
+            assertThat(queries.listDeviceEvents(IDLE_DEVICE_ID, 0, 10).join().lastSequence())
                     .isEqualTo(1);
+            assertIsRefused(queries.listDeviceEvents(IDLE_DEVICE_ID, 1, 10));
             assertIsRefused(queries.listDeviceEvents(IDLE_DEVICE_ID, 1, 0, 10));
             assertIsRefused(queries.listDeviceEvents(IDLE_DEVICE_ID, 2, 10));
 

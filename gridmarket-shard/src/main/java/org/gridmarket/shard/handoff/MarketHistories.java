@@ -38,34 +38,27 @@ public final class MarketHistories {
 
     MarketHistories(HandoffState state, ShardQueries queries) {
         this.queries = queries;
-        defaultHistory = MarketHistory.newBuilder()
-                .setEpochId(state.getEpochId())
-                .setFirstRecoveryMillis(state.getFirstRecoveryMillis())
-                .build();
+        defaultHistory =
+                MarketHistory.newBuilder().setEpochId(state.getEpochId()).build();
         state.getHistoriesList().forEach(history -> historiesByMarketId.put(history.getMarketId(), history));
     }
 
     HandoffState.Builder addToState(HandoffState.Builder state) {
-        return state.setEpochId(defaultHistory.getEpochId())
-                .setFirstRecoveryMillis(defaultHistory.getFirstRecoveryMillis())
-                .addAllHistories(historiesByMarketId.values());
+        return state.setEpochId(defaultHistory.getEpochId()).addAllHistories(historiesByMarketId.values());
     }
 
     /** Begins an epoch for every present and future market of the shard, except those that arrive later. */
-    void beginEpoch(long epochId, long marketMillis) {
-        defaultHistory = addEpoch(defaultHistory, epochId, marketMillis);
-        beginEpoch(List.copyOf(historiesByMarketId.keySet()), epochId, marketMillis);
+    void beginEpoch(long epochId) {
+        defaultHistory = addEpoch(defaultHistory, epochId);
+        beginEpoch(List.copyOf(historiesByMarketId.keySet()), epochId);
     }
 
-    void beginEpoch(List<String> marketIds, long epochId, long marketMillis) {
-        marketIds.forEach(id -> historiesByMarketId.put(id, addEpoch(getHistory(id), epochId, marketMillis)));
+    void beginEpoch(List<String> marketIds, long epochId) {
+        marketIds.forEach(id -> historiesByMarketId.put(id, addEpoch(getHistory(id), epochId)));
     }
 
-    private static MarketHistory addEpoch(MarketHistory history, long epochId, long marketMillis) {
-        return history.toBuilder()
-                .setEpochId(epochId)
-                .setFirstRecoveryMillis(history.getEpochId() == 0 ? marketMillis : history.getFirstRecoveryMillis())
-                .build();
+    private static MarketHistory addEpoch(MarketHistory history, long epochId) {
+        return history.toBuilder().setEpochId(epochId).build();
     }
 
     long getShardEpochId() {

@@ -232,9 +232,9 @@ public final class ShardHandoff {
     }
 
     /** Must precede every other input after a loss of entries, so that an outdated copy of a market emits nothing. */
-    public void applyRecoveryPlan(RecoveryPlan plan, int epoch, long marketMillis) {
+    public void applyRecoveryPlan(RecoveryPlan plan, int epoch) {
         recoveryEpoch = epoch;
-        histories.beginEpoch(plan.getEpochId(), marketMillis);
+        histories.beginEpoch(plan.getEpochId());
         plan.getLostDeparturesList().forEach(move -> repairDeparture(move, plan));
         // Whether frozen markets arrived is unknown. If no shard has them, their retained packages are reinstated.
         if (isFrozen()) {
@@ -512,10 +512,7 @@ public final class ShardHandoff {
 
     /** @param epoch is 0 if an earlier release ran the recovery, or if a peer's disk was rolled back under an override of its gate */
     private void beginImportRecovery(HandoffPackage contents, int epoch, long epochId) {
-        histories.beginEpoch(
-                contents.getRecord().getMove().getMarketIdsList(),
-                epochId,
-                markets.getQueries().getMarketMillis());
+        histories.beginEpoch(contents.getRecord().getMove().getMarketIdsList(), epochId);
         markets.beginImportRecovery(contents.getRecord().getMove().getMarketIdsList(), Math.max(1, epoch));
         output.onRecovery(markets.getQueries().getMarketMillis());
     }
