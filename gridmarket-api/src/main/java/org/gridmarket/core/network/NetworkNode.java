@@ -14,4 +14,14 @@ public record NetworkNode(
         Limits.checkPower("import limit", importLimitWatts, 0, Limits.MAX_NODE_WATTS);
         Limits.checkPower("export limit", exportLimitWatts, 0, Limits.MAX_NODE_WATTS);
     }
+
+    public long getRatingWatts(Direction direction) {
+        return direction == Direction.IMPORT ? importLimitWatts : exportLimitWatts;
+    }
+
+    public NetworkNode withRating(Direction direction, long watts) {
+        return direction == Direction.IMPORT
+                ? new NetworkNode(id, parentId, kind, watts, exportLimitWatts)
+                : new NetworkNode(id, parentId, kind, importLimitWatts, watts);
+    }
 }

@@ -35,7 +35,6 @@ public final class Boundary {
     private final Capacity capacity;
     private final Link link;
     private final int depth;
-    private final long ratingWatts;
     private int unconfirmedEpoch;
     private RecoveryPhase recoveryPhase = RecoveryPhase.NONE;
 
@@ -45,7 +44,6 @@ public final class Boundary {
         rows = new Table(horizon.getRowCount(), Row.COLUMN_COUNT);
         capacity = new Capacity(node, horizon, rows);
         link = Link.createToParent(Objects.requireNonNullElse(node.parentId(), ""), horizon);
-        ratingWatts = Math.max(node.importLimitWatts(), node.exportLimitWatts());
         if (isRoot()) {
             link.setSupplySignal(SupplySignal.WHOLE);
         }
@@ -74,9 +72,9 @@ public final class Boundary {
         return depth;
     }
 
-    /** Returns the higher of the limits that the node was added with. */
+    /** Returns the higher of the node's two ratings. */
     public long getRatingWatts() {
-        return ratingWatts;
+        return Math.max(capacity.getNode().importLimitWatts(), capacity.getNode().exportLimitWatts());
     }
 
     public boolean isRoot() {

@@ -1,5 +1,6 @@
 package org.gridmarket.core.allowance;
 
+import org.gridmarket.core.network.LimitSource;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -20,7 +21,11 @@ import org.gridmarket.core.state.Codec;
 
 /** A node's scheduled limits. At each instant the lowest one applies or, where there is none, the normal rating. */
 public final class LimitSchedule {
-    private final long[] ratings;
+    /** By direction. The array is replaced, never modified. */
+    private long[] ratings;
+
+    /** By direction, the rating that an operator has set, which no row of a scenario may exceed. */
+    private long[] maxRowWatts = {Limits.MAX_NODE_WATTS, Limits.MAX_NODE_WATTS};
 
     /** The list is replaced, never modified, so that copies of the schedule can share it. */
     private List<ScheduledLimit> entries = List.of();
@@ -35,6 +40,7 @@ public final class LimitSchedule {
 
     private LimitSchedule(LimitSchedule other) {
         ratings = other.ratings;
+        maxRowWatts = other.maxRowWatts;
         entries = other.entries;
     }
 
@@ -47,6 +53,30 @@ public final class LimitSchedule {
         for (ScheduledLimit changed : editEntries(edit, nowMillis)) {
             updateSteps(changed.direction(), changed.startMillis(), changed.endMillis());
         }
+    }
+
+    /** A lower rating also lowers the limits above it, which would otherwise override it. */
+    void setRating(Direction direction, long watts) {
+        int index = direction.getIndex();
+        if (watts < ratings[index] || watts == 0) {
+            entries = entries.stream()
+                    .map(entry -> entry.direction() == direction ? capLimit(entry, watts) : entry)
+                    .toList();
+        }
+        ratings = ratings.clone();
+        ratings[index] = watts;
+        maxRowWatts = maxRowWatts.clone();
+        maxRowWatts[index] = watts;
+        updateSteps(direction, 0, Limits.MAX_TIME_MILLIS);
+    }
+
+    private static ScheduledLimit capLimit(ScheduledLimit limit, long maxWatts) {
+        return new ScheduledLimit(
+                limit.limitId(),
+                limit.direction(),
+                limit.startMillis(),
+                limit.endMillis(),
+                Math.min(limit.watts(), maxWatts));
     }
 
     /** Leaves the steps as they are, and returns for each changed direction a period that covers its changes. */
@@ -69,7 +99,8 @@ public final class LimitSchedule {
                 }
             }
             if (limit.watts() != ScheduledLimit.NORMAL && limit.endMillis() > nowMillis) {
-                merged.add(limit);
+                boolean isRow = LimitSource.ofLimitId(limit.limitId()) == LimitSource.SCENARIO;
+                merged.add(isRow ? capLimit(limit, maxRowWatts[limit.direction().getIndex()]) : limit);
                 changedMillis.accept(limit.startMillis());
                 changedMillis.accept(limit.endMillis());
             }
@@ -189,6 +220,9 @@ public final class LimitSchedule {
 
     void transfer(Codec codec) {
         codec.transferMap(steps, new long[0], codec::transfer);
+        if (codec.getVersion() > 3) {
+            maxRowWatts = codec.transfer(maxRowWatts);
+        }
         entries = codec.getVersion() < 4
                 ? LimitsWithoutIds.readLimits(codec, steps, ratings)
                 : codec.transferList(
