@@ -77,6 +77,10 @@ public final class Boundary {
         return Math.max(capacity.getNode().importLimitWatts(), capacity.getNode().exportLimitWatts());
     }
 
+    public boolean isRetired() {
+        return link.getOutgoingHeader(Summary.Header.RETIRED) != 0;
+    }
+
     public boolean isRoot() {
         return depth == 0;
     }

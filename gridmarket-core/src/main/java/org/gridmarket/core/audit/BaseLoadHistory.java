@@ -34,6 +34,11 @@ final class BaseLoadHistory {
         }
     }
 
+    /** Sets the base load to 0 W for all time. It is the market's last update, and the only one without loads. */
+    void addRetirement(long marketMillis) {
+        updates.add(new Update(List.of(), marketMillis, false));
+    }
+
     void markJoined() {
         joined = true;
     }
@@ -50,14 +55,17 @@ final class BaseLoadHistory {
         long gapWatts = 0;
         for (Update update : updates) {
             long changeMillis = update.precedesOpening && !joined ? SETUP_MILLIS : update.marketMillis;
-            for (BaseLoad load : update.loads) {
+            List<BaseLoad> loads = update.loads.isEmpty()
+                    ? wattsByPeriod.keySet().stream().map(millis -> new BaseLoad(millis, 0)).toList()
+                    : update.loads;
+            for (BaseLoad load : loads) {
                 Long oldWatts = wattsByPeriod.put(load.startMillis(), (long) load.watts());
                 long deltaWatts = load.watts() - (oldWatts == null ? gapWatts : oldWatts);
                 if (deltaWatts != 0 && periodsMillis.contains(load.startMillis())) {
                     consumer.accept(load.startMillis(), changeMillis, deltaWatts);
                 }
             }
-            long deltaWatts = computeGapWatts(wattsByPeriod, update) - gapWatts;
+            long deltaWatts = (update.loads.isEmpty() ? 0 : computeGapWatts(wattsByPeriod, update)) - gapWatts;
             gapWatts += deltaWatts;
             if (deltaWatts != 0) {
                 periodsMillis.tailSet(update.marketMillis - 2 * BaseLoad.PERIOD_MILLIS).stream()
@@ -71,7 +79,7 @@ final class BaseLoadHistory {
     boolean mayHaveChanged(long periodMillis) {
         boolean published = false;
         for (Update update : updates) {
-            boolean publishes = update.loads.stream().anyMatch(load -> load.startMillis() == periodMillis);
+            boolean publishes = update.loads.isEmpty() || update.loads.stream().anyMatch(load -> load.startMillis() == periodMillis);
             if ((publishes || !published) && (joined || !update.precedesOpening)) {
                 return true;
             }

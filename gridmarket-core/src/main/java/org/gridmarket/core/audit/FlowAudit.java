@@ -98,6 +98,11 @@ public final class FlowAudit {
             node.initialChildIds = Set.copyOf(market.childIds());
         } else if (operation instanceof Operation.LimitChange limit) {
             getNode(limit.marketId()).capacity.requestLimit(limit);
+        } else if (operation instanceof Operation.SetRating rating) {
+            getNode(rating.marketId()).capacity.requestLimit(rating);
+        } else if (operation instanceof Operation.RetireMarket retirement) {
+            apply(retirement.toRating());
+            getNode(retirement.marketId()).capacity.requestZeroBaseLoad();
         } else if (operation instanceof Operation.SetMargin margin) {
             getNode(margin.marketId()).capacity.requestMargin(margin.marginWatts());
         } else if (operation instanceof Operation.SetBaseLoad baseLoad) {

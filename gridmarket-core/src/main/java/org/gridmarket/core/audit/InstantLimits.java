@@ -15,8 +15,9 @@ final class InstantLimits {
 
     private final long instantMillis;
     private final Direction direction;
-    private final long ratingWatts;
     private final Map<String, Long> wattsByLimitId = new HashMap<>();
+    private long ratingWatts;
+    private long maxRowWatts = Long.MAX_VALUE;
 
     InstantLimits(long instantMillis, Direction direction, long ratingWatts) {
         this.instantMillis = instantMillis;
@@ -24,7 +25,23 @@ final class InstantLimits {
         this.ratingWatts = ratingWatts;
     }
 
-    void applyChange(Operation.LimitChange change) {
+    /** Receives a change of the limits or of the rating. */
+    void applyChange(Operation change) {
+        if (change instanceof Operation.LimitChange limit) {
+            applyLimit(limit);
+            return;
+        }
+        long watts = ((Operation.SetRating) change).getWatts(direction);
+        if (watts != ScheduledLimit.UNCHANGED) {
+            if (watts < ratingWatts || watts == 0) {
+                wattsByLimitId.replaceAll((id, limitWatts) -> Math.min(limitWatts, watts));
+            }
+            ratingWatts = watts;
+            maxRowWatts = watts;
+        }
+    }
+
+    private void applyLimit(Operation.LimitChange change) {
         if (!(change instanceof Operation.NewLimit limit)) {
             wattsByLimitId.remove(change.limitId());
             if (LimitSource.ofLimitId(change.limitId()) == LimitSource.UPGRADE) {
@@ -46,7 +63,7 @@ final class InstantLimits {
             wattsByLimitId.clear();
         }
         if (watts != ScheduledLimit.NORMAL) {
-            wattsByLimitId.put(limit.limitId(), watts);
+            wattsByLimitId.put(limit.limitId(), limit instanceof Operation.SetLimit ? Math.min(watts, maxRowWatts) : watts);
         }
     }
 

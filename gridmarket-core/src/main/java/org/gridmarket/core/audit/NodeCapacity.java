@@ -38,7 +38,7 @@ final class NodeCapacity {
     /** The permitted range of net flexible import. It excludes zero where base load alone exceeds a limit. */
     record Bounds(long minimumWatts, long maximumWatts) {}
 
-    private record LimitChange(Operation.LimitChange limit, long effectiveMillis) {}
+    private record LimitChange(Operation limit, long effectiveMillis) {}
 
     private record MarginChange(long watts, long effectiveMillis) {}
 
@@ -61,7 +61,8 @@ final class NodeCapacity {
         exportLimitWatts = node.exportLimitWatts();
     }
 
-    void requestLimit(Operation.LimitChange limit) {
+    /** Receives a change of the limits or of the rating. */
+    void requestLimit(Operation limit) {
         limitChanges.add(new LimitChange(limit, PENDING));
     }
 
@@ -78,6 +79,14 @@ final class NodeCapacity {
         load.latestWatts = watts;
         setLoadRange(baseLoad.startMillis(), Math.min(load.lowestWatts, watts), Math.max(load.highestWatts, watts));
         pendingPeriods.add(baseLoad.startMillis());
+    }
+
+    void requestZeroBaseLoad() {
+        for (long periodMillis : loadsByPeriod.keySet().toLongArray()) {
+            if (getLoad(periodMillis).published) {
+                requestBaseLoad(new BaseLoad(periodMillis, 0));
+            }
+        }
     }
 
     /** Makes all requested changes binding. A half hour that began before {@code fromMillis} keeps its load range. */

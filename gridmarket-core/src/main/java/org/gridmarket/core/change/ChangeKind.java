@@ -11,7 +11,8 @@ public enum ChangeKind {
     TOKEN(128),
     MARKET(64),
     REPLACEMENT_DELAY(4),
-    RECOVERY(4);
+    RECOVERY(4),
+    RATING(16);
 
     /** Each kind has its own budget in a {@link ChangeLog}, so that daily forecasts do not evict the changes of limits. */
     final int retainedBytes;

@@ -148,6 +148,7 @@ final class ShardAudit implements StoredShard.Visitor {
             step.operations.add(operation);
         }
         if (operation instanceof Operation.LimitChange
+                || operation instanceof Operation.NetworkChange
                 || operation instanceof Operation.SetMargin
                 || operation instanceof Operation.SetBaseLoad
                 || operation instanceof Operation.OpenMarket) {

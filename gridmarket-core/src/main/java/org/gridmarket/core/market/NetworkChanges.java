@@ -1,0 +1,68 @@
+package org.gridmarket.core.market;
+
+import java.util.Objects;
+import org.gridmarket.core.InvalidInputException;
+import org.gridmarket.core.allowance.Summary;
+import org.gridmarket.core.book.Feeder;
+import org.gridmarket.core.network.Direction;
+import org.gridmarket.core.network.ScheduledLimit;
+
+/** Applies the operations that change the network itself. */
+final class NetworkChanges {
+    private NetworkChanges() {}
+
+    static void applyChange(Market market, Operation.NetworkChange change) {
+        if (change instanceof Operation.SetRating rating) {
+            requireActive(market);
+            setRating(market, rating);
+        } else if (!market.getBoundary().isRetired()) {
+            retireMarket(market, (Operation.RetireMarket) change);
+        }
+    }
+
+    static void requireActive(Market market) {
+        if (market.getBoundary().isRetired()) {
+            throw new InvalidInputException("market '" + market.getNode().id() + "' is retired");
+        }
+    }
+
+    private static void setRating(Market market, Operation.SetRating rating) {
+        for (Direction direction : Direction.BOTH) {
+            if (rating.getWatts(direction) != ScheduledLimit.UNCHANGED) {
+                market.getBoundary().getCapacity().setRating(direction, rating.getWatts(direction));
+            }
+        }
+        market.applyCapacityChange();
+    }
+
+    /** The market stays in its tree, in an outage without an end, because it holds its ledger and its devices' histories. */
+    private static void retireMarket(Market market, Operation.RetireMarket retirement) {
+        checkRetirement(market, retirement);
+        market.prepareForChange();
+        if (market.getAllocator() instanceof Feeder feeder) {
+            for (int device = 0; device < feeder.getDevices().getDeviceCount(); device++) {
+                feeder.getEnrolment().setRemoved(device, true);
+            }
+        }
+        setRating(market, retirement.toRating());
+        market.getBoundary().getLink().setOutgoingHeader(Summary.Header.RETIRED, 1);
+        market.getBoundary().getCapacity().clearBaseLoad();
+        market.applyForecastChange();
+    }
+
+    private static void checkRetirement(Market market, Operation.RetireMarket retirement) {
+        for (String childId : market.listChildIds()) {
+            if (Objects.requireNonNull(market.findLink(childId)).getIncomingHeader(Summary.Header.RETIRED) == 0) {
+                throw new InvalidInputException("market '" + retirement.marketId() + "' has the child '" + childId
+                        + "'; retire that first, and wait until the change is effective");
+            }
+        }
+        if (market.getAllocator() instanceof Feeder feeder
+                && feeder.getEnrolment().getLiveOrderCount() > 0
+                && !retirement.cancelOrders()) {
+            throw new InvalidInputException("feeder '" + retirement.marketId() + "' has "
+                    + feeder.getEnrolment().getLiveOrderCount()
+                    + " live orders; to cancel them, send cancelOrders (--cancel-orders)");
+        }
+    }
+}
