@@ -142,6 +142,9 @@ final class CheckedGrid {
     }
 
     void setBaseLoad(NodeLedger node, int slot, long watts) {
+        if (node.isRetired) {
+            return;
+        }
         findings.trace(() -> "BASE LOAD of " + node + " in slot " + slot + ": " + watts + " W");
         NodeLedger.Settings settings = node.getSettings();
         List<Long> baseWatts = new ArrayList<>(settings.baseWatts());
@@ -155,6 +158,9 @@ final class CheckedGrid {
 
     /** Removes a device, or enrols it again. Its earlier orders stay excluded from the checks of progress. */
     void toggleEnrolment(Device device) {
+        if (ledger.getNode(device.feederId()).isRetired) {
+            return;
+        }
         if (ledger.removedDeviceIds.remove(device.id())) {
             findings.trace(() -> "ENROL " + device.id());
             grid.enrolDevice(device);

@@ -49,6 +49,9 @@ final class MixedSimulation {
     /** A sequence of its own, so that a seed without recoveries has the same other inputs. */
     private final RandomChoices recoveryRandom;
 
+    /** Likewise, for changes of the network. */
+    private final RandomChoices networkRandom;
+
     private final Set<Feature> features = EnumSet.noneOf(Feature.class);
     private final GridLedger ledger = new GridLedger();
     private final Findings findings;
@@ -56,17 +59,27 @@ final class MixedSimulation {
     private TestGrid grid;
     private CheckedGrid checkedGrid;
     private RecoveryInjector recoveries;
+    private NetworkInjector networkChanges;
     private int readEventCount;
 
     MixedSimulation(long seed, Set<Feature> disabledFeatures, boolean tracing) {
         random = new RandomChoices(seed);
         findings = new Findings(tracing);
         recoveryRandom = new RandomChoices(-seed);
+        networkRandom = new RandomChoices(Long.MIN_VALUE + seed);
         Stream.of(Feature.values())
                 .filter(feature ->
-                        (feature == Feature.RECOVERIES ? recoveryRandom : random).drawChance(feature.percent))
+                        selectRandom(feature).drawChance(feature.percent))
                 .forEach(features::add);
         features.removeAll(disabledFeatures);
+    }
+
+    private RandomChoices selectRandom(Feature feature) {
+        return switch (feature) {
+            case RECOVERIES -> recoveryRandom;
+            case NETWORK_CHANGES -> networkRandom;
+            default -> random;
+        };
     }
 
     /** A violation of the grid's own invariants, or an exception of the engine, ends the run. */
@@ -134,6 +147,7 @@ final class MixedSimulation {
         checkedGrid = new CheckedGrid(
                 grid, ledger, findings, features.contains(Feature.RELIEF) ? MixedWorkload.MAX_PREMIUM : 0);
         recoveries = new RecoveryInjector(recoveryRandom, grid, ledger, findings);
+        networkChanges = new NetworkInjector(networkRandom, grid, workload, ledger, findings);
         for (int slot = 0; slot < Slots.COUNT; slot++) {
             checkedGrid.publishSupply(slot, workload.drawTranches(slot), /* isIdle= */ true);
         }
@@ -165,6 +179,9 @@ final class MixedSimulation {
                 recoveries.discardSnapshots();
             } else if (features.contains(Feature.TIME_JUMPS)) {
                 jumpMarketClock();
+            }
+            if (features.contains(Feature.NETWORK_CHANGES) && networkChanges.runStep()) {
+                recoveries.discardSnapshots();
             }
             if (features.contains(Feature.RECOVERIES)) {
                 recoveries.runStep();

@@ -127,7 +127,7 @@ final class MixedWorkload {
                         .toList());
     }
 
-    private List<Device> drawDevices(NodeLedger feeder) {
+    List<Device> drawDevices(NodeLedger feeder) {
         List<Device> devices = new ArrayList<>();
         for (int index = 0, count = random.drawInt(2, 4); index < count; index++) {
             Device device = new Device(

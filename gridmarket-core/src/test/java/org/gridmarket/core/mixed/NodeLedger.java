@@ -50,6 +50,8 @@ final class NodeLedger {
     /** The times at which the capacity may change. */
     final NavigableSet<Long> stepsMillis = new TreeSet<>();
 
+    boolean isRetired;
+
     /** The effective version first, and the latest last. */
     private final List<Version> versions = new ArrayList<>();
 
@@ -69,7 +71,14 @@ final class NodeLedger {
     }
 
     boolean isFeeder() {
-        return children.isEmpty();
+        return id.startsWith("f");
+    }
+
+    /** Returns the ids from the root to this node. */
+    List<String> listPathIds() {
+        return IntStream.range(0, path.size())
+                .mapToObj(index -> path.get(path.size() - 1 - index).id)
+                .toList();
     }
 
     Settings getSettings() {
