@@ -49,6 +49,7 @@ public final class MarketViewCodec {
                 .setPeakLoadingPermille(market.peakLoadingPermille())
                 .setBoundaryAgeMillis(market.boundaryAgeMillis())
                 .setCutOff(market.cutOff())
+                .setRetired(market.retired())
                 .setChangeStatus(LimitViewCodec.encode(market.changeStatus()))
                 .build();
     }
@@ -99,7 +100,8 @@ public final class MarketViewCodec {
                 LimitViewCodec.decode(market.getChangeStatus()),
                 market.getForecastRemainingMillis(),
                 market.getAssumedSlotCount(),
-                market.getCurrentSlotOpen());
+                market.getCurrentSlotOpen(),
+                market.getRetired());
     }
 
     public static MarketDetail decode(ViewProto.MarketDetail market) {

@@ -60,6 +60,12 @@ public final class OperationCodec {
                     .setExportLimitWatts(limit.exportLimitWatts())
                     .setFileHash(limit.row().fileHash())
                     .setRowNumber(limit.row().number());
+        } else if (operation instanceof Operation.SetRating rating) {
+            OperationProto.SetRating.Builder builder = message.getSetRatingBuilder();
+            setIfDifferent(rating.importLimitWatts(), ScheduledLimit.UNCHANGED, builder::setImportLimitWatts);
+            setIfDifferent(rating.exportLimitWatts(), ScheduledLimit.UNCHANGED, builder::setExportLimitWatts);
+        } else if (operation instanceof Operation.RetireMarket retirement) {
+            message.getRetireMarketBuilder().setCancelOrders(retirement.cancelOrders());
         } else if (operation instanceof Operation.SetMargin margin) {
             message.getSetMarginBuilder().setMarginWatts(margin.marginWatts());
         } else {
@@ -94,6 +100,9 @@ public final class OperationCodec {
             case SET_LIMIT -> decodeSetLimit(marketId, message.getSetLimit());
             case SET_MARGIN ->
                 new Operation.SetMargin(marketId, message.getSetMargin().getMarginWatts());
+            case SET_RATING -> decodeSetRating(marketId, message.getSetRating());
+            case RETIRE_MARKET ->
+                new Operation.RetireMarket(marketId, message.getRetireMarket().getCancelOrders());
             case KIND_NOT_SET -> throw new InvalidInputException("operation kind is missing or unknown");
         };
     }
@@ -121,6 +130,13 @@ public final class OperationCodec {
                 change.hasMaxExportWatts() ? change.getMaxExportWatts() : null,
                 change.hasMinPowerWatts() ? change.getMinPowerWatts() : null,
                 change.hasAggregatorId() ? change.getAggregatorId() : null);
+    }
+
+    private static Operation decodeSetRating(String marketId, OperationProto.SetRating rating) {
+        return new Operation.SetRating(
+                marketId,
+                rating.hasImportLimitWatts() ? rating.getImportLimitWatts() : ScheduledLimit.UNCHANGED,
+                rating.hasExportLimitWatts() ? rating.getExportLimitWatts() : ScheduledLimit.UNCHANGED);
     }
 
     private static Operation decodeSetLimit(String marketId, OperationProto.SetLimit limit) {

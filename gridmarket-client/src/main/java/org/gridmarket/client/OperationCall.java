@@ -201,6 +201,7 @@ final class OperationCall {
     private boolean needsVersion(Operation operation) {
         return !header.hasSeenVersion()
                 && (operation instanceof Operation.SetMargin
+                        || operation instanceof Operation.NetworkChange
                         || operation instanceof Operation.EnrolDevices
                         || operation instanceof Operation.ChangeDevice
                         || operation instanceof Operation.RemoveDevices);

@@ -1,5 +1,6 @@
 package org.gridmarket.control;
 
+import com.google.common.base.Strings;
 import io.grpc.Status;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -63,8 +64,8 @@ final class MarketAdministration {
     ControlView addFeeder(AddFeederRequest request) throws InterruptedException {
         NetworkNode feeder = new NetworkNode(
                 request.getId(),
-                request.getParentId(),
-                NodeKind.FEEDER,
+                Strings.emptyToNull(request.getParentId()),
+                MarketDefinitions.toNodeKind(request),
                 request.getImportLimitWatts(),
                 request.getExportLimitWatts());
         List<BaseLoad> baseLoads = new TreeMap<>(request.getBaseLoadWattsMap())
@@ -73,7 +74,8 @@ final class MarketAdministration {
                         .toList();
         long marketMillis = Futures.await(client.getQueries().getClock()).readingMillis();
         baseLoads.forEach(load -> load.checkLeadTime(marketMillis));
-        Operation addition = new Operation.AddMarket(feeder, findPathFromRoot(request.getParentId()), List.of());
+        List<String> ancestorIds = findAncestorIds(feeder);
+        Operation addition = new Operation.AddMarket(feeder, ancestorIds, List.of());
         Function<ControlView, ControlChange> placement =
                 view -> placeFeeder(view, feeder, MemoryModel.estimateForecastBytes(baseLoads, marketMillis));
         // A call that only completes an interrupted one is not a change of its own.
@@ -87,24 +89,37 @@ final class MarketAdministration {
             mayHaveChanged = true;
             // With the earliest issue time, a repeated call overwrites no later forecast.
             Futures.await(client.getOperations().apply(new Operation.SetBaseLoad(feeder.id(), baseLoads, 0)));
-            MarketDetail parent = Futures.await(client.getQueries().getMarket(request.getParentId()));
-            // Where its siblings have base load, an absent forecast does not mean that the feeder has none.
-            boolean needsForecast = baseLoads.isEmpty() && parent.hasForecastBelow();
-            Futures.await(client.getOperations()
-                    .apply(new Operation.OpenMarket(feeder.id(), needsForecast, parent.unconfirmedEpoch())));
-            Futures.await(client.getOperations().apply(new Operation.AddChild(request.getParentId(), feeder.id())));
+            openMarket(feeder, ancestorIds, !baseLoads.isEmpty());
         } catch (InvalidInputException | ClientException exception) {
             if (exception instanceof InvalidInputException && !mayHaveChanged) {
                 throw exception;
             }
             // Any other status would state that nothing has changed.
             throw Status.UNAVAILABLE
-                    .withDescription("feeder '" + feeder.id()
+                    .withDescription("market '" + feeder.id()
                             + "' is placed but may not be attached, so repeat the call: " + exception.getMessage())
                     .withCause(exception)
                     .asRuntimeException();
         }
         return placed;
+    }
+
+    private void openMarket(NetworkNode node, List<String> ancestorIds, boolean hasForecast) {
+        String parentId = node.parentId();
+        if (parentId == null) {
+            Futures.await(client.getOperations().apply(new Operation.OpenMarket(node.id())));
+            return;
+        }
+        MarketDetail parent = Futures.await(client.getQueries().getMarket(parentId));
+        // Where other feeders have base load, an absent forecast does not mean that this one has none.
+        boolean needsForecast = node.kind() == NodeKind.FEEDER
+                && !hasForecast
+                && (parent.hasForecastBelow()
+                        || Futures.await(client.getQueries().getMarket(ancestorIds.get(0)))
+                                .hasForecastBelow());
+        Futures.await(client.getOperations()
+                .apply(new Operation.OpenMarket(node.id(), needsForecast, parent.unconfirmedEpoch())));
+        Futures.await(client.getOperations().apply(new Operation.AddChild(parentId, node.id())));
     }
 
     private ControlChange placeFeeder(ControlView view, NetworkNode feeder, long forecastBytes) {
@@ -117,16 +132,29 @@ final class MarketAdministration {
         return change;
     }
 
-    private List<String> findPathFromRoot(String parentId) throws InterruptedException {
+    private List<String> findAncestorIds(NetworkNode node) throws InterruptedException {
+        String parentId = node.parentId();
+        if ((parentId == null) != (node.kind() == NodeKind.GSP)) {
+            throw new InvalidInputException(
+                    parentId == null
+                            ? "parentId is required, except for the kind gsp"
+                            : "parentId '" + parentId + "' is invalid: a gsp has no parent");
+        }
         ControlView view = proposer.readLatestView();
         if (view.getState().getLoad().getPhase() != Load.Phase.LOADED) {
-            throw new InvalidInputException("a feeder cannot be added before the cluster's load has finished");
+            throw new InvalidInputException("a market cannot be added before the cluster's load has finished");
+        }
+        if (parentId == null) {
+            return List.of();
         }
         Network network = MarketDefinitions.toNetwork(view.getState().getMarketsList().stream()
                 .map(MarketAssignment::getMarket)
                 .toList());
         if (network.getNode(parentId).kind() == NodeKind.FEEDER) {
             throw new InvalidInputException("parent '" + parentId + "' is a feeder, not a substation or a gsp");
+        }
+        if (Futures.await(client.getQueries().getMarket(parentId)).overview().retired()) {
+            throw new InvalidInputException("parent '" + parentId + "' is retired");
         }
         List<String> path = new ArrayList<>(network.getAncestorIds(parentId));
         path.add(parentId);

@@ -1,5 +1,6 @@
 package org.gridmarket.control;
 
+import org.gridmarket.protocol.control.AddFeederRequest;
 import java.util.List;
 import org.gridmarket.core.InvalidInputException;
 import org.gridmarket.core.network.Network;
@@ -30,6 +31,15 @@ public final class MarketDefinitions {
                         0,
                         0))
                 .toList());
+    }
+
+    static NodeKind toNodeKind(AddFeederRequest request) {
+        return request.getKind() == MarketDefinition.Kind.KIND_UNSPECIFIED
+                ? NodeKind.FEEDER
+                : toNodeKind(MarketDefinition.newBuilder()
+                        .setId(request.getId())
+                        .setKindValue(request.getKindValue())
+                        .build());
     }
 
     private static NodeKind toNodeKind(MarketDefinition market) {

@@ -49,6 +49,7 @@ final class MarketChange {
         kind = switch (action) {
             case ADD_LIMIT, REMOVE_LIMIT -> ChangeKind.LIMIT;
             case SET_MARGIN -> ChangeKind.MARGIN;
+            case SET_RATING, RETIRE_MARKET -> ChangeKind.RATING;
             case SET_BASE_LOAD -> ChangeKind.BASE_LOAD;
             case PUBLISH_SUPPLY -> ChangeKind.SUPPLY;
             default -> ChangeKind.DEVICE;
@@ -84,6 +85,10 @@ final class MarketChange {
             return ChangeRecord.Action.REMOVE_LIMIT;
         } else if (operation instanceof Operation.SetMargin) {
             return ChangeRecord.Action.SET_MARGIN;
+        } else if (operation instanceof Operation.SetRating) {
+            return ChangeRecord.Action.SET_RATING;
+        } else if (operation instanceof Operation.RetireMarket) {
+            return ChangeRecord.Action.RETIRE_MARKET;
         } else if (operation instanceof Operation.SetBaseLoad) {
             return ChangeRecord.Action.SET_BASE_LOAD;
         } else if (operation instanceof Operation.PublishSupply) {
@@ -121,6 +126,10 @@ final class MarketChange {
             result.setNotFound(true).setError(removal.describeUnknownId());
         } else if (operation instanceof Operation.AddLimit limit && limit.replace() && !hasSeenVersion) {
             result.setError("replace can lift limits, so it" + versionAdvice + ", or remove limits by their ids");
+        } else if (operation instanceof Operation.SetRating rating
+                && rating.raisesRatingOf(settings.getNode())
+                && !hasSeenVersion) {
+            result.setError("a higher rating of market '" + rating.marketId() + "'" + versionAdvice);
         } else if (operation instanceof Operation.SetMargin margin
                 && margin.marginWatts() < settings.getMarginWatts()
                 && !hasSeenVersion) {

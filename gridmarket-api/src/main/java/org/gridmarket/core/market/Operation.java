@@ -398,4 +398,45 @@ public sealed interface Operation {
             Limits.checkPower("margin", marginWatts, 0, Limits.MAX_NODE_WATTS);
         }
     }
+
+    /** A change of the network itself. It is pending until the committed flow fits. */
+    sealed interface NetworkChange extends OnMarket {}
+
+    /**
+     * Replaces a node's rating. One of the powers may be {@link ScheduledLimit#UNCHANGED}. A lower rating also lowers the scheduled
+     * limits above it. A cluster raises a rating only for a call that has a version.
+     */
+    record SetRating(String marketId, long importLimitWatts, long exportLimitWatts) implements NetworkChange {
+        public SetRating {
+            if (importLimitWatts == ScheduledLimit.UNCHANGED && exportLimitWatts == ScheduledLimit.UNCHANGED) {
+                throw new InvalidInputException("an import limit or an export limit is required");
+            }
+            if (importLimitWatts != ScheduledLimit.UNCHANGED) {
+                Limits.checkPower("import limit", importLimitWatts, 0, Limits.MAX_NODE_WATTS);
+            }
+            if (exportLimitWatts != ScheduledLimit.UNCHANGED) {
+                Limits.checkPower("export limit", exportLimitWatts, 0, Limits.MAX_NODE_WATTS);
+            }
+        }
+
+        public long getWatts(Direction direction) {
+            return direction == Direction.IMPORT ? importLimitWatts : exportLimitWatts;
+        }
+
+        public boolean raisesRatingOf(NetworkNode node) {
+            return importLimitWatts > node.importLimitWatts() || exportLimitWatts > node.exportLimitWatts();
+        }
+    }
+
+    /**
+     * Ends a market's trading for good: it removes the devices, and sets the ratings and the base load to 0 W. All children must be
+     * retired.
+     *
+     * @param cancelOrders confirms the retirement of a feeder that has live orders
+     */
+    record RetireMarket(String marketId, boolean cancelOrders) implements NetworkChange {
+        public SetRating toRating() {
+            return new SetRating(marketId, 0, 0);
+        }
+    }
 }

@@ -32,4 +32,5 @@ public record MarketOverview(
         ChangeStatus changeStatus,
         long forecastRemainingMillis,
         int assumedSlotCount,
-        boolean currentSlotOpen) {}
+        boolean currentSlotOpen,
+        boolean retired) {}

@@ -95,36 +95,6 @@ public final class MarketCommands {
         }
     }
 
-    @Command(name = "add-feeder", description = "Adds a feeder under a running market.")
-    public static final class AddFeeder extends ChangeCommand {
-        @Parameters(paramLabel = "FEEDER", description = "The new market's id.")
-        private String marketId;
-
-        @Option(names = "--parent", required = true, paramLabel = "MARKET", description = "The parent's id.")
-        private String parentId;
-
-        @Option(names = "--import-kw", required = true, paramLabel = "KW", description = "The import limit.")
-        private String importKw;
-
-        @Option(names = "--export-kw", required = true, paramLabel = "KW", description = "The export limit.")
-        private String exportKw;
-
-        @Option(
-                names = "--base-load",
-                split = ",",
-                paramLabel = "TIME=KW",
-                description = "The start and load of a half hour.")
-        private Map<String, String> loadKwByStart = new LinkedHashMap<>();
-
-        @Override
-        boolean execute(ApiClient api) {
-            Map<String, Object> body = ApiClient.collectFields("marketId", marketId, "parentId", parentId);
-            body.putAll(Map.of("importLimitKw", importKw, "exportLimitKw", exportKw));
-            body.put("baseLoad", UploadCommands.listLoads(loadKwByStart, api));
-            return printResponse(sendChange(api, "POST", "/v1/markets", body, null));
-        }
-    }
-
     @Command(name = "parameters", description = "Prints the market parameters, after changing the given ones.")
     public static final class SetParameters extends ChangeCommand {
         @Parameters(paramLabel = "NAME=VALUE", description = "A parameter to change.")

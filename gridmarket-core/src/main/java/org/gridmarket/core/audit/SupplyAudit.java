@@ -68,7 +68,7 @@ public final class SupplyAudit {
 
         final Set<Long> removalsMillis = new HashSet<>();
 
-        boolean hasMarginChange;
+        boolean hasOpenEndedChange;
 
         /** The root has corrected the supplier's payment in the slots that start before this time. */
         long finalBeforeMillis = Long.MAX_VALUE;
@@ -93,6 +93,7 @@ public final class SupplyAudit {
     /** Receives an operation that a shard accepted at {@code marketMillis}. */
     public void apply(Operation operation, long marketMillis) {
         if (operation instanceof Operation.LimitChange
+                || operation instanceof Operation.NetworkChange
                 || operation instanceof Operation.SetMargin
                 || operation instanceof Operation.SetBaseLoad) {
             propagationLog.addCapacityChange();
@@ -116,7 +117,7 @@ public final class SupplyAudit {
         } else if (operation instanceof Operation.NewLimit limit) {
             getTree(limit.marketId()).limitChanges.add(limit);
         } else if (operation instanceof Operation.SetMargin margin) {
-            getTree(margin.marketId()).hasMarginChange |= !unopenedMarketIds.contains(margin.marketId());
+            getTree(margin.marketId()).hasOpenEndedChange |= !unopenedMarketIds.contains(margin.marketId());
         } else if (operation instanceof Operation.RemoveDevices || operation instanceof Operation.ChangeDevice) {
             getTree(((Operation.OnMarket) operation).marketId()).removalsMillis.add(marketMillis);
         } else if (operation instanceof Operation.SetBaseLoad baseLoad) {
@@ -218,7 +219,7 @@ public final class SupplyAudit {
             tree.regroupingsMillis.addAll(otherTree.regroupingsMillis);
             tree.removalsMillis.addAll(otherTree.removalsMillis);
             tree.finalBeforeMillis = Math.min(tree.finalBeforeMillis, otherTree.finalBeforeMillis);
-            tree.hasMarginChange |= otherTree.hasMarginChange;
+            tree.hasOpenEndedChange |= otherTree.hasOpenEndedChange;
             otherTree.slots.forEach(
                     (startMillis, slot) -> tree.getSlot(startMillis).add(slot));
         });
@@ -369,7 +370,7 @@ public final class SupplyAudit {
 
     private boolean hasCapacityChange(Tree tree, long startMillis) {
         long periodMillis = startMillis - startMillis % BaseLoad.PERIOD_MILLIS;
-        return tree.hasMarginChange
+        return tree.hasOpenEndedChange
                 || tree.limitChanges.stream()
                         .anyMatch(limit ->
                                 limit.startMillis() < startMillis + slotMillis && limit.endMillis() > startMillis)

@@ -81,6 +81,10 @@ public final class Enrolment {
         }
     }
 
+    public int getLiveOrderCount() {
+        return book.orders.getLiveCount();
+    }
+
     private void requeueOrder(int order) {
         Trader trader = new Trader(book);
         trader.begin(order);

@@ -83,7 +83,8 @@ final class MarketDescriber {
                 describeChangeStatus(),
                 computeForecastRemainingMillis(),
                 countAssumedSlots(),
-                price != null);
+                price != null,
+                boundary.isRetired());
     }
 
     private long computeForecastRemainingMillis() {

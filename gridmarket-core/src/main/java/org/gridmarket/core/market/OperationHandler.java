@@ -62,7 +62,10 @@ final class OperationHandler {
         } else if (operation instanceof Operation.AddChild addChild) {
             addChildren(market, List.of(addChild.childId()));
             markets.updateLinks(market);
+        } else if (operation instanceof Operation.NetworkChange change) {
+            NetworkChanges.applyChange(market, change);
         } else if (operation instanceof Operation.EnrolDevices enrol) {
+            NetworkChanges.requireActive(market);
             enrolDevices(market, enrol.devices());
         } else if (operation instanceof Operation.RemoveDevices remove) {
             removeDevices(market, remove.deviceIds());
@@ -106,6 +109,7 @@ final class OperationHandler {
 
     private void changeLimits(Market market, SettingQueries settings, Operation.LimitChange change) {
         if (change instanceof Operation.AddLimit limit) {
+            NetworkChanges.requireActive(market);
             checkNewLimit(market.getNode(), settings, limit);
         } else if (change instanceof Operation.RemoveLimit removal && !settings.hasLimit(removal.limitId())) {
             throw new InvalidInputException(removal.describeUnknownId());
@@ -127,7 +131,7 @@ final class OperationHandler {
             throw new InvalidInputException("market '" + node.id() + "' already has a limit '" + limit.limitId() + "'");
         }
         for (Direction direction : Direction.values()) {
-            long ratingWatts = direction == Direction.IMPORT ? node.importLimitWatts() : node.exportLimitWatts();
+            long ratingWatts = node.getRatingWatts(direction);
             if (limit.getWatts(direction) > ratingWatts && !limit.aboveRating()) {
                 throw new InvalidInputException(direction.name().toLowerCase(Locale.ROOT) + " limit "
                         + Units.toKilo(limit.getWatts(direction)).toPlainString()

@@ -1,5 +1,6 @@
 package org.gridmarket.core.market;
 
+import org.gridmarket.core.network.NetworkNode;
 import java.util.EnumMap;
 import java.util.HashSet;
 import java.util.List;
@@ -46,6 +47,10 @@ public final class SettingQueries {
         return market.getOperatorState().getChangeLog();
     }
 
+    public NetworkNode getNode() {
+        return market.getNode();
+    }
+
     public long getMarginWatts() {
         return capacity.getMarginWatts();
     }
@@ -71,10 +76,13 @@ public final class SettingQueries {
     /** Returns the part of {@code operation} that no later issue or row has outdated and no limit repeats, or null if there is none. */
     public Operation.@Nullable OnMarket removeOutdatedValues(Operation.OnMarket operation) {
         OperatorState state = market.getOperatorState();
+        if (operation instanceof Operation.RetireMarket && market.getBoundary().isRetired()) {
+            return null;
+        }
         if (operation instanceof Operation.Publication publication
                 && !publication.listStartsMillis().isEmpty()) {
             Operation.Publication current =
-                    publication.selectPeriods(startMillis -> !state.hasLaterIssue(publication, startMillis));
+                    publication.selectPeriods(startMillis -> !isOutdated(publication, startMillis));
             return current.listStartsMillis().isEmpty() ? null : current;
         }
         if (operation instanceof Operation.AddLimit limit && !limit.replace() && hasEqualLimit(limit)) {
@@ -84,6 +92,12 @@ public final class SettingQueries {
                         && (state.hasApplied(row.row()) || row.endMillis() <= getMarketMillis())
                 ? null
                 : operation;
+    }
+
+    /** A retirement counts as the last issue of the base load, so that a file for the whole network still loads. */
+    private boolean isOutdated(Operation.Publication publication, long startMillis) {
+        return (publication instanceof Operation.SetBaseLoad && market.getBoundary().isRetired())
+                || market.getOperatorState().hasLaterIssue(publication, startMillis);
     }
 
     private boolean hasEqualLimit(Operation.AddLimit limit) {
@@ -123,6 +137,8 @@ public final class SettingQueries {
     public Supplier<SettingValues> createValueReader(Operation.OnMarket operation) {
         if (operation instanceof Operation.LimitChange change) {
             return createLimitReader(change);
+        } else if (operation instanceof Operation.NetworkChange) {
+            return () -> new SettingValues.NodeValue(getNode());
         } else if (operation instanceof Operation.SetMargin) {
             return () -> new SettingValues.MarginValue(capacity.getMarginWatts());
         } else if (operation instanceof Operation.SetBaseLoad forecast) {

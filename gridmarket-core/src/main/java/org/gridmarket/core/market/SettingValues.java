@@ -1,5 +1,6 @@
 package org.gridmarket.core.market;
 
+import org.gridmarket.core.network.NetworkNode;
 import java.util.List;
 import java.util.Map;
 import org.gridmarket.core.network.BaseLoad;
@@ -18,6 +19,8 @@ public sealed interface SettingValues {
      * @param lowestWatts for each direction of the operation, the lowest limit or rating in its period
      */
     record LimitValues(List<ScheduledLimit> limits, Map<Direction, Long> lowestWatts) implements SettingValues {}
+
+    record NodeValue(NetworkNode node) implements SettingValues {}
 
     record MarginValue(long watts) implements SettingValues {}
 

@@ -33,7 +33,6 @@ final class ClusterRoutes {
                 "/v1/caller",
                 (request, client) ->
                         CompletableFuture.completedFuture(Response.json(TokenJson.of(request.requireCaller()))));
-        gateway.addChange(HttpMethod.POST, "/v1/markets", ClusterRoutes::addFeeder);
         gateway.add(HttpMethod.GET, "/v1/parameters", ClusterRoutes::getParameters);
         gateway.addChange(HttpMethod.PATCH, "/v1/parameters", ClusterRoutes::setParameters);
         gateway.add(HttpMethod.GET, "/v1/tokens", ClusterRoutes::listTokens);
@@ -44,21 +43,6 @@ final class ClusterRoutes {
     private static CompletableFuture<Response> getStatus(GridClient client) {
         return client.callAnyNode(ControlGrpc.getGetClusterStatusMethod(), GetClusterStatusRequest.getDefaultInstance())
                 .thenApply(status -> Response.json(ClusterJson.of(status)));
-    }
-
-    private static CompletableFuture<Response> addFeeder(Request request, Field body, GridClient client) {
-        body.asObject("marketId", "parentId", "importLimitKw", "exportLimitKw", "baseLoad");
-        AddFeederRequest.Builder feeder = AddFeederRequest.newBuilder()
-                .setId(body.get("marketId").asId())
-                .setParentId(body.get("parentId").asId())
-                .setImportLimitWatts(RequestBodies.readNodeWatts(body.get("importLimitKw")))
-                .setExportLimitWatts(RequestBodies.readNodeWatts(body.get("exportLimitKw")));
-        if (body.get("baseLoad").isPresent()) {
-            RequestBodies.readLoads(body.get("baseLoad"))
-                    .forEach(load -> feeder.putBaseLoadWatts(load.startMillis(), load.watts()));
-        }
-        return client.callAnyNode(ControlGrpc.getAddFeederMethod(), feeder.build())
-                .thenApply(change -> Response.EMPTY_OBJECT);
     }
 
     private static CompletableFuture<Response> getParameters(Request request, GridClient client) {

@@ -38,6 +38,7 @@ final class MarketSearch {
         CUT_OFF,
         OVERLOADED,
         MISSING_FORECAST,
+        RETIRED,
         ROOT
     }
 
@@ -129,7 +130,10 @@ final class MarketSearch {
     }
 
     private boolean matchesState(MarketOverview market) {
-        return (state != State.PENDING || market.changeStatus().isPending())
+        // A retirement is listed with the active markets until it is effective.
+        boolean isListed = !market.retired() || market.changeStatus().isPending() || pathEndId != null;
+        return (state == State.RETIRED ? market.retired() : isListed)
+                && (state != State.PENDING || market.changeStatus().isPending())
                 && (state != State.CUT_OFF || market.cutOff())
                 && (state != State.MISSING_FORECAST || market.assumedSlotCount() > 0)
                 && (state != State.OVERLOADED || market.changeStatus().overload() != null);

@@ -102,7 +102,7 @@ final class OperatorRoutes {
                     HttpStatus.CONFLICT_409,
                     "superseded",
                     "the change did not execute, because market '" + publication.marketId()
-                            + "' has values with a later issue time for all its periods");
+                            + "' has values with a later issue time for all its periods, or is retired");
         }
         return outdated.stream()
                 .flatMap(part -> part.listStartsMillis().stream())
@@ -131,7 +131,7 @@ final class OperatorRoutes {
         return ChangeStatusJson.of(market.overview().changeStatus());
     }
 
-    private static CompletableFuture<Response> describeMarket(
+    static CompletableFuture<Response> describeMarket(
             Request request, GridClient client, Function<MarketDetail, Object> describer) {
         return client.getQueries()
                 .getMarket(request.getPathId("marketId"))

@@ -74,11 +74,11 @@ final class RequestBodies {
                         marketId, limitId, startMillis, endMillis, importWatts, exportWatts, aboveRating, replace));
     }
 
-    private static boolean readFlag(Field flag) {
+    static boolean readFlag(Field flag) {
         return flag.isPresent() && flag.asBoolean();
     }
 
-    private static long readLimitWatts(Field kilowatts) {
+    static long readLimitWatts(Field kilowatts) {
         if (kilowatts.hasText("normal")) {
             throw kilowatts.reject("a limit is removed by its id; list the market's limits, and send"
                     + " DELETE /v1/markets/{marketId}/limits/{limitId} (gridmarket limit MARKET --remove LIMIT_ID)");

@@ -43,6 +43,9 @@ public final class ChangeRecords {
                     .forEach(limit -> message.addLimits(LimitViewCodec.encode(limit)));
             Optional.ofNullable(limits.lowestWatts().get(Direction.IMPORT)).ifPresent(message::setImportLimitWatts);
             Optional.ofNullable(limits.lowestWatts().get(Direction.EXPORT)).ifPresent(message::setExportLimitWatts);
+        } else if (values instanceof SettingValues.NodeValue value) {
+            message.setImportLimitWatts(value.node().importLimitWatts())
+                    .setExportLimitWatts(value.node().exportLimitWatts());
         } else if (values instanceof SettingValues.MarginValue margin) {
             message.setMarginWatts(margin.watts());
         } else if (values instanceof SettingValues.BaseLoadValues forecast) {

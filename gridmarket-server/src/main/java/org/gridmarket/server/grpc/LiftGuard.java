@@ -41,11 +41,13 @@ public record LiftGuard(Supplier<CompletableFuture<?>> callerConfirmer) {
         return operation.hasAddLimit()
                 || operation.hasRemoveLimit()
                 || operation.hasSetLimit()
+                || operation.hasSetRating()
+                || operation.hasRetireMarket()
                 || operation.hasSetMargin();
     }
 
     private static boolean liftsRestriction(OperationProto.Operation message, ShardQueries queries) {
-        if (message.hasRemoveLimit() || message.getAddLimit().getReplace()) {
+        if (message.hasRemoveLimit() || message.hasRetireMarket() || message.getAddLimit().getReplace()) {
             return true;
         }
         if (!queries.hasMarket(message.getMarketId())) {
@@ -62,15 +64,16 @@ public record LiftGuard(Supplier<CompletableFuture<?>> callerConfirmer) {
         if (operation instanceof Operation.SetMargin margin) {
             return margin.marginWatts() < settings.getMarginWatts();
         }
-        NetworkNode node = queries.getOverview(message.getMarketId()).node();
+        NetworkNode node = settings.getNode();
+        if (operation instanceof Operation.SetRating rating) {
+            return rating.raisesRatingOf(node);
+        }
         LimitEdit edit = ((Operation.LimitChange) operation).toEdit();
         List<ScheduledLimit> replaced = settings.listLimits(edit::replaces);
         return edit.limits().stream()
                 .anyMatch(limit -> limit.watts() == ScheduledLimit.NORMAL
                         || limit.watts()
-                                > (limit.direction() == Direction.IMPORT
-                                        ? node.importLimitWatts()
-                                        : node.exportLimitWatts())
+                                > node.getRatingWatts(limit.direction())
                         || replaced.stream()
                                 .anyMatch(stored -> stored.overlaps(limit) && stored.watts() < limit.watts()));
     }

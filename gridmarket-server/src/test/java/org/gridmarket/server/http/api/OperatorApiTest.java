@@ -1,5 +1,6 @@
 package org.gridmarket.server.http.api;
 
+import static org.awaitility.Awaitility.await;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -125,6 +126,62 @@ class OperatorApiTest {
 
         otherNode.withHeader("If-Match", currentTag).post(market + "/margin", body);
         assertThat(api.get(market).get("marginKw").asInt()).isEqualTo(1);
+    }
+
+    @Test
+    void higherRatingNeedsTheCurrentVersion() {
+        String outdatedTag = api.getEntityTag(market);
+        api.call(200, "PATCH", market, "{'importLimitKw': 20, 'reason': 'smaller cable'}");
+        String body = "{'importLimitKw': 150}";
+
+        assertThat(api.call(400, "PATCH", market, body).toString()).contains("If-Match");
+        api.withHeader("If-Match", outdatedTag).call(412, "PATCH", market, body);
+        assertThat(api.call(400, "PATCH", market, "{'exportLimitKw': -1}").toString())
+                .contains("exportLimitKw");
+        api.call(400, "PATCH", market, "{}");
+        assertThat(getImportLimitKw()).isEqualTo(20);
+
+        JsonNode limits = api.withHeader("If-Match", api.getEntityTag(market)).call(200, "PATCH", market, body);
+        assertThat(limits.get("normalImportLimitKw").asInt()).isEqualTo(150);
+        assertThat(limits.get("normalExportLimitKw").asInt()).isEqualTo(100);
+        JsonNode changes = api.get("/v1/changes?action=set_rating&marketId=" + feederId).get("changes");
+        assertThat(changes.findValuesAsText("reason")).containsExactlyInAnyOrder("smaller cable", "");
+        assertThat(changes.findValues("importLimitKw"))
+                .extracting(JsonNode::asInt)
+                .containsExactlyInAnyOrder(100, 20, 20, 150);
+    }
+
+    @Test
+    void newTreeQuotesAndRetiresFromItsLeaves() {
+        String ratings = "'importLimitKw': 50, 'exportLimitKw': 50}";
+        api.call(400, "POST", "/v1/markets", "{'marketId': 'east', 'kind': 'gsp', 'parentId': 'gsp', " + ratings);
+        api.call(400, "POST", "/v1/markets", "{'marketId': 'east', 'kind': 'substation', " + ratings);
+        api.post("/v1/markets", "{'marketId': 'east', 'kind': 'gsp', " + ratings);
+        api.post("/v1/markets", "{'marketId': 'east-s', 'kind': 'substation', 'parentId': 'east', " + ratings);
+        api.post("/v1/markets", "{'marketId': 'east-f', 'parentId': 'east-s', " + ratings);
+        api.post(
+                "/v1/markets/east/supply",
+                "{'slots': [{'start': '%s', 'tranches': [{'pricePerMwh': 77, 'quantityKw': 50}]}]}".formatted(SLOT));
+        await().until(() -> api.get("/v1/markets/east-f/quote").get("slots").size() == 1);
+
+        assertThat(api.call(400, "DELETE", "/v1/markets/east-s", "").toString()).contains("east-f");
+        for (String marketId : List.of("east-f", "east-s", "east")) {
+            api.call(200, "DELETE", "/v1/markets/" + marketId, "");
+            await().until(() -> api.get("/v1/markets/" + marketId + "/change")
+                    .get("status")
+                    .asText()
+                    .equals("effective"));
+        }
+
+        await().until(() -> api.get("/v1/markets?search=east").get("matchCount").asInt() == 0);
+        assertThat(api.get("/v1/markets?search=east&state=retired").get("matchCount").asInt())
+                .isEqualTo(3);
+        api.call(400, "POST", "/v1/markets", "{'marketId': 'east-g', 'parentId': 'east-s', " + ratings);
+        api.call(
+                409,
+                "POST",
+                "/v1/markets/east-f/base-load",
+                "{'baseLoad': [{'start': '%s', 'loadKw': 5}]}".formatted(SLOT));
     }
 
     @Test

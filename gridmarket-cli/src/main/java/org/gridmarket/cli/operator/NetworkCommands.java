@@ -1,0 +1,86 @@
+package org.gridmarket.cli.operator;
+
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** The commands that change the network. */
+@SuppressWarnings("NullAway.Init") // picocli sets the fields.
+public final class NetworkCommands {
+    private NetworkCommands() {}
+
+    @Command(
+            name = "add-market",
+            aliases = "add-feeder",
+            description = "Adds a feeder, a substation or a supply point to the running network.")
+    public static final class AddMarket extends ChangeCommand {
+        @Parameters(paramLabel = "MARKET", description = "The new market's id.")
+        private String marketId;
+
+        @Option(names = "--kind", paramLabel = "KIND", description = "feeder (default), substation or gsp.")
+        private @Nullable String kind;
+
+        @Option(names = "--parent", paramLabel = "MARKET", description = "The parent's id. A gsp has none.")
+        private @Nullable String parentId;
+
+        @Option(names = "--import-kw", required = true, paramLabel = "KW", description = "The import rating.")
+        private String importKw;
+
+        @Option(names = "--export-kw", required = true, paramLabel = "KW", description = "The export rating.")
+        private String exportKw;
+
+        @Option(
+                names = "--base-load",
+                split = ",",
+                paramLabel = "TIME=KW",
+                description = "The start and load of a half hour.")
+        private Map<String, String> loadKwByStart = new LinkedHashMap<>();
+
+        @Override
+        boolean execute(ApiClient api) {
+            Map<String, Object> body =
+                    ApiClient.collectFields("marketId", marketId, "parentId", parentId, "kind", kind);
+            body.putAll(Map.of("importLimitKw", importKw, "exportLimitKw", exportKw));
+            body.put("baseLoad", UploadCommands.listLoads(loadKwByStart, api));
+            return printResponse(sendChange(api, "POST", "/v1/markets", body, null));
+        }
+    }
+
+    @Command(name = "rating", description = "Changes a market's rating permanently. A lower one may curtail fills.")
+    public static final class SetRating extends CapacityCommand {
+        @Parameters(paramLabel = "MARKET", description = "The market id.")
+        private String marketId;
+
+        @Option(names = "--import-kw", paramLabel = "KW", description = "The import rating (default: unchanged).")
+        private @Nullable String importKw;
+
+        @Option(names = "--export-kw", paramLabel = "KW", description = "The export rating (default: unchanged).")
+        private @Nullable String exportKw;
+
+        @Override
+        boolean execute(ApiClient api) throws InterruptedException {
+            Map<String, Object> body = ApiClient.collectFields("importLimitKw", importKw, "exportLimitKw", exportKw);
+            String path = ApiClient.formatPath("markets", marketId);
+            return awaitEffective(api, marketId, sendChange(api, "PATCH", path, body, formatVersionPath(marketId)));
+        }
+    }
+
+    @Command(name = "retire", description = "Retires a market permanently, and removes its devices.")
+    public static final class RetireMarket extends CapacityCommand {
+        @Parameters(paramLabel = "MARKET", description = "The market id.")
+        private String marketId;
+
+        @Option(names = "--cancel-orders", description = "Confirms the retirement of a feeder that has live orders.")
+        private boolean cancelOrders;
+
+        @Override
+        boolean execute(ApiClient api) throws InterruptedException {
+            String path = ApiClient.formatPath("markets", marketId);
+            return awaitEffective(
+                    api, marketId, sendChange(api, "DELETE", path, Map.of("cancelOrders", cancelOrders), null));
+        }
+    }
+}
