@@ -77,6 +77,15 @@ class OperatorCommandsTest {
     }
 
     @Test
+    void addsReratesAndRetiresASubstation() {
+        runCommand(0, "add-market west --kind substation --parent gsp --import-kw 50 --export-kw 50");
+
+        assertThat(runCommand(0, "rating west --import-kw 80")).containsPattern("normalImportLimitKw +80");
+        assertThat(runCommand(0, "retire west")).containsPattern("status +effective");
+        assertThat(runCommand(2, "rating west --import-kw 90")).contains("'west' is retired");
+    }
+
+    @Test
     void tradesAndExports() throws InterruptedException {
         assertThat(runCommand(0, "quote north-1")).containsPattern("2030-01-15T17:30:00Z +132.00");
         assertThat(runCommand(0, "order place ev-1 a/b --energy-kwh 30 --deadline 7:00"))

@@ -35,6 +35,7 @@ public final class Boundary {
     private final Capacity capacity;
     private final Link link;
     private final int depth;
+    private long ratingWatts;
     private int unconfirmedEpoch;
     private RecoveryPhase recoveryPhase = RecoveryPhase.NONE;
 
@@ -44,6 +45,7 @@ public final class Boundary {
         rows = new Table(horizon.getRowCount(), Row.COLUMN_COUNT);
         capacity = new Capacity(node, horizon, rows);
         link = Link.createToParent(Objects.requireNonNullElse(node.parentId(), ""), horizon);
+        ratingWatts = Math.max(node.importLimitWatts(), node.exportLimitWatts());
         if (isRoot()) {
             link.setSupplySignal(SupplySignal.WHOLE);
         }
@@ -72,9 +74,9 @@ public final class Boundary {
         return depth;
     }
 
-    /** Returns the higher of the node's two ratings. */
+    /** Returns the higher of the ratings that the node was added with. It sets the share of supply, which a new rating must not move. */
     public long getRatingWatts() {
-        return Math.max(capacity.getNode().importLimitWatts(), capacity.getNode().exportLimitWatts());
+        return ratingWatts;
     }
 
     public boolean isRetired() {
@@ -442,6 +444,7 @@ public final class Boundary {
         }
         if (codec.getVersion() > 3) {
             unconfirmedEpoch = codec.transfer(unconfirmedEpoch);
+            ratingWatts = codec.transfer(ratingWatts);
         }
     }
 }

@@ -36,7 +36,7 @@ public final class Capacity {
     private static final long NO_EXCESS = Long.MAX_VALUE;
     private static final int SOLAR_DAY_HOURS = 8;
 
-    private final NetworkNode node;
+    private NetworkNode node;
     private final Horizon horizon;
     private final LimitSchedule limits;
     private final Table rows;
@@ -73,6 +73,11 @@ public final class Capacity {
         this.rows = rows;
         this.horizon = horizon;
         limits = new LimitSchedule(node);
+    }
+
+    /** Returns the node with its present ratings. */
+    public NetworkNode getNode() {
+        return node;
     }
 
     /** Returns the capacity of {@code row}, which is negative where base load alone exceeds the limit. */
@@ -218,6 +223,12 @@ public final class Capacity {
         requestedVersion++;
     }
 
+    public void setRating(Direction direction, long watts) {
+        node = node.withRating(direction, watts);
+        limits.setRating(direction, watts);
+        requestedVersion++;
+    }
+
     /** Raises the version to at least {@code version}, for a change that leaves the capacity as it is. */
     public void raiseVersion(long version) {
         boolean isEffective = effectiveVersion == requestedVersion;
@@ -233,7 +244,16 @@ public final class Capacity {
 
     /** Requests a forecast. It replaces the old one at once unless the market is {@code trading} on that. */
     public void setBaseLoad(List<BaseLoad> loads, boolean trading) {
-        publishedLoads = publishedLoads.withLoads(loads, horizon.getClock().getMarketMillis());
+        requestLoads(publishedLoads.withLoads(loads, horizon.getClock().getMarketMillis()), trading);
+    }
+
+    /** Requests a base load of 0 W for all time, which needs no forecast. */
+    public void clearBaseLoad() {
+        requestLoads(PublishedLoads.NONE, /* trading= */ true);
+    }
+
+    private void requestLoads(PublishedLoads loads, boolean trading) {
+        publishedLoads = loads;
         LoadRange requestedForecast = computeRequestedRange();
         ownForecast = trading ? ownForecast.widenTo(requestedForecast) : new Forecast(requestedForecast);
         ownForecastVersion = ++forecastVersion;

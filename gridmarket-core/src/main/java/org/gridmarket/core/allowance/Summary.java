@@ -120,7 +120,10 @@ public final class Summary {
         /** 1 while the rows may lack committed flow, because a recovered market in the subtree has not reported it yet. */
         public static final int HAS_UNREPORTED_FLOW = RENT_PARTS + 6;
 
-        public static final int LENGTH = HAS_UNREPORTED_FLOW + 1;
+        /** 1 once the market is retired. */
+        public static final int RETIRED = HAS_UNREPORTED_FLOW + 1;
+
+        public static final int LENGTH = RETIRED + 1;
 
         private Header() {}
 

@@ -118,6 +118,12 @@ public final class SupplyAudit {
             getTree(limit.marketId()).limitChanges.add(limit);
         } else if (operation instanceof Operation.SetMargin margin) {
             getTree(margin.marketId()).hasOpenEndedChange |= !unopenedMarketIds.contains(margin.marketId());
+        } else if (operation instanceof Operation.NetworkChange change) {
+            getTree(change.marketId()).hasOpenEndedChange = true;
+            if (change instanceof Operation.RetireMarket) {
+                getTree(change.marketId()).removalsMillis.add(marketMillis);
+                getBaseLoads(change.marketId()).addRetirement(marketMillis);
+            }
         } else if (operation instanceof Operation.RemoveDevices || operation instanceof Operation.ChangeDevice) {
             getTree(((Operation.OnMarket) operation).marketId()).removalsMillis.add(marketMillis);
         } else if (operation instanceof Operation.SetBaseLoad baseLoad) {

@@ -39,7 +39,6 @@ import org.jspecify.annotations.Nullable;
  * root, from supply. Its {@link Allocator} hands that on, to orders or to children.
  */
 final class Market {
-    private final NetworkNode node;
     private final List<String> ancestorIds;
     private final ShardContext context;
     private final Horizon horizon;
@@ -73,7 +72,6 @@ final class Market {
     boolean mayLackChildren;
 
     Market(NetworkNode node, List<String> ancestorIds, ShardContext context) {
-        this.node = node;
         this.ancestorIds = ancestorIds;
         this.context = context;
         horizon = new Horizon(context.rules, context.clock);
@@ -99,7 +97,7 @@ final class Market {
     }
 
     NetworkNode getNode() {
-        return node;
+        return boundary.getCapacity().getNode();
     }
 
     List<String> getAncestorIds() {
@@ -230,7 +228,7 @@ final class Market {
 
     void publishSupply(List<SlotSupply> slots) {
         if (!boundary.isRoot()) {
-            throw new InvalidInputException("node '" + node.id() + "' has a parent; supply is published at roots only");
+            throw new InvalidInputException("node '" + getNode().id() + "' has a parent; supply is published at roots only");
         }
         supply.publish(slots);
         updateSupply();
@@ -254,10 +252,10 @@ final class Market {
     }
 
     String getRootId() {
-        return ancestorIds.isEmpty() ? node.id() : ancestorIds.get(0);
+        return ancestorIds.isEmpty() ? getNode().id() : ancestorIds.get(0);
     }
 
-    private void applyForecastChange() {
+    void applyForecastChange() {
         boundary.getLink().setOutgoingForecast(boundary.getCapacity().getSubtreeForecast());
         applyCapacityChange();
     }
@@ -269,7 +267,7 @@ final class Market {
     /** Returns this market's end of the link to {@code peerId}, which is its parent or a child. */
     @Nullable
     Link findLink(String peerId) {
-        if (peerId.equals(node.parentId())) {
+        if (peerId.equals(getNode().parentId())) {
             return boundary.getLink();
         }
         return allocator instanceof Clearing clearing ? clearing.findLink(peerId) : null;
@@ -434,9 +432,9 @@ final class Market {
     }
 
     void write(Codec writer) {
-        writer.transfer(node.id());
-        writer.transfer(node.kind().name());
-        writer.transfer(new long[] {node.importLimitWatts(), node.exportLimitWatts()});
+        writer.transfer(getNode().id());
+        writer.transfer(getNode().kind().name());
+        writer.transfer(new long[] {getNode().importLimitWatts(), getNode().exportLimitWatts()});
         writer.transferList(ancestorIds, "", writer::transfer);
         transferState(writer);
     }

@@ -39,12 +39,12 @@ final class NetworkChanges {
     private static void retireMarket(Market market, Operation.RetireMarket retirement) {
         checkRetirement(market, retirement);
         market.prepareForChange();
+        setRating(market, retirement.toRating());
         if (market.getAllocator() instanceof Feeder feeder) {
             for (int device = 0; device < feeder.getDevices().getDeviceCount(); device++) {
                 feeder.getEnrolment().setRemoved(device, true);
             }
         }
-        setRating(market, retirement.toRating());
         market.getBoundary().getLink().setOutgoingHeader(Summary.Header.RETIRED, 1);
         market.getBoundary().getCapacity().clearBaseLoad();
         market.applyForecastChange();

@@ -4,7 +4,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import org.gridmarket.core.Limits;
-import org.gridmarket.core.fixture.RandomChoices;
+import org.gridmarket.core.simulation.RandomChoices;
 import org.gridmarket.core.fixture.TestGrid;
 import org.gridmarket.core.market.Operation;
 import org.gridmarket.core.network.Direction;
