@@ -11,6 +11,7 @@ import org.gridmarket.cli.cluster.NodeCommand;
 import org.gridmarket.cli.operator.ChangeQueryCommands;
 import org.gridmarket.cli.operator.DeviceCommand;
 import org.gridmarket.cli.operator.MarketCommands;
+import org.gridmarket.cli.operator.NetworkCommands;
 import org.gridmarket.cli.operator.OrderCommand;
 import org.gridmarket.cli.operator.QueryCommands;
 import org.gridmarket.cli.operator.TokenCommand;
@@ -56,7 +57,9 @@ public final class Main {
             MarketCommands.SetMargin.class,
             UploadCommands.SetBaseLoad.class,
             UploadCommands.PublishSupply.class,
-            MarketCommands.AddFeeder.class,
+            NetworkCommands.AddMarket.class,
+            NetworkCommands.SetRating.class,
+            NetworkCommands.RetireMarket.class,
             MarketCommands.SetParameters.class,
             ChangeQueryCommands.ListChanges.class,
             DeviceCommand.class,

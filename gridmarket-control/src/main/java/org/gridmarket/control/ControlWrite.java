@@ -74,7 +74,11 @@ public record ControlWrite(
                         ? ChangeValue.getDefaultInstance()
                         : ChangeValue.newBuilder()
                                 .putAttributes("parentId", request.getParentId())
-                                .putAttributes("kind", MarketDefinitions.toNodeKind(request).name().toLowerCase(Locale.ROOT))
+                                .putAttributes(
+                                        "kind",
+                                        MarketDefinitions.toNodeKind(request)
+                                                .name()
+                                                .toLowerCase(Locale.ROOT))
                                 .setImportLimitWatts(request.getImportLimitWatts())
                                 .setExportLimitWatts(request.getExportLimitWatts())
                                 .build());

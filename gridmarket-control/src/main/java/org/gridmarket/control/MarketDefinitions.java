@@ -1,11 +1,11 @@
 package org.gridmarket.control;
 
-import org.gridmarket.protocol.control.AddFeederRequest;
 import java.util.List;
 import org.gridmarket.core.InvalidInputException;
 import org.gridmarket.core.network.Network;
 import org.gridmarket.core.network.NetworkNode;
 import org.gridmarket.core.network.NodeKind;
+import org.gridmarket.protocol.control.AddFeederRequest;
 import org.gridmarket.protocol.control.MarketDefinition;
 
 /** Converts between network nodes and the control state's tree. That tree has no limits: each market owns its own. */

@@ -120,7 +120,8 @@ class MessageCodecTest {
                 new ChangeStatus(2, 1, 3, List.of("c"), new ChangeStatus.Overload(Direction.EXPORT, 4, 5)),
                 11,
                 12,
-                true, true);
+                true,
+                true);
         MarketDetail.Flow importFlow = new MarketDetail.Flow(1, -2, -3, -4, -5, -6, 7, List.of(-8, 9));
         MarketDetail.Flow exportFlow = new MarketDetail.Flow(7, 6, 5, 4, 3, 2, 1, List.of());
         MarketDetail market = new MarketDetail(

@@ -1,6 +1,5 @@
 package org.gridmarket.core.allowance;
 
-import org.gridmarket.core.network.LimitSource;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -15,6 +14,7 @@ import org.gridmarket.core.Limits;
 import org.gridmarket.core.migration.LimitsWithoutIds;
 import org.gridmarket.core.network.Direction;
 import org.gridmarket.core.network.LimitEdit;
+import org.gridmarket.core.network.LimitSource;
 import org.gridmarket.core.network.NetworkNode;
 import org.gridmarket.core.network.ScheduledLimit;
 import org.gridmarket.core.state.Codec;

@@ -56,7 +56,9 @@ final class BaseLoadHistory {
         for (Update update : updates) {
             long changeMillis = update.precedesOpening && !joined ? SETUP_MILLIS : update.marketMillis;
             List<BaseLoad> loads = update.loads.isEmpty()
-                    ? wattsByPeriod.keySet().stream().map(millis -> new BaseLoad(millis, 0)).toList()
+                    ? wattsByPeriod.keySet().stream()
+                            .map(millis -> new BaseLoad(millis, 0))
+                            .toList()
                     : update.loads;
             for (BaseLoad load : loads) {
                 Long oldWatts = wattsByPeriod.put(load.startMillis(), (long) load.watts());
@@ -79,7 +81,8 @@ final class BaseLoadHistory {
     boolean mayHaveChanged(long periodMillis) {
         boolean published = false;
         for (Update update : updates) {
-            boolean publishes = update.loads.isEmpty() || update.loads.stream().anyMatch(load -> load.startMillis() == periodMillis);
+            boolean publishes = update.loads.isEmpty()
+                    || update.loads.stream().anyMatch(load -> load.startMillis() == periodMillis);
             if ((publishes || !published) && (joined || !update.precedesOpening)) {
                 return true;
             }

@@ -63,7 +63,8 @@ final class InstantLimits {
             wattsByLimitId.clear();
         }
         if (watts != ScheduledLimit.NORMAL) {
-            wattsByLimitId.put(limit.limitId(), limit instanceof Operation.SetLimit ? Math.min(watts, maxRowWatts) : watts);
+            wattsByLimitId.put(
+                    limit.limitId(), limit instanceof Operation.SetLimit ? Math.min(watts, maxRowWatts) : watts);
         }
     }
 

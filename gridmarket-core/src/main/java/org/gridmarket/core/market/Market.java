@@ -228,7 +228,8 @@ final class Market {
 
     void publishSupply(List<SlotSupply> slots) {
         if (!boundary.isRoot()) {
-            throw new InvalidInputException("node '" + getNode().id() + "' has a parent; supply is published at roots only");
+            throw new InvalidInputException(
+                    "node '" + getNode().id() + "' has a parent; supply is published at roots only");
         }
         supply.publish(slots);
         updateSupply();

@@ -1,6 +1,5 @@
 package org.gridmarket.core.market;
 
-import org.gridmarket.core.network.NetworkNode;
 import java.util.EnumMap;
 import java.util.HashSet;
 import java.util.List;
@@ -17,6 +16,7 @@ import org.gridmarket.core.network.BaseLoad;
 import org.gridmarket.core.network.Device;
 import org.gridmarket.core.network.Direction;
 import org.gridmarket.core.network.LimitEdit;
+import org.gridmarket.core.network.NetworkNode;
 import org.gridmarket.core.network.ScheduledLimit;
 import org.gridmarket.core.pricing.SlotSupply;
 import org.jspecify.annotations.Nullable;
@@ -96,7 +96,8 @@ public final class SettingQueries {
 
     /** A retirement counts as the last issue of the base load, so that a file for the whole network still loads. */
     private boolean isOutdated(Operation.Publication publication, long startMillis) {
-        return (publication instanceof Operation.SetBaseLoad && market.getBoundary().isRetired())
+        return (publication instanceof Operation.SetBaseLoad
+                        && market.getBoundary().isRetired())
                 || market.getOperatorState().hasLaterIssue(publication, startMillis);
     }
 

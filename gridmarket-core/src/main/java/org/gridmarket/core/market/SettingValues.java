@@ -1,11 +1,11 @@
 package org.gridmarket.core.market;
 
-import org.gridmarket.core.network.NetworkNode;
 import java.util.List;
 import java.util.Map;
 import org.gridmarket.core.network.BaseLoad;
 import org.gridmarket.core.network.Device;
 import org.gridmarket.core.network.Direction;
+import org.gridmarket.core.network.NetworkNode;
 import org.gridmarket.core.network.ScheduledLimit;
 import org.gridmarket.core.pricing.SlotSupply;
 import org.jspecify.annotations.Nullable;

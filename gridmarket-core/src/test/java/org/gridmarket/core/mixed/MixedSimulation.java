@@ -68,8 +68,7 @@ final class MixedSimulation {
         recoveryRandom = new RandomChoices(-seed);
         networkRandom = new RandomChoices(Long.MIN_VALUE + seed);
         Stream.of(Feature.values())
-                .filter(feature ->
-                        selectRandom(feature).drawChance(feature.percent))
+                .filter(feature -> selectRandom(feature).drawChance(feature.percent))
                 .forEach(features::add);
         features.removeAll(disabledFeatures);
     }

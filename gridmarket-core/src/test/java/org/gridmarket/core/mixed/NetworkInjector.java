@@ -4,12 +4,12 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import org.gridmarket.core.Limits;
-import org.gridmarket.core.simulation.RandomChoices;
 import org.gridmarket.core.fixture.TestGrid;
 import org.gridmarket.core.market.Operation;
 import org.gridmarket.core.network.Direction;
 import org.gridmarket.core.network.NetworkNode;
 import org.gridmarket.core.network.NodeKind;
+import org.gridmarket.core.simulation.RandomChoices;
 
 /** Adds markets to the running network, changes their ratings and retires them. */
 final class NetworkInjector {
@@ -21,8 +21,7 @@ final class NetworkInjector {
     private final GridLedger ledger;
     private final Findings findings;
 
-    NetworkInjector(
-            RandomChoices random, TestGrid grid, MixedWorkload workload, GridLedger ledger, Findings findings) {
+    NetworkInjector(RandomChoices random, TestGrid grid, MixedWorkload workload, GridLedger ledger, Findings findings) {
         this.random = random;
         this.grid = grid;
         this.workload = workload;
@@ -94,6 +93,9 @@ final class NetworkInjector {
         findings.trace(() -> "ADD %s on shard %d: ratings %d W".formatted(node.path, shardIndex, watts));
         findings.addCount(isFeeder ? "added feeders" : "added substations");
         ledger.nodes.add(node);
+        if (isFeeder) {
+            beginInexactPeriods();
+        }
         grid.addMarket(
                 new Operation.AddMarket(
                         new NetworkNode(
@@ -118,10 +120,7 @@ final class NetworkInjector {
         findings.addCount("retired markets");
         node.isRetired = true;
         requestRating(node, 0, 0, Collections.nCopies(Slots.COUNT, 0L));
-        for (int slot = 0; slot < Slots.COUNT; slot++) {
-            SlotAccounts accounts = ledger.slots.get(slot);
-            accounts.beginPeriod(accounts.getTranches(), ledger.getRoot().sumBaseWatts(slot), /* exact= */ false);
-        }
+        beginInexactPeriods();
         grid.apply(new Operation.RetireMarket(node.id, /* cancelOrders= */ true));
         ledger.devicesById.values().stream()
                 .filter(device -> device.feederId().equals(node.id))
@@ -129,5 +128,13 @@ final class NetworkInjector {
         ledger.ordersById.values().stream()
                 .filter(order -> order.feeder.equals(node))
                 .forEach(order -> order.expired = true);
+    }
+
+    /** A new feeder changes the shares of supply, and a retirement the base load. Neither reaches all shards at once. */
+    private void beginInexactPeriods() {
+        for (int slot = 0; slot < Slots.COUNT; slot++) {
+            SlotAccounts accounts = ledger.slots.get(slot);
+            accounts.beginPeriod(accounts.getTranches(), ledger.getRoot().sumBaseWatts(slot), /* exact= */ false);
+        }
     }
 }

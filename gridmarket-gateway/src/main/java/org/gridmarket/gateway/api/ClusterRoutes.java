@@ -13,7 +13,6 @@ import org.gridmarket.gateway.http.Gateway;
 import org.gridmarket.gateway.http.Request;
 import org.gridmarket.gateway.http.Response;
 import org.gridmarket.protocol.access.Caller;
-import org.gridmarket.protocol.control.AddFeederRequest;
 import org.gridmarket.protocol.control.ControlGrpc;
 import org.gridmarket.protocol.control.GetClusterStatusRequest;
 import org.gridmarket.protocol.control.GetParametersRequest;

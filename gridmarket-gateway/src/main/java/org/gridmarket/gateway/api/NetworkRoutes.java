@@ -59,7 +59,8 @@ final class NetworkRoutes {
     }
 
     private static CompletableFuture<Response> retireMarket(Request request, Field body, GridClient client) {
-        boolean cancelOrders = RequestBodies.readFlag(body.asObject("cancelOrders").get("cancelOrders"));
+        boolean cancelOrders =
+                RequestBodies.readFlag(body.asObject("cancelOrders").get("cancelOrders"));
         return applyChange(request, client, new Operation.RetireMarket(request.getPathId("marketId"), cancelOrders));
     }
 

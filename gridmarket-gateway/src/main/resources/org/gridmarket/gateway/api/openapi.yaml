@@ -198,8 +198,8 @@ paths:
           schema: {$ref: "#/components/schemas/NodeKind"}
         - name: state
           in: query
-          description: Selects markets with a pending change, with an overdue parent, or with no parent.
-          schema: {type: string, enum: [overloaded, missing_forecast, pending, cut_off, root]}
+          description: Selects markets with a pending change, with an overdue parent, or with no parent. Retired markets are listed only by `retired`.
+          schema: {type: string, enum: [overloaded, missing_forecast, pending, cut_off, retired, root]}
         - name: sort
           in: query
           description: Ids ascend (default); figures descend. `overload` puts the earliest overload first.
@@ -220,7 +220,7 @@ paths:
         default: {$ref: "#/components/responses/Error"}
     post:
       operationId: addFeeder
-      summary: Adds a feeder under a running market.
+      summary: Adds a feeder, a substation or a supply point.
       parameters:
         - {name: reason, in: query, schema: {type: string}, description: "As in the body."}
         - {$ref: "#/components/parameters/IdempotencyKey"}
@@ -245,6 +245,38 @@ paths:
           description: Success.
           content:
             application/json: {schema: {$ref: "#/components/schemas/MarketDetail"}}
+        default: {$ref: "#/components/responses/Error"}
+    patch:
+      operationId: setRating
+      summary: Changes the rating permanently. A higher one needs If-Match.
+      parameters:
+        - {name: reason, in: query, schema: {type: string}, description: "As in the body."}
+        - {$ref: "#/components/parameters/IdempotencyKey"}
+        - {$ref: "#/components/parameters/IfMatch"}
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/RatingChange"}}}
+      responses:
+        "200":
+          description: Success.
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/Limits"}}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      operationId: retireMarket
+      summary: Retires the market, and removes its devices.
+      parameters:
+        - {name: reason, in: query, schema: {type: string}, description: "As in the body."}
+        - {$ref: "#/components/parameters/IdempotencyKey"}
+        - {$ref: "#/components/parameters/IfMatch"}
+      requestBody:
+        required: false
+        content: {application/json: {schema: {$ref: "#/components/schemas/Retirement"}}}
+      responses:
+        "200":
+          description: Success.
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/Limits"}}
         default: {$ref: "#/components/responses/Error"}
   /v1/markets/{marketId}/quote:
     parameters:
@@ -903,6 +935,7 @@ components:
         quoting: {type: boolean}
         currentSlotOpen: {type: boolean, description: "If false, pricePerMwh is 0 and means nothing."}
         cutOff: {type: boolean}
+        retired: {type: boolean}
         boundaryAgeMillis: {type: integer, format: int64}
         deviceCount: {type: integer, format: int64}
         liveOrderCount: {type: integer, format: int64}
@@ -1051,7 +1084,7 @@ components:
     ChangeAction:
       type: string
       enum: [add_limit, remove_limit, set_margin, set_base_load, publish_supply, enrol_devices, remove_devices, add_market,
-             set_parameters, create_token, revoke_token, set_replacement_delay, confirm_recovery]
+             set_parameters, create_token, revoke_token, set_rating, retire_market, set_replacement_delay, confirm_recovery]
     Change:
       type: object
       required: [time, caller, reason, action, version, oldValue, newValue]
@@ -1125,12 +1158,24 @@ components:
       properties:
         pricePerMwh: {type: number}
         quantityKw: {type: number}
+    RatingChange:
+      type: object
+      properties:
+        importLimitKw: {type: number}
+        exportLimitKw: {type: number}
+        reason: {type: string, maxLength: 512}
+    Retirement:
+      type: object
+      properties:
+        cancelOrders: {type: boolean, description: "Confirms the retirement of a feeder that has live orders."}
+        reason: {type: string, maxLength: 512}
     NewFeeder:
       type: object
-      required: [marketId, parentId, importLimitKw, exportLimitKw]
+      required: [marketId, importLimitKw, exportLimitKw]
       properties:
         marketId: {type: string}
-        parentId: {type: string}
+        kind: {$ref: "#/components/schemas/NodeKind"}
+        parentId: {type: string, description: "Required, except for a gsp, which has none. The default kind is feeder."}
         importLimitKw: {type: number}
         exportLimitKw: {type: number}
         baseLoad: {type: array, items: {$ref: "#/components/schemas/BaseLoad"}}

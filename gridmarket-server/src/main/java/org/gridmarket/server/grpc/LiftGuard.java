@@ -7,7 +7,6 @@ import org.gridmarket.core.InvalidInputException;
 import org.gridmarket.core.market.Operation;
 import org.gridmarket.core.market.SettingQueries;
 import org.gridmarket.core.market.ShardQueries;
-import org.gridmarket.core.network.Direction;
 import org.gridmarket.core.network.LimitEdit;
 import org.gridmarket.core.network.NetworkNode;
 import org.gridmarket.core.network.ScheduledLimit;
@@ -47,7 +46,9 @@ public record LiftGuard(Supplier<CompletableFuture<?>> callerConfirmer) {
     }
 
     private static boolean liftsRestriction(OperationProto.Operation message, ShardQueries queries) {
-        if (message.hasRemoveLimit() || message.hasRetireMarket() || message.getAddLimit().getReplace()) {
+        if (message.hasRemoveLimit()
+                || message.hasRetireMarket()
+                || message.getAddLimit().getReplace()) {
             return true;
         }
         if (!queries.hasMarket(message.getMarketId())) {
@@ -72,8 +73,7 @@ public record LiftGuard(Supplier<CompletableFuture<?>> callerConfirmer) {
         List<ScheduledLimit> replaced = settings.listLimits(edit::replaces);
         return edit.limits().stream()
                 .anyMatch(limit -> limit.watts() == ScheduledLimit.NORMAL
-                        || limit.watts()
-                                > node.getRatingWatts(limit.direction())
+                        || limit.watts() > node.getRatingWatts(limit.direction())
                         || replaced.stream()
                                 .anyMatch(stored -> stored.overlaps(limit) && stored.watts() < limit.watts()));
     }

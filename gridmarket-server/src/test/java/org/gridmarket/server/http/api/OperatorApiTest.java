@@ -1,7 +1,7 @@
 package org.gridmarket.server.http.api;
 
-import static org.awaitility.Awaitility.await;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.InputStream;
@@ -144,7 +144,8 @@ class OperatorApiTest {
         JsonNode limits = api.withHeader("If-Match", api.getEntityTag(market)).call(200, "PATCH", market, body);
         assertThat(limits.get("normalImportLimitKw").asInt()).isEqualTo(150);
         assertThat(limits.get("normalExportLimitKw").asInt()).isEqualTo(100);
-        JsonNode changes = api.get("/v1/changes?action=set_rating&marketId=" + feederId).get("changes");
+        JsonNode changes =
+                api.get("/v1/changes?action=set_rating&marketId=" + feederId).get("changes");
         assertThat(changes.findValuesAsText("reason")).containsExactlyInAnyOrder("smaller cable", "");
         assertThat(changes.findValues("importLimitKw"))
                 .extracting(JsonNode::asInt)
@@ -174,7 +175,9 @@ class OperatorApiTest {
         }
 
         await().until(() -> api.get("/v1/markets?search=east").get("matchCount").asInt() == 0);
-        assertThat(api.get("/v1/markets?search=east&state=retired").get("matchCount").asInt())
+        assertThat(api.get("/v1/markets?search=east&state=retired")
+                        .get("matchCount")
+                        .asInt())
                 .isEqualTo(3);
         api.call(400, "POST", "/v1/markets", "{'marketId': 'east-g', 'parentId': 'east-s', " + ratings);
         api.call(
