@@ -86,6 +86,9 @@ class MessageCodecTest {
                 new Operation.SetBaseLoad("f", List.of(new BaseLoad(1_800_000, -1), new BaseLoad(3_600_000, 0))),
                 new Operation.SetBaseLoad("f", List.of(new BaseLoad(3_600_000, -1), new BaseLoad(1_800_000, 0))),
                 new Operation.PublishSupply("f", List.of(), 5),
+                new Operation.SetRating("f", 0, ScheduledLimit.UNCHANGED),
+                new Operation.SetRating("f", ScheduledLimit.UNCHANGED, 5),
+                new Operation.RetireMarket("f", true),
                 new Operation.SetMargin("f", 0),
                 new Operation.SetMargin("f", 5));
         Operation configure =

@@ -114,7 +114,7 @@ public final class SettingQueries {
     public List<Long> listOutdatedStarts(Operation.Publication publication) {
         long nowMillis = getMarketMillis();
         Operation.Publication outdated = publication.selectPeriods(
-                startMillis -> market.getOperatorState().hasLaterIssue(publication, startMillis));
+                startMillis -> isOutdated(publication, startMillis));
         if (outdated instanceof Operation.SetBaseLoad forecast) {
             return forecast.loads().stream()
                     .filter(load -> load.startMillis() + BaseLoad.PERIOD_MILLIS > nowMillis
