@@ -113,8 +113,7 @@ public final class SettingQueries {
     /** Returns the starts of the open or future periods in which a later issue has another value than {@code publication}. */
     public List<Long> listOutdatedStarts(Operation.Publication publication) {
         long nowMillis = getMarketMillis();
-        Operation.Publication outdated = publication.selectPeriods(
-                startMillis -> isOutdated(publication, startMillis));
+        Operation.Publication outdated = publication.selectPeriods(startMillis -> isOutdated(publication, startMillis));
         if (outdated instanceof Operation.SetBaseLoad forecast) {
             return forecast.loads().stream()
                     .filter(load -> load.startMillis() + BaseLoad.PERIOD_MILLIS > nowMillis

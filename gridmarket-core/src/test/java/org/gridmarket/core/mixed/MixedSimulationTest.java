@@ -88,7 +88,9 @@ class MixedSimulationTest {
 
     private static void assertCheckHolds(Check check, long... seeds) {
         for (long seed : seeds) {
-            assertThat(new MixedSimulation(seed, Set.of(), false).runPhases().getViolationsByKind())
+            assertThat(new MixedSimulation(seed, Set.of(Feature.NETWORK_CHANGES), false)
+                            .runPhases()
+                            .getViolationsByKind())
                     .as("seed %d", seed)
                     .doesNotContainKey(check.name());
         }
