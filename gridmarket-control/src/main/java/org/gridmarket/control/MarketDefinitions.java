@@ -5,6 +5,7 @@ import org.gridmarket.core.InvalidInputException;
 import org.gridmarket.core.network.Network;
 import org.gridmarket.core.network.NetworkNode;
 import org.gridmarket.core.network.NodeKind;
+import org.gridmarket.protocol.control.AddFeederRequest;
 import org.gridmarket.protocol.control.MarketDefinition;
 
 /** Converts between network nodes and the control state's tree. That tree has no limits: each market owns its own. */
@@ -30,6 +31,15 @@ public final class MarketDefinitions {
                         0,
                         0))
                 .toList());
+    }
+
+    static NodeKind toNodeKind(AddFeederRequest request) {
+        return request.getKind() == MarketDefinition.Kind.KIND_UNSPECIFIED
+                ? NodeKind.FEEDER
+                : toNodeKind(MarketDefinition.newBuilder()
+                        .setId(request.getId())
+                        .setKindValue(request.getKindValue())
+                        .build());
     }
 
     private static NodeKind toNodeKind(MarketDefinition market) {
