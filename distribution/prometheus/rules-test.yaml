@@ -249,3 +249,21 @@ tests:
         exp_alerts:
           - exp_labels: {job: gridmarket, shard: "1", severity: warning}
             exp_annotations: {summary: "A market of shard 1 trades on an assumed base load."}
+
+  - interval: 1m
+    input_series:
+      - {series: 'gridmarket_shard_measured_overload_markets{job="gridmarket", instance="a", shard="1"}', values: 0x9 2x10}
+      - {series: 'gridmarket_shard_stale_measurement_markets{job="gridmarket", instance="a", shard="1"}', values: 0x9 3x10}
+    alert_rule_test:
+      - {alertname: GridmarketMeasuredOverload, eval_time: 9m}
+      - alertname: GridmarketMeasuredOverload
+        eval_time: 10m
+        exp_alerts:
+          - exp_labels: {job: gridmarket, shard: "1", severity: critical}
+            exp_annotations: {summary: "Markets of shard 1 with a measured flow beyond their limit: 2."}
+      - {alertname: GridmarketMeasurementStale, eval_time: 10m}
+      - alertname: GridmarketMeasurementStale
+        eval_time: 11m
+        exp_alerts:
+          - exp_labels: {job: gridmarket, shard: "1", severity: warning}
+            exp_annotations: {summary: "Markets of shard 1 whose meter is silent or late: 3."}

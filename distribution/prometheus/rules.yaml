@@ -74,6 +74,15 @@ groups:
         labels: {severity: critical}
         annotations: {summary: "Markets of shard {{ $labels.shard }} with a flow beyond their limit: {{ $value }}."}
 
+      - alert: GridmarketMeasuredOverload
+        expr: max by (job, shard) (gridmarket_shard_measured_overload_markets) > 0
+        labels: {severity: critical}
+        annotations: {summary: "Markets of shard {{ $labels.shard }} with a measured flow beyond their limit: {{ $value }}."}
+      - alert: GridmarketMeasurementStale
+        expr: max by (job, shard) (gridmarket_shard_stale_measurement_markets) > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations: {summary: "Markets of shard {{ $labels.shard }} whose meter is silent or late: {{ $value }}."}
       - alert: GridmarketChangePending
         expr: max by (job, shard) (gridmarket_shard_pending_markets) > 0
         for: 2m

@@ -1,5 +1,6 @@
 package org.gridmarket.protocol;
 
+import org.gridmarket.core.view.MeasuredFlow;
 import java.util.List;
 import org.gridmarket.core.network.Direction;
 import org.gridmarket.core.network.ScheduledLimit;
@@ -57,6 +58,20 @@ public final class LimitViewCodec {
                 limit.getStartMillis(),
                 limit.getEndMillis(),
                 limit.getWatts());
+    }
+
+    static ViewProto.MeasuredFlow encodeMeasurement(MeasuredFlow flow) {
+        return ViewProto.MeasuredFlow.newBuilder()
+                .setTimeMillis(flow.timeMillis())
+                .setWatts(flow.watts())
+                .setImportReductionWatts(flow.importReductionWatts())
+                .setExportReductionWatts(flow.exportReductionWatts())
+                .setStale(flow.stale())
+                .build();
+    }
+
+    static MeasuredFlow decodeMeasurement(ViewProto.MeasuredFlow flow) {
+        return new MeasuredFlow(flow.getTimeMillis(), flow.getWatts(), flow.getImportReductionWatts(), flow.getExportReductionWatts(), flow.getStale());
     }
 
     private static Direction toDirection(boolean isExport) {

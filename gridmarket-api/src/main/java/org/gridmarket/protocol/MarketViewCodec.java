@@ -32,7 +32,11 @@ public final class MarketViewCodec {
     }
 
     public static ViewProto.MarketOverview encode(MarketOverview market) {
-        return ViewProto.MarketOverview.newBuilder()
+        ViewProto.MarketOverview.Builder message = ViewProto.MarketOverview.newBuilder();
+        if (market.measurement() != null) {
+            message.setMeasurement(LimitViewCodec.encodeMeasurement(market.measurement()));
+        }
+        return message
                 .setNode(NetworkCodec.encode(market.node()))
                 .setQuoting(market.quoting())
                 .setDeviceCount(market.deviceCount())
@@ -101,6 +105,7 @@ public final class MarketViewCodec {
                 market.getForecastRemainingMillis(),
                 market.getAssumedSlotCount(),
                 market.getCurrentSlotOpen(),
+ market.hasMeasurement() ? LimitViewCodec.decodeMeasurement(market.getMeasurement()) : null,
                 market.getRetired());
     }
 

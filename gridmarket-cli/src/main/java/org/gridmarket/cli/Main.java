@@ -1,5 +1,6 @@
 package org.gridmarket.cli;
 
+import org.gridmarket.cli.operator.MeasureCommand;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
@@ -57,6 +58,7 @@ public final class Main {
             MarketCommands.SetMargin.class,
             UploadCommands.SetBaseLoad.class,
             UploadCommands.PublishSupply.class,
+            MeasureCommand.class,
             NetworkCommands.AddMarket.class,
             NetworkCommands.SetRating.class,
             NetworkCommands.RetireMarket.class,

@@ -1,5 +1,6 @@
 package org.gridmarket.protocol;
 
+import org.gridmarket.core.view.MeasuredFlow;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -124,6 +125,7 @@ class MessageCodecTest {
                 11,
                 12,
                 true,
+ new MeasuredFlow(13, -14, 15, 16, true),
                 true);
         MarketDetail.Flow importFlow = new MarketDetail.Flow(1, -2, -3, -4, -5, -6, 7, List.of(-8, 9));
         MarketDetail.Flow exportFlow = new MarketDetail.Flow(7, 6, 5, 4, 3, 2, 1, List.of());

@@ -72,7 +72,8 @@ final class OutputCollector implements ShardOutput, HandoffOutput {
 
     void onOperation(Operation operation, ByteString encoding) {
         observer.onOperation(operation);
-        if (!(operation instanceof Operation.EnrolDevices)) {
+        // The history keeps operations for ever, and measurements outnumber all others.
+        if (!(operation instanceof Operation.EnrolDevices || operation instanceof Operation.ReportMeasurement)) {
             records.append(RecordKind.OPERATION, DeviceEvent.NO_POSITION, encoding.toByteArray(), encoding.size());
         }
     }

@@ -439,4 +439,12 @@ public sealed interface Operation {
             return new SetRating(marketId, 0, 0);
         }
     }
+
+    /** Reports the total flow through a node at a market time. Negative is export. The market keeps the latest one. */
+    record ReportMeasurement(String marketId, long timeMillis, long watts) implements OnMarket {
+        public ReportMeasurement {
+            Limits.checkTime("time", timeMillis);
+            Limits.checkPower("power", watts, -Limits.MAX_NODE_WATTS, Limits.MAX_NODE_WATTS);
+        }
+    }
 }

@@ -1,5 +1,6 @@
 package org.gridmarket.core.view;
 
+import org.jspecify.annotations.Nullable;
 import org.gridmarket.core.network.NetworkNode;
 
 /**
@@ -33,4 +34,16 @@ public record MarketOverview(
         long forecastRemainingMillis,
         int assumedSlotCount,
         boolean currentSlotOpen,
-        boolean retired) {}
+        @Nullable MeasuredFlow measurement,
+        boolean retired) {
+    public boolean hasStaleMeasurement() {
+        return measurement != null && measurement.stale();
+    }
+
+    /** Returns whether the latest measurement is fresh, and beyond a limit of the current slot. */
+    public boolean hasMeasuredOverload() {
+        return measurement != null
+                && !measurement.stale()
+                && (measurement.watts() > importLimitWatts || -measurement.watts() > exportLimitWatts);
+    }
+}

@@ -22,7 +22,7 @@ import org.gridmarket.core.time.Horizon;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The flexible flow that a node can carry, {@code limit - base load - margin}, and the progress of changes to it.
+ * The flexible flow that a node can carry, {@code limit - base load - margin - measured excess}, and the progress of changes to it.
  *
  * <p>A change restricts new sales at once. It is effective when the committed flow fits and, for a forecast, when every
  * ancestor has reserved it. Each new forecast in the subtree takes the next <i>forecast version</i>, which travels up
@@ -32,6 +32,9 @@ public final class Capacity {
 
     /** The highest capacity in an outage. No fill fits a capacity that is negative in both directions. */
     private static final int OUTAGE_WATTS = -1;
+
+    /** A measurement applies to the running and the next slot. */
+    private static final int MEASURED_ROW_COUNT = 2 * Horizon.ROWS_PER_SLOT;
 
     private static final long NO_EXCESS = Long.MAX_VALUE;
     private static final int SOLAR_DAY_HOURS = 8;
@@ -49,6 +52,7 @@ public final class Capacity {
 
     private long[] dailyWh = new long[2];
     private long marginWatts;
+    private FlowMeter meter = new FlowMeter();
 
     private PublishedLoads publishedLoads = PublishedLoads.NONE;
 
@@ -104,7 +108,7 @@ public final class Capacity {
 
     /** Returns the limit that the capacity of {@code row} has: the highest of its slot at a feeder, and otherwise the lowest. */
     public long getRowLimitWatts(int row) {
-        return getPartSlotLimits(row).isEmpty() ? getLimitWatts(row) : getWatts(row) + marginWatts + getBaseWatts(row);
+        return getPartSlotLimits(row).isEmpty() ? getLimitWatts(row) : getWatts(row) + marginWatts + getInflexibleWatts(row);
     }
 
     /** Returns the periods of the row's slot that have less capacity than the row, in the order of time. Only a feeder has any. */
@@ -128,7 +132,7 @@ public final class Capacity {
         while (millis < endMillis) {
             long nextMillis = Math.min(endMillis, limits.findNextStepMillis(millis));
             long limitWatts = limits.getMinimumWatts(millis, nextMillis, Horizon.toDirection(row));
-            int watts = clampCapacity(limitWatts - marginWatts - getBaseWatts(row));
+            int watts = clampCapacity(limitWatts - marginWatts - getInflexibleWatts(row));
             // Fills have whole seconds, so a period covers each second that it touches.
             periods.add(new PartSlotLimit(
                     startSecond,
@@ -151,7 +155,7 @@ public final class Capacity {
     }
 
     private int computeWatts(int row, int maxOutageWatts) {
-        int watts = clampCapacity(getLimitWatts(row) - marginWatts - getBaseWatts(row));
+        int watts = clampCapacity(getLimitWatts(row) - marginWatts - getInflexibleWatts(row));
         watts = publishedLoads.isUnknown() ? Math.min(0, watts) : watts;
         return isOutage(row) ? Math.min(watts, maxOutageWatts) : watts;
     }
@@ -183,6 +187,15 @@ public final class Capacity {
         long millis = horizon.getStartMillis(Horizon.toSlot(row));
         Direction direction = Horizon.toDirection(row);
         return ownForecast.getFlowWatts(millis, direction) + childrenForecast.getFlowWatts(millis, direction);
+    }
+
+    /** Returns the base flow in the row's direction, plus the measured excess. */
+    public long getInflexibleWatts(int row) {
+        return getBaseWatts(row) + (row < MEASURED_ROW_COUNT ? meter.getReductionWatts(Horizon.toDirection(row)) : 0);
+    }
+
+    public FlowMeter getMeter() {
+        return meter;
     }
 
     public long getMarginWatts() {
@@ -249,6 +262,7 @@ public final class Capacity {
 
     /** Requests a base load of 0 W for all time, which needs no forecast. */
     public void clearBaseLoad() {
+        meter = new FlowMeter();
         requestLoads(PublishedLoads.NONE, /* trading= */ true);
     }
 
@@ -323,7 +337,18 @@ public final class Capacity {
     /** Recomputes every row, and passes the changed ones to {@code onChange}, and also those with other part-slot limits to {@code onNewPeriods}. */
     public void recompute(IntConsumer onChange, IntConsumer onNewPeriods) {
         limits.discardBefore(horizon.getClock().getMarketMillis());
-        for (int row = 0; row < horizon.getRowCount(); row++) {
+        recomputeRows(horizon.getRowCount(), onChange, onNewPeriods);
+        knownRowCount = horizon.getRowCount();
+        computeDailyWh();
+    }
+
+    /** As {@link #recompute}, for only the rows that a measurement applies to. */
+    public void recomputeMeasuredRows(IntConsumer onChange, IntConsumer onNewPeriods) {
+        recomputeRows(Math.min(knownRowCount, MEASURED_ROW_COUNT), onChange, onNewPeriods);
+    }
+
+    private void recomputeRows(int rowCount, IntConsumer onChange, IntConsumer onNewPeriods) {
+        for (int row = 0; row < rowCount; row++) {
             List<PartSlotLimit> periods = listPeriods(row);
             int newWatts = periods.isEmpty()
                     ? computeWatts(row, OUTAGE_WATTS)
@@ -347,9 +372,6 @@ public final class Capacity {
                 onNewPeriods.accept(row);
             }
         }
-        knownRowCount = horizon.getRowCount();
-
-        computeDailyWh();
     }
 
     private void computeDailyWh() {
@@ -448,6 +470,7 @@ public final class Capacity {
         excessSinceMillis = codec.transfer(excessSinceMillis);
         checkDue = codec.transfer(checkDue);
         if (codec.getVersion() > 3) {
+            meter.transfer(codec);
             codec.transferMap(
                     partSlotLimitsByRowId,
                     List.of(),

@@ -95,6 +95,7 @@ public final class SupplyAudit {
         if (operation instanceof Operation.LimitChange
                 || operation instanceof Operation.NetworkChange
                 || operation instanceof Operation.SetMargin
+                || operation instanceof Operation.ReportMeasurement
                 || operation instanceof Operation.SetBaseLoad) {
             propagationLog.addCapacityChange();
         }
@@ -124,6 +125,8 @@ public final class SupplyAudit {
                 getTree(change.marketId()).removalsMillis.add(marketMillis);
                 getBaseLoads(change.marketId()).addRetirement(marketMillis);
             }
+        } else if (operation instanceof Operation.ReportMeasurement measurement) {
+            getTree(measurement.marketId()).hasMarginChange = true;
         } else if (operation instanceof Operation.RemoveDevices || operation instanceof Operation.ChangeDevice) {
             getTree(((Operation.OnMarket) operation).marketId()).removalsMillis.add(marketMillis);
         } else if (operation instanceof Operation.SetBaseLoad baseLoad) {

@@ -84,6 +84,7 @@ final class MarketDescriber {
                 computeForecastRemainingMillis(),
                 countAssumedSlots(),
                 price != null,
+                capacity.getMeter().describeMeasurement(horizon.getClock().getMarketMillis()),
                 boundary.isRetired());
     }
 
@@ -125,7 +126,7 @@ final class MarketDescriber {
                     || capacity.getWatts(row) < 0
                     || !capacity.getPartSlotLimits(row).isEmpty()) {
                 long positionWatts = Math.min(allocator.getPosition(row), hasExcessCommitments ? Long.MAX_VALUE : 0);
-                long watts = capacity.getBaseWatts(row) + positionWatts - capacity.getLimitWatts(row);
+                long watts = capacity.getInflexibleWatts(row) + positionWatts - capacity.getLimitWatts(row);
                 if (watts > (largest == null ? 0 : largest.excessWatts())) {
                     largest = new ChangeStatus.Overload(
                             Horizon.toDirection(row), horizon.getStartMillis(Horizon.toSlot(row)), watts);

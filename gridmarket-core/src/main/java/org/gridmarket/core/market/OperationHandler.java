@@ -39,6 +39,8 @@ final class OperationHandler {
     void apply(Operation operation) {
         if (operation instanceof Operation.Configure configure) {
             configure(configure.parameters());
+        } else if (operation instanceof Operation.ReportMeasurement measurement) {
+            markets.get(measurement.marketId()).acceptMeasurement(measurement.timeMillis(), measurement.watts());
         } else if (operation instanceof Operation.AddMarket addMarket) {
             addMarket(addMarket);
         } else {

@@ -40,6 +40,9 @@ enum Check {
     TERMINATION,
     /** On an idle network, no child of an overloaded node has flow in that direction. */
     OVERLOAD,
+    /** A market keeps its latest measurement, and only a fresh one that is not older changes its capacity. On an idle network a feeder's flow fits that. */
+    MEASUREMENT,
+
     /** On an idle network, no fill that is not being released is below its minimum power. */
     MINIMUM_POWER,
 

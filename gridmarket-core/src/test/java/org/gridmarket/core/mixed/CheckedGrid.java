@@ -201,6 +201,9 @@ final class CheckedGrid {
         }
         boolean hasNewSettings = false;
         for (NodeLedger node : ledger.nodes) {
+            if (shard.getEngine().getQueries().hasMarket(node.id)) {
+                node.reducedUntilMillis = toSlotMillis(Slots.toSlot(shard.getEngine().getQueries().getMarketMillis()) + 2);
+            }
             // During a move the grid still names the source, which no longer has the market.
             if (node.isPending()
                     && shard.getEngine().getQueries().listMarketIds().contains(node.id)) {

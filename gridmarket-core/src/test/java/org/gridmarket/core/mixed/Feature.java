@@ -29,6 +29,7 @@ enum Feature {
     RESTARTS(35),
     MOVES(25),
     RECOVERIES(20),
+    MEASUREMENTS(25),
     /** New, rerated and retired markets. */
     NETWORK_CHANGES(25);
 

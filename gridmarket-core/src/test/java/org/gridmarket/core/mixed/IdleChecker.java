@@ -88,6 +88,12 @@ final class IdleChecker {
         long lastMillis = toSlotMillis(slot + 1) - 1;
         for (NodeLedger node : ledger.nodes) {
             long flowWatts = direction.getSign() * node.netImport.getWatts(lastMillis);
+            if (node.isFeeder() && !node.isPending() && node.getReductionWatts(lastMillis, direction) > 0) {
+                results.add(new Result(
+                        Check.MEASUREMENT,
+                        flowWatts <= Math.max(0, node.computeCapacityWatts(lastMillis, direction)),
+                        () -> "%s has an %s of %d W in slot %d after %s".formatted(node, direction, flowWatts, slot, node.measurement)));
+            }
             if (!node.isPending() && flowWatts > node.computeCapacityWatts(lastMillis, direction)) {
                 for (NodeLedger child : node.children) {
                     results.add(new Result(

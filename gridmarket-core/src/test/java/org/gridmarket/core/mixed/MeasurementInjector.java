@@ -9,6 +9,9 @@ import org.gridmarket.core.view.MeasuredFlow;
 record MeasurementInjector(RandomChoices random, TestGrid grid, GridLedger ledger, Findings findings) {
     void reportMeasurement() {
         NodeLedger node = random.chooseElement(ledger.nodes);
+        if (node.isRetired) {
+            return;
+        }
         long nowMillis = grid.getMarketMillis();
         long ageMillis = random.chooseInt(0, 0, 0, 3000, 20_000, 100_000);
         long timeMillis = nowMillis - ageMillis;

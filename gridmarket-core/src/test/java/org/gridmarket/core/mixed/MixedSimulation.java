@@ -1,5 +1,6 @@
 package org.gridmarket.core.mixed;
 
+import org.gridmarket.core.Hashing;
 import static org.gridmarket.core.fixture.TestGrid.toSlotMillis;
 
 import java.util.ArrayList;
@@ -52,6 +53,7 @@ final class MixedSimulation {
     /** Likewise, for changes of the network. */
     private final RandomChoices networkRandom;
 
+    private final RandomChoices measurementRandom;
     private final Set<Feature> features = EnumSet.noneOf(Feature.class);
     private final GridLedger ledger = new GridLedger();
     private final Findings findings;
@@ -66,6 +68,7 @@ final class MixedSimulation {
         random = new RandomChoices(seed);
         findings = new Findings(tracing);
         recoveryRandom = new RandomChoices(-seed);
+        measurementRandom = new RandomChoices(Hashing.combine(0, seed));
         networkRandom = new RandomChoices(Long.MIN_VALUE + seed);
         Stream.of(Feature.values())
                 .filter(feature -> selectRandom(feature).drawChance(feature.percent))
@@ -76,6 +79,7 @@ final class MixedSimulation {
     private RandomChoices selectRandom(Feature feature) {
         return switch (feature) {
             case RECOVERIES -> recoveryRandom;
+            case MEASUREMENTS -> measurementRandom;
             case NETWORK_CHANGES -> networkRandom;
             default -> random;
         };
@@ -180,6 +184,10 @@ final class MixedSimulation {
                 jumpMarketClock();
             }
             if (features.contains(Feature.NETWORK_CHANGES) && networkChanges.runStep()) {
+                recoveries.discardSnapshots();
+            }
+            if (features.contains(Feature.MEASUREMENTS) && measurementRandom.drawChance(15)) {
+                new MeasurementInjector(measurementRandom, grid, ledger, findings).reportMeasurement();
                 recoveries.discardSnapshots();
             }
             if (features.contains(Feature.RECOVERIES)) {

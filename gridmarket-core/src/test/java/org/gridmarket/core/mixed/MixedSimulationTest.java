@@ -1,5 +1,6 @@
 package org.gridmarket.core.mixed;
 
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
@@ -88,7 +89,7 @@ class MixedSimulationTest {
 
     private static void assertCheckHolds(Check check, long... seeds) {
         for (long seed : seeds) {
-            assertThat(new MixedSimulation(seed, Set.of(Feature.NETWORK_CHANGES), false)
+            assertThat(new MixedSimulation(seed, Set.of(Feature.MEASUREMENTS, Feature.NETWORK_CHANGES), false)
                             .runPhases()
                             .getViolationsByKind())
                     .as("seed %d", seed)

@@ -1,5 +1,6 @@
 package org.gridmarket.core.mixed;
 
+import org.gridmarket.core.view.MeasuredFlow;
 import static org.gridmarket.core.fixture.TestGrid.toSlotMillis;
 
 import java.util.ArrayList;
@@ -49,6 +50,11 @@ final class NodeLedger {
 
     /** The times at which the capacity may change. */
     final NavigableSet<Long> stepsMillis = new TreeSet<>();
+
+    /** The latest measurement, or null. Its reductions end at {@link #reducedUntilMillis}, which follows the node's shard. */
+    MeasuredFlow measurement;
+
+    long reducedUntilMillis;
 
     boolean isRetired;
 
@@ -141,7 +147,15 @@ final class NodeLedger {
     long computeCapacityWatts(long millis, Direction direction) {
         return getSettings().getLimitWatts(millis, direction)
                 - getSettings().marginWatts
+                - getReductionWatts(millis, direction)
                 - direction.getSign() * sumBaseWatts(Slots.toSlot(millis));
+    }
+
+    long getReductionWatts(long millis, Direction direction) {
+        if (measurement == null || millis >= reducedUntilMillis) {
+            return 0;
+        }
+        return direction == Direction.IMPORT ? measurement.importReductionWatts() : measurement.exportReductionWatts();
     }
 
     long computeLowestCapacityWatts(int slot, Direction direction) {

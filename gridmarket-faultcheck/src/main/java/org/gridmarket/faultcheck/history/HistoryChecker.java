@@ -37,6 +37,7 @@ public final class HistoryChecker implements Consumer<Observation> {
                 new OrderSnapshotCheck(findings),
                 new ExpiryCheck(findings, retention),
                 new QuoteCheck(findings),
+                new MeasurementCheck(findings),
                 new ClockCheck(findings, initialClock),
                 new MoneyCheck(findings),
                 termsCheck,

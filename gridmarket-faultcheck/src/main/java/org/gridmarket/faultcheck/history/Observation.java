@@ -1,5 +1,7 @@
 package org.gridmarket.faultcheck.history;
 
+import org.jspecify.annotations.Nullable;
+import org.gridmarket.core.view.MeasuredFlow;
 import java.util.List;
 import java.util.Map;
 import org.gridmarket.client.CommandResult;
@@ -101,6 +103,9 @@ public sealed interface Observation {
 
     /** Every event that was committed at the last {@link FlowSampleStarted} has now been delivered. */
     record FlowSampleEnded() implements Observation {}
+
+    /** {@code stored} is from a read that began after the market had acknowledged a measurement of {@code acknowledgedMillis}. */
+    record MeasurementRead(String marketId, long acknowledgedMillis, @Nullable MeasuredFlow stored) implements Observation {}
 
     record MoveRequested(String marketId) implements Observation {}
 

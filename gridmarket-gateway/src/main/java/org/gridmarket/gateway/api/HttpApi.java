@@ -29,6 +29,7 @@ public final class HttpApi {
         MarketRoutes.addTo(gateway);
         SettlementRoutes.addTo(gateway);
         OperatorRoutes.addTo(gateway);
+        MeasurementRoutes.addTo(gateway);
         NetworkRoutes.addTo(gateway);
         ChangeRoutes.addTo(gateway);
         ClusterRoutes.addTo(gateway);

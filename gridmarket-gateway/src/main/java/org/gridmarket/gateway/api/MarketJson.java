@@ -26,7 +26,8 @@ record MarketJson(
         BigDecimal peakLoadingPercent,
         ChangeStatusJson change,
         long forecastRemainingMillis,
-        int assumedSlotCount) {
+        int assumedSlotCount,
+ @Nullable MeasurementJson measurement) {
 
     static MarketJson of(MarketOverview market) {
         return new MarketJson(
@@ -48,6 +49,7 @@ record MarketJson(
                 BigDecimal.valueOf(market.peakLoadingPermille(), 1),
                 ChangeStatusJson.of(market.changeStatus()),
                 market.forecastRemainingMillis(),
-                market.assumedSlotCount());
+                market.assumedSlotCount(),
+ market.measurement() == null ? null : MeasurementJson.of(market.measurement()));
     }
 }

@@ -38,6 +38,8 @@ final class MarketSearch {
         CUT_OFF,
         OVERLOADED,
         MISSING_FORECAST,
+        STALE_MEASUREMENT,
+        MEASURED_OVERLOAD,
         RETIRED,
         ROOT
     }
@@ -135,6 +137,8 @@ final class MarketSearch {
         return (state == State.RETIRED ? market.retired() : isListed)
                 && (state != State.PENDING || market.changeStatus().isPending())
                 && (state != State.CUT_OFF || market.cutOff())
+                && (state != State.STALE_MEASUREMENT || market.hasStaleMeasurement())
+                && (state != State.MEASURED_OVERLOAD || market.hasMeasuredOverload())
                 && (state != State.MISSING_FORECAST || market.assumedSlotCount() > 0)
                 && (state != State.OVERLOADED || market.changeStatus().overload() != null);
     }

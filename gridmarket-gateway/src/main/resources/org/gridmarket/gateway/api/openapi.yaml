@@ -199,7 +199,7 @@ paths:
         - name: state
           in: query
           description: Selects markets with a pending change, with an overdue parent, or with no parent. Retired markets are listed only by `retired`.
-          schema: {type: string, enum: [overloaded, missing_forecast, pending, cut_off, retired, root]}
+          schema: {type: string, enum: [overloaded, missing_forecast, measured_overload, stale_measurement, pending, cut_off, retired, root]}
         - name: sort
           in: query
           description: Ids ascend (default); figures descend. `overload` puts the earliest overload first.
@@ -440,6 +440,39 @@ paths:
           description: Success.
           content:
             application/json: {schema: {$ref: "#/components/schemas/PublicationStatus"}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/measurements:
+    post:
+      operationId: reportMeasurements
+      summary: Reports the total flow through nodes. What exceeds the expected flow reduces their capacity.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [measurements]
+              properties:
+                measurements:
+                  type: array
+                  items:
+                    type: object
+                    required: [marketId, time, powerKw]
+                    properties:
+                      marketId: {type: string}
+                      time: {type: string, format: date-time, description: "At most a minute after the market time."}
+                      powerKw: {type: number, description: "Negative is export."}
+      responses:
+        "200":
+          description: The measurements are stored.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [measurementCount, staleCount]
+                properties:
+                  measurementCount: {type: integer}
+                  staleCount: {type: integer, description: "Those more than a minute old, which change no capacity."}
         default: {$ref: "#/components/responses/Error"}
   /v1/markets/{marketId}/change:
     parameters:
@@ -947,6 +980,16 @@ components:
         peakLoadingPercent: {type: number, description: "Saturates at 999.9."}
         forecastRemainingMillis: {type: integer, format: int64, description: "Until the first gap in the node's own forecast, or the horizon's end."}
         assumedSlotCount: {type: integer, description: "Open slots for which the node's own forecast is missing."}
+        measurement:
+          description: The latest measurement, and what measurements take from the capacity of the running and the next slot.
+          type: object
+          required: [time, powerKw, importReductionKw, exportReductionKw, stale]
+          properties:
+            time: {type: string, format: date-time}
+            powerKw: {type: number}
+            importReductionKw: {type: number}
+            exportReductionKw: {type: number}
+            stale: {type: boolean, description: "Whether it is more than a minute old."}
         change: {$ref: "#/components/schemas/ChangeStatus"}
     MarketPage:
       type: object

@@ -11,8 +11,8 @@ const MAX_EXPANDED_ALERTS = 1000;
 const MAX_LISTED_IDS = 5;
 
 export async function loadAlerts() {
-  const [overloaded, cutOff, pending, missingForecast] = await Promise.all(
-    ["overloaded", "cut_off", "pending", "missing_forecast"].map((state) =>
+  const [overloaded, cutOff, pending, missingForecast, measuredOverload, staleMeasurement] = await Promise.all(
+    ["overloaded", "cut_off", "pending", "missing_forecast", "measured_overload", "stale_measurement"].map((state) =>
       searchMarkets({
         state,
         // A present overload comes before any that is planned.
@@ -24,6 +24,8 @@ export async function loadAlerts() {
   const alerts = [
     ...(await loadClusterAlerts()),
     cutOff.unavailableShardIds.length > 0 && createShardAlert(cutOff),
+    ...measuredOverload.markets.map(createMeasurementAlert),
+    createOverflowLink(measuredOverload, "measured_overload", "measured beyond a limit"),
     ...overloaded.markets.map(createOverloadAlert),
     createOverflowLink(overloaded, "overloaded", "overloaded"),
     ...cutOff.markets.map(createCutOffAlert),
@@ -32,6 +34,8 @@ export async function loadAlerts() {
     createOverflowLink(pending, "pending", "pending"),
     ...missingForecast.markets.map(createForecastAlert),
     createOverflowLink(missingForecast, "missing_forecast", "without a forecast"),
+    ...staleMeasurement.markets.map(createMeasurementAlert),
+    createOverflowLink(staleMeasurement, "stale_measurement", "with a stale measurement"),
   ];
   return alerts.some(Boolean)
     ? alerts
@@ -56,6 +60,7 @@ export function createMarketAlerts(market) {
   return [
     market.cutOff && createCutOffAlert(market),
     market.assumedSlotCount > 0 && createForecastAlert(market),
+    createMeasurementAlert(market),
     ...createChangeAlerts(market.marketId, market.change),
   ];
 }
@@ -97,6 +102,27 @@ function createForecastAlert({ marketId, assumedSlotCount }) {
     "warning",
     createMarketLink(marketId),
     ` has no base-load forecast for ${assumedSlotCount} of its open slots. There it assumes its extremes, or sells nothing if it has never had one.`,
+  );
+}
+
+/** @param {Market} market */
+function createMeasurementAlert({ marketId, measurement, importLimitKw, exportLimitKw }) {
+  if (!measurement) {
+    return undefined;
+  }
+  const { time, powerKw, importReductionKw, exportReductionKw, stale } = measurement;
+  const link = createMarketLink(marketId);
+  const reductions = `${formatPower(importReductionKw)} of import and ${formatPower(exportReductionKw)} of export`;
+  if (stale) {
+    return createAlert(
+      "warning",
+      link,
+      ` has no measurement since ${formatDateTime(time)}. It withholds ${reductions}.`,
+    );
+  }
+  return (
+    (powerKw > importLimitKw || -powerKw > exportLimitKw) &&
+    createAlert("critical", link, ` measures ${formatPower(powerKw)}, beyond its limit. It withholds ${reductions}.`)
   );
 }
 

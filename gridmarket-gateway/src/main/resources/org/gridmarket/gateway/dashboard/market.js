@@ -194,6 +194,8 @@ function createMoneyPanel({ money }) {
     createFigure("Rent", formatMoney(money.networkRentGbp)),
     createFigure("Release margin", formatMoney(money.releaseMarginGbp)),
     createFigure("Supply spread", formatMoney(money.supplySpreadGbp)),
+    money.unfundedPremiumGbp !== 0 &&
+      createFigure("Unfunded premium", formatMoney(money.unfundedPremiumGbp), "paid from the rent"),
   );
   return createPanel("Money", "all fills so far", figures);
 }

@@ -28,6 +28,7 @@ interface Market extends MarketIdentity {
   pricePerMwh: number;
   peakLoadingPercent: number;
   assumedSlotCount: number;
+  measurement?: { time: string; powerKw: number; importReductionKw: number; exportReductionKw: number; stale: boolean };
   change: ChangeStatus;
 }
 
@@ -95,6 +96,7 @@ interface MarketDetail extends Market {
     networkRentGbp: number;
     releaseMarginGbp: number;
     supplySpreadGbp: number;
+    unfundedPremiumGbp: number;
   };
   slots: MarketSlot[];
 }

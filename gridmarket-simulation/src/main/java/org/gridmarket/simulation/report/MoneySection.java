@@ -39,6 +39,7 @@ final class MoneySection {
                         + " earned by network limits. The release margin is the value of cancelled energy above its refund. The"
                         + " supply spread is paid by trades that exceed their feeder's part of a supply tranche.");
         writeAccounts(html);
+        writeUnfundedPremium(html);
         writeRentEarners(html);
         writeCurtailment(html);
     }
@@ -85,6 +86,14 @@ final class MoneySection {
                         buildRow(
                                 "Supply cost",
                                 run -> formatPrice(run.summary().money().supplyCostPerMwh()))));
+    }
+
+    private void writeUnfundedPremium(Html html) {
+        if (allocations.stream().anyMatch(run -> run.statistics().getTotals().unfundedPremium.computeSum() != 0)) {
+            html.addTable(
+                    buildRow("Paid from the congestion rent", Allocation::label),
+                    List.of(buildAccountRow("Unfunded premium: relief that no order paid for", sums -> sums.unfundedPremium)));
+        }
     }
 
     private List<String> buildAccountRow(String label, Function<EventTotals, SlotSeries> account) {

@@ -22,6 +22,7 @@ public final class EventTotals {
     public final SlotSeries networkRent;
     public final SlotSeries releaseMargin;
     public final SlotSeries supplySpread;
+    public final SlotSeries unfundedPremium;
 
     final Map<RefusalReason, Long> refusalCounts = new EnumMap<>(RefusalReason.class);
     private long eventCount;
@@ -42,6 +43,7 @@ public final class EventTotals {
         networkRent = new SlotSeries(grid);
         releaseMargin = new SlotSeries(grid);
         supplySpread = new SlotSeries(grid);
+        unfundedPremium = new SlotSeries(grid);
     }
 
     public long getEventCount() {
@@ -100,6 +102,7 @@ public final class EventTotals {
         networkRent.add(row.slotStartMillis(), row.money().computeNetworkRent().longValueExact());
         releaseMargin.add(row.slotStartMillis(), row.money().releaseMargin().longValueExact());
         supplySpread.add(row.slotStartMillis(), row.money().supplySpread().longValueExact());
+        unfundedPremium.add(row.slotStartMillis(), row.money().unfundedPremium().longValueExact());
     }
 
     void addAll(EventTotals other) {
@@ -112,6 +115,7 @@ public final class EventTotals {
         networkRent.addAll(other.networkRent);
         releaseMargin.addAll(other.releaseMargin);
         supplySpread.addAll(other.supplySpread);
+        unfundedPremium.addAll(other.unfundedPremium);
         other.refusalCounts.forEach((reason, count) -> refusalCounts.merge(reason, count, Long::sum));
         eventCount += other.eventCount;
         commandCount += other.commandCount;

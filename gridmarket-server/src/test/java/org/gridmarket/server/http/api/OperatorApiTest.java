@@ -1,5 +1,7 @@
 package org.gridmarket.server.http.api;
 
+import java.util.Map;
+import java.time.Instant;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -277,6 +279,51 @@ class OperatorApiTest {
         api.withHeader("If-Match", outdatedTag).call(412, "POST", "/v1/tokens", body);
 
         assertThat(api.get("/v1/tokens").findValuesAsText("name")).doesNotContain("repeated");
+    }
+
+    @Test
+    void measurementReducesTheCapacityAndIsNoChange() {
+        api.post(market + "/base-load", "{'baseLoad': [%s]}".formatted(formatLoad(SLOT, 0)));
+        int changeCount = api.get("/v1/changes?marketId=" + feederId).get("changes").size();
+
+        api.post("/v1/measurements", formatMeasurements(-120, 5));
+        assertThat(listMarketIds("stale_measurement")).contains(feederId);
+        api.post("/v1/measurements", formatMeasurements(0, 118));
+        JsonNode receipt = otherNode.post("/v1/measurements", formatMeasurements(-90, 0));
+
+        assertThat(receipt.get("staleCount").asInt()).isEqualTo(1);
+        assertThat(api.get(market).at("/measurement/importReductionKw").asInt()).isEqualTo(118);
+        assertThat(api.get(market).at("/slots/1/importFlow/capacityKw").asInt()).isEqualTo(-18);
+        assertThat(otherNode.get("/v1/markets?state=measured_overload").findValuesAsText("marketId")).contains(feederId);
+        assertThat(api.get("/v1/changes?marketId=" + feederId).get("changes")).hasSize(changeCount);
+    }
+
+    @Test
+    void invalidMeasurementRefusesTheWholeCall() {
+        String valid = formatMeasurement(feederId, 0, "7");
+        Map.of(
+                        formatMeasurement("north", 3600, "1"), "measurements[1].time",
+                        formatMeasurement("north", 0, "'high'"), "measurements[1].powerKw",
+                        formatMeasurement("north", 0, "1e20"), "measurements[1].powerKw")
+                .forEach((invalid, field) -> assertThat(api.call(400, "POST", "/v1/measurements", "{'measurements': [%s, %s]}".formatted(valid, invalid)).toString()).contains(field));
+        api.call(404, "POST", "/v1/measurements", "{'measurements': [%s, %s]}".formatted(valid, formatMeasurement("unknown", 0, "1")));
+        String token = api.post("/v1/tokens", "{'name': 'no-meter', 'role': 'read_only'}").get("token").asText();
+        api.withToken(token).call(403, "POST", "/v1/measurements", formatMeasurements(0, 7));
+
+        assertThat(api.get(market).has("measurement")).isFalse();
+    }
+
+    private static List<String> listMarketIds(String state) {
+        return api.get("/v1/markets?state=" + state).findValuesAsText("marketId");
+    }
+
+    private String formatMeasurements(int offsetSeconds, int powerKw) {
+        return "{'measurements': [%s]}".formatted(formatMeasurement(feederId, offsetSeconds, String.valueOf(powerKw)));
+    }
+
+    private static String formatMeasurement(String marketId, int offsetSeconds, String powerKw) {
+        Instant time = Instant.parse(api.get("/v1/clock").get("time").asText()).plusSeconds(offsetSeconds);
+        return "{'marketId': '%s', 'time': '%s', 'powerKw': %s}".formatted(marketId, time, powerKw);
     }
 
     @Test
