@@ -141,4 +141,4 @@ The scan builds the curve from all orders, and cannot be interrupted.
 - **Removed devices** keep their rows. Reusing one would restart its id's sequences, so an old command could execute twice, and the history's indexes and the audit rely on them too.
   The rows count towards the memory limit, and towards the limits of their home and feeder. This is still so, at about 160 bytes each. An id that may return needs its two sequences and its
   history position, so compacting the rows would save a factor of three or four and bound nothing. A flat heap needs those on disk, and an enrolment that carries them into the log.
-- **Fills far below full power** still take more memory than their order has reserved, until memory is full. A cap at all times would change the allocation. [The cap now begins earlier](bug-43-heap-exhaustion.md#low-power-fills-stop-at-80).
+- **Fills far below full power** still take more memory than their order has reserved, until memory is full. A cap at all times would change the allocation. [The cap now begins earlier](bugs/bug-43-heap-exhaustion.md#low-power-fills-stop-at-80).

@@ -117,4 +117,4 @@ pause request.
 
 After a restore the history reuses the lost offsets. A separate epoch field would protect only clients that learn to send it,
 so the epoch is in the high bits of each position. A cursor from before the backup stays valid, and one in the lost range is
-refused. For two restores of one backup, see [bug-15-forced-recovery.md](bug-15-forced-recovery.md).
+refused. For two restores of one backup, see [bug-15-forced-recovery.md](bugs/bug-15-forced-recovery.md).

@@ -47,7 +47,7 @@ Relief adds at most 0.65% here. Network rent is within £0.0002 of zero: each fi
 
 ## Withdrawn bids
 
-[Locks](bug-23-withdrawn-bid.md) have replaced the suspension that this section chose.
+[Locks](bugs/bug-23-withdrawn-bid.md) have replaced the suspension that this section chose.
 
 Between shards, homes that timed a cancel inside a round kept the seller's premium. `ReliefTest` gained in three of three attempts on
 four shards, in both directions. The bidder need not cancel: a neighbour's cancel fills the bid at the energy price, with the same result.

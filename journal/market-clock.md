@@ -33,4 +33,4 @@ peers.
 
 Quote age trusts the leader's monotonic clock. A suspended virtual machine may stop that clock. A suspension longer than
 the election timeout ends the term and voids the quotes; a shorter one is noticed only if the wall clock steps forward
-when the machine resumes. See [bug 40](bug-40-suspended-leader.md).
+when the machine resumes. See [bug 40](bugs/bug-40-suspended-leader.md).

@@ -29,6 +29,6 @@ Every fill is at least the order's minimum.
 
 ## Later corrections
 
-A [release shortens a fill](bug-20-amendment-drops-firm-energy.md), a [curtailment removes its remainder](bug-36-curtailment-remainder.md),
-and a [parent knows its children's least steps](bug-36-stranded-headroom.md). The loss of a [split order](bug-39-split-orders.md)
+A [release shortens a fill](bugs/bug-20-amendment-drops-firm-energy.md), a [curtailment removes its remainder](bugs/bug-36-curtailment-remainder.md),
+and a [parent knows its children's least steps](bugs/bug-36-stranded-headroom.md). The loss of a [split order](bugs/bug-39-split-orders.md)
 had another cause.

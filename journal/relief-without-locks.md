@@ -3,7 +3,7 @@
 ## Problem
 
 Between shards the seller of relief must fill before the buyer, or a limit would break. If the buyer then cancels, nobody pays the premium, and homes
-gain from the rent account. The [first fix](bug-23-withdrawn-bid.md) locked both orders without a timeout. A partition then held a cancel, the device's later commands
+gain from the rent account. The [first fix](bugs/bug-23-withdrawn-bid.md) locked both orders without a timeout. A partition then held a cancel, the device's later commands
 and its removal until it healed or the slot ended. The lock reached the shard's reply, a field of the protocol, a second hold list in the client and the
 operation executor. It caused three more bugs: a lock that outlasted its partition by 10 s, a client that held a whole feeder for one home, and a removal that
 stayed refused under its ticket.
@@ -44,7 +44,7 @@ pledge was returned in flight, and the buyer later filled at the energy price.
 
 ## Purchases that are prevented
 
-The binding market's rent account pays if a derating, a removal, a recovery or the end of the slot prevents the purchase. [Each remedy breaks a promise](bug-change-during-relief.md).
+The binding market's rent account pays if a derating, a removal, a recovery or the end of the slot prevents the purchase. [Each remedy breaks a promise](bugs/bug-change-during-relief.md).
 
 ### The amount
 

@@ -55,4 +55,4 @@ another cell: the parent granted its headroom again, and 280 kW was firm under 2
 | **Every shard's list of markets** | Kept. It also repairs the control state |
 
 A recovering parent also adopts any child whose summary arrives.
-A new cell opens only once [every possible survivor knows it](bug-15-forced-recovery.md). The price is that a recovery waits for every cell. I had assumed that it needed only the parent's own peers.
+A new cell opens only once [every possible survivor knows it](bugs/bug-15-forced-recovery.md). The price is that a recovery waits for every cell. I had assumed that it needed only the parent's own peers.

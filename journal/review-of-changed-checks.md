@@ -19,9 +19,9 @@ The simulation figures are of `b7274ede`. All 14,000 seeds passed: 1 to 1,000 of
 | `ProgressChecker`, negative capacity | Counts in the size of a turn, and a turn of 0 W waives progress | **Weaker.** Only `TIGHT` seed 148 ends with a waiver. No single curtailment is safe there, but an excess of 2 kW stays | `SafeTurns` shows from schedules and settings that one excess has no safe turn, which needs two shards. Only that excess, the changes that wait for it and the trades of its slot are waived. `ProgressCheckerTest` fails with the old waiver |
 | `ProgressChecker`, turn sizes | Longer timeouts for an ancestor's turn, for fills that depend on relief, and for an observed step | Weaker. The observed step comes from the engine itself. No seed fails without any one of them | All three are removed. Each excess has the timeout of its own largest safe turn, by the formula of `55f484b` |
 | `ProgressChecker`, minimum power | The order's own minimum replaces the tree's sum. An order that cannot reach it is exempt | Stricter on the whole, and equal for a minimum of 0. No seed fails without the exemption for a pending release | None |
-| `ProgressChecker`, delivered prices | An order may wait if an ended opposite fill sets its price | Follows the [new rule](bug-27-ended-fill-floor.md). 6 seeds fail without it | None |
-| `ProgressChecker`, parts of a fill | That price is the best tranche of the fill, if whole Wh of two published tranches give exactly its amount | Follows the documented rule. The mean price gave [five false alarms](bug-idle-headroom.md). Its author wrote this row | None |
-| `ProgressChecker`, cut-off probe | Skipped below an overload | Follows the [new rule](bug-03-buy-below-overload.md). `checkCoveredOverloads` rejects a false overload | None |
+| `ProgressChecker`, delivered prices | An order may wait if an ended opposite fill sets its price | Follows the [new rule](bugs/bug-27-ended-fill-floor.md). 6 seeds fail without it | None |
+| `ProgressChecker`, parts of a fill | That price is the best tranche of the fill, if whole Wh of two published tranches give exactly its amount | Follows the documented rule. The mean price gave [five false alarms](bugs/bug-idle-headroom.md). Its author wrote this row | None |
+| `ProgressChecker`, cut-off probe | Skipped below an overload | Follows the [new rule](bugs/bug-03-buy-below-overload.md). `checkCoveredOverloads` rejects a false overload | None |
 | `NodeModel`, `LimitCheck`, `Capacities`, `FlowAudit`, `NodeCapacity` | No fill may add to an overload by base load. The audit counts margins | Stricter | None |
 | `SupplyAudit`, `RentPayments` | Price the slots that were skipped, and check devices' payments | Stricter. The 1% now includes those slots' cost | None |
 | `ReferencePolicy`, `ReferenceFeeder`, `InstantLimits` | Model new rules | As strict: no tolerance was added | None |
@@ -29,7 +29,7 @@ The simulation figures are of `b7274ede`. All 14,000 seeds passed: 1 to 1,000 of
 | `ScarceFeeder` | Runs price rounds after each command | A changed workload, with reason: a real shard ticks between gates. Without it only the new `replacingAnOrderInEverySlotLosesNoEnergy` fails in `StrategyTest` | None |
 | `SupplyDepthTest` | The supplier gets the cost, and the excess is spread | As strict: 3 kWh fit the cheap tranche | None |
 | `ShardServicesTest` | Skips one empty quote batch | As strict: the next must hold a newer difference | None |
-| `FleetCommandTest` | Waits up to 3 s for a fill | Weaker, by a [recorded cost](bug-17-republished-tranche.md) | None |
+| `FleetCommandTest` | Waits up to 3 s for a fill | Weaker, by a [recorded cost](bugs/bug-17-republished-tranche.md) | None |
 | `BenchChecksTest` | Plants its fault in fewer cancels | As strict | None |
 | `MaintenanceTest`, `LostMoveTest`, `StallDetectorTest`, both `RecoveryTest`s, `AuditTest`, `HistoryCheckerTest`, `HttpApiTest` | More cases, or the same on new interfaces | As strict or stricter | None |
 | The fault check's workloads | Optional additions | As strict: they draw no random number when off | None |
@@ -48,7 +48,7 @@ A second model, which had written none of these, read them at `a2bf5157`. It pla
 | `MultiDaySimulation`, `FaultSimulationTest` | Every run reaches the demand cap (`da0fb347`) | Accepted by a third reader | None |
 | `MoneyPropertiesTest.hasNeighbourReleased` | A gain of 0.1p needs a neighbour's release in that step | Stricter than the general allowance, but weaker than the first bound: it does not check that the neighbour lost anything | A home may gain only what a neighbour's release paid above its value, up to 0.1p each, and may lose only that in its own. A planted 0.09p on each larger trade fails this check in 46 of 200 seeds, and the old one in 9 |
 | `MoneyPropertiesTest`, supplier | Checked in every step, at a slot's end and at a republication | Stricter | None |
-| `SlotTrades` | A new check of each home, which allows a spread at a command and, with several shards, after 3 s | Adds coverage, with two gaps. The allowed spread is computed from the amount charged, so no overcharge of such a trade can fail. A relief price only needs an opposite fill that matches it | A spread is bounded by the documented amount at a command, and by the slice's worst price after a timeout. Relief needs an offer's limit price within the cap, and zero net energy. Of 200 seeds, a doubled allowance fails 22, relief £100/MWh dearer 98, and £20/MWh after a timeout 1; the old check failed none. It also found a [wrong relief price](bug-slice-price-leaks.md) |
+| `SlotTrades` | A new check of each home, which allows a spread at a command and, with several shards, after 3 s | Adds coverage, with two gaps. The allowed spread is computed from the amount charged, so no overcharge of such a trade can fail. A relief price only needs an opposite fill that matches it | A spread is bounded by the documented amount at a command, and by the slice's worst price after a timeout. Relief needs an offer's limit price within the cap, and zero net energy. Of 200 seeds, a doubled allowance fails 22, relief £100/MWh dearer 98, and £20/MWh after a timeout 1; the old check failed none. It also found a [wrong relief price](bugs/bug-slice-price-leaks.md) |
 | `ChangeSender` | Dates a call when the client subscribes to its body, not 0.5 s later | Stricter. An earlier time orders more pairs, so a delayed write can cause a false alarm but hides nothing | None |
 | `ReleasedResponses` | Derives each difference from the new events | Stricter than before. For an order that traded since the upgrade, it compares the totals of the schedule and of the open statement lines, but not their times. Its retry would accept a response that is wrong only briefly | None |
 | `TestGrid.canConflictWithLock` | A deferral needs several shards and a conflicting queued order of the home | Stricter than the plain retry. It does not check that a lock exists, so it accepts a needless deferral of such a command for 20 ticks | None |

@@ -60,7 +60,7 @@ Another tester, who wrote none of the repairs, read them and ran their tests on 
 ## `SlotTrades`
 
 `canNetToZero` kept the sums of subsets in a hash set, and did not end in useful time for some seeds. The bit set computes the same predicate. With it, seeds 0 to 9,999 of
-`MoneyPropertiesTest` passed. The slow seeds showed a [bug](bug-relief-for-a-rounded-wh.md).
+`MoneyPropertiesTest` passed. The slow seeds showed a [bug](bugs/bug-relief-for-a-rounded-wh.md).
 
 The bound after a timeout stays loose. Without it, 51 of 2,000 seeds fail. The exact price depends on which balancing rounds had reached the feeder,
 which the events do not show.
@@ -86,5 +86,5 @@ The reader of the repairs also read these changes, up to `213ff11e`, `29d7edb5`,
 | New in `QueuedFillPriceTest`: `orderTakesNoDearTrancheOfTheRunningSlotWhileALaterCheapOneIsUnsold` | It allows the engine's maximum spread for a command | Looser than its name: the order may pay 83% more than the cheap tranche |
 | New in `MoneyPropertiesTest`: `auditAcceptsCurtailments` | Its default seeds omit 1,482, which fails | That seed is now an expected failure |
 
-The audit's allowances have since been [bounded](bug-audit-trusts-spread.md), and seed 1,482 passes. The cut-off buyer's test accepts no violation, and the
+The audit's allowances have since been [bounded](bugs/bug-audit-trusts-spread.md), and seed 1,482 passes. The cut-off buyer's test accepts no violation, and the
 running slot's test allows only the slices' rounding of 6 Wh.

@@ -61,7 +61,7 @@ a feeder serves its whole queue in one tick. So a fill beyond the slice now wait
 
 At speed 120, 3 s is longer than the gate's lead, which loses energy. At speed 1 the market timeout never applies: `evening-peak` gave
 91.38 / 8.16 without the wait and 91.40 / 0.27 with it. The 90 s was chosen on these three runs. Comparing slots by mean cost changes
-little but the number of fill rows, by 0.5 to 3%; [marginal costs](bug-skipped-cheapest-slot.md) have since replaced it. The running slot does not wait, because its energy perishes and the fault simulation
+little but the number of fill rows, by 0.5 to 3%; [marginal costs](bugs/bug-skipped-cheapest-slot.md) have since replaced it. The running slot does not wait, because its energy perishes and the fault simulation
 requires an immediate fill there. The wait has a cost: on `city_churn`, orders filled whole at their command fell from 18% to 8%.
 
 `EngineBenchmark 333333 7102 3333:40 3333:40`, last phase, three runs side by side on an overloaded machine:
@@ -126,7 +126,7 @@ no mark from a feeder without load.
 
 The files for bugs 17 to 19 and 34 describe later changes to the waits and to the supplier's payment.
 
-A feeder got at most its share of a tranche's width in one round, [until rounds moved each edge by itself](bug-slow-depth-rounds.md).
+A feeder got at most its share of a tranche's width in one round, [until rounds moved each edge by itself](bugs/bug-slow-depth-rounds.md).
 A subtree that is cut off does not balance itself.
 
 A gain can be posted at the feeder that receives the load, so the supplier's payment and the spread are meaningful only as sums over a tree.

@@ -19,7 +19,7 @@ final class RoundClock {
     private static final double[] DOUBLING_UTILIZATIONS = {0.4, 0.6, Double.MAX_VALUE};
     private static final double[] HALVING_UTILIZATIONS = {0, 0.2, 0.38};
 
-    /** While this much of the used CPU is spare, the node needs no longest round; see journal/bug-60-herd-recovery.md. */
+    /** While this much of the used CPU is spare, the node needs no longest round; see journal/bugs/bug-60-herd-recovery.md. */
     private static final double MIN_SPARE_UTILIZATION = 0.1;
 
     private double spareUtilization;

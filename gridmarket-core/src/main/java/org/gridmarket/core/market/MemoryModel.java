@@ -14,7 +14,7 @@ import org.gridmarket.core.pricing.SlotSupply;
 import org.gridmarket.core.pricing.Supply;
 import org.jspecify.annotations.Nullable;
 
-/** Estimates the heap that markets take. Books and devices are measured; journal/bug-43-heap-exhaustion.md calibrates the rest. */
+/** Estimates the heap that markets take. Books and devices are measured; journal/bugs/bug-43-heap-exhaustion.md calibrates the rest. */
 public final class MemoryModel {
     /** A device with ids of ordinary length and one order, for planning. */
     public static final long TRADING_DEVICE_BYTES = 300;

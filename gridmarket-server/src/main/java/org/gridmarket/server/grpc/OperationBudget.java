@@ -6,7 +6,7 @@ import org.gridmarket.protocol.v1.OperationProto;
 
 /** Bounds the time for which one request's operations hold up their shard. The unit is the visit of one scheduled limit. */
 final class OperationBudget {
-    /** About 0.2 s; see journal/bug-limits-stall-shard.md. */
+    /** About 0.2 s; see journal/bugs/bug-limits-stall-shard.md. */
     private static final long MAX_COST = 800_000;
 
     private static final long OPERATION_COST = 500;
