@@ -1,6 +1,7 @@
 package org.gridmarket.protocol;
 
 import static org.gridmarket.protocol.v1.OrderProto.DeviceEvent.AGGREGATOR_ID_FIELD_NUMBER;
+import static org.gridmarket.protocol.v1.OrderProto.DeviceEvent.CAUSE_FIELD_NUMBER;
 import static org.gridmarket.protocol.v1.OrderProto.DeviceEvent.CHANGES_FIELD_NUMBER;
 import static org.gridmarket.protocol.v1.OrderProto.DeviceEvent.COMMAND_FIELD_NUMBER;
 import static org.gridmarket.protocol.v1.OrderProto.DeviceEvent.DEVICE_ID_FIELD_NUMBER;
@@ -27,6 +28,7 @@ import java.util.List;
 import org.gridmarket.core.InvalidInputException;
 import org.gridmarket.core.order.Command;
 import org.gridmarket.core.order.DeviceEvent;
+import org.gridmarket.core.order.EventCause;
 import org.gridmarket.core.order.EventType;
 import org.gridmarket.core.order.FillKind;
 import org.gridmarket.core.order.OrderStatus;
@@ -144,6 +146,11 @@ public final class DecodedEvent implements DeviceEvent {
     }
 
     @Override
+    public @Nullable EventCause getCause() {
+        return getFields().cause;
+    }
+
+    @Override
     public long getFilledWh() {
         return getFields().filledWh;
     }
@@ -256,6 +263,7 @@ public final class DecodedEvent implements DeviceEvent {
         private long sequence;
         private long timeMillis;
         private @Nullable RefusalReason refusalReason;
+        private @Nullable EventCause cause;
         private long filledWh;
         private long queuedWh;
         private long pendingReleaseWh;
@@ -290,6 +298,7 @@ public final class DecodedEvent implements DeviceEvent {
                     case RELEASE_MARGINS_FIELD_NUMBER -> packedMargins = reader.readNestedField();
                     case SUBMISSION_ID_FIELD_NUMBER -> submissionId = reader.readVarintField();
                     case AGGREGATOR_ID_FIELD_NUMBER -> aggregatorId = reader.readStringField();
+                    case CAUSE_FIELD_NUMBER -> cause = EventCauseCodec.read(reader.readNestedField());
                     default -> reader.skipField();
                 }
             }

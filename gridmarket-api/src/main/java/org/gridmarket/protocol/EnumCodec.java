@@ -4,6 +4,7 @@ import org.gridmarket.core.InvalidInputException;
 import org.gridmarket.core.network.DeviceKind;
 import org.gridmarket.core.network.NodeKind;
 import org.gridmarket.core.order.Action;
+import org.gridmarket.core.order.CauseKind;
 import org.gridmarket.core.order.EventType;
 import org.gridmarket.core.order.FillKind;
 import org.gridmarket.core.order.OrderStatus;
@@ -23,6 +24,7 @@ public final class EnumCodec<E extends Enum<E>> {
     static final EnumCodec<EventType> EVENT_TYPE = new EnumCodec<>("event type", EventType.values());
     static final EnumCodec<OrderStatus> ORDER_STATUS = new EnumCodec<>("order status", OrderStatus.values());
     static final EnumCodec<RefusalReason> REFUSAL_REASON = new EnumCodec<>("refusal reason", RefusalReason.values());
+    static final EnumCodec<CauseKind> CAUSE_KIND = new EnumCodec<>("cause", CauseKind.values());
     static final EnumCodec<FillKind> FILL_KIND = new EnumCodec<>("change kind", FillKind.values());
     static final EnumCodec<Explanation.Constraint> CONSTRAINT =
             new EnumCodec<>("constraint", Explanation.Constraint.values());

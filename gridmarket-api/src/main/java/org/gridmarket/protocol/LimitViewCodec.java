@@ -1,10 +1,10 @@
 package org.gridmarket.protocol;
 
-import org.gridmarket.core.view.MeasuredFlow;
 import java.util.List;
 import org.gridmarket.core.network.Direction;
 import org.gridmarket.core.network.ScheduledLimit;
 import org.gridmarket.core.view.ChangeStatus;
+import org.gridmarket.core.view.MeasuredFlow;
 import org.gridmarket.protocol.v1.ViewProto;
 
 /** Converts the views of a market's limits and their changes. */
@@ -71,7 +71,12 @@ public final class LimitViewCodec {
     }
 
     static MeasuredFlow decodeMeasurement(ViewProto.MeasuredFlow flow) {
-        return new MeasuredFlow(flow.getTimeMillis(), flow.getWatts(), flow.getImportReductionWatts(), flow.getExportReductionWatts(), flow.getStale());
+        return new MeasuredFlow(
+                flow.getTimeMillis(),
+                flow.getWatts(),
+                flow.getImportReductionWatts(),
+                flow.getExportReductionWatts(),
+                flow.getStale());
     }
 
     private static Direction toDirection(boolean isExport) {

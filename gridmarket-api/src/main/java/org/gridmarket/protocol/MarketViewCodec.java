@@ -36,8 +36,7 @@ public final class MarketViewCodec {
         if (market.measurement() != null) {
             message.setMeasurement(LimitViewCodec.encodeMeasurement(market.measurement()));
         }
-        return message
-                .setNode(NetworkCodec.encode(market.node()))
+        return message.setNode(NetworkCodec.encode(market.node()))
                 .setQuoting(market.quoting())
                 .setDeviceCount(market.deviceCount())
                 .setLiveOrderCount(market.liveOrderCount())
@@ -105,7 +104,7 @@ public final class MarketViewCodec {
                 market.getForecastRemainingMillis(),
                 market.getAssumedSlotCount(),
                 market.getCurrentSlotOpen(),
- market.hasMeasurement() ? LimitViewCodec.decodeMeasurement(market.getMeasurement()) : null,
+                market.hasMeasurement() ? LimitViewCodec.decodeMeasurement(market.getMeasurement()) : null,
                 market.getRetired());
     }
 

@@ -67,7 +67,9 @@ public final class OperationCodec {
         } else if (operation instanceof Operation.RetireMarket retirement) {
             message.getRetireMarketBuilder().setCancelOrders(retirement.cancelOrders());
         } else if (operation instanceof Operation.ReportMeasurement measurement) {
-            message.getReportMeasurementBuilder().setTimeMillis(measurement.timeMillis()).setWatts(measurement.watts());
+            message.getReportMeasurementBuilder()
+                    .setTimeMillis(measurement.timeMillis())
+                    .setWatts(measurement.watts());
         } else if (operation instanceof Operation.SetMargin margin) {
             message.getSetMarginBuilder().setMarginWatts(margin.marginWatts());
         } else {
@@ -105,7 +107,11 @@ public final class OperationCodec {
             case SET_RATING -> decodeSetRating(marketId, message.getSetRating());
             case RETIRE_MARKET ->
                 new Operation.RetireMarket(marketId, message.getRetireMarket().getCancelOrders());
-            case REPORT_MEASUREMENT -> new Operation.ReportMeasurement(marketId, message.getReportMeasurement().getTimeMillis(), message.getReportMeasurement().getWatts());
+            case REPORT_MEASUREMENT ->
+                new Operation.ReportMeasurement(
+                        marketId,
+                        message.getReportMeasurement().getTimeMillis(),
+                        message.getReportMeasurement().getWatts());
             case KIND_NOT_SET -> throw new InvalidInputException("operation kind is missing or unknown");
         };
     }

@@ -1,6 +1,5 @@
 package org.gridmarket.cli;
 
-import org.gridmarket.cli.operator.MeasureCommand;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
@@ -12,6 +11,7 @@ import org.gridmarket.cli.cluster.NodeCommand;
 import org.gridmarket.cli.operator.ChangeQueryCommands;
 import org.gridmarket.cli.operator.DeviceCommand;
 import org.gridmarket.cli.operator.MarketCommands;
+import org.gridmarket.cli.operator.MeasureCommand;
 import org.gridmarket.cli.operator.NetworkCommands;
 import org.gridmarket.cli.operator.OrderCommand;
 import org.gridmarket.cli.operator.QueryCommands;

@@ -13,10 +13,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.LongStream;
 import org.gridmarket.cli.demo.DemoServer;
+import org.gridmarket.client.ChangeOptions;
 import org.gridmarket.client.CommandRequest;
 import org.gridmarket.client.CommandResult;
 import org.gridmarket.client.GridClient;
 import org.gridmarket.client.RoutingTable;
+import org.gridmarket.core.Limits;
 import org.gridmarket.core.market.Operation;
 import org.gridmarket.core.network.BaseLoad;
 import org.gridmarket.core.network.Device;
@@ -133,6 +135,39 @@ class DashboardTest {
                 .containsExactly(3500L, 100_000L);
         assertThat(client.getQueries().getMarket("north-1").join().scheduledLimits())
                 .hasSize(1);
+    }
+
+    @Test
+    void homeShowsWhyAnEndedOrderFellShort() {
+        placeOrder("ev-2", "short", OrderTerms.NO_LIMIT_PRICE);
+        Browser.retryUntilPassing(() -> assertThat(client.getQueries()
+                        .explainOrder("ev-2", "short")
+                        .join()
+                        .order()
+                        .filledWh())
+                .isPositive());
+        client.withChangeOptions(ChangeOptions.DEFAULTS.withReason("cable fault"))
+                .getOperations()
+                .apply(new Operation.AddLimit("south", "fault", 0, Limits.MAX_TIME_MILLIS, 0, 0))
+                .join();
+        try {
+            Browser.retryUntilPassing(() -> assertThat(client.getQueries()
+                            .explainOrder("ev-2", "short")
+                            .join()
+                            .order()
+                            .filledWh())
+                    .isZero());
+            client.submitNext(CommandRequest.cancel("ev-2", "short")).join();
+        } finally {
+            client.getOperations()
+                    .apply(new Operation.RemoveLimit("south", "fault"))
+                    .join();
+        }
+
+        openAsOperator();
+        browser.enterText("#search", "home-2", Keys.ENTER);
+
+        browser.waitForText("#market", "Ended order short", "Outage south Add limit by operator", "cable fault");
     }
 
     @Test

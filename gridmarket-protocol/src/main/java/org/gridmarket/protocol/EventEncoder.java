@@ -1,6 +1,7 @@
 package org.gridmarket.protocol;
 
 import static org.gridmarket.protocol.v1.OrderProto.DeviceEvent.AGGREGATOR_ID_FIELD_NUMBER;
+import static org.gridmarket.protocol.v1.OrderProto.DeviceEvent.CAUSE_FIELD_NUMBER;
 import static org.gridmarket.protocol.v1.OrderProto.DeviceEvent.CHANGES_FIELD_NUMBER;
 import static org.gridmarket.protocol.v1.OrderProto.DeviceEvent.COMMAND_FIELD_NUMBER;
 import static org.gridmarket.protocol.v1.OrderProto.DeviceEvent.DEVICE_ID_FIELD_NUMBER;
@@ -21,6 +22,7 @@ import static org.gridmarket.protocol.v1.OrderProto.DeviceEvent.TYPE_FIELD_NUMBE
 
 import org.gridmarket.core.order.Command;
 import org.gridmarket.core.order.DeviceEvent;
+import org.gridmarket.core.order.EventCause;
 
 /** Encodes device events into a reusable buffer. Equal events give equal bytes. It is not thread-safe. */
 public final class EventEncoder {
@@ -49,6 +51,12 @@ public final class EventEncoder {
         }
         if (command != null) {
             writer.writeVarintField(SUBMISSION_ID_FIELD_NUMBER, command.submissionId());
+        }
+        EventCause cause = event.getCause();
+        if (cause != null) {
+            int contentOffset = writer.beginNested(CAUSE_FIELD_NUMBER);
+            EventCauseCodec.write(cause, writer);
+            writer.endNested(contentOffset);
         }
         if (!event.getAggregatorId().isEmpty()) {
             writer.writeStringField(AGGREGATOR_ID_FIELD_NUMBER, event.getAggregatorId());

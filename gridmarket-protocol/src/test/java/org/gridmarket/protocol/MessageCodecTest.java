@@ -1,6 +1,5 @@
 package org.gridmarket.protocol;
 
-import org.gridmarket.core.view.MeasuredFlow;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -38,6 +37,7 @@ import org.gridmarket.core.view.DeviceDetail;
 import org.gridmarket.core.view.Explanation;
 import org.gridmarket.core.view.MarketDetail;
 import org.gridmarket.core.view.MarketOverview;
+import org.gridmarket.core.view.MeasuredFlow;
 import org.gridmarket.core.view.Quote;
 import org.gridmarket.core.view.Quote.SlotPrice;
 import org.gridmarket.protocol.v1.OperationProto;
@@ -125,7 +125,7 @@ class MessageCodecTest {
                 11,
                 12,
                 true,
- new MeasuredFlow(13, -14, 15, 16, true),
+                new MeasuredFlow(13, -14, 15, 16, true),
                 true);
         MarketDetail.Flow importFlow = new MarketDetail.Flow(1, -2, -3, -4, -5, -6, 7, List.of(-8, 9));
         MarketDetail.Flow exportFlow = new MarketDetail.Flow(7, 6, 5, 4, 3, 2, 1, List.of());

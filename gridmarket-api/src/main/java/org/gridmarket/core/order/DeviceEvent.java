@@ -44,6 +44,11 @@ public interface DeviceEvent {
     @Nullable
     RefusalReason getRefusalReason();
 
+    /** Returns the cause of a curtailment or an expiry. It is null for other events, and for those of releases before 0.3.0. */
+    default @Nullable EventCause getCause() {
+        return null;
+    }
+
     /** Returns the order's firm energy after the event, delivered or not. */
     long getFilledWh();
 

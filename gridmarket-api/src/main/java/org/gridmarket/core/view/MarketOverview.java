@@ -1,7 +1,7 @@
 package org.gridmarket.core.view;
 
-import org.jspecify.annotations.Nullable;
 import org.gridmarket.core.network.NetworkNode;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The headline figures of a market, cheap enough to list for all markets every second. Figures cover the subtree.

@@ -25,7 +25,7 @@ public final class QueryCommands {
         }
     }
 
-    @Command(name = "explain", description = "Explains a live order's schedule: binding markets, prices and rank.")
+    @Command(name = "explain", description = "Explains a live order's schedule, or why an ended order fell short.")
     public static final class ExplainOrder extends ApiCommand {
         @Parameters(index = "0", paramLabel = "DEVICE", description = "The device id.")
         private String deviceId;
@@ -33,9 +33,16 @@ public final class QueryCommands {
         @Parameters(index = "1", paramLabel = "ORDER", description = "The order id.")
         private String orderId;
 
+        @Option(
+                names = "--at",
+                paramLabel = "TIME",
+                description = "For a reused id, selects the last order that was placed by this ISO 8601 time or date.")
+        private @Nullable String time;
+
         @Override
         boolean execute(ApiClient api) {
-            return printResponse(api.get(ApiClient.formatPath("devices", deviceId, "orders", orderId, "explanation")));
+            return printResponse(api.get(ApiClient.formatPath("devices", deviceId, "orders", orderId, "explanation")
+                    + ApiClient.formatQuery(ApiClient.collectFields("at", Times.expand(time, api)))));
         }
     }
 

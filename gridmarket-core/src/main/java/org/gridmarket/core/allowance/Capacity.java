@@ -34,7 +34,7 @@ public final class Capacity {
     private static final int OUTAGE_WATTS = -1;
 
     /** A measurement applies to the running and the next slot. */
-    private static final int MEASURED_ROW_COUNT = 2 * Horizon.ROWS_PER_SLOT;
+    public static final int MEASURED_ROW_COUNT = 2 * Horizon.ROWS_PER_SLOT;
 
     private static final long NO_EXCESS = Long.MAX_VALUE;
     private static final int SOLAR_DAY_HOURS = 8;
@@ -43,6 +43,7 @@ public final class Capacity {
     private final Horizon horizon;
     private final LimitSchedule limits;
     private final Table rows;
+    private final CurtailmentCauses causes;
 
     /** By row id, the periods in which a feeder's capacity is below that of the row, which is the highest of its slot. */
     private final NavigableMap<Long, List<PartSlotLimit>> partSlotLimitsByRowId = new TreeMap<>();
@@ -76,6 +77,7 @@ public final class Capacity {
         this.node = node;
         this.rows = rows;
         this.horizon = horizon;
+        causes = new CurtailmentCauses(horizon.getRowCount());
         limits = new LimitSchedule(node);
     }
 
@@ -108,7 +110,9 @@ public final class Capacity {
 
     /** Returns the limit that the capacity of {@code row} has: the highest of its slot at a feeder, and otherwise the lowest. */
     public long getRowLimitWatts(int row) {
-        return getPartSlotLimits(row).isEmpty() ? getLimitWatts(row) : getWatts(row) + marginWatts + getInflexibleWatts(row);
+        return getPartSlotLimits(row).isEmpty()
+                ? getLimitWatts(row)
+                : getWatts(row) + marginWatts + getInflexibleWatts(row);
     }
 
     /** Returns the periods of the row's slot that have less capacity than the row, in the order of time. Only a feeder has any. */
@@ -192,6 +196,10 @@ public final class Capacity {
     /** Returns the base flow in the row's direction, plus the measured excess. */
     public long getInflexibleWatts(int row) {
         return getBaseWatts(row) + (row < MEASURED_ROW_COUNT ? meter.getReductionWatts(Horizon.toDirection(row)) : 0);
+    }
+
+    public CurtailmentCauses getCauses() {
+        return causes;
     }
 
     public FlowMeter getMeter() {
@@ -444,6 +452,7 @@ public final class Capacity {
     }
 
     void closeSlot() {
+        causes.closeSlot();
         limits.removeEndedEntries(horizon.getStartMillis(0));
 
         partSlotLimitsByRowId.headMap(horizon.toRowId(Horizon.ROWS_PER_SLOT)).clear();
@@ -471,6 +480,7 @@ public final class Capacity {
         checkDue = codec.transfer(checkDue);
         if (codec.getVersion() > 3) {
             meter.transfer(codec);
+            causes.transfer(codec);
             codec.transferMap(
                     partSlotLimitsByRowId,
                     List.of(),

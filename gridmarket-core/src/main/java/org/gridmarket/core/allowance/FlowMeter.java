@@ -75,7 +75,8 @@ public final class FlowMeter {
         long deadbandWatts = Math.abs(importWatts) * deadbandPermille / IntegerMath.PERMILLE;
         boolean changed = false;
         for (Direction direction : Direction.BOTH) {
-            changed |= states[direction.getIndex()].updateReduction(direction.getSign() * importWatts, fromSecond, deadbandWatts);
+            changed |= states[direction.getIndex()].updateReduction(
+                    direction.getSign() * importWatts, fromSecond, deadbandWatts);
         }
         return changed;
     }

@@ -20,9 +20,12 @@ public final class Signal {
     /** With {@link #GOLD_OVERSIZED}, the child's floor at or below which a {@link Summary#GOLD_STEP} fits, so that the row is gold's. */
     public static final int GOLD_FLOOR = 6;
 
+    /** With {@link #MANDATORY} or {@link #CURTAIL_ALL}, the {@linkplain CurtailmentCauses cause} of that order. */
+    public static final int CAUSE = 7;
+
     static final int VERSION_2_COLUMN_COUNT = 4;
     static final int VERSION_3_COLUMN_COUNT = 6;
-    static final int COLUMN_COUNT = 7;
+    static final int COLUMN_COUNT = 8;
 
     /** The flag in {@link #TERMS} that orders the child to curtail down to its target. */
     public static final int MANDATORY = 2;

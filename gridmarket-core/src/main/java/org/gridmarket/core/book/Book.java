@@ -47,6 +47,7 @@ final class Book {
     final RatingChanges ratingChanges = new RatingChanges(this);
     final PartSlotLimits partSlotLimits = new PartSlotLimits(this);
     final FillCloser fillCloser = new FillCloser(this);
+    final EventCauses causes;
     final MarketMaker maker;
     final Offers offers;
 
@@ -85,6 +86,7 @@ final class Book {
         queueTimer = new ScanTimer(horizon.getClock(), workspace.queueBudget);
         policy = policyFactory.createPolicy(boundary, devices, orders);
         positions = new Positions(boundary.getRows());
+        causes = new EventCauses(this, pathIds);
         ledger = new Ledger(horizon, pathIds);
         supply = new FeederSupply(boundary, ledger);
         energy = new EnergyPricer(boundary, ledger, supply);

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.function.IntToLongFunction;
 import org.gridmarket.core.IntegerMath;
 import org.gridmarket.core.Limits;
+import org.gridmarket.core.allowance.CurtailmentCauses;
 import org.gridmarket.core.allowance.RecoveryPhase;
 import org.gridmarket.core.migration.DiscardedTurns;
 import org.gridmarket.core.order.EventType;
@@ -74,6 +75,7 @@ final class Curtailer {
             return false;
         }
         book.partSlotLimits.beginCurtailment();
+        book.causes.beginCurtailment();
         curtailRows();
         book.partSlotLimits.finishCurtailment();
         return true;
@@ -353,13 +355,13 @@ final class Curtailer {
         trader.begin(order);
         book.partSlotLimits.storeSchedule(order);
         int fillCount = schedule.size();
-        boolean curtailed = false;
+        int cause = CurtailmentCauses.NONE;
         for (int fill = fillCount - 1; fill >= 0; fill--) {
             int row = getRow(order, fill);
             int heldWatts = schedule.getWatts(fill);
             long cutWatts = curtailFill.applyAsLong(fill);
             if (cutWatts > 0) {
-                curtailed = true;
+                cause = book.causes.findCurtailmentCause(order, row, heldWatts);
 
                 if (orders.isBelowMinimum(order, heldWatts - cutWatts)) {
                     remainderRows.set(row);
@@ -367,6 +369,10 @@ final class Curtailer {
             }
         }
         book.partSlotLimits.storeSchedule(order);
+        boolean curtailed = cause != CurtailmentCauses.NONE;
+        if (curtailed) {
+            book.workspace.event.setCause(book.causes.describeCurtailment(order, cause));
+        }
         trader.commitAndEmitChanges(order, book.hasForcedRelease(order) ? EventType.RELEASED : EventType.CURTAILED);
         if (curtailed) {
             book.workspace.curtailmentBudget.consume(1 + fillCount);

@@ -5,6 +5,7 @@ import java.util.List;
 import org.gridmarket.core.order.Command;
 import org.gridmarket.core.order.DeviceEvent;
 import org.gridmarket.core.order.DeviceTable;
+import org.gridmarket.core.order.EventCause;
 import org.gridmarket.core.order.EventType;
 import org.gridmarket.core.order.FillKind;
 import org.gridmarket.core.order.OrderStatus;
@@ -39,6 +40,7 @@ final class EventBuffer implements DeviceEvent {
     private @Nullable Command command;
     private OrderStatus status = OrderStatus.REFUSED;
     private @Nullable RefusalReason refusalReason;
+    private @Nullable EventCause cause;
     private long filledWh;
     private long queuedWh;
     private long pendingReleaseWh;
@@ -81,6 +83,11 @@ final class EventBuffer implements DeviceEvent {
     void setRefusal(String newOrderId, RefusalReason reason) {
         setOrder(newOrderId, OrderStatus.REFUSED, 0, 0, 0);
         refusalReason = reason;
+    }
+
+    /** Must precede each curtailed or expired event. */
+    void setCause(EventCause newCause) {
+        cause = newCause;
     }
 
     /** Emits the buffer as the next event of {@code device}. */
@@ -151,6 +158,11 @@ final class EventBuffer implements DeviceEvent {
     @Override
     public @Nullable RefusalReason getRefusalReason() {
         return refusalReason;
+    }
+
+    @Override
+    public @Nullable EventCause getCause() {
+        return type == EventType.CURTAILED || type == EventType.EXPIRED ? cause : null;
     }
 
     @Override

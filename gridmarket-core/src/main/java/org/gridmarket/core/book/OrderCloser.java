@@ -55,6 +55,7 @@ final class OrderCloser {
                     && !orders.isBelowMinimum(order, homeBookings.getMaxWatts(0))
                     && Math.max(book.offers.getCost(row), homeBookings.getCostFloor(0)) <= orders.getMaxCost(order)) {
                 deniedWh = homeBookings.scaleToRating(book, order, Units.computeEnergyWh(watts, end - start));
+                book.causes.recordDenial(row);
                 book.policy.recordDenial(orders.getDirection(order), end - start);
             }
         }
@@ -113,6 +114,7 @@ final class OrderCloser {
         trader.begin(order);
         trader.commit(order);
         if (orders.getUnfilledWh(order) > 0) {
+            book.workspace.event.setCause(book.causes.describeExpiry(order));
             trader.emit(order, EventType.EXPIRED, null);
             book.workspace.expiryBudget.consume(1);
         }
@@ -142,5 +144,6 @@ final class OrderCloser {
     void transfer(Codec codec) {
         nextExpirySecond = codec.transfer(nextExpirySecond);
         accruedUntilSecond = codec.transfer(accruedUntilSecond);
+        book.causes.transfer(codec);
     }
 }

@@ -16,10 +16,12 @@ import org.gridmarket.core.allowance.Summary;
 import org.gridmarket.core.allowance.Update;
 import org.gridmarket.core.book.Feeder;
 import org.gridmarket.core.clearing.Clearing;
+import org.gridmarket.core.config.Parameter;
 import org.gridmarket.core.network.BaseLoad;
 import org.gridmarket.core.network.Direction;
 import org.gridmarket.core.network.NetworkNode;
 import org.gridmarket.core.network.NodeKind;
+import org.gridmarket.core.order.CauseKind;
 import org.gridmarket.core.order.Command;
 import org.gridmarket.core.policy.FairSharePolicy;
 import org.gridmarket.core.pricing.QuoteHistory;
@@ -198,7 +200,10 @@ final class Market {
         }
         if (!horizon.hasReachedGate(0) || horizon.hasCurrentSlotEnded()) {
             review();
+        } else if (boundary.getCapacity().getMeter().hasReduction()) {
+            applyMeasuredExcess();
         }
+        recordExpectedFlow();
     }
 
     /** Applies the present lead times and rules. */
@@ -213,13 +218,52 @@ final class Market {
     void open() {
         open = true;
         mayLackChildren = false;
-        applyForecastChange();
+        applyForecastChange(CauseKind.BASE_LOAD);
         allocator.review();
     }
 
     void setBaseLoad(List<BaseLoad> loads) {
         boundary.getCapacity().setBaseLoad(loads, open);
-        applyForecastChange();
+        applyForecastChange(CauseKind.BASE_LOAD);
+    }
+
+    /** A measurement that changes no capacity leaves the market asleep. */
+    void acceptMeasurement(long timeMillis, long watts) {
+        long nowMillis = context.clock.getMarketMillis();
+        Operation.Publication.checkNotFuture("measurement time", timeMillis, nowMillis);
+        saveForSnapshot();
+        recordExpectedFlow();
+        if (!boundary.isRetired()
+                && boundary.getCapacity()
+                        .getMeter()
+                        .acceptMeasurement(
+                                timeMillis, watts, nowMillis, context.rules.get(Parameter.DEADBAND_PERMILLE))) {
+            applyMeasuredExcess();
+        }
+    }
+
+    private void applyMeasuredExcess() {
+        prepareForChange();
+        Capacity capacity = boundary.getCapacity();
+        capacity.getCauses()
+                .recordChange(
+                        CauseKind.MEASUREMENT,
+                        Capacity.MEASURED_ROW_COUNT,
+                        capacity,
+                        allocator,
+                        () -> capacity.recomputeMeasuredRows(allocator::invalidate, allocator::applyPartSlotLimits));
+    }
+
+    /** Samples the running slot. Commands do not, but each leads to a scan, which does. */
+    private void recordExpectedFlow() {
+        Capacity capacity = boundary.getCapacity();
+        for (int row = 0; row < Horizon.ROWS_PER_SLOT; row++) {
+            capacity.getMeter()
+                    .recordExpectedFlow(
+                            Horizon.toDirection(row),
+                            capacity.getBaseWatts(row) + allocator.getPosition(row),
+                            context.clock.getMarketMillis());
+        }
     }
 
     Supply getSupply() {
@@ -256,13 +300,20 @@ final class Market {
         return ancestorIds.isEmpty() ? getNode().id() : ancestorIds.get(0);
     }
 
-    void applyForecastChange() {
+    void applyForecastChange(CauseKind kind) {
         boundary.getLink().setOutgoingForecast(boundary.getCapacity().getSubtreeForecast());
-        applyCapacityChange();
+        applyCapacityChange(kind);
     }
 
-    void applyCapacityChange() {
-        boundary.getCapacity().recompute(allocator::invalidate, allocator::applyPartSlotLimits);
+    void applyCapacityChange(CauseKind kind) {
+        Capacity capacity = boundary.getCapacity();
+        capacity.getCauses()
+                .recordChange(
+                        kind,
+                        horizon.getRowCount(),
+                        capacity,
+                        allocator,
+                        () -> capacity.recompute(allocator::invalidate, allocator::applyPartSlotLimits));
     }
 
     /** Returns this market's end of the link to {@code peerId}, which is its parent or a child. */
@@ -318,7 +369,7 @@ final class Market {
     void report() {
         prepareForChange();
         if (allocator instanceof Clearing clearing && clearing.collectForecasts()) {
-            applyForecastChange();
+            applyForecastChange(CauseKind.BASE_LOAD_BELOW);
         }
         allocator.report();
         corrections.settleEndedPeriods();
@@ -360,7 +411,7 @@ final class Market {
             if (allocator instanceof Clearing clearing) {
                 clearing.updateForecasts();
             }
-            applyForecastChange();
+            applyForecastChange(CauseKind.BASE_LOAD);
             // This tick sells the headroom that a lower forecast frees, so it needs that forecast's curve.
             updateSupply();
         }
@@ -378,7 +429,10 @@ final class Market {
     void allocate() {
         saveForSnapshot();
         refreshPrices();
+        // A curtailment must not hide the flow that preceded it.
+        recordExpectedFlow();
         allocator.allocate();
+        recordExpectedFlow();
         quotes.record();
         if (relief.startTick()) {
             context.scheduleRelief(this);
@@ -429,6 +483,7 @@ final class Market {
         prepareForChange();
         allocator.report();
         refreshPrices();
+        recordExpectedFlow();
         allocator.allocate();
     }
 
@@ -449,7 +504,7 @@ final class Market {
         Market market = new Market(new NetworkNode(id, parentId, kind, limits[0], limits[1]), ancestorIds, context);
         market.transferState(reader);
         if (market.boundary.getCapacity().assumeMissingLoads(reader.getVersion())) {
-            market.applyForecastChange();
+            market.applyForecastChange(CauseKind.BASE_LOAD);
             market.wake();
         }
         if (reader.getVersion() < 4) {

@@ -6,6 +6,7 @@ import org.gridmarket.core.allowance.Summary;
 import org.gridmarket.core.book.Feeder;
 import org.gridmarket.core.network.Direction;
 import org.gridmarket.core.network.ScheduledLimit;
+import org.gridmarket.core.order.CauseKind;
 
 /** Applies the operations that change the network itself. */
 final class NetworkChanges {
@@ -32,7 +33,7 @@ final class NetworkChanges {
                 market.getBoundary().getCapacity().setRating(direction, rating.getWatts(direction));
             }
         }
-        market.applyCapacityChange();
+        market.applyCapacityChange(CauseKind.LIMIT);
     }
 
     /** The market stays in its tree, in an outage without an end, because it holds its ledger and its devices' histories. */
@@ -47,7 +48,7 @@ final class NetworkChanges {
         }
         market.getBoundary().getLink().setOutgoingHeader(Summary.Header.RETIRED, 1);
         market.getBoundary().getCapacity().clearBaseLoad();
-        market.applyForecastChange();
+        market.applyForecastChange(CauseKind.BASE_LOAD);
     }
 
     private static void checkRetirement(Market market, Operation.RetireMarket retirement) {

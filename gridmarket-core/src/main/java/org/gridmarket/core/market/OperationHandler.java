@@ -23,6 +23,7 @@ import org.gridmarket.core.config.Parameter;
 import org.gridmarket.core.network.Device;
 import org.gridmarket.core.network.Direction;
 import org.gridmarket.core.network.NetworkNode;
+import org.gridmarket.core.order.CauseKind;
 
 /** Checks an operator's input against the shard's state, and applies it. */
 final class OperationHandler {
@@ -85,7 +86,7 @@ final class OperationHandler {
             }
         } else {
             market.getBoundary().getCapacity().setMargin(((Operation.SetMargin) operation).marginWatts());
-            market.applyCapacityChange();
+            market.applyCapacityChange(CauseKind.MARGIN);
         }
     }
 
@@ -120,7 +121,7 @@ final class OperationHandler {
         if (change instanceof Operation.SetLimit row) {
             market.getOperatorState().recordRow(row.row());
         }
-        market.applyCapacityChange();
+        market.applyCapacityChange(CauseKind.LIMIT);
     }
 
     private void checkNewLimit(NetworkNode node, SettingQueries settings, Operation.AddLimit limit) {

@@ -24,7 +24,8 @@ class MeasurementTest {
 
     /** Returns a tree with 20 kW limits at {@code nodeId}, which two devices on "left" fill in the running slot 1. */
     private static TestGrid createFullTree(int shardCount, String nodeId, Direction direction) {
-        TestGrid grid = GridBuilder.describeTree(100_000, nodeId.equals("left") ? 50_000 : 20_000, nodeId.equals("left") ? 20_000 : 50_000)
+        TestGrid grid = GridBuilder.describeTree(
+                        100_000, nodeId.equals("left") ? 50_000 : 20_000, nodeId.equals("left") ? 20_000 : 50_000)
                 .set(Parameter.CURTAILMENT_DELAY_MILLIS, 750)
                 .set(Parameter.CURVE_INTERVAL_MILLIS, 500)
                 .assignShards(shardCount)
@@ -59,7 +60,8 @@ class MeasurementTest {
 
     private static List<Long> listCapacities(TestGrid grid, String nodeId) {
         return IntStream.range(0, 3)
-                .mapToObj(slot -> grid.getMarket(nodeId).slots().get(slot).importFlow().capacityWatts())
+                .mapToObj(slot ->
+                        grid.getMarket(nodeId).slots().get(slot).importFlow().capacityWatts())
                 .toList();
     }
 
@@ -108,7 +110,9 @@ class MeasurementTest {
 
     @Test
     void smallFallWaitsForFiveMinutes() {
-        TestGrid grid = GridBuilder.describeTree(100_000, 30_000, 20_000).set(Parameter.DEADBAND_PERMILLE, 30).build();
+        TestGrid grid = GridBuilder.describeTree(100_000, 30_000, 20_000)
+                .set(Parameter.DEADBAND_PERMILLE, 30)
+                .build();
         reportFlow(grid, "left", 0, 10_000);
 
         advanceSeconds(grid, 280);

@@ -10,6 +10,9 @@ enum Check {
     OUTAGE,
     /** Only a slot whose capacity has fallen, or in which a removed device had fills, has curtailments. */
     FIRMNESS,
+    /** A curtailment names a market above its device, and a kind of change that this market has had. */
+    CAUSE,
+
     /** A removed device gets no fill, and on an idle network holds none. */
     REMOVAL,
     /** A command is decided by the input that carries it. */

@@ -13,6 +13,7 @@ import org.gridmarket.core.market.Operation;
 import org.gridmarket.core.network.Device;
 import org.gridmarket.core.network.Direction;
 import org.gridmarket.core.order.Action;
+import org.gridmarket.core.order.CauseKind;
 import org.gridmarket.core.order.Command;
 import org.gridmarket.core.order.EventType;
 import org.gridmarket.core.order.OrderTerms;
@@ -119,6 +120,7 @@ final class CheckedGrid {
                         limit.importWatts(),
                         limit.exportWatts()));
         NodeLedger.Settings settings = node.getSettings();
+        node.changeKinds.add(CauseKind.LIMIT);
         List<NodeLedger.Limit> newLimits = new ArrayList<>(settings.limits());
         newLimits.add(limit);
         node.requestSettings(new NodeLedger.Settings(newLimits, settings.marginWatts(), settings.baseWatts()));
@@ -138,6 +140,7 @@ final class CheckedGrid {
         NodeLedger.Settings settings = node.getSettings();
         node.requestSettings(new NodeLedger.Settings(settings.limits(), watts, settings.baseWatts()));
         ledger.slots.forEach(accounts -> accounts.markDerated(watts > settings.marginWatts()));
+        node.changeKinds.add(CauseKind.MARGIN);
         grid.apply(new Operation.SetMargin(node.id, watts));
     }
 
@@ -153,6 +156,7 @@ final class CheckedGrid {
         SlotAccounts accounts = ledger.slots.get(slot);
         accounts.markDerated(true);
         accounts.beginPeriod(accounts.getTranches(), ledger.getRoot().sumBaseWatts(slot), /* exact= */ false);
+        node.changeKinds.add(CauseKind.BASE_LOAD);
         grid.apply(MixedWorkload.toForecast(node, baseWatts));
     }
 
@@ -202,7 +206,8 @@ final class CheckedGrid {
         boolean hasNewSettings = false;
         for (NodeLedger node : ledger.nodes) {
             if (shard.getEngine().getQueries().hasMarket(node.id)) {
-                node.reducedUntilMillis = toSlotMillis(Slots.toSlot(shard.getEngine().getQueries().getMarketMillis()) + 2);
+                node.reducedUntilMillis =
+                        toSlotMillis(Slots.toSlot(shard.getEngine().getQueries().getMarketMillis()) + 2);
             }
             // During a move the grid still names the source, which no longer has the market.
             if (node.isPending()

@@ -92,7 +92,8 @@ final class IdleChecker {
                 results.add(new Result(
                         Check.MEASUREMENT,
                         flowWatts <= Math.max(0, node.computeCapacityWatts(lastMillis, direction)),
-                        () -> "%s has an %s of %d W in slot %d after %s".formatted(node, direction, flowWatts, slot, node.measurement)));
+                        () -> "%s has an %s of %d W in slot %d after %s"
+                                .formatted(node, direction, flowWatts, slot, node.measurement)));
             }
             if (!node.isPending() && flowWatts > node.computeCapacityWatts(lastMillis, direction)) {
                 for (NodeLedger child : node.children) {

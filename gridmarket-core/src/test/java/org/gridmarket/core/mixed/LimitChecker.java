@@ -1,8 +1,12 @@
 package org.gridmarket.core.mixed;
 
 import java.util.List;
+import java.util.Objects;
 import org.gridmarket.core.fixture.RecordedEvent;
 import org.gridmarket.core.network.Direction;
+import org.gridmarket.core.order.CauseKind;
+import org.gridmarket.core.order.EventCause;
+import org.gridmarket.core.order.EventType;
 import org.gridmarket.core.order.FillKind;
 
 /** The checks of flow that hold after every input. */
@@ -53,6 +57,12 @@ final class LimitChecker {
                             () -> "nothing has caused " + CheckedGrid.formatEvent(event));
                 }
             }
+            if (event.type() == EventType.CURTAILED) {
+                findings.require(
+                        Check.CAUSE,
+                        isPlausibleCause(event),
+                        () -> event.cause() + " for " + CheckedGrid.formatEvent(event));
+            }
             if (ledger.removedDeviceIds.contains(event.deviceId())) {
                 findings.require(
                         Check.REMOVAL,
@@ -69,6 +79,25 @@ final class LimitChecker {
                                 .filter(event -> event.feederId().equals(feederId))
                                 .toList(),
                         nowMillis));
+    }
+
+    /** Returns whether the binding market is above the device, and has had a change of the kind that the event names. */
+    private boolean isPlausibleCause(RecordedEvent event) {
+        EventCause cause = event.cause();
+        NodeLedger node = ledger.getNode(Objects.requireNonNullElse(cause.bindingMarketId(), event.feederId()));
+        return ledger.getNode(event.feederId()).path.contains(node)
+                && switch (cause.kind()) {
+                    case LIMIT, OUTAGE -> node.changeKinds.contains(CauseKind.LIMIT);
+                    case MARGIN, BASE_LOAD -> node.changeKinds.contains(cause.kind());
+                    case BASE_LOAD_BELOW ->
+                        ledger.nodes.stream()
+                                .anyMatch(other -> other.path.indexOf(node) > 0
+                                        && other.changeKinds.contains(CauseKind.BASE_LOAD));
+                    case MEASUREMENT -> node.measurement != null;
+                    case UNRESERVED_FLOW -> ledger.hasRecovery;
+                    case LOST_OFFSET, MINIMUM_POWER -> true;
+                    default -> false;
+                };
     }
 
     /** A curtailment, or the release of a part-slot fill, may raise the opposite flow up to the old capacity. */

@@ -1,8 +1,8 @@
 package org.gridmarket.core.mixed;
 
-import org.gridmarket.core.simulation.RandomChoices;
 import org.gridmarket.core.fixture.TestGrid;
 import org.gridmarket.core.market.Operation;
+import org.gridmarket.core.simulation.RandomChoices;
 import org.gridmarket.core.view.MeasuredFlow;
 
 /** Reports flows near the committed ones, some of them late or stale. The ledger takes the size of a reduction from the market. */

@@ -1,6 +1,5 @@
 package org.gridmarket.core.mixed;
 
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 

@@ -9,6 +9,7 @@ import org.gridmarket.core.market.Operation;
 import org.gridmarket.core.network.Direction;
 import org.gridmarket.core.network.NetworkNode;
 import org.gridmarket.core.network.NodeKind;
+import org.gridmarket.core.order.CauseKind;
 import org.gridmarket.core.simulation.RandomChoices;
 
 /** Adds markets to the running network, changes their ratings and retires them. */
@@ -70,6 +71,7 @@ final class NetworkInjector {
                     Math.min(limit.exportWatts(), exportWatts)));
         }
         limits.set(0, new NodeLedger.Limit(0, Limits.MAX_TIME_MILLIS, importWatts, exportWatts));
+        node.changeKinds.addAll(List.of(CauseKind.LIMIT, CauseKind.BASE_LOAD));
         boolean isLower = importWatts < node.getRatingWatts(Direction.IMPORT)
                 || exportWatts < node.getRatingWatts(Direction.EXPORT);
         ledger.slots.forEach(accounts -> accounts.markDerated(isLower));

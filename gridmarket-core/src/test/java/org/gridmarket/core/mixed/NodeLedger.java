@@ -1,15 +1,18 @@
 package org.gridmarket.core.mixed;
 
-import org.gridmarket.core.view.MeasuredFlow;
 import static org.gridmarket.core.fixture.TestGrid.toSlotMillis;
 
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.NavigableSet;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
 import org.gridmarket.core.fixture.PowerProfile;
 import org.gridmarket.core.network.Direction;
+import org.gridmarket.core.order.CauseKind;
+import org.gridmarket.core.view.MeasuredFlow;
 
 /** One node: the flow summed from events, and each version of its settings that may still be the effective one. */
 final class NodeLedger {
@@ -50,6 +53,8 @@ final class NodeLedger {
 
     /** The times at which the capacity may change. */
     final NavigableSet<Long> stepsMillis = new TreeSet<>();
+
+    final Set<CauseKind> changeKinds = EnumSet.noneOf(CauseKind.class);
 
     /** The latest measurement, or null. Its reductions end at {@link #reducedUntilMillis}, which follows the node's shard. */
     MeasuredFlow measurement;

@@ -11,7 +11,8 @@ record MeasurementCheck(Findings findings) implements Consumer<Observation> {
             findings.checkThat(
                     Promise.CHANGE_ORDER,
                     read.stored() != null && read.stored().timeMillis() >= read.acknowledgedMillis(),
-                    () -> "market '" + read.marketId() + "' has " + read.stored() + " after it acknowledged a measurement of "
+                    () -> "market '" + read.marketId() + "' has " + read.stored()
+                            + " after it acknowledged a measurement of "
                             + Instant.ofEpochMilli(read.acknowledgedMillis()));
         }
     }

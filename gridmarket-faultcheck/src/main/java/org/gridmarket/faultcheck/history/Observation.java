@@ -1,7 +1,5 @@
 package org.gridmarket.faultcheck.history;
 
-import org.jspecify.annotations.Nullable;
-import org.gridmarket.core.view.MeasuredFlow;
 import java.util.List;
 import java.util.Map;
 import org.gridmarket.client.CommandResult;
@@ -10,8 +8,10 @@ import org.gridmarket.client.Settlement;
 import org.gridmarket.core.network.NetworkNode;
 import org.gridmarket.core.order.Command;
 import org.gridmarket.core.view.DeviceDetail;
+import org.gridmarket.core.view.MeasuredFlow;
 import org.gridmarket.core.view.Quote;
 import org.gridmarket.protocol.DecodedEvent;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Something that a client sent or received. A request is recorded before it is sent and a response after it arrives, so
@@ -105,7 +105,10 @@ public sealed interface Observation {
     record FlowSampleEnded() implements Observation {}
 
     /** {@code stored} is from a read that began after the market had acknowledged a measurement of {@code acknowledgedMillis}. */
-    record MeasurementRead(String marketId, long acknowledgedMillis, @Nullable MeasuredFlow stored) implements Observation {}
+    record MeasurementRead(
+            String marketId,
+            long acknowledgedMillis,
+            @Nullable MeasuredFlow stored) implements Observation {}
 
     record MoveRequested(String marketId) implements Observation {}
 

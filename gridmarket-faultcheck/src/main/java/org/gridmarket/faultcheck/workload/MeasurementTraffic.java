@@ -36,15 +36,20 @@ final class MeasurementTraffic {
 
     void reportMeasurements() throws InterruptedException, ExecutionException {
         for (NetworkNode node : nodes) {
-            MarketOverview market = client.getQueries().getMarket(node.id()).get().overview();
+            MarketOverview market =
+                    client.getQueries().getMarket(node.id()).get().overview();
             Long acknowledgedMillis = acknowledgedMillisByMarketId.get(node.id());
             if (acknowledgedMillis != null) {
-                recorder.addObservation(new Observation.MeasurementRead(node.id(), acknowledgedMillis, market.measurement()));
+                recorder.addObservation(
+                        new Observation.MeasurementRead(node.id(), acknowledgedMillis, market.measurement()));
             }
             long timeMillis = client.getQueries().getClock().get().readingMillis() - random.nextLong(MAX_DELAY_MILLIS);
-            long watts = market.flowWatts() + random.nextLong(-node.exportLimitWatts() / 2, node.importLimitWatts() / 4);
+            long watts =
+                    market.flowWatts() + random.nextLong(-node.exportLimitWatts() / 2, node.importLimitWatts() / 4);
             try {
-                client.getOperations().apply(new Operation.ReportMeasurement(node.id(), timeMillis, watts)).get();
+                client.getOperations()
+                        .apply(new Operation.ReportMeasurement(node.id(), timeMillis, watts))
+                        .get();
                 acknowledgedMillisByMarketId.merge(node.id(), timeMillis, Math::max);
             } catch (ExecutionException exception) {
                 // A node's clock can be over a minute of market time ahead of the shard's.

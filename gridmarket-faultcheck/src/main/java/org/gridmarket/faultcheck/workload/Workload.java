@@ -117,7 +117,9 @@ public final class Workload implements AutoCloseable {
         ChangeSender sender = new ChangeSender(cluster, recorder);
         startOperators(sender, scenario, commands, seeds);
         startSettingReaders(scenario);
-        startLoop(Duration.ofMillis(500), new MeasurementTraffic(client, recorder, scenario, new Random(~options.seed()))::reportMeasurements);
+        startLoop(
+                Duration.ofMillis(500),
+                new MeasurementTraffic(client, recorder, scenario, new Random(~options.seed()))::reportMeasurements);
         if (options.extraWorkloads().contains(ExtraWorkload.NEGATIVE_CAPACITY)) {
             startLoop(Duration.ofSeconds(2), createOperator(sender, scenario, seeds)::overloadNode);
         }

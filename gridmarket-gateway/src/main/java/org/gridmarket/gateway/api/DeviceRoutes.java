@@ -35,7 +35,6 @@ final class DeviceRoutes {
     static void addTo(Gateway gateway) {
         gateway.add(HttpMethod.GET, "/v1/devices/{deviceId}", DeviceRoutes::getDevice);
         gateway.add(HttpMethod.GET, "/v1/devices/{deviceId}/events{?after,limit}", DeviceRoutes::listEvents);
-        gateway.add(HttpMethod.GET, "/v1/devices/{deviceId}/orders/{orderId}/explanation", DeviceRoutes::explainOrder);
         gateway.add(HttpMethod.GET, "/v1/homes/{homeId}/devices", DeviceRoutes::listHomeDevices);
         gateway.add(HttpMethod.GET, "/v1/homes/{homeId}/statement{?from,to}", DeviceRoutes::getStatement);
     }
@@ -55,12 +54,6 @@ final class DeviceRoutes {
         int limit = (int) request.getQueryParameter("limit").asLongOrElse(1, MAX_PAGE_SIZE, MAX_PAGE_SIZE);
         return cursor.readPage(client.getQueries(), deviceId, limit)
                 .thenApply(page -> Response.deferredJson(() -> EventPageJson.of(page, cursor.advancePast(page))));
-    }
-
-    private static CompletableFuture<Response> explainOrder(Request request, GridClient client) {
-        return client.getQueries()
-                .explainOrder(request.getPathId("deviceId"), request.getPathId("orderId"))
-                .thenApply(explanation -> Response.json(ExplanationJson.of(explanation)));
     }
 
     private static CompletableFuture<Response> listHomeDevices(Request request, GridClient client) {

@@ -6,8 +6,10 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.gridmarket.core.Units;
 import org.gridmarket.core.order.Action;
+import org.gridmarket.core.order.CauseKind;
 import org.gridmarket.core.order.Command;
 import org.gridmarket.core.order.DeviceEvent;
+import org.gridmarket.core.order.EventCause;
 import org.gridmarket.core.order.EventType;
 import org.gridmarket.core.order.FillKind;
 import org.gridmarket.core.order.OrderStatus;
@@ -27,6 +29,8 @@ record EventJson(
         @Nullable TermsJson requestedTerms,
         OrderStatus status,
         @Nullable RefusalReason reason,
+        @Nullable CauseKind cause,
+        @Nullable String bindingMarketId,
         BigDecimal filledKwh,
         BigDecimal queuedKwh,
         BigDecimal pendingReleaseKwh,
@@ -36,6 +40,7 @@ record EventJson(
 
     static EventJson of(DeviceEvent event) {
         Command command = event.getCommand();
+        EventCause cause = event.getCause();
         OrderTerms terms = command == null || command.action() == Action.CANCEL ? null : command.terms();
         return new EventJson(
                 event.getSequence(),
@@ -48,6 +53,8 @@ record EventJson(
                 terms == null ? null : TermsJson.of(terms),
                 event.getStatus(),
                 event.getRefusalReason(),
+                cause == null ? null : cause.kind(),
+                cause == null ? null : cause.bindingMarketId(),
                 Units.toKilo(event.getFilledWh()),
                 Units.toKilo(event.getQueuedWh()),
                 Units.toKilo(event.getPendingReleaseWh()),

@@ -36,6 +36,8 @@ public final class GatewayWarmUp {
                 null,
                 OrderStatus.QUEUED,
                 null,
+                null,
+                null,
                 zero,
                 zero,
                 zero,

@@ -23,6 +23,7 @@ public final class HttpApi {
     public static void addGatewayRoutes(Gateway gateway) {
         CommandRoutes.addTo(gateway);
         DeviceRoutes.addTo(gateway);
+        ExplanationRoutes.addTo(gateway);
         FleetEventRoutes.addTo(gateway);
         ExportQuota exportQuota = new ExportQuota();
         OrderRoutes.addTo(gateway, exportQuota);

@@ -27,7 +27,7 @@ record MarketJson(
         ChangeStatusJson change,
         long forecastRemainingMillis,
         int assumedSlotCount,
- @Nullable MeasurementJson measurement) {
+        @Nullable MeasurementJson measurement) {
 
     static MarketJson of(MarketOverview market) {
         return new MarketJson(
@@ -50,6 +50,6 @@ record MarketJson(
                 ChangeStatusJson.of(market.changeStatus()),
                 market.forecastRemainingMillis(),
                 market.assumedSlotCount(),
- market.measurement() == null ? null : MeasurementJson.of(market.measurement()));
+                market.measurement() == null ? null : MeasurementJson.of(market.measurement()));
     }
 }

@@ -24,15 +24,22 @@ final class MeasurementRoutes {
     }
 
     private static CompletableFuture<Response> reportMeasurements(Request request, GridClient client) {
-        List<Field> elements = request.parseJsonBody().asObject("measurements", "reason").get("measurements").asList(element -> element);
-        List<Operation.ReportMeasurement> measurements = elements.stream().map(MeasurementRoutes::readMeasurement).toList();
+        List<Field> elements = request.parseJsonBody()
+                .asObject("measurements", "reason")
+                .get("measurements")
+                .asList(element -> element);
+        List<Operation.ReportMeasurement> measurements =
+                elements.stream().map(MeasurementRoutes::readMeasurement).toList();
         return client.getQueries().getClock().thenCompose(clock -> {
             int staleCount = 0;
             for (int index = 0; index < measurements.size(); index++) {
                 long timeMillis = measurements.get(index).timeMillis();
                 // A shard checks this too, but only after other shards have applied their parts.
                 if (timeMillis > clock.readingMillis() + MeasuredFlow.MAX_AGE_MILLIS) {
-                    throw elements.get(index).get("time").reject("it is over a minute after the market time " + Instant.ofEpochMilli(clock.readingMillis()));
+                    throw elements.get(index)
+                            .get("time")
+                            .reject("it is over a minute after the market time "
+                                    + Instant.ofEpochMilli(clock.readingMillis()));
                 }
                 staleCount += MeasuredFlow.isStale(timeMillis, clock.readingMillis()) ? 1 : 0;
             }
@@ -42,9 +49,11 @@ final class MeasurementRoutes {
     }
 
     private static Operation.ReportMeasurement readMeasurement(Field element) {
-        String marketId = element.asObject("marketId", "time", "powerKw").get("marketId").asId();
+        String marketId =
+                element.asObject("marketId", "time", "powerKw").get("marketId").asId();
         long timeMillis = element.get("time").asTimeMillis();
         Field power = element.get("powerKw");
-        return power.validate(() -> new Operation.ReportMeasurement(marketId, timeMillis, Units.fromKilo(power.asDecimal())));
+        return power.validate(
+                () -> new Operation.ReportMeasurement(marketId, timeMillis, Units.fromKilo(power.asDecimal())));
     }
 }

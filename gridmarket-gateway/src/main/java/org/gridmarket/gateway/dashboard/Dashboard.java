@@ -22,6 +22,7 @@ public final class Dashboard {
             "components",
             "demo",
             "dom",
+            "ended-order",
             "format",
             "home",
             "limit-dialog",

@@ -124,12 +124,34 @@ paths:
       - {name: orderId, in: path, required: true, schema: {type: string}}
     get:
       operationId: explainOrder
-      summary: Explains the schedule of a live order.
+      summary: Explains the schedule of a live order, or why an ended order fell short.
+      parameters:
+        - {name: at, in: query, schema: {type: string, format: date-time}, description: "For a reused id, selects the last order that was placed by then."}
       responses:
         "200":
           description: Success.
           content:
-            application/json: {schema: {$ref: "#/components/schemas/Explanation"}}
+            application/json:
+              schema: {oneOf: [{$ref: "#/components/schemas/Explanation"}, {$ref: "#/components/schemas/EndedOrder"}]}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/devices/{deviceId}/ended-orders:
+    parameters:
+      - {name: deviceId, in: path, required: true, schema: {type: string}}
+    get:
+      operationId: listEndedOrders
+      summary: Explains the device's latest ended orders, the newest first.
+      parameters:
+        - {name: limit, in: query, schema: {type: integer}, description: "Up to 100. Default 5."}
+      responses:
+        "200":
+          description: Success.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [orders]
+                properties:
+                  orders: {type: array, items: {$ref: "#/components/schemas/EndedOrder"}}
         default: {$ref: "#/components/responses/Error"}
   /v1/homes/{homeId}/devices:
     parameters:
@@ -760,6 +782,8 @@ components:
             limitPricePerMwh: {type: number}
         status: {$ref: "#/components/schemas/OrderStatus"}
         reason: {$ref: "#/components/schemas/RefusalReason"}
+        cause: {$ref: "#/components/schemas/Cause"}
+        bindingMarketId: {type: string, description: "With a cause, the market that lacked the headroom, if any did."}
         filledKwh: {type: number}
         queuedKwh: {type: number}
         pendingReleaseKwh: {type: number, description: "Stays firm for now, because others rely on it."}
@@ -903,6 +927,42 @@ components:
         advanceLimitKwh: {type: number, description: "What the order may book ahead of an expected shortage."}
         countedKwh: {type: number, description: "The part of the order's energy that is within its home's demand cap, and so earns rank."}
         slots: {type: array, items: {$ref: "#/components/schemas/ExplainedSlot"}}
+    Cause:
+      type: string
+      description: Why a curtailed or expired event happened.
+      enum: [limit, outage, margin, base_load, base_load_below, measurement, unreserved_flow, lost_offset, minimum_power,
+        no_headroom, no_supply, limit_price, terms]
+    EndedOrder:
+      type: object
+      required: [ended, feederId, order, shortfalls, changes]
+      properties:
+        ended: {const: true}
+        feederId: {type: string}
+        order:
+          type: object
+          description: It also has the terms of an Order, unless the events with them have expired.
+          required: [orderId, status, filledKwh, amountGbp]
+          properties:
+            orderId: {type: string}
+            status: {$ref: "#/components/schemas/OrderStatus"}
+            filledKwh: {type: number}
+            amountGbp: {type: number}
+        homeShortfallPercent: {type: number, description: "At the last of the shortfalls."}
+        levelShortfallPercent: {type: number}
+        shortfalls:
+          type: array
+          description: The last 100 curtailments and the expiry.
+          items:
+            type: object
+            required: [time, type]
+            properties:
+              time: {type: string, format: date-time}
+              type: {$ref: "#/components/schemas/EventType"}
+              energyKwh: {type: number}
+              cause: {$ref: "#/components/schemas/Cause"}
+              bindingMarketId: {type: string}
+              changeVersion: {type: integer, format: int64, description: "The version of the binding market's entry in changes."}
+        changes: {type: array, items: {$ref: "#/components/schemas/Change"}, description: "Empty for an aggregator."}
     ExplainedSlot:
       type: object
       allOf: [{$ref: "#/components/schemas/SlotPrice"}]

@@ -1,9 +1,10 @@
-// One home's devices and live orders, each with the reasons for its schedule.
+// One home's devices, with the reasons for each live order's schedule and each ended order's shortfall.
 
 import { encodePath, getJson, ignoreNotFound } from "./api.js";
 import { createChart } from "./chart.js";
 import { createBadge, createFigure, createMarketLink, createNote, createPanel, createTable } from "./components.js";
 import { createElement } from "./dom.js";
+import { createEndedOrderSection } from "./ended-order.js";
 import { formatDateTime, formatLabel, formatMoney, formatNumber, formatPercent, formatPower } from "./format.js";
 import { createPriceChart, createSlotColumns } from "./market-charts.js";
 
@@ -46,12 +47,15 @@ async function loadDevice({ deviceId }) {
       getJson(encodePath`/v1/devices/${deviceId}/orders/${orderId}/explanation`).catch(ignoreNotFound),
     ),
   );
+  /** @type {{orders: EndedOrder[]}} */
+  const ended = await getJson(encodePath`/v1/devices/${deviceId}/ended-orders`);
   const ratings = `import ${formatPower(device.maxImportKw)}, export ${formatPower(device.maxExportKw)}`;
   return createPanel(
     deviceId,
     `${formatLabel(device.kind)}, ${ratings}${device.removed ? ", removed" : ""}`,
     device.orders.length === 0 && createNote("No live order."),
-    ...explanations.map((explanation) => explanation && createOrderSection(explanation)),
+    ...explanations.map((explanation) => explanation?.slots && createOrderSection(explanation)),
+    ...ended.orders.map(createEndedOrderSection),
   );
 }
 

@@ -148,6 +148,21 @@ interface Explanation {
   slots: ExplainedSlot[];
 }
 
+interface EndedOrder {
+  order: Partial<Order> & { orderId: string; status: string; filledKwh: number; amountGbp: number };
+  homeShortfallPercent?: number;
+  levelShortfallPercent?: number;
+  shortfalls: {
+    time: string;
+    type: string;
+    energyKwh?: number;
+    cause?: string;
+    bindingMarketId?: string;
+    changeVersion?: number;
+  }[];
+  changes: { time: string; caller: string; reason: string; action: string; marketId: string; version: number }[];
+}
+
 interface Cluster {
   healthy: boolean;
   nodes: { nodeId: string; reachable: boolean }[];

@@ -67,8 +67,14 @@ public record MarketMetrics(ShardHost host) implements MeterBinder {
                 .min()
                 .ifPresent(millis -> samples.addGauge(
                         "forecast.remaining.seconds", "Market time until the first gap in a forecast", millis / 1000));
-        samples.addGauge("stale.measurement.markets", "Markets whose latest measurement is more than a minute old", countMarkets(markets, MarketOverview::hasStaleMeasurement));
-        samples.addGauge("measured.overload.markets", "Markets whose measured flow is beyond a limit", countMarkets(markets, MarketOverview::hasMeasuredOverload));
+        samples.addGauge(
+                "stale.measurement.markets",
+                "Markets whose latest measurement is more than a minute old",
+                countMarkets(markets, MarketOverview::hasStaleMeasurement));
+        samples.addGauge(
+                "measured.overload.markets",
+                "Markets whose measured flow is beyond a limit",
+                countMarkets(markets, MarketOverview::hasMeasuredOverload));
         LongSummaryStatistics overloads = markets.stream()
                 .map(market -> market.changeStatus().overload())
                 .filter(Objects::nonNull)

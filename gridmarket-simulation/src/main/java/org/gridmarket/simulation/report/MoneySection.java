@@ -89,10 +89,12 @@ final class MoneySection {
     }
 
     private void writeUnfundedPremium(Html html) {
-        if (allocations.stream().anyMatch(run -> run.statistics().getTotals().unfundedPremium.computeSum() != 0)) {
+        if (allocations.stream()
+                .anyMatch(run -> run.statistics().getTotals().unfundedPremium.computeSum() != 0)) {
             html.addTable(
                     buildRow("Paid from the congestion rent", Allocation::label),
-                    List.of(buildAccountRow("Unfunded premium: relief that no order paid for", sums -> sums.unfundedPremium)));
+                    List.of(buildAccountRow(
+                            "Unfunded premium: relief that no order paid for", sums -> sums.unfundedPremium)));
         }
     }
 

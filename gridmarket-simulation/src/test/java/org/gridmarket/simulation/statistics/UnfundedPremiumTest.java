@@ -22,7 +22,8 @@ class UnfundedPremiumTest {
     void reportShowsItUnlessItIsZero(@TempDir Path directory) throws IOException {
         SmallScenario.writeScenario(directory);
         Scenario scenario = Scenario.open(directory);
-        RunStatistics run = new Simulation(scenario, SimulationOptions.of(scenario.getParameters()), reason -> {}).runWithoutResultFiles();
+        RunStatistics run = new Simulation(scenario, SimulationOptions.of(scenario.getParameters()), reason -> {})
+                .runWithoutResultFiles();
         Path file = directory.resolve(Report.FILE_NAME);
         Report.writeReport(file, "run", run, null);
         assertThat(Files.readString(file)).doesNotContain("Unfunded premium");

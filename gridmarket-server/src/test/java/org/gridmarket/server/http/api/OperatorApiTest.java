@@ -1,7 +1,5 @@
 package org.gridmarket.server.http.api;
 
-import java.util.Map;
-import java.time.Instant;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -10,7 +8,9 @@ import java.io.InputStream;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.gridmarket.client.ClusterFile;
@@ -284,7 +284,8 @@ class OperatorApiTest {
     @Test
     void measurementReducesTheCapacityAndIsNoChange() {
         api.post(market + "/base-load", "{'baseLoad': [%s]}".formatted(formatLoad(SLOT, 0)));
-        int changeCount = api.get("/v1/changes?marketId=" + feederId).get("changes").size();
+        int changeCount =
+                api.get("/v1/changes?marketId=" + feederId).get("changes").size();
 
         api.post("/v1/measurements", formatMeasurements(-120, 5));
         assertThat(listMarketIds("stale_measurement")).contains(feederId);
@@ -294,7 +295,8 @@ class OperatorApiTest {
         assertThat(receipt.get("staleCount").asInt()).isEqualTo(1);
         assertThat(api.get(market).at("/measurement/importReductionKw").asInt()).isEqualTo(118);
         assertThat(api.get(market).at("/slots/1/importFlow/capacityKw").asInt()).isEqualTo(-18);
-        assertThat(otherNode.get("/v1/markets?state=measured_overload").findValuesAsText("marketId")).contains(feederId);
+        assertThat(otherNode.get("/v1/markets?state=measured_overload").findValuesAsText("marketId"))
+                .contains(feederId);
         assertThat(api.get("/v1/changes?marketId=" + feederId).get("changes")).hasSize(changeCount);
     }
 
@@ -305,9 +307,21 @@ class OperatorApiTest {
                         formatMeasurement("north", 3600, "1"), "measurements[1].time",
                         formatMeasurement("north", 0, "'high'"), "measurements[1].powerKw",
                         formatMeasurement("north", 0, "1e20"), "measurements[1].powerKw")
-                .forEach((invalid, field) -> assertThat(api.call(400, "POST", "/v1/measurements", "{'measurements': [%s, %s]}".formatted(valid, invalid)).toString()).contains(field));
-        api.call(404, "POST", "/v1/measurements", "{'measurements': [%s, %s]}".formatted(valid, formatMeasurement("unknown", 0, "1")));
-        String token = api.post("/v1/tokens", "{'name': 'no-meter', 'role': 'read_only'}").get("token").asText();
+                .forEach((invalid, field) -> assertThat(api.call(
+                                        400,
+                                        "POST",
+                                        "/v1/measurements",
+                                        "{'measurements': [%s, %s]}".formatted(valid, invalid))
+                                .toString())
+                        .contains(field));
+        api.call(
+                404,
+                "POST",
+                "/v1/measurements",
+                "{'measurements': [%s, %s]}".formatted(valid, formatMeasurement("unknown", 0, "1")));
+        String token = api.post("/v1/tokens", "{'name': 'no-meter', 'role': 'read_only'}")
+                .get("token")
+                .asText();
         api.withToken(token).call(403, "POST", "/v1/measurements", formatMeasurements(0, 7));
 
         assertThat(api.get(market).has("measurement")).isFalse();
@@ -324,6 +338,52 @@ class OperatorApiTest {
     private static String formatMeasurement(String marketId, int offsetSeconds, String powerKw) {
         Instant time = Instant.parse(api.get("/v1/clock").get("time").asText()).plusSeconds(offsetSeconds);
         return "{'marketId': '%s', 'time': '%s', 'powerKw': %s}".formatted(marketId, time, powerKw);
+    }
+
+    @Test
+    void endedOrderNamesTheChangeThatCurtailedIt() {
+        String device = "/v1/devices/short-1";
+        String explanation = device + "/orders/night/explanation";
+        api.post(
+                market + "/base-load",
+                "{'baseLoad': [%s, %s]}".formatted(formatLoad(SLOT, 0), formatLoad(NEXT_SLOT, 0)));
+        api.post(
+                market + "/devices",
+                "{'devices': [{'deviceId': 'short-1', 'homeId': 'short', 'kind': 'battery', 'maxImportKw': 7, 'maxExportKw': 7}]}");
+        String command =
+                "{'sequence': %d, 'action': '%s', 'orderId': 'night', 'side': 'buy', 'energyKwh': 1, 'maxPowerKw': 7, 'serviceLevel': 'gold', 'earliestStart': '"
+                        + SLOT + "', 'deadline': '" + NEXT_SLOT + "'}";
+        api.post(device + "/commands", command.formatted(1, "place"));
+        await().until(() -> api.get(explanation).at("/order/status").asText().equals("filled"));
+        api.post(
+                market + "/limits",
+                "{'importLimitKw': 0, 'start': '%s', 'reason': 'another period'}".formatted(NEXT_SLOT));
+        api.post(
+                market + "/limits",
+                "{'importLimitKw': 0, 'exportLimitKw': 0, 'end': '%s', 'reason': 'cable fault'}".formatted(NEXT_SLOT));
+        api.post(market + "/limits", "{'importLimitKw': 50, 'reason': 'not the lowest'}");
+        await().until(() ->
+                api.get(device + "/events").findValuesAsText("cause").contains("outage"));
+        String time = api.post(device + "/commands", command.formatted(2, "cancel"))
+                .get("time")
+                .asText();
+
+        JsonNode ended = otherNode.get(explanation);
+
+        assertThat(ended.at("/order/status").asText()).isEqualTo("cancelled");
+        assertThat(ended.at("/shortfalls/0/bindingMarketId").asText()).isEqualTo(feederId);
+        assertThat(ended.at("/shortfalls/0/energyKwh").asDouble()).isEqualTo(1);
+        assertThat(ended.findValuesAsText("reason")).containsExactly("cable fault");
+        assertThat(ended.has("levelShortfallPercent")).isTrue();
+        assertThat(api.get(device + "/ended-orders").get("orders")).containsExactly(ended);
+        assertThat(api.get(explanation + "?at=" + time)).isEqualTo(ended);
+        api.call(404, "GET", explanation + "?at=2030-01-01T00:00:00Z", "");
+        String token = api.post("/v1/tokens", "{'name': 'short', 'role': 'aggregator', 'deviceIdPrefixes': ['short']}")
+                .get("token")
+                .asText();
+        JsonNode aggregatorView = api.withToken(token).get(explanation);
+        assertThat(aggregatorView.findValuesAsText("cause")).containsExactly("outage");
+        assertThat(aggregatorView.get("changes")).isEmpty();
     }
 
     @Test
