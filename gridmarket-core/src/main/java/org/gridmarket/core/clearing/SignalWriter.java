@@ -2,10 +2,12 @@ package org.gridmarket.core.clearing;
 
 import java.util.Arrays;
 import org.gridmarket.core.allowance.Boundary;
+import org.gridmarket.core.allowance.CurtailmentCauses;
 import org.gridmarket.core.allowance.Curve;
 import org.gridmarket.core.allowance.Signal;
 import org.gridmarket.core.allowance.Summary;
 import org.gridmarket.core.config.Parameter;
+import org.gridmarket.core.order.CauseKind;
 import org.gridmarket.core.policy.Holdback;
 import org.gridmarket.core.pricing.QuoteHistory;
 import org.gridmarket.core.pricing.RentCurve;
@@ -96,6 +98,9 @@ final class SignalWriter {
 
         long unsoldWatts = boundary.getMaxFlow(row) - sum.get(Summary.FLOOR);
         long missingWatts = computeMissingGoldWatts(row, sum, unsoldWatts);
+        if (curtailing || (terms & Signal.CURTAIL_ALL) != 0) {
+            signalCause(row, sum);
+        }
         for (int index = 0; index < children.length; index++) {
             children[index].getLink().setOutgoing(row, Signal.TARGET, (int) targets[index]);
             children[index].setMaxAllowance(row, unsoldWatts);
@@ -105,6 +110,25 @@ final class SignalWriter {
             boolean mandatory =
                     curtailing && (!children[index].hasUnreservedFlow(row) || reservations.canCurtailUnreservedFlow());
             children[index].setTerms(row, mandatory ? terms | computeCurtailmentFlags(children[index], row) : terms);
+        }
+    }
+
+    /** Must precede the new terms. A curtailment keeps its cause while the first children's cuts make the flow fit. */
+    private void signalCause(int row, Curve sum) {
+        long flowWatts = sum.get(Summary.FLOOR) - sum.get(Summary.REQUIRED);
+        int cause = rebuild.isUnwinding(row) || Arrays.stream(children).anyMatch(child -> child.hasUnreservedFlow(row))
+                ? CurtailmentCauses.pack(CauseKind.UNRESERVED_FLOW, boundary.getDepth())
+                : boundary.getCapacity()
+                        .getCauses()
+                        .findCause(
+                                boundary,
+                                row,
+                                flowWatts > boundary.getCapacity().getWatts(row));
+        if (cause == CurtailmentCauses.NONE && !hasMandatoryTargets(row)) {
+            cause = CurtailmentCauses.pack(CauseKind.LOST_OFFSET, boundary.getDepth());
+        }
+        for (int index = 0; cause != CurtailmentCauses.NONE && index < children.length; index++) {
+            children[index].getLink().setOutgoing(row, Signal.CAUSE, cause);
         }
     }
 
