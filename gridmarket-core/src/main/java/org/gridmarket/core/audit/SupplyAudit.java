@@ -126,7 +126,7 @@ public final class SupplyAudit {
                 getBaseLoads(change.marketId()).addRetirement(marketMillis);
             }
         } else if (operation instanceof Operation.ReportMeasurement measurement) {
-            getTree(measurement.marketId()).hasMarginChange = true;
+            getTree(measurement.marketId()).hasOpenEndedChange = true;
         } else if (operation instanceof Operation.RemoveDevices || operation instanceof Operation.ChangeDevice) {
             getTree(((Operation.OnMarket) operation).marketId()).removalsMillis.add(marketMillis);
         } else if (operation instanceof Operation.SetBaseLoad baseLoad) {
