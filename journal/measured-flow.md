@@ -1,0 +1,43 @@
+# Measured flow
+
+## Problem
+
+Nothing was measured. In an operator's trial, four failed batteries left 28 kW on a 10 kW substation, and no market knew.
+
+## The rule
+
+The plan was: the reduction is the measurement, minus the forecast, minus the highest committed flow of the last 60 s, and each replaces the last.
+**That oscillates as soon as the devices obey.** With a limit of 20 kW, 20 kW committed and 6 kW that nobody forecast:
+
+| Reading | Highest committed | Planned reduction | Committed afterwards | Built |
+|---|---|---|---|---|
+| 26 kW | 20 | 6 | 14 | 6 |
+| 20 kW: the devices have followed | 20 | 0 | 20 | 6 |
+| 26 kW | 20 | 6 | 14 | 6 |
+
+The wire would be overloaded half of the time. A reading only says that the unforecast load lies between its differences from the highest and
+from the lowest recent flow. So the last reduction is clamped to that range. With a steady flow both bounds agree, and the rule is the planned one.
+The lowest flow counts from the last rise only, or orders that were placed in the last minute would delay a release by their power.
+
+| Question | Choice | Rejected |
+|---|---|---|
+| A stale reading that shows an excess | It changes nothing | The committed flow of that time is no longer known, so a late meter would curtail again with each reading |
+| A version or a record for each | None. The time orders them, and only the log has them | 80 million records a day in a history that keeps operations for ever. Changes would also be pending all the time |
+| Ancestors | Each has its own meter | Passing the excess up as base load moves the supply curve, which reprices the whole tree with each reading |
+| Sampling the committed flow | At ticks, scans and readings | In each command it would read two more rows. A fill that is made and cancelled between two samples is missed, which can reduce the capacity by its power until the next readings |
+| The forecast in the window | Part of the sampled flow | With the present forecast alone, a lagging meter curtails at each slot boundary where the forecast falls |
+
+## Cost
+
+`evening-peak` at scale 0.05 (468 markets, 200,000 devices, 110,000 live orders, 81,000 of them queued), three nodes on three cores of a busy machine, no commands.
+All markets report every 2 s: 234 readings a second, which is one cell's share of 9,312 in 10 s. The figures are cores used by all three nodes, in three alternating periods of 12 s.
+
+| Readings | Without | With |
+|---|---|---|
+| Constant | 0.40, 0.22, 0.24 | 0.28, 0.30, 0.33 |
+| Noise of ±3% around the first flow, no deadband | The same | 0.54, 0.63, 0.58 |
+| The same, with the deadband | 0.36, 0.24, 0.26 | 0.42, 0.45, 0.74 |
+| Noise of ±3% around the present flow, with the deadband | 0.28, 0.30, 0.34 | 0.37, 0.50, 0.55 |
+
+The wrong guess was that most readings change nothing. With export treated like import, nearly every noisy one moves one of the two reductions, hence the deadband.
+The first two noisy rows are no fair load: those meters ignored the curtailments, so the reductions grew.
