@@ -90,6 +90,7 @@ class MessageCodecTest {
                 new Operation.SetRating("f", 0, ScheduledLimit.UNCHANGED),
                 new Operation.SetRating("f", ScheduledLimit.UNCHANGED, 5),
                 new Operation.RetireMarket("f", true),
+                new Operation.ReportMeasurement("f", 5, -6),
                 new Operation.SetMargin("f", 0),
                 new Operation.SetMargin("f", 5));
         Operation configure =

@@ -76,7 +76,7 @@ final class OrderHistory {
 
     /** Returns the kept orders that have ended, in the order of their placement. */
     CompletableFuture<List<Order>> readEndedOrders(Queries queries, String deviceId, Set<String> liveOrderIds) {
-        return readPages(queries, deviceId, new EventCursor(EventPage.OLDEST_RETAINED, null))
+        return readPages(queries, deviceId, new EventCursor(EventPage.OLDEST_RETAINED, 0))
                 .thenApply(done -> orders.stream()
                         .filter(order -> !liveOrderIds.contains(order.lastEvent.getOrderId())
                                 || latestOrdersById.get(order.lastEvent.getOrderId()) != order)
