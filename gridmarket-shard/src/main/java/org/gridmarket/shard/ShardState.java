@@ -1,7 +1,6 @@
 package org.gridmarket.shard;
 
 import java.io.IOException;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Function;
 import org.gridmarket.core.config.MarketParameters;
@@ -22,8 +21,6 @@ import org.jspecify.annotations.Nullable;
 
 /** A live replica's markets and history, from one restore to the next. It is thread-safe. */
 public final class ShardState {
-    private static final long ESTIMATE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
-
     /** Taken once per entry or query. It is fair, so neither a backlog of entries nor of queries starves the other. */
     private final ReentrantLock lock = new ReentrantLock(true);
 
@@ -32,13 +29,11 @@ public final class ShardState {
     private final DecisionIndex decisionIndex;
     private final SegmentCompressor compressor;
     private final ShardHandoff handoff;
+    private final MemoryEstimate memory;
     private @Nullable EntryApplier applier;
     private volatile MarketParameters parameters;
     private volatile HistoryEpochs epochs;
     private volatile int recoveryEpoch;
-    private volatile long memoryBytes;
-    private long nextEstimateNanos;
-    private long admittedBytes;
 
     ShardState(EntryApplier applier, History history, DecisionIndex decisionIndex) {
         this.applier = applier;
@@ -50,32 +45,17 @@ public final class ShardState {
         this.compressor = new SegmentCompressor(history);
         this.decisionIndex = decisionIndex;
         this.deviceHistory = new DeviceHistory(history, this::getEpochs, decisionIndex);
-        estimateMemory(applier);
+        ShardView view = applier.getView();
+        this.memory = new MemoryEstimate(measureMemory(view), view.queries().getAdmittedBytes(), System.nanoTime());
     }
 
     /** Returns the markets' estimated memory, as of the last entry. It takes no lock. */
     long getMemoryBytes() {
-        return memoryBytes;
+        return memory.getBytes();
     }
 
-    /** Between two estimates, adds the memory that each entry has admitted. */
-    private void updateMemory(EntryApplier current, LogEntry entry) {
-        long newAdmittedBytes = current.getView().queries().getAdmittedBytes();
-        long projectedBytes = memoryBytes + newAdmittedBytes - admittedBytes;
-        admittedBytes = newAdmittedBytes;
-        boolean importsMarkets = entry.getOperationBatchesList().stream()
-                .anyMatch(batch -> ShardHandoff.needsTick(batch.getHandoffStep()));
-        if (importsMarkets || System.nanoTime() - nextEstimateNanos > 0) {
-            estimateMemory(current);
-        } else {
-            memoryBytes = projectedBytes;
-        }
-    }
-
-    private void estimateMemory(EntryApplier current) {
-        memoryBytes = current.getView().queries().estimateMemoryBytes()
-                + current.getView().handoff().countRetainedBytes();
-        nextEstimateNanos = System.nanoTime() + ESTIMATE_INTERVAL_NANOS;
+    private static long measureMemory(ShardView view) {
+        return view.queries().estimateMemoryBytes() + view.handoff().countRetainedBytes();
     }
 
     public HandoffProgress getHandoffProgress() {
@@ -165,7 +145,13 @@ public final class ShardState {
             if (entry.getOperationBatchesCount() > 0) {
                 parameters = current.getView().queries().getParameters();
             }
-            updateMemory(current, entry);
+            ShardView view = current.getView();
+            memory.recordEntry(
+                    entry,
+                    outcome.getCommandCount(),
+                    view.queries().getAdmittedBytes(),
+                    System.nanoTime(),
+                    () -> measureMemory(view));
             applier = current;
             return outcome;
         } finally {
