@@ -41,3 +41,6 @@ All markets report every 2 s: 234 readings a second, which is one cell's share o
 
 The wrong guess was that most readings change nothing. With export treated like import, nearly every noisy one moves one of the two reductions, hence the deadband.
 The first two noisy rows are no fair load: those meters ignored the curtailments, so the reductions grew.
+
+With 200,000 devices a call with all markets takes 20 to 45 ms, and with 1,000 devices 17 to 25 ms. A device has its `curtailed` event 0.8 to 1.0 s after
+the call, at both sizes, for a feeder's or a substation's meter. The cost beside a peak of commands is not measured.

@@ -32,6 +32,8 @@ of its own row. It is a `lost_offset`.
 
 The check is one of plausibility. `EventCauseTest` has the exact cases.
 
+Explaining an ended order with a few events takes 6 to 30 ms with 1,000 or 200,000 devices, and up to 80 ms the first time. It reads all retained events of the device.
+
 ## Limits
 
 - The answer ends with the events, after 7 days by default. Statements outlive them, but have no terms and no causes.

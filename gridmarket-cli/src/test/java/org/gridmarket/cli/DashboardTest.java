@@ -410,21 +410,6 @@ class DashboardTest {
 
     @Test
     @Order(Order.DEFAULT + 2)
-    void measurementAlertsWhileItIsStaleOrBeyondALimit() {
-        long nowMillis = client.getQueries().getClock().join().readingMillis();
-        client.getOperations()
-                .applyAll(List.of(
-                        new Operation.ReportMeasurement("south", nowMillis - 120_000, 0),
-                        new Operation.ReportMeasurement("south-1", nowMillis, 150_000)))
-                .join();
-
-        openAsOperator();
-
-        browser.waitForText("#alerts", "south has no measurement since", "south-1 measures 150 kW, beyond its limit");
-    }
-
-    @Test
-    @Order(Order.DEFAULT + 3)
     void showsReachableMarketsAndPendingDeratingWhileFeedersAreDown() throws Exception {
         List<String> killedNodeIds = killMajorityOf("north-1");
         try {
@@ -443,6 +428,22 @@ class DashboardTest {
             cluster.awaitHealthy();
         }
         browser.waitForText("#alerts", "no derating is pending");
+    }
+
+    /** Its alerts remain, so it follows the tests that expect none. */
+    @Test
+    @Order(Order.DEFAULT + 3)
+    void measurementAlertsWhileItIsStaleOrBeyondALimit() {
+        long nowMillis = client.getQueries().getClock().join().readingMillis();
+        client.getOperations()
+                .applyAll(List.of(
+                        new Operation.ReportMeasurement("south", nowMillis - 120_000, 0),
+                        new Operation.ReportMeasurement("south-1", nowMillis, 150_000)))
+                .join();
+
+        openAsOperator();
+
+        browser.waitForText("#alerts", "south has no measurement since", "south-1 measures 150 kW, beyond its limit");
     }
 
     @Test
