@@ -34,11 +34,11 @@ public final class ClientOptions {
 
     /** How commands and events travel. */
     public enum Path {
-        /** Through a gateway, unless the token sends enough commands to fill batches for each shard. */
+        /** The default, which is {@link #GATEWAY}. */
         AUTOMATIC,
         /** On one stream for each shard, to its leader. */
         DIRECT,
-        /** On one stream to a gateway, unless none works. */
+        /** On one stream for each cell, through the relay of one of its nodes, unless that is cut off from a leader. */
         GATEWAY
     }
 

@@ -51,16 +51,6 @@ public final class CommandOutcomes {
         return outcome;
     }
 
-    static CommandResult decode(UndecidedOutcome outcome) {
-        return switch (outcome.getKindCase()) {
-            case RETRY_AFTER_MILLIS -> createOverload(outcome.getRetryAfterMillis());
-            case UNAVAILABLE ->
-                new CommandResult.Failed(
-                        new ClientException(ClientException.Kind.UNAVAILABLE, outcome.getUnavailable()));
-            case FINAL, KIND_NOT_SET -> decodeUndecided(outcome.getFinal());
-        };
-    }
-
     /** Returns one result per command, by merging {@code decisions} with the batch's undecided commands. */
     static List<CommandResult> decode(BatchResult batch, List<DecodedEvent> decisions) {
         List<CommandResult> results = new ArrayList<>(decisions.size() + batch.getUndecidedCount());

@@ -20,6 +20,7 @@ import java.nio.charset.StandardCharsets;
 import java.security.cert.CertificateException;
 import java.security.cert.CertificateFactory;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -29,6 +30,7 @@ import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import org.gridmarket.core.InvalidInputException;
 import org.gridmarket.protocol.Trailers;
@@ -89,7 +91,7 @@ final class Connections implements AutoCloseable {
     }
 
     /** Starts a call whose listener runs on a callback thread. */
-    <Q, R> ClientCall<Q, R> startCall(
+    private <Q, R> ClientCall<Q, R> startCall(
             String address,
             Metadata headers,
             MethodDescriptor<Q, R> method,
@@ -111,6 +113,32 @@ final class Connections implements AutoCloseable {
         } finally {
             Context.ROOT.detach(previous);
         }
+    }
+
+    /** Starts a streaming call. It requests the next response only after {@code onResponse} has returned. */
+    <Q, R> ClientCall<Q, R> startStream(
+            String address,
+            String token,
+            MethodDescriptor<Q, R> method,
+            Consumer<R> onResponse,
+            Consumer<Status> onClose) {
+        AtomicReference<ClientCall<Q, R>> startedCall = new AtomicReference<>();
+        ClientCall.Listener<R> listener = new ClientCall.Listener<>() {
+            @Override
+            public void onMessage(R response) {
+                onResponse.accept(response);
+                Objects.requireNonNull(startedCall.get()).request(1);
+            }
+
+            @Override
+            public void onClose(Status status, Metadata trailers) {
+                onClose.accept(status);
+            }
+        };
+        ClientCall<Q, R> call = startCall(address, Tokens.createHeaders(token), method, CallOptions.DEFAULT, listener);
+        startedCall.set(call);
+        call.request(1);
+        return call;
     }
 
     /** Makes one attempt at a unary call, and returns an action that cancels it. */

@@ -42,15 +42,15 @@ final class DeviceSequencer {
 
     private final Connections connections;
     private final DeviceLocator locator;
-    private final CommandRouter router;
+    private final StreamGroup streams;
 
     /** Has an entry, possibly empty, for each device with a command in flight. */
     private final Map<String, Queue<Submission>> waitingByDeviceId = new HashMap<>();
 
-    DeviceSequencer(Connections connections, DeviceLocator locator, CommandRouter router) {
+    DeviceSequencer(Connections connections, DeviceLocator locator, StreamGroup streams) {
         this.connections = connections;
         this.locator = locator;
-        this.router = router;
+        this.streams = streams;
     }
 
     void submit(Submission submission) {
@@ -79,10 +79,10 @@ final class DeviceSequencer {
             send(submission, submission.feederId(), sequence, renumberings);
         } else {
             CompletableFuture<Void> sent = !submission.numbered()
-                    ? locator.locate(router.getToken(), deviceId, submission.feederId())
+                    ? locator.locate(streams.getToken(), deviceId, submission.feederId())
                             .thenAccept(device ->
                                     send(submission, device.getFeederId(), device.getNextSequence(), renumberings))
-                    : locator.findFeederId(router.getToken(), deviceId)
+                    : locator.findFeederId(streams.getToken(), deviceId)
                             .thenAccept(feederId -> send(submission, feederId, sequence, renumberings));
             sent.whenComplete((done, failure) -> {
                 if (failure != null) {
@@ -103,7 +103,7 @@ final class DeviceSequencer {
                 draft.terms(),
                 draft.quoteVersion(),
                 submissionId);
-        router.route(new PendingCommand(command, feederId, submission.deadlineNanos(), result -> {
+        streams.route(new PendingCommand(command, feederId, submission.deadlineNanos(), result -> {
             boolean wrongSequence =
                     result instanceof CommandResult.Gap || result instanceof CommandResult.PayloadConflict;
             if (wrongSequence && !submission.numbered() && renumberings < MAX_RENUMBERINGS) {

@@ -102,12 +102,6 @@ public final class EventSubscription extends Subscription {
         return hasInitialShards(positions) ? EventSelection.formatCursor(positions, true) : null;
     }
 
-    /** Returns the {@code event_cursor} with which a gateway continues this subscription. */
-    String formatGatewayCursor() {
-        Map<Integer, Long> positions = getPositions();
-        return EventSelection.formatCursor(positions, hasInitialShards(positions));
-    }
-
     private boolean hasInitialShards(Map<Integer, Long> positions) {
         return initialShardIds.isDone() && positions.keySet().containsAll(initialShardIds.join());
     }
@@ -227,11 +221,6 @@ public final class EventSubscription extends Subscription {
     @Nullable
     DeviceScope getScope() {
         return scope;
-    }
-
-    /** Returns whether the subscription selects all of the token's events, as a gateway's feed does. */
-    boolean coversAll(RoutingTable table) {
-        return getMarketIds().isEmpty() && table.shards().keySet().stream().allMatch(wholeShards::test);
     }
 
     /** Delivers {@code batch}, and returns false if the shard must pause at the move with which the batch ends. */

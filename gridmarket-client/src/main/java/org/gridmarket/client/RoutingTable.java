@@ -22,9 +22,6 @@ public record RoutingTable(
         long version, Map<String, Node> nodes, Map<Integer, Shard> shards, Map<String, Market> markets) {
     static final RoutingTable EMPTY = decode(GetRoutingTableResponse.getDefaultInstance());
 
-    private static final int MIN_DEDICATED_GATEWAY_COUNT = 2;
-    private static final int MARKET_NODES_PER_GATEWAY = 4;
-
     public record Node(String id, String grpcAddress, String httpUrl) {}
 
     /** A shard. {@code leaderHint} is the replica to try first, and may be out of date. */
@@ -69,20 +66,6 @@ public record RoutingTable(
             throw new ClientException(ClientException.Kind.NOT_FOUND, "market '" + marketId + "' is unknown");
         }
         return market.shardId();
-    }
-
-    /** Returns the nodes without a market shard if they are enough to serve all clients, and otherwise all nodes. */
-    List<String> listGatewayAddresses() {
-        Set<String> marketNodeIds = shards.values().stream()
-                .flatMap(shard -> shard.replicaNodeIds().stream())
-                .collect(Collectors.toSet());
-        int otherCount = nodes.size() - marketNodeIds.size();
-        boolean isDedicated =
-                otherCount >= Math.max(MIN_DEDICATED_GATEWAY_COUNT, marketNodeIds.size() / MARKET_NODES_PER_GATEWAY);
-        return nodes.values().stream()
-                .filter(node -> !isDedicated || !marketNodeIds.contains(node.id()))
-                .map(Node::grpcAddress)
-                .toList();
     }
 
     /** Returns the markets that {@code previous} has on another shard. */

@@ -43,6 +43,10 @@ final class SendPacer {
         }
     }
 
+    void copyRounds(SendPacer other) {
+        rounds = other.rounds;
+    }
+
     /** Returns the wait of a batch that has commands, or 0. One that can grow no further waits only for an overload. */
     long computeWaitNanos(boolean batchComplete, long nowNanos) {
         if (nextBatchNanos == null) {

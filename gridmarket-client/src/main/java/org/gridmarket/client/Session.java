@@ -20,7 +20,7 @@ final class Session {
 
     private final Routing routing;
     private final LongAdder overloadRefusals;
-    private final CommandRouter router;
+    private final StreamGroup commandStreams;
     private final DeviceSequencer sequencer;
     private final int maxPendingCount;
     private final long timeoutNanos;
@@ -38,8 +38,12 @@ final class Session {
     Session(Routing routing, DeviceLocator locator, String token, LongAdder overloadRefusals) {
         this.routing = routing;
         this.overloadRefusals = overloadRefusals;
-        router = new CommandRouter(routing, token, overloadRefusals);
-        sequencer = new DeviceSequencer(routing.getConnections(), locator, router);
+        commandStreams = new StreamGroup(
+                routing,
+                token,
+                overloadRefusals,
+                routing.getConnections().getOptions().path != ClientOptions.Path.DIRECT);
+        sequencer = new DeviceSequencer(routing.getConnections(), locator, commandStreams);
         maxPendingCount = routing.getConnections().getOptions().maxPendingCommands;
         timeoutNanos = routing.getConnections().getOptions().timeout.toNanos();
     }
@@ -57,7 +61,7 @@ final class Session {
                     ClientException.Kind.OVERLOADED,
                     "the client already has " + maxPendingCount + " pending commands")));
         } else if (numbered && feederId != null) {
-            router.route(new PendingCommand(command, feederId, deadlineNanos, completion));
+            commandStreams.route(new PendingCommand(command, feederId, deadlineNanos, completion));
         } else {
             sequencer.submit(new DeviceSequencer.Submission(command, numbered, feederId, deadlineNanos, completion));
         }
@@ -71,7 +75,7 @@ final class Session {
             return false;
         }
         subscriptions.add(subscription);
-        routing.resolve(router.getToken(), subscription.getMarketIds())
+        routing.resolve(commandStreams.getToken(), subscription.getMarketIds())
                 .thenAccept(table -> attach(subscription, table))
                 .thenCompose(attached -> resolveInitialShards(subscription))
                 .whenComplete((done, failure) -> {
@@ -83,15 +87,15 @@ final class Session {
     }
 
     long getShardSilenceNanos() {
-        return router.getDirectPath().getMaxSilenceNanos();
+        return commandStreams.getMaxSilenceNanos();
     }
 
     List<Integer> listUnreachableShardIds() {
-        return router.getDirectPath().listUnreachableShardIds();
+        return commandStreams.listUnreachableShardIds();
     }
 
     boolean usesGateway() {
-        return router.usesGateway();
+        return commandStreams.usesGateway();
     }
 
     void awaitCapacity() throws InterruptedException {
@@ -104,7 +108,7 @@ final class Session {
 
     void maintain(long nowNanos) {
         subscriptions.removeIf(subscription -> subscription.getCompletion().isDone());
-        router.maintain(nowNanos);
+        commandStreams.maintain(nowNanos);
         subscriptionStreams.forEach(streams -> streams.maintain(nowNanos));
         subscriptionStreams.removeIf(streams -> streams.getSubscription() == null);
     }
@@ -121,14 +125,14 @@ final class Session {
 
     void close() {
         subscriptions.forEach(subscription -> subscription.fail(ClientException.createClosed()));
-        router.close();
+        commandStreams.close();
         subscriptionStreams.forEach(StreamGroup::close);
     }
 
     /** The cached table may lack a shard whose earlier events a subscription from the present must not deliver. */
     private CompletableFuture<Void> resolveInitialShards(Subscription subscription) {
         return subscription instanceof EventSubscription events && events.needsInitialShards()
-                ? routing.refresh(router.getToken()).thenAccept(events::setInitialShards)
+                ? routing.refresh(commandStreams.getToken()).thenAccept(events::setInitialShards)
                 : CompletableFuture.allOf();
     }
 
@@ -138,14 +142,15 @@ final class Session {
             throw ClientException.createClosed();
         }
         if (subscription instanceof EventSubscription feed && feed.getScope() != null) {
-            router.getDirectPath().addSharedFeed(feed, feed.getScope());
+            commandStreams.addSharedFeed(feed, feed.getScope());
             return;
         }
         boolean sharesStreams = subscription instanceof EventSubscription events
                 && events.sharesCommandStreams()
-                && router.trySubscribe(events);
+                && commandStreams.trySubscribe(events);
         if (!sharesStreams) {
-            StreamGroup streams = new StreamGroup(routing, router.getToken(), overloadRefusals);
+            StreamGroup streams =
+                    new StreamGroup(routing, commandStreams.getToken(), overloadRefusals, /* usesRelays= */ false);
             streams.trySubscribe(subscription);
             subscriptionStreams.add(streams);
         }

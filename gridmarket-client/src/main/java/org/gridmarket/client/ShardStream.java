@@ -15,6 +15,7 @@ import org.gridmarket.protocol.v1.EventBatch;
 import org.gridmarket.protocol.v1.OpenStream;
 import org.gridmarket.protocol.v1.Overloaded;
 import org.gridmarket.protocol.v1.TradeItem;
+import org.gridmarket.protocol.v1.TradeRequest;
 import org.gridmarket.protocol.v1.TradeResponse;
 import org.jspecify.annotations.Nullable;
 
@@ -22,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * Keeps one token's commands and subscription flowing to and from a shard, across changes of leader.
  *
  * <p>Silence alone never moves the stream, because resending to a leader that is merely busy would add to its load. The
- * stream moves when another replica says that it leads.
+ * stream moves when another replica says that it leads. A relay knows that from its own replica, and ends the call.
  *
  * <p>Callers' code runs outside the lock. No new call opens while a response is being delivered, so a subscription
  * resumes exactly where its listener stopped.
@@ -42,6 +43,7 @@ final class ShardStream {
     private final HeldCommands held = new HeldCommands();
     private final SharedFeeds feeds;
     private final SendPacer pacer;
+    private final RelayFallback fallback = new RelayFallback();
     private @Nullable TradeCall call;
 
     /** The subscription with which {@link #call} was opened. */
@@ -95,7 +97,7 @@ final class ShardStream {
             if (queue.isNextBatchComplete()) {
                 connections.schedule(this::flush, 0);
             } else {
-                scheduleFlush(pacer.computeWaitNanos(false, System.nanoTime()));
+                scheduleFlush(computeWaitNanos(false, System.nanoTime()));
             }
         }
     }
@@ -117,20 +119,48 @@ final class ShardStream {
         }
         if (call != null && !delivering) {
             long silenceNanos = isResponseExpected() ? nowNanos - silentSinceNanos : 0;
-            String leaderAddress = leader.findAddress();
             if (silenceNanos > MAX_SILENCE_NANOS
                     || !Objects.equals(subscription, findRequestedSubscription())
-                    || (leaderAddress != null && !leaderAddress.equals(call.getAddress()))) {
+                    || (call instanceof DirectCall && isDirectCallOutdated(call, nowNanos))) {
                 disconnect();
-            } else if (silenceNanos > Target.SILENCE_NANOS) {
+            } else if (call instanceof DirectCall && silenceNanos > Target.SILENCE_NANOS) {
                 searchLeader();
             }
         }
-        if (queue.isEmpty() && !hasRequestedFeeds()) {
+        if (!hasWork()) {
             unansweredSinceNanos = nowNanos;
         }
+        detectCutOffRelay(nowNanos);
         updateFeeds();
         flush();
+    }
+
+    /** A direct call follows the leader, and returns to the relay at a moment when that repeats no command. */
+    private boolean isDirectCallOutdated(TradeCall directCall, long nowNanos) {
+        String leaderAddress = leader.findAddress();
+        return (leaderAddress != null && !leaderAddress.equals(directCall.getAddress()))
+                || (prefersRelay(nowNanos) && !queue.hasBatchInFlight() && group.findCell(shardId) != null);
+    }
+
+    private void detectCutOffRelay(long nowNanos) {
+        if (prefersRelay(nowNanos) && !canSend() && getSilenceNanos(nowNanos) > Target.SILENCE_NANOS) {
+            searchLeader();
+            if (fallback.recordSearch(leader.hasClaimAfter(unansweredSinceNanos), nowNanos)) {
+                disconnect();
+            }
+        }
+    }
+
+    private boolean prefersRelay(long nowNanos) {
+        return group.usesRelays() && !fallback.isActive(nowNanos);
+    }
+
+    private boolean canSend() {
+        return call instanceof CellStream.Call relayedCall ? relayedCall.isAccepted() : call != null;
+    }
+
+    private boolean hasWork() {
+        return !queue.isEmpty() || findRequestedSubscription() != null || hasRequestedFeeds();
     }
 
     /** Returns how long commands or shared feeds have waited to hear from the shard's leader. */
@@ -171,7 +201,7 @@ final class ShardStream {
         }
     }
 
-    synchronized List<PendingCommand> removeAll() {
+    private List<PendingCommand> removeAll() {
         disconnect();
         List<PendingCommand> commands = queue.removeAll();
         commands.addAll(held.removeAll());
@@ -195,6 +225,7 @@ final class ShardStream {
             }
             receiver = subscription;
             delivering = true;
+            fallback.recordResponse();
         }
         try {
             for (int index = 0; index < response.getItemsCount() && isCurrent(source); index++) {
@@ -219,9 +250,15 @@ final class ShardStream {
         }
         boolean overloaded = status.getCode() == Status.Code.RESOURCE_EXHAUSTED;
         if (ClientException.isUnavailable(status) || (overloaded && connections.getOptions().retriesOverload)) {
-            leader.reportFailure(source.getAddress());
+            boolean wasAccepted = canSend();
+            if (source instanceof DirectCall) {
+                leader.reportFailure(source.getAddress());
+            }
             disconnect();
-            flush();
+            // The next maintenance repeats a call that a relay did not get through, which paces the attempts.
+            if (wasAccepted) {
+                flush();
+            }
         } else if (status.getCode() == Status.Code.PERMISSION_DENIED && hasCommands()) {
             // A read-only token may still subscribe.
             PendingCommand.failAll(connections, removeAll(), ClientException.of(status));
@@ -304,7 +341,9 @@ final class ShardStream {
         if (results.size() != batch.commands.size()) {
             throw new IllegalStateException(results.size() + " outcomes for " + batch.commands.size() + " commands");
         }
-        pacer.adoptRounds(result.getBatchIntervalMillis(), result.getIdealSendNanos());
+        if (source instanceof DirectCall) {
+            pacer.adoptRounds(result.getBatchIntervalMillis(), result.getIdealSendNanos());
+        }
         boolean gapsExpected = queue.followsRejection(batch);
         List<PendingCommand> retries = new ArrayList<>();
         for (int index = batch.expiredCount; index < answered.length; index++) {
@@ -357,14 +396,23 @@ final class ShardStream {
         }
     }
 
+    /** Sends the next batch without waiting for its time, because another shard's batch leaves now. */
+    void flushNow() {
+        flush(/* isDue= */ true);
+    }
+
+    private void flush() {
+        flush(/* isDue= */ false);
+    }
+
     /** Connects if need be, sends the batches that are due, and schedules itself for the next one. */
-    private synchronized void flush() {
+    private synchronized void flush(boolean isDue) {
         if (call == null && !delivering) {
             connect();
         }
-        while (call != null && queue.canSend()) {
+        while (call != null && canSend() && queue.canSend()) {
             long nowNanos = System.nanoTime();
-            long waitNanos = pacer.computeWaitNanos(queue.isNextBatchComplete(), nowNanos);
+            long waitNanos = computeWaitNanos(isDue || queue.isNextBatchComplete(), nowNanos);
             if (waitNanos > 0) {
                 scheduleFlush(waitNanos);
                 return;
@@ -378,8 +426,17 @@ final class ShardStream {
         }
     }
 
+    private long computeWaitNanos(boolean isBatchComplete, long nowNanos) {
+        if (call instanceof CellStream.Call relayedCall) {
+            relayedCall.copyRoundsTo(pacer);
+        }
+        return pacer.computeWaitNanos(isBatchComplete, nowNanos);
+    }
+
     private void scheduleFlush(long waitNanos) {
-        if (!flushScheduled) {
+        if (call instanceof CellStream.Call relayedCall) {
+            relayedCall.scheduleFlush(waitNanos);
+        } else if (!flushScheduled) {
             flushScheduled = true;
             connections.schedule(this::runScheduledFlush, waitNanos);
         }
@@ -400,20 +457,28 @@ final class ShardStream {
         if (subscription == null && queue.isEmpty() && !hasRequestedFeeds()) {
             return;
         }
+        CellStream cell = prefersRelay(System.nanoTime()) ? group.findCell(shardId) : null;
         String address = leader.findAddress();
         if (connections.isClosed()) {
             fail(ClientException.createClosed());
-        } else if (address == null) {
-            searchLeader();
+        } else if (cell != null) {
+            openCall(cell.startCall(this, shardId));
+        } else if (address != null) {
+            openCall(new DirectCall(this, connections, address, group.getToken()));
         } else {
-            OpenStream.Builder open = OpenStream.newBuilder().setShardId(shardId);
-            if (subscription != null) {
-                subscription.addRequest(open);
-            }
-            silentSinceNanos = System.nanoTime();
-            call = new TradeCall(this, connections, address, group.getToken(), open.build());
-            updateFeeds();
+            searchLeader();
         }
+    }
+
+    private void openCall(TradeCall newCall) {
+        OpenStream.Builder open = OpenStream.newBuilder().setShardId(shardId);
+        if (subscription != null) {
+            subscription.addRequest(open);
+        }
+        silentSinceNanos = System.nanoTime();
+        call = newCall;
+        newCall.sendRequest(TradeRequest.newBuilder().setOpen(open).build());
+        updateFeeds();
     }
 
     private void searchLeader() {
@@ -428,11 +493,11 @@ final class ShardStream {
         return source == call;
     }
 
-    synchronized boolean isDelivering() {
-        return delivering;
+    synchronized boolean isRelayed() {
+        return call instanceof CellStream.Call && canSend();
     }
 
-    synchronized boolean hasCommands() {
+    private boolean hasCommands() {
         return !queue.isEmpty() || !held.isEmpty();
     }
 }

@@ -7,11 +7,12 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.Collectors;
 import org.gridmarket.protocol.access.DeviceScope;
 import org.jspecify.annotations.Nullable;
 
 /** One stream per shard for one token. The streams carry commands, routed by feeder, at most one subscription, and a gateway's shared feeds. */
-final class StreamGroup implements CommandPath {
+final class StreamGroup {
     private static final int NO_SHARD = -1;
 
     /** How soon a subscription notices a new shard or a moved market. */
@@ -23,6 +24,8 @@ final class StreamGroup implements CommandPath {
     private final Routing routing;
     private final String token;
     private final LongAdder overloadRefusals;
+    private final boolean usesRelays;
+    private final Map<Set<String>, CellStream> cellsByAddresses = new ConcurrentHashMap<>();
     private final Map<Integer, ShardStream> streamsByShardId = new ConcurrentHashMap<>();
     private final Map<String, List<Unrouted>> unroutedByFeederId = new ConcurrentHashMap<>();
     private final Map<EventSubscription, DeviceScope> sharedFeeds = new ConcurrentHashMap<>();
@@ -37,7 +40,8 @@ final class StreamGroup implements CommandPath {
     private volatile boolean tableRequested;
     private volatile boolean retryRequested;
 
-    StreamGroup(Routing routing, String token, LongAdder overloadRefusals) {
+    StreamGroup(Routing routing, String token, LongAdder overloadRefusals, boolean usesRelays) {
+        this.usesRelays = usesRelays;
         this.routing = routing;
         this.token = token;
         this.overloadRefusals = overloadRefusals;
@@ -54,6 +58,27 @@ final class StreamGroup implements CommandPath {
 
     Map<EventSubscription, DeviceScope> getSharedFeeds() {
         return sharedFeeds;
+    }
+
+    /** Returns the stream to the nodes that hold {@code shardId}, or null if the group calls the leader directly. */
+    @Nullable
+    CellStream findCell(int shardId) {
+        Set<String> addresses = routing.getTable().listReplicas(shardId).stream()
+                .map(RoutingTable.Node::grpcAddress)
+                .collect(Collectors.toSet());
+        return usesRelays && !addresses.isEmpty()
+                ? cellsByAddresses.computeIfAbsent(
+                        addresses, key -> new CellStream(routing.getConnections(), token, List.copyOf(key)))
+                : null;
+    }
+
+    boolean usesRelays() {
+        return usesRelays;
+    }
+
+    /** Returns whether a relay now carries a call. */
+    boolean usesGateway() {
+        return streamsByShardId.values().stream().anyMatch(ShardStream::isRelayed);
     }
 
     long getMaxSilenceNanos() {
@@ -79,8 +104,7 @@ final class StreamGroup implements CommandPath {
         return commandTable.version();
     }
 
-    @Override
-    public void route(PendingCommand command) {
+    void route(PendingCommand command) {
         if (!tryRoute(command)) {
             synchronized (this) {
                 followTable();
@@ -146,44 +170,17 @@ final class StreamGroup implements CommandPath {
         }
     }
 
-    @Override
-    public synchronized void detachSubscription() {
+    private synchronized void detachSubscription() {
         subscription = null;
         streamsByShardId.values().forEach(ShardStream::disconnect);
     }
 
-    @Override
-    public synchronized List<PendingCommand> removeAll() {
-        detachSubscription();
-        List<PendingCommand> commands = new ArrayList<>();
-        streamsByShardId.values().forEach(stream -> commands.addAll(stream.removeAll()));
-        unroutedByFeederId.values().forEach(waiting -> waiting.forEach(unrouted -> commands.add(unrouted.command())));
-        unroutedByFeederId.clear();
-        commands.sort(PendingCommand.compareBySubmission(System.nanoTime()));
-        return commands;
-    }
-
-    @Override
-    public boolean isDelivering() {
-        return streamsByShardId.values().stream().anyMatch(ShardStream::isDelivering);
-    }
-
-    @Override
-    public synchronized boolean hasCommands() {
-        return !unroutedByFeederId.isEmpty()
-                || streamsByShardId.values().stream().anyMatch(ShardStream::hasCommands);
-    }
-
-    @Override
-    public synchronized boolean trySubscribe(Subscription newSubscription) {
+    /** Starts to carry {@code newSubscription} and returns true, unless the group already carries one. */
+    synchronized boolean trySubscribe(Subscription newSubscription) {
         if (subscription != null) {
             return false;
         }
         openStreams(newSubscription);
-        if (newSubscription instanceof EventSubscription) {
-            // One that comes from a gateway knows its shards already, so it reports none as new.
-            routing.getTable().shards().keySet().forEach(this::getStream);
-        }
         return true;
     }
 
@@ -191,6 +188,7 @@ final class StreamGroup implements CommandPath {
         followTable();
         maintainSubscription();
         sharedFeeds.keySet().removeIf(feed -> feed.getCompletion().isDone());
+        cellsByAddresses.values().forEach(cell -> cell.maintain(nowNanos));
         long silenceNanos = 0;
         for (ShardStream stream : streamsByShardId.values()) {
             stream.maintain(nowNanos);
@@ -213,6 +211,7 @@ final class StreamGroup implements CommandPath {
     void close() {
         ClientException closed = ClientException.createClosed();
         streamsByShardId.values().forEach(stream -> stream.fail(closed));
+        cellsByAddresses.values().forEach(CellStream::close);
     }
 
     private synchronized void maintainSubscription() {

@@ -39,19 +39,17 @@ class FullDiskCancelTest {
     }
 
     @Test
-    void gatewayQueueRetriesACancelFirstUnlessItFollowsAnOrderOfItsDevice() {
-        GatewayQueue queue = new GatewayQueue();
+    void queueRetriesACancelFirstUnlessItFollowsAnOrderOfItsDevice() {
+        CommandQueue queue = new CommandQueue();
         List<Command> commands = List.of(createPlace("a", 1), createCancel("a", 2), createCancel("b", 1));
-        long startNanos = System.nanoTime();
-        for (int index = 0; index < commands.size(); index++) {
-            queue.block(new PendingCommand(commands.get(index), "f", startNanos + index, result -> {}), startNanos);
-        }
+        commands.forEach(command -> queue.add(new PendingCommand(command, "f", System.nanoTime(), result -> {})));
 
-        queue.unblock(startNanos);
+        queue.finishRefused(queue.takeNext());
 
-        assertThat(queue.takeBatch())
+        assertThat(queue.takeNext().commands).map(PendingCommand::command).containsExactly(commands.get(2));
+        assertThat(queue.takeNext().commands)
                 .map(PendingCommand::command)
-                .containsExactly(commands.get(2), commands.get(0), commands.get(1));
+                .containsExactly(commands.get(0), commands.get(1));
     }
 
     private static Command createPlace(String deviceId, long sequence) {

@@ -5,9 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.BooleanSupplier;
 import org.gridmarket.client.ScriptedCluster.Step;
-import org.gridmarket.protocol.v1.GatewayResponse;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -15,14 +15,8 @@ import org.junit.jupiter.api.Timeout;
 
 @Timeout(60)
 class GatewayPartitionTest {
-    private static final int HEARTBEAT_MILLIS = 20;
+    private static final int POLL_MILLIS = 20;
     private static final int NO_LEADER_INDEX = -2;
-
-    /** Its silence is below every timeout, so only the list of shards can move the client. */
-    private static final GatewayResponse UNREACHABLE_REPORT = GatewayResponse.newBuilder()
-            .setShardSilenceMillis(600)
-            .addUnreachableShardIds(ScriptedCluster.SHARD_ID)
-            .build();
 
     private ScriptedCluster cluster;
 
@@ -42,12 +36,12 @@ class GatewayPartitionTest {
             assertThat(sendCommand(client, 1).join()).isInstanceOf(CommandResult.Decided.class);
             waitUntil(client::usesGateway);
             cluster.setLeader(NO_LEADER_INDEX, 1);
-            cluster.gatewayHeartbeat = UNREACHABLE_REPORT;
+            cluster.areRelaysCutOff = true;
 
             CompletableFuture<CommandResult> result = sendCommand(client, 2);
             for (int count = 0; count < 50; count++) {
-                sendHeartbeat();
-                assertThat(client.usesGateway()).isTrue();
+                Thread.sleep(POLL_MILLIS);
+                assertThat(cluster.directCallCount).hasValue(0);
             }
             cluster.setLeader(1, 2);
             waitUntil(result::isDone);
@@ -59,22 +53,23 @@ class GatewayPartitionTest {
     @Test
     void subscriptionThatBeganOnAGatewayContinuesDirectly() throws InterruptedException {
         try (GridClient client = GridClient.create(cluster.createOptions().withPath(ClientOptions.Path.GATEWAY))) {
-            // This keeps the session active, on streams of its own.
-            client.subscribeEvents(
-                    EventSelection.FROM_START.withFeeders(List.of(ScriptedCluster.FEEDER_ID)), (shardId, event) -> {});
-            waitUntil(client::usesGateway);
-            EventSubscription subscription = client.subscribeEvents(EventSelection.FROM_START, (shardId, event) -> {});
+            List<Long> sequences = new CopyOnWriteArrayList<>();
+            client.subscribeEvents(EventSelection.FROM_START, (shardId, event) -> sequences.add(event.getSequence()));
+            sendCommand(client, 1).join();
+            waitUntil(() -> sequences.size() == 1);
+            assertThat(cluster.directCallCount).hasValue(0);
 
-            cluster.gatewayHeartbeat = UNREACHABLE_REPORT;
-            waitUntil(() -> !subscription.getPositions().isEmpty());
+            cluster.areRelaysCutOff = true;
+            sendCommand(client, 2).join();
+            waitUntil(() -> sequences.size() >= 2);
 
-            assertThat(subscription.getPositions()).containsOnlyKeys(ScriptedCluster.SHARD_ID);
+            assertThat(sequences).containsExactly(1L, 2L);
         }
     }
 
     @Test
     void shardIsUnreachableOnlyWhileNoLeaderAnswersTheSearch() throws InterruptedException {
-        try (GridClient client = GridClient.create(cluster.createOptions())) {
+        try (GridClient client = GridClient.create(cluster.createOptions().withPath(ClientOptions.Path.DIRECT))) {
             cluster.steps.add(Step.IGNORE);
             var unused = sendCommand(client, 1);
             waitUntil(() -> client.getShardSilence().toMillis() > 1500
@@ -91,7 +86,7 @@ class GatewayPartitionTest {
 
     @Test
     void silentLeaderThatNoFollowerConfirmsIsUnreachable() throws InterruptedException {
-        try (GridClient client = GridClient.create(cluster.createOptions())) {
+        try (GridClient client = GridClient.create(cluster.createOptions().withPath(ClientOptions.Path.DIRECT))) {
             cluster.steps.add(Step.IGNORE);
             var unused = sendCommand(client, 1);
             cluster.pauseFollower();
@@ -109,14 +104,9 @@ class GatewayPartitionTest {
         return result;
     }
 
-    private void waitUntil(BooleanSupplier condition) throws InterruptedException {
+    private static void waitUntil(BooleanSupplier condition) throws InterruptedException {
         while (!condition.getAsBoolean()) {
-            sendHeartbeat();
+            Thread.sleep(POLL_MILLIS);
         }
-    }
-
-    private void sendHeartbeat() throws InterruptedException {
-        cluster.sendGatewayHeartbeats();
-        Thread.sleep(HEARTBEAT_MILLIS);
     }
 }

@@ -1,5 +1,7 @@
 package org.gridmarket.client;
 
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
+
 import com.google.protobuf.ByteString;
 import io.grpc.Metadata;
 import io.grpc.Server;
@@ -15,6 +17,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -22,6 +25,11 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.gridmarket.core.market.CommandOutcome;
 import org.gridmarket.core.market.MarketMessage;
@@ -41,10 +49,8 @@ import org.gridmarket.protocol.EventBatchWriter;
 import org.gridmarket.protocol.EventEncoder;
 import org.gridmarket.protocol.HistoryEpochs;
 import org.gridmarket.protocol.v1.BatchResult;
+import org.gridmarket.protocol.v1.CallMessage;
 import org.gridmarket.protocol.v1.EventBatch;
-import org.gridmarket.protocol.v1.GatewayRequest;
-import org.gridmarket.protocol.v1.GatewayResponse;
-import org.gridmarket.protocol.v1.GatewayServiceGrpc;
 import org.gridmarket.protocol.v1.GetLeaderRequest;
 import org.gridmarket.protocol.v1.GetLeaderResponse;
 import org.gridmarket.protocol.v1.GetRoutingTableRequest;
@@ -54,6 +60,9 @@ import org.gridmarket.protocol.v1.LocateDevicesResponse;
 import org.gridmarket.protocol.v1.NotLeader;
 import org.gridmarket.protocol.v1.OperationProto;
 import org.gridmarket.protocol.v1.Overloaded;
+import org.gridmarket.protocol.v1.RelayRequest;
+import org.gridmarket.protocol.v1.RelayResponse;
+import org.gridmarket.protocol.v1.RelayServiceGrpc;
 import org.gridmarket.protocol.v1.RoutingServiceGrpc;
 import org.gridmarket.protocol.v1.SubmitBatch;
 import org.gridmarket.protocol.v1.SubscribeEvents;
@@ -100,10 +109,16 @@ final class ScriptedCluster implements AutoCloseable {
     /** Whether each batch that holds anything but cancels is refused, as on a nearly full disk. */
     volatile boolean admitsOnlyCancels;
 
-    /** What each gateway sends at {@link #sendGatewayHeartbeats}. The gateways answer no command. */
-    volatile GatewayResponse gatewayHeartbeat = GatewayResponse.getDefaultInstance();
+    /** Whether the relays reach no leader. */
+    volatile boolean areRelaysCutOff;
 
-    private final Set<StreamObserver<GatewayResponse>> gatewayObservers = ConcurrentHashMap.newKeySet();
+    /** The requests with a batch that the relays have received. */
+    final AtomicInteger relayedRequestCount = new AtomicInteger();
+
+    final AtomicInteger directCallCount = new AtomicInteger();
+
+    private final Set<Relay> relays = ConcurrentHashMap.newKeySet();
+    private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor();
     private final List<Server> servers = new ArrayList<>();
     private final List<Integer> ports = new ArrayList<>();
     private final List<byte[]> history = new ArrayList<>();
@@ -127,12 +142,13 @@ final class ScriptedCluster implements AutoCloseable {
             servers.add(NettyServerBuilder.forAddress(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0))
                     .addService(new Trading(index))
                     .addService(new RoutingTableService())
-                    .addService(new Gateway())
+                    .addService(new RelayService(index))
                     .intercept(new TokenCheck())
                     .build()
                     .start());
             ports.add(servers.get(index).getPort());
         }
+        var unused = timer.scheduleWithFixedDelay(this::runRelayRounds, 0, 20, TimeUnit.MILLISECONDS);
     }
 
     ClientOptions createOptions() {
@@ -153,8 +169,8 @@ final class ScriptedCluster implements AutoCloseable {
         pausedIndex = 1 - leaderIndex;
     }
 
-    synchronized void sendGatewayHeartbeats() {
-        gatewayObservers.forEach(observer -> observer.onNext(gatewayHeartbeat));
+    private synchronized void runRelayRounds() {
+        relays.forEach(Relay::runRound);
     }
 
     synchronized void killLeader() {
@@ -164,6 +180,7 @@ final class ScriptedCluster implements AutoCloseable {
 
     @Override
     public void close() {
+        timer.shutdownNow();
         servers.forEach(Server::shutdownNow);
     }
 
@@ -269,22 +286,85 @@ final class ScriptedCluster implements AutoCloseable {
         }
     }
 
-    private final class Gateway extends GatewayServiceGrpc.GatewayServiceImplBase {
+    private final class RelayService extends RelayServiceGrpc.RelayServiceImplBase {
+        private final int nodeIndex;
+
+        RelayService(int nodeIndex) {
+            this.nodeIndex = nodeIndex;
+        }
+
         @Override
-        public StreamObserver<GatewayRequest> trade(StreamObserver<GatewayResponse> observer) {
-            ((ServerCallStreamObserver<GatewayResponse>) observer)
-                    .setOnCancelHandler(() -> gatewayObservers.remove(observer));
-            gatewayObservers.add(observer);
-            return new StreamObserver<>() {
-                @Override
-                public void onNext(GatewayRequest request) {}
+        public StreamObserver<RelayRequest> trade(StreamObserver<RelayResponse> observer) {
+            Relay relay = new Relay(nodeIndex, observer);
+            ((ServerCallStreamObserver<RelayResponse>) observer).setOnCancelHandler(() -> relays.remove(relay));
+            relays.add(relay);
+            return relay;
+        }
+    }
 
-                @Override
-                public void onError(Throwable failure) {}
+    /** Passes each call to the leader, and ends it when the leader changes. */
+    private final class Relay implements StreamObserver<RelayRequest> {
+        private final int nodeIndex;
+        private final StreamObserver<RelayResponse> observer;
+        private final Map<Long, TradeStream> streamsByCallId = new HashMap<>();
 
-                @Override
-                public void onCompleted() {}
-            };
+        Relay(int nodeIndex, StreamObserver<RelayResponse> observer) {
+            this.nodeIndex = nodeIndex;
+            this.observer = observer;
+        }
+
+        void runRound() {
+            RelayResponse.Builder response = RelayResponse.newBuilder();
+            for (long callId : List.copyOf(streamsByCallId.keySet())) {
+                if (areRelaysCutOff || leaderIndex < 0 || streamsByCallId.get(callId).nodeIndex != leaderIndex) {
+                    streamsByCallId.remove(callId);
+                    response.addMessagesBuilder()
+                            .setCallId(callId)
+                            .getEndBuilder()
+                            .setCode(Status.Code.UNAVAILABLE.value());
+                }
+            }
+            send(response);
+        }
+
+        @Override
+        public void onNext(RelayRequest request) {
+            synchronized (ScriptedCluster.this) {
+                relayedRequestCount.addAndGet(request.getSendNanos() == 0 ? 0 : 1);
+                request.getMessagesList().stream()
+                        .filter(message -> nodeIndex != pausedIndex)
+                        .forEach(this::handleMessage);
+            }
+        }
+
+        @Override
+        public void onError(Throwable failure) {}
+
+        @Override
+        public void onCompleted() {}
+
+        private void handleMessage(CallMessage message) {
+            long callId = message.getCallId();
+            Consumer<TradeResponse> sender = response -> send(RelayResponse.newBuilder()
+                    .addMessages(CallMessage.newBuilder().setCallId(callId).setPayload(response.toByteString())));
+            TradeStream stream = streamsByCallId.get(callId);
+            if (message.hasStartShardId()) {
+                streamsByCallId.put(callId, new TradeStream(leaderIndex, sender));
+            } else if (message.hasEnd()) {
+                streamsByCallId.remove(callId);
+            } else if (stream != null && !areRelaysCutOff && stream.nodeIndex >= 0) {
+                TradeRequest request = assertDoesNotThrow(() -> TradeRequest.parseFrom(message.getPayload()));
+                if (request.hasOpen()) {
+                    sender.accept(TradeResponse.getDefaultInstance());
+                }
+                stream.onNext(request);
+            }
+        }
+
+        private void send(RelayResponse.Builder response) {
+            if (nodeIndex != pausedIndex) {
+                observer.onNext(response.build());
+            }
         }
     }
 
@@ -297,7 +377,8 @@ final class ScriptedCluster implements AutoCloseable {
 
         @Override
         public StreamObserver<TradeRequest> trade(StreamObserver<TradeResponse> observer) {
-            return new TradeStream(nodeIndex, observer);
+            directCallCount.incrementAndGet();
+            return new TradeStream(nodeIndex, observer::onNext);
         }
 
         @Override
@@ -338,13 +419,13 @@ final class ScriptedCluster implements AutoCloseable {
 
     private final class TradeStream implements StreamObserver<TradeRequest> {
         private final int nodeIndex;
-        private final StreamObserver<TradeResponse> observer;
+        private final Consumer<TradeResponse> sender;
         private final TradeResponse.Builder response = TradeResponse.newBuilder();
         private boolean subscribed;
 
-        TradeStream(int nodeIndex, StreamObserver<TradeResponse> observer) {
+        TradeStream(int nodeIndex, Consumer<TradeResponse> sender) {
             this.nodeIndex = nodeIndex;
-            this.observer = observer;
+            this.sender = sender;
         }
 
         @Override
@@ -408,7 +489,7 @@ final class ScriptedCluster implements AutoCloseable {
         }
 
         private void sendItem(TradeItem.Builder item) {
-            observer.onNext(response.addItems(item).build());
+            sender.accept(response.addItems(item).build());
             response.clear();
         }
     }

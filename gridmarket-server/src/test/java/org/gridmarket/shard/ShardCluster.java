@@ -28,6 +28,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.awaitility.core.ConditionFactory;
@@ -181,7 +182,8 @@ public final class ShardCluster implements AutoCloseable {
         String name = InProcessServerBuilder.generateName();
         Server server = InProcessServerBuilder.forName(name)
                 .directExecutor()
-                .addServices(ShardServices.create(getHost(nodeId), EnrolmentGuard.NONE, LiftGuard.NONE, rates))
+                .addServices(new ShardServices(getHost(nodeId), rates, ForkJoinPool.commonPool())
+                        .bindServices(EnrolmentGuard.NONE, LiftGuard.NONE))
                 .intercept(rates)
                 .intercept(new ServerInterceptor() {
                     @Override

@@ -12,5 +12,7 @@ public enum ChannelType {
     /** For the application: the transfer of state from one group to another. */
     HANDOFF,
     /** For the application: an operator's requests to one node. */
-    MAINTENANCE
+    MAINTENANCE,
+    /** For the application: clients' calls, between the node that a client talks to and a leader. */
+    RELAY
 }

@@ -83,6 +83,24 @@ final class ResponseComposer {
         return unfinishedReply != null;
     }
 
+    /** Returns whether the next response needs neither a file nor the shard's lock, apart from its replies. */
+    boolean isInMemory() {
+        return quotes == null
+                && unfinishedReply == null
+                && feeds.isEmpty()
+                && (events == null || isInMemory(events.getPosition(), leader.getPublishedPosition()));
+    }
+
+    boolean isInMemory(Reply reply) {
+        BatchOutcome outcome = reply.outcome();
+        return outcome == null
+                || (outcome.repeats().isEmpty() && isInMemory(outcome.startPosition(), outcome.endPosition()));
+    }
+
+    private boolean isInMemory(long startPosition, long endPosition) {
+        return startPosition >= endPosition || leader.getRecentRecords().find(startPosition) != null;
+    }
+
     /** Returns whether an event subscription lags. Any thread may call it. */
     boolean hasUnsentEvents() {
         return (events != null && !archiveUnreadable && events.getPosition() < leader.getPublishedPosition())

@@ -25,20 +25,26 @@ public final class ShardServices {
     private static final Duration ARCHIVE_TIMEOUT = Duration.ofSeconds(1);
     private static final Duration ARCHIVE_RETRY_DELAY = Duration.ofSeconds(10);
 
-    private ShardServices() {}
+    private final ArchiveTimeout archiveTimeout = new ArchiveTimeout(ARCHIVE_TIMEOUT, ARCHIVE_RETRY_DELAY);
+    private final ShardHost host;
+    private final TradeStreams tradeStreams;
+
+    /** @param eventLoop runs the tasks that do not block */
+    public ShardServices(ShardHost host, CallerRates rates, Executor eventLoop) {
+        this.host = host;
+        tradeStreams = new TradeStreams(
+                host, rates, eventLoop, createExecutor("trade-stream", STREAM_THREAD_COUNT, archiveTimeout));
+    }
+
+    public TradeStreams getTradeStreams() {
+        return tradeStreams;
+    }
 
     /** The services expect a {@link Caller} in the context of each call. Their threads end when idle. */
-    public static List<ServerServiceDefinition> create(
-            ShardHost host, EnrolmentGuard enrolmentGuard, LiftGuard liftGuard, CallerRates rates) {
-        ArchiveTimeout archiveTimeout = new ArchiveTimeout(ARCHIVE_TIMEOUT, ARCHIVE_RETRY_DELAY);
+    public List<ServerServiceDefinition> bindServices(EnrolmentGuard enrolmentGuard, LiftGuard liftGuard) {
         QueryRunner queries = new QueryRunner(host, createExecutor("shard-query", QUERY_THREAD_COUNT, archiveTimeout));
         return Stream.of(
-                        new TradingService(
-                                        host,
-                                        queries,
-                                        createExecutor("trade-stream", STREAM_THREAD_COUNT, archiveTimeout),
-                                        rates)
-                                .bindService(),
+                        new TradingService(host, queries, tradeStreams).bindService(),
                         new QueryService(queries).bindService(),
                         new ChangeService(host, queries).bindService(),
                         new OrderScanService(new QueryRunner(host, createExecutor("order-scan", 1, archiveTimeout)))

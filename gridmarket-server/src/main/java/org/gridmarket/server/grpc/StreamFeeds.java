@@ -61,6 +61,10 @@ final class StreamFeeds {
         }
     }
 
+    boolean isEmpty() {
+        return feedsById.isEmpty();
+    }
+
     long estimateBytes() {
         return byteCount.get();
     }

@@ -8,4 +8,5 @@ import org.gridmarket.protocol.access.CallerCounter;
  *
  * @param retainedBytes the memory held for a caller's subscriptions and for the responses that it has not read
  */
-record StreamResources(Executor executor, CallerCounter streamCounts, CallerCounter retainedBytes) {}
+record StreamResources(
+        Executor executor, EntryDispatcher dispatcher, CallerCounter streamCounts, CallerCounter retainedBytes) {}

@@ -16,7 +16,7 @@ import org.gridmarket.shard.ShardReplica;
 import org.jspecify.annotations.Nullable;
 
 /** The inbound half of a trading stream. It checks each batch's framing and offers the bytes to the shard. */
-final class TradeReceiver implements StreamObserver<TradeRequest> {
+final class TradeReceiver implements StreamObserver<TradeRequest>, TradeStream {
     private final ShardHost host;
     private final Caller caller;
     private final TradeSender sender;
@@ -52,6 +52,22 @@ final class TradeReceiver implements StreamObserver<TradeRequest> {
             discardsRequests = true;
             sender.fail(exception);
         }
+    }
+
+    @Override
+    public boolean handleRequest(TradeRequest request) {
+        onNext(request);
+        return !discardsRequests;
+    }
+
+    @Override
+    public void onReady() {
+        sender.schedulePass();
+    }
+
+    @Override
+    public void release() {
+        sender.release();
     }
 
     @Override

@@ -1,6 +1,6 @@
 package org.gridmarket.server.grpc;
 
-import io.grpc.stub.ServerCallStreamObserver;
+import io.grpc.Status;
 import java.io.IOException;
 import java.util.Objects;
 import java.util.Queue;
@@ -26,9 +26,7 @@ import org.jspecify.annotations.Nullable;
  * costs a cursor and its unsent replies, and once those pass a limit the stream reads no more requests.
  */
 final class TradeSender implements ShardLeader.Listener {
-    private static final int READY_THRESHOLD_BYTES = 256 << 10;
-
-    private final ServerCallStreamObserver<TradeResponse> observer;
+    private final TradeChannel channel;
     private final Caller caller;
     private final StreamResources resources;
     private final StreamAccount account;
@@ -43,17 +41,14 @@ final class TradeSender implements ShardLeader.Listener {
     private volatile boolean halfClosed;
     private volatile boolean ended;
 
-    TradeSender(ServerCallStreamObserver<TradeResponse> observer, Caller caller, StreamResources resources) {
-        this.observer = observer;
+    /** How many more replies the present pass may take. */
+    private int remainingReplyCount;
+
+    TradeSender(TradeChannel channel, Caller caller, StreamResources resources) {
+        this.channel = channel;
         this.caller = caller;
         this.resources = resources;
         this.account = new StreamAccount(caller, resources);
-        observer.disableAutoRequest();
-        observer.setOnReadyThreshold(READY_THRESHOLD_BYTES);
-        observer.setOnReadyHandler(this::schedulePass);
-        observer.setOnCancelHandler(this::release);
-        observer.setOnCloseHandler(this::release);
-        observer.request(1);
     }
 
     void open(ShardLeader leader, OpenStream request) {
@@ -61,7 +56,7 @@ final class TradeSender implements ShardLeader.Listener {
         account.open(newComposer.estimateBytes());
         composer = newComposer;
         tickPending.set(true);
-        leader.addListener(this);
+        resources.dispatcher().addListener(leader, this);
         schedulePass();
     }
 
@@ -110,7 +105,7 @@ final class TradeSender implements ShardLeader.Listener {
         if (account.hasTooManyReplies()) {
             readingPaused.set(true);
         } else {
-            observer.request(1);
+            channel.requestMessage();
         }
     }
 
@@ -120,7 +115,7 @@ final class TradeSender implements ShardLeader.Listener {
         account.close();
         ResponseComposer currentComposer = composer;
         if (currentComposer != null) {
-            currentComposer.getLeader().removeListener(this);
+            resources.dispatcher().removeListener(currentComposer.getLeader(), this);
         }
     }
 
@@ -130,7 +125,7 @@ final class TradeSender implements ShardLeader.Listener {
             tickPending.set(true);
         }
         if (isTick || !replies.isEmpty() || Objects.requireNonNull(composer).hasUnsentEvents()) {
-            schedulePass();
+            runOrSchedulePass(Objects.requireNonNull(composer));
         }
     }
 
@@ -139,13 +134,36 @@ final class TradeSender implements ShardLeader.Listener {
         redirect(Objects.requireNonNull(composer).getLeader().getReplica());
     }
 
-    private void schedulePass() {
+    /** Runs a pass on the calling thread, which must not block, if that needs nothing but memory. */
+    private void runOrSchedulePass(ResponseComposer currentComposer) {
+        if (requestedPassCount.getAndIncrement() != 0) {
+            return;
+        }
+        int replyCount = 0;
+        boolean isInMemory = currentComposer.isInMemory();
+        for (Reply reply : replies) {
+            isInMemory = isInMemory && currentComposer.isInMemory(reply);
+            replyCount++;
+        }
+        if (isInMemory) {
+            runPass(replyCount);
+        } else {
+            resources.executor().execute(this::runPass);
+        }
+    }
+
+    void schedulePass() {
         if (requestedPassCount.getAndIncrement() == 0) {
             resources.executor().execute(this::runPass);
         }
     }
 
     private void runPass() {
+        runPass(Integer.MAX_VALUE);
+    }
+
+    private void runPass(int maxReplyCount) {
+        remainingReplyCount = maxReplyCount;
         int servedCount = requestedPassCount.get();
         try {
             if (!ended) {
@@ -162,15 +180,15 @@ final class TradeSender implements ShardLeader.Listener {
 
     private void sendResponse() {
         ResponseComposer currentComposer = composer;
-        if (currentComposer == null || !observer.isReady()) {
+        if (currentComposer == null || !channel.isReady()) {
             return;
         }
         account.setTransportBytes(0);
         TradeResponse response = composeResponse(currentComposer);
         if (response.getItemsCount() > 0 || currentComposer.hasUnfinishedReply()) {
-            observer.onNext(response);
-            if (!observer.isReady()) {
-                account.setTransportBytes(READY_THRESHOLD_BYTES + (long) response.getSerializedSize());
+            channel.sendResponse(response);
+            if (!channel.isReady()) {
+                account.setTransportBytes(TradeChannel.READY_THRESHOLD_BYTES + (long) response.getSerializedSize());
             }
         }
         if (readingPaused.getAndSet(false)) {
@@ -192,7 +210,7 @@ final class TradeSender implements ShardLeader.Listener {
     }
 
     private @Nullable Reply takeReply() {
-        Reply reply = replies.poll();
+        Reply reply = remainingReplyCount-- > 0 ? replies.poll() : null;
         if (reply != null) {
             account.addReplyBytes(-reply.estimateBytes());
             unansweredCount.decrementAndGet();
@@ -210,7 +228,7 @@ final class TradeSender implements ShardLeader.Listener {
         if (replica != null) {
             NotLeader.Builder notLeader = NotLeader.newBuilder()
                     .setLeaderNodeId(Objects.toString(replica.getLog().getLeaderHint(), ""));
-            observer.onNext(TradeResponse.newBuilder()
+            channel.sendResponse(TradeResponse.newBuilder()
                     .addItems(TradeItem.newBuilder().setNotLeader(notLeader))
                     .build());
             endNormally();
@@ -223,13 +241,13 @@ final class TradeSender implements ShardLeader.Listener {
 
     private void endNormally() {
         ended = true;
-        observer.onCompleted();
+        channel.close(Status.OK);
     }
 
     private void endWithError(Throwable cause) {
         if (!ended) {
             ended = true;
-            observer.onError(Statuses.toStatusException(cause));
+            channel.close(Statuses.toStatusException(cause).getStatus());
         }
     }
 }

@@ -6,14 +6,12 @@ import io.grpc.stub.StreamObserver;
 import java.io.IOException;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 import org.gridmarket.client.EventPage;
 import org.gridmarket.core.Limits;
 import org.gridmarket.core.market.ShardQueries;
 import org.gridmarket.core.view.DeviceDetail;
 import org.gridmarket.protocol.WireLimits;
 import org.gridmarket.protocol.access.Caller;
-import org.gridmarket.protocol.access.CallerCounter;
 import org.gridmarket.protocol.access.DeviceScope;
 import org.gridmarket.protocol.v1.GetLeaderRequest;
 import org.gridmarket.protocol.v1.GetLeaderResponse;
@@ -34,29 +32,19 @@ import org.gridmarket.shard.rpc.Statuses;
 
 /** The calls of the order path. */
 final class TradingService extends TradingServiceGrpc.TradingServiceImplBase {
-    private static final int MAX_STREAMS_PER_CALLER = 4096;
-    private static final long MAX_RETAINED_BYTES_PER_CALLER = 128L << 20;
-
     private final ShardHost host;
     private final QueryRunner runner;
-    private final StreamResources resources;
-    private final CallerRates rates;
+    private final TradeStreams streams;
 
-    TradingService(ShardHost host, QueryRunner runner, Executor streamExecutor, CallerRates rates) {
+    TradingService(ShardHost host, QueryRunner runner, TradeStreams streams) {
         this.host = host;
         this.runner = runner;
-        this.rates = rates;
-        this.resources = new StreamResources(
-                streamExecutor,
-                new CallerCounter(MAX_STREAMS_PER_CALLER),
-                new CallerCounter(MAX_RETAINED_BYTES_PER_CALLER));
+        this.streams = streams;
     }
 
     @Override
     public StreamObserver<TradeRequest> trade(StreamObserver<TradeResponse> observer) {
-        Caller caller = Caller.getCurrent();
-        TradeSender sender = new TradeSender((ServerCallStreamObserver<TradeResponse>) observer, caller, resources);
-        return new TradeReceiver(host, caller, sender, rates);
+        return streams.openGrpcStream(Caller.getCurrent(), (ServerCallStreamObserver<TradeResponse>) observer);
     }
 
     @Override

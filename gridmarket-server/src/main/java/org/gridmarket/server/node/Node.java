@@ -138,7 +138,7 @@ public final class Node {
         addComponent(new MoveSupervisor(cache, control, transport, shards));
 
         GridClient client = addComponent(createClient());
-        startGrpcServer(cache, control, nodeRequests, shards, client);
+        startGrpcServer(transport, cache, control, nodeRequests, shards, client);
         startHttpServer(cache, client, createMetrics(control, shards));
         while (!cache.isConfirmed()) {
             Thread.sleep(CONFIRMATION_POLL_MILLIS);
@@ -173,21 +173,28 @@ public final class Node {
     }
 
     private void startGrpcServer(
-            ControlCache cache, ControlPlane control, NodeRequests nodeRequests, ShardHost shards, GridClient client)
+            NodeTransport transport,
+            ControlCache cache,
+            ControlPlane control,
+            NodeRequests nodeRequests,
+            ShardHost shards,
+            GridClient client)
             throws IOException {
         CallerRates rates = new CallerRates(registry);
-        List<ServerServiceDefinition> services = new ArrayList<>(ShardServices.create(
-                shards,
+        EventLoop gatewayLoop = eventLoops.next();
+        ShardServices shardServices = new ShardServices(shards, rates, gatewayLoop);
+        List<ServerServiceDefinition> services = new ArrayList<>(shardServices.bindServices(
                 nodeRequests.getEnrolmentGuard(),
-                new LiftGuard(addComponent(new CallerConfirmer(control.createProposer()))::confirmCaller),
-                rates));
+                new LiftGuard(addComponent(new CallerConfirmer(control.createProposer()))::confirmCaller)));
+        services.add(new NodeRelayHost(transport, shards, cache, shardServices.getTradeStreams(), gatewayLoop)
+                .getService()
+                .bindService());
         services.add(addComponent(new MaintenanceService(control, nodeRequests)).bindService());
         services.add(new RoutingService(control, shards.getClock()::findMarketMillis, tls != null).bindService());
         services.add(addComponent(new ControlService(control, client)).bindService());
         services.add(addComponent(new RebalancingService(cache, control, shards, client))
                 .bindService());
         services.add(new OrderSnapshotService(client).bindService());
-        EventLoop gatewayLoop = eventLoops.next();
         GatewayCredentials credentials = new GatewayCredentials(member.getId(), cache, nodeRequests);
         GridClient gatewayClient = addComponent(GridClient.create(createClientOptions()
                 .withEventLoop(gatewayLoop)

@@ -23,7 +23,7 @@ import org.gridmarket.client.GridClient;
 import org.gridmarket.core.order.Action;
 import org.gridmarket.core.order.Command;
 import org.gridmarket.protocol.DecodedEvent;
-import org.gridmarket.protocol.v1.GatewayServiceGrpc;
+import org.gridmarket.protocol.v1.RelayServiceGrpc;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -103,7 +103,7 @@ class GatewayFailoverTest {
 
         @Override
         public <Q, R> ClientCall<Q, R> interceptCall(MethodDescriptor<Q, R> method, CallOptions options, Channel next) {
-            if (method.equals(GatewayServiceGrpc.getTradeMethod())) {
+            if (method.equals(RelayServiceGrpc.getTradeMethod())) {
                 gatewayAddress = next.authority();
             }
             return next.newCall(method, options);

@@ -1,0 +1,41 @@
+package org.gridmarket.client;
+
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides when a shard's calls bypass the relay, because it is cut off from a leader that this client reaches. It is not thread-safe.
+ *
+ * <p>A shard that the relay cannot reach may have no leader. A direct call would then gain nothing, and all clients would open one at once.
+ */
+final class RelayFallback {
+    /** A relay that reaches a leader opens a call to it within this time. */
+    private static final long MIN_CLAIM_AGE_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
+    private static final long MIN_DURATION_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+    private @Nullable Long claimNanos;
+    private long endNanos = System.nanoTime();
+
+    boolean isActive(long nowNanos) {
+        return nowNanos - endNanos < 0;
+    }
+
+    void recordResponse() {
+        claimNanos = null;
+    }
+
+    /** Records whether the client has found the leader since the shard fell silent, and returns whether the fallback begins. */
+    boolean recordSearch(boolean hasClaim, long nowNanos) {
+        if (!hasClaim) {
+            claimNanos = null;
+        } else if (claimNanos == null) {
+            claimNanos = nowNanos;
+        } else if (nowNanos - claimNanos > MIN_CLAIM_AGE_NANOS) {
+            claimNanos = null;
+            endNanos = nowNanos + ThreadLocalRandom.current().nextLong(MIN_DURATION_NANOS, 2 * MIN_DURATION_NANOS);
+        }
+        return isActive(nowNanos);
+    }
+}

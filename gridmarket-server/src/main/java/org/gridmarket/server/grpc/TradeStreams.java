@@ -1,0 +1,77 @@
+package org.gridmarket.server.grpc;
+
+import io.grpc.Status;
+import io.grpc.stub.ServerCallStreamObserver;
+import io.grpc.stub.StreamObserver;
+import java.util.concurrent.Executor;
+import org.gridmarket.protocol.access.Caller;
+import org.gridmarket.protocol.access.CallerCounter;
+import org.gridmarket.protocol.v1.TradeRequest;
+import org.gridmarket.protocol.v1.TradeResponse;
+import org.gridmarket.shard.ShardHost;
+
+/** Opens the trading streams of a node's leaders, whatever their transport, under common limits. */
+public final class TradeStreams {
+    private static final int MAX_STREAMS_PER_CALLER = 4096;
+    private static final long MAX_RETAINED_BYTES_PER_CALLER = 128L << 20;
+
+    private final ShardHost host;
+    private final CallerRates rates;
+    private final StreamResources resources;
+
+    /** @param eventLoop builds the responses that need no file, and {@code blockingExecutor} the others */
+    TradeStreams(ShardHost host, CallerRates rates, Executor eventLoop, Executor blockingExecutor) {
+        this.host = host;
+        this.rates = rates;
+        this.resources = new StreamResources(
+                blockingExecutor,
+                new EntryDispatcher(eventLoop),
+                new CallerCounter(MAX_STREAMS_PER_CALLER),
+                new CallerCounter(MAX_RETAINED_BYTES_PER_CALLER));
+    }
+
+    public TradeStream openStream(Caller caller, TradeChannel channel) {
+        return createReceiver(caller, channel);
+    }
+
+    private TradeReceiver createReceiver(Caller caller, TradeChannel channel) {
+        return new TradeReceiver(host, caller, new TradeSender(channel, caller, resources), rates);
+    }
+
+    StreamObserver<TradeRequest> openGrpcStream(Caller caller, ServerCallStreamObserver<TradeResponse> call) {
+        TradeReceiver receiver = createReceiver(caller, new GrpcChannel(call));
+        call.disableAutoRequest();
+        call.setOnReadyThreshold(TradeChannel.READY_THRESHOLD_BYTES);
+        call.setOnReadyHandler(receiver::onReady);
+        call.setOnCancelHandler(receiver::release);
+        call.setOnCloseHandler(receiver::release);
+        call.request(1);
+        return receiver;
+    }
+
+    private record GrpcChannel(ServerCallStreamObserver<TradeResponse> call) implements TradeChannel {
+        @Override
+        public boolean isReady() {
+            return call.isReady();
+        }
+
+        @Override
+        public void requestMessage() {
+            call.request(1);
+        }
+
+        @Override
+        public void sendResponse(TradeResponse response) {
+            call.onNext(response);
+        }
+
+        @Override
+        public void close(Status status) {
+            if (status.isOk()) {
+                call.onCompleted();
+            } else {
+                call.onError(status.asRuntimeException());
+            }
+        }
+    }
+}

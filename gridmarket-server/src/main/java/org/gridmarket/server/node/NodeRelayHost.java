@@ -1,0 +1,91 @@
+package org.gridmarket.server.node;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.netty.util.concurrent.EventExecutor;
+import java.io.UncheckedIOException;
+import org.gridmarket.control.ControlCache;
+import org.gridmarket.protocol.Rounds;
+import org.gridmarket.protocol.access.Caller;
+import org.gridmarket.protocol.v1.RelayFrame;
+import org.gridmarket.replication.transport.ChannelType;
+import org.gridmarket.replication.transport.NodeTransport;
+import org.gridmarket.server.grpc.TradeChannel;
+import org.gridmarket.server.grpc.TradeStream;
+import org.gridmarket.server.grpc.TradeStreams;
+import org.gridmarket.server.relay.RelayHost;
+import org.gridmarket.server.relay.RelayService;
+import org.gridmarket.shard.ShardHost;
+import org.gridmarket.shard.ShardReplica;
+import org.jspecify.annotations.Nullable;
+
+/** Connects the relay to the node that it runs in. */
+final class NodeRelayHost implements RelayHost {
+    private final NodeTransport transport;
+    private final ShardHost shards;
+    private final ControlCache cache;
+    private final TradeStreams streams;
+    private final RelayService service;
+
+    NodeRelayHost(
+            NodeTransport transport, ShardHost shards, ControlCache cache, TradeStreams streams, EventExecutor loop) {
+        this.transport = transport;
+        this.shards = shards;
+        this.cache = cache;
+        this.streams = streams;
+        service = new RelayService(this, loop);
+        transport.setMessageHandler(ChannelType.RELAY, this::receiveFrame);
+    }
+
+    RelayService getService() {
+        return service;
+    }
+
+    @Override
+    public @Nullable String findLeaderId(int shardId) {
+        ShardReplica replica = shards.findReplica(shardId);
+        String leaderId = replica == null ? null : replica.getLog().getLeaderHint();
+        // An elected replica refuses every call until it has applied its log.
+        return replica != null && transport.getNodeId().equals(leaderId) && replica.findLeader() == null
+                ? null
+                : leaderId;
+    }
+
+    @Override
+    public Rounds getRounds() {
+        return shards.getRounds();
+    }
+
+    @Override
+    public void sendFrame(String nodeId, RelayFrame frame) {
+        if (nodeId.equals(transport.getNodeId())) {
+            service.receiveFrame(nodeId, frame);
+        } else {
+            transport.sendMessage(nodeId, ChannelType.RELAY, frame.toByteString());
+        }
+    }
+
+    @Override
+    public boolean isValidToken(ByteString secretHash) {
+        return findCaller(secretHash) != null;
+    }
+
+    @Override
+    public @Nullable TradeStream openStream(ByteString secretHash, TradeChannel channel) {
+        Caller caller = findCaller(secretHash);
+        return caller == null ? null : streams.openStream(caller, channel);
+    }
+
+    private @Nullable Caller findCaller(ByteString secretHash) {
+        Caller caller = cache.getView().getCallersBySecretHash().get(secretHash);
+        return caller != null && caller.describeExpiry().isEmpty() && cache.isConfirmed() ? caller : null;
+    }
+
+    private void receiveFrame(String senderId, ByteString payload) {
+        try {
+            service.receiveFrame(senderId, RelayFrame.parseFrom(payload));
+        } catch (InvalidProtocolBufferException exception) {
+            throw new UncheckedIOException(exception);
+        }
+    }
+}
