@@ -16,10 +16,22 @@ final class RelayFallback {
     private static final long MIN_DURATION_NANOS = TimeUnit.SECONDS.toNanos(10);
 
     private @Nullable Long claimNanos;
+    private @Nullable Long attemptNanos;
     private long endNanos = System.nanoTime();
 
     boolean isActive(long nowNanos) {
         return nowNanos - endNanos < 0;
+    }
+
+    /** Returns whether a call through the relay may start now. Attempts follow the pace of a search for the leader. */
+    boolean tryStartAttempt(long silenceNanos, long nowNanos) {
+        long outageNanos = claimNanos == null ? silenceNanos : 0;
+        boolean isDue = attemptNanos == null
+                || nowNanos - attemptNanos >= ShardLeader.computeProbeIntervalNanos(outageNanos, /* isElected= */ true);
+        if (isDue) {
+            attemptNanos = nowNanos;
+        }
+        return isDue;
     }
 
     void recordResponse() {

@@ -250,15 +250,11 @@ final class ShardStream {
         }
         boolean overloaded = status.getCode() == Status.Code.RESOURCE_EXHAUSTED;
         if (ClientException.isUnavailable(status) || (overloaded && connections.getOptions().retriesOverload)) {
-            boolean wasAccepted = canSend();
             if (source instanceof DirectCall) {
                 leader.reportFailure(source.getAddress());
             }
             disconnect();
-            // The next maintenance repeats a call that a relay did not get through, which paces the attempts.
-            if (wasAccepted) {
-                flush();
-            }
+            flush();
         } else if (status.getCode() == Status.Code.PERMISSION_DENIED && hasCommands()) {
             // A read-only token may still subscribe.
             PendingCommand.failAll(connections, removeAll(), ClientException.of(status));
@@ -457,12 +453,15 @@ final class ShardStream {
         if (subscription == null && queue.isEmpty() && !hasRequestedFeeds()) {
             return;
         }
-        CellStream cell = prefersRelay(System.nanoTime()) ? group.findCell(shardId) : null;
+        long nowNanos = System.nanoTime();
+        CellStream cell = prefersRelay(nowNanos) ? group.findCell(shardId) : null;
         String address = leader.findAddress();
         if (connections.isClosed()) {
             fail(ClientException.createClosed());
         } else if (cell != null) {
-            openCall(cell.startCall(this, shardId));
+            if (fallback.tryStartAttempt(getSilenceNanos(nowNanos), nowNanos)) {
+                openCall(cell.startCall(this, shardId));
+            }
         } else if (address != null) {
             openCall(new DirectCall(this, connections, address, group.getToken()));
         } else {

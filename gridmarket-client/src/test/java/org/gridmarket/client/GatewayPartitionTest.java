@@ -51,6 +51,19 @@ class GatewayPartitionTest {
     }
 
     @Test
+    void subscriptionsOfACellShareOneStream() {
+        cluster.addedShardIds.addAll(List.of(2, 3));
+        try (GridClient client = GridClient.create(cluster.createOptions())) {
+            client.subscribeEvents(EventSelection.FROM_NOW, (shardId, event) -> {})
+                    .awaitStart()
+                    .join();
+
+            assertThat(cluster.relayStreamCount).hasValue(1);
+            assertThat(cluster.directCallCount).hasValue(0);
+        }
+    }
+
+    @Test
     void subscriptionThatBeganOnAGatewayContinuesDirectly() throws InterruptedException {
         try (GridClient client = GridClient.create(cluster.createOptions().withPath(ClientOptions.Path.GATEWAY))) {
             List<Long> sequences = new CopyOnWriteArrayList<>();

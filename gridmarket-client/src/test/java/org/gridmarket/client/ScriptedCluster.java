@@ -112,8 +112,7 @@ final class ScriptedCluster implements AutoCloseable {
     /** Whether the relays reach no leader. */
     volatile boolean areRelaysCutOff;
 
-    /** The requests with a batch that the relays have received. */
-    final AtomicInteger relayedRequestCount = new AtomicInteger();
+    final AtomicInteger relayStreamCount = new AtomicInteger();
 
     final AtomicInteger directCallCount = new AtomicInteger();
 
@@ -298,6 +297,7 @@ final class ScriptedCluster implements AutoCloseable {
             Relay relay = new Relay(nodeIndex, observer);
             ((ServerCallStreamObserver<RelayResponse>) observer).setOnCancelHandler(() -> relays.remove(relay));
             relays.add(relay);
+            relayStreamCount.incrementAndGet();
             return relay;
         }
     }
@@ -330,7 +330,6 @@ final class ScriptedCluster implements AutoCloseable {
         @Override
         public void onNext(RelayRequest request) {
             synchronized (ScriptedCluster.this) {
-                relayedRequestCount.addAndGet(request.getSendNanos() == 0 ? 0 : 1);
                 request.getMessagesList().stream()
                         .filter(message -> nodeIndex != pausedIndex)
                         .forEach(this::handleMessage);

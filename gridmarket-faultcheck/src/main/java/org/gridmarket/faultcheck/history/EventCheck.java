@@ -22,6 +22,7 @@ final class EventCheck implements Consumer<Observation> {
     private final Map<String, DeviceRecord> devices = new HashMap<>();
 
     private List<String> feedPrefixes = List.of();
+    private boolean hasStream;
     private boolean isRereading;
 
     private static final class DeviceRecord {
@@ -30,6 +31,7 @@ final class EventCheck implements Consumer<Observation> {
 
         long deliveredCount;
         long relayedCount;
+        long streamedCount;
         long redeliveredCount;
         long countAtPageRequest;
         long countAtSettlement;
@@ -50,7 +52,13 @@ final class EventCheck implements Consumer<Observation> {
         } else if (observation instanceof Observation.FeedOpened feed) {
             feedPrefixes = feed.deviceIdPrefixes();
         } else if (observation instanceof Observation.EventRelayed relayed) {
-            checkRelayedEvent(relayed.event());
+            DeviceRecord device = getDevice(relayed.event().getDeviceId());
+            device.relayedCount = checkFeedEvent(relayed.event(), device.relayedCount);
+        } else if (observation instanceof Observation.StreamOpened) {
+            hasStream = true;
+        } else if (observation instanceof Observation.EventStreamed streamed) {
+            DeviceRecord device = getDevice(streamed.event().getDeviceId());
+            device.streamedCount = checkFeedEvent(streamed.event(), device.streamedCount);
         } else if (observation instanceof Observation.EventRedelivered redelivered) {
             DeviceRecord device = getDevice(redelivered.event().getDeviceId());
             device.redeliveredCount = checkSuccessor(redelivered.event(), device.redeliveredCount);
@@ -69,13 +77,12 @@ final class EventCheck implements Consumer<Observation> {
         }
     }
 
-    private void checkRelayedEvent(DecodedEvent event) {
+    private long checkFeedEvent(DecodedEvent event, long previousSequence) {
         findings.checkThat(
                 Promise.TOKEN_SCOPE,
                 isInFeed(event.getDeviceId()),
                 () -> "the aggregator received " + EventAudit.describeEvent(event));
-        DeviceRecord device = getDevice(event.getDeviceId());
-        device.relayedCount = checkSuccessor(event, device.relayedCount);
+        return checkSuccessor(event, previousSequence);
     }
 
     private boolean isInFeed(String deviceId) {
@@ -132,11 +139,12 @@ final class EventCheck implements Consumer<Observation> {
                         + ", but its subscriptions end at " + device.deliveredCount + " and "
                         + device.redeliveredCount);
         if (isInFeed(deviceId)) {
+            long feedCount = hasStream ? Math.min(device.relayedCount, device.streamedCount) : device.relayedCount;
             findings.checkThat(
                     Promise.EVENT_ORDER,
-                    device.relayedCount >= device.countAtSettlement,
+                    feedCount >= device.countAtSettlement,
                     () -> "device '" + deviceId + "' saw event " + device.countAtSettlement
-                            + ", but the aggregator's feed ends at " + device.relayedCount);
+                            + ", but the aggregator's feed ends at " + feedCount);
         }
     }
 

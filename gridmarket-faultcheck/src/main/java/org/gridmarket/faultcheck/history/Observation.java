@@ -41,6 +41,12 @@ public sealed interface Observation {
     /** An event from the aggregator's feed, which also stays open through all faults. */
     record EventRelayed(DecodedEvent event) implements Observation {}
 
+    /** An event from the aggregator's second feed, on the gateway stream for other languages. */
+    record EventStreamed(DecodedEvent event) implements Observation {}
+
+    /** That feed has opened. */
+    record StreamOpened() implements Observation {}
+
     /** An event from a second reading of the retained history, after the last fault. */
     record EventRedelivered(DecodedEvent event) implements Observation {}
 

@@ -7,14 +7,15 @@ import org.gridmarket.client.GridClient;
 import org.gridmarket.protocol.control.ControlGrpc;
 import org.gridmarket.protocol.control.TokenScope;
 
-/** The two paths of the devices' traffic: direct streams to the leaders, and an aggregator's stream to a gateway. */
+/** The two paths of the devices' traffic: direct streams to the leaders, and an aggregator's streams to relays. */
 final class TradingClients implements AutoCloseable {
-    /** It omits one substation, whose events the gateway must withhold. */
+    /** It omits one substation, whose events the aggregator must not receive. */
     static final List<String> AGGREGATOR_PREFIXES = List.of("s0-", "s1-", "s2-");
 
     private final GridClient directClient;
     private final GridClient gatewayClient;
     private final GridClient aggregatorClient;
+    private final String aggregatorToken;
 
     TradingClients(ClientOptions options) {
         directClient = GridClient.create(options.withPath(ClientOptions.Path.DIRECT));
@@ -24,13 +25,17 @@ final class TradingClients implements AutoCloseable {
                 .setRole(TokenScope.Role.AGGREGATOR)
                 .addAllDeviceIdPrefixes(AGGREGATOR_PREFIXES)
                 .build();
-        aggregatorClient = gatewayClient.withToken(
-                Futures.await(directClient.callAnyNode(ControlGrpc.getCreateTokenMethod(), scope))
-                        .getSecret());
+        aggregatorToken = Futures.await(directClient.callAnyNode(ControlGrpc.getCreateTokenMethod(), scope))
+                .getSecret();
+        aggregatorClient = gatewayClient.withToken(aggregatorToken);
     }
 
     GridClient getDirectClient() {
         return directClient;
+    }
+
+    String getAggregatorToken() {
+        return aggregatorToken;
     }
 
     GridClient getAggregatorClient() {

@@ -51,6 +51,7 @@ public final class Workload implements AutoCloseable {
     private final boolean expiresEvents;
     private final EventSubscription events;
     private final EventSubscription relayedEvents;
+    private final GatewayFeed gatewayFeed;
     private final QuoteSubscription quotes;
     private final QuoteSubscription relayedQuotes;
     private final ExecutorService threads = Executors.newCachedThreadPool();
@@ -80,6 +81,11 @@ public final class Workload implements AutoCloseable {
         relayedEvents = aggregator.subscribeEvents(
                 EventSelection.FROM_START,
                 (shardId, event) -> recorder.addObservation(new Observation.EventRelayed(event)));
+        recorder.addObservation(new Observation.StreamOpened());
+        gatewayFeed = new GatewayFeed(
+                cluster,
+                tradingClients.getAggregatorToken(),
+                event -> recorder.addObservation(new Observation.EventStreamed(event)));
         relayedQuotes = aggregator.subscribeQuotes(
                 scenario.listFeederIds(),
                 quote -> recorder.addObservation(new Observation.QuoteReceived(quote, System.nanoTime())));
@@ -93,6 +99,7 @@ public final class Workload implements AutoCloseable {
         quotes = tradingClients.getDirectClient().subscribeQuotes(scenario.listFeederIds(), commands::handleQuote);
         Random supplyRandom = new Random(seeds.nextLong());
 
+        startLoop(Duration.ofMillis(100), gatewayFeed::maintain);
         startLoop(Duration.ofMillis(5), () -> commands.sendDueCommands(clock.getMarketMillis()));
         startLoop(
                 Duration.ofSeconds(2), () -> publishSupply(scenario.drawSupply(clock.getMarketMillis(), supplyRandom)));
@@ -229,6 +236,7 @@ public final class Workload implements AutoCloseable {
         awaitDelivery(events, settlement.positionsByShardId());
         recorder.addObservation(new Observation.SettlementReceived(settlement));
         awaitDelivery(relayedEvents, settlement.positionsByShardId());
+        gatewayFeed.awaitPositions(settlement.positionsByShardId(), CLIENT_TIMEOUT.toNanos());
         rereadHistory(settlement.positionsByShardId());
         recorder.addObservation(new Observation.RunEnded(marketMillis));
         return settlement.rows().stream()
@@ -261,6 +269,7 @@ public final class Workload implements AutoCloseable {
         threads.shutdownNow();
         events.close();
         relayedEvents.close();
+        gatewayFeed.close();
         quotes.close();
         relayedQuotes.close();
         tradingClients.close();

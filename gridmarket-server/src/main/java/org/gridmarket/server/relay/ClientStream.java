@@ -6,6 +6,7 @@ import io.grpc.stub.ServerCallStreamObserver;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 import org.gridmarket.core.InvalidInputException;
 import org.gridmarket.core.Limits;
 import org.gridmarket.protocol.Rounds;
@@ -25,6 +26,9 @@ final class ClientStream {
     private static final int MAX_CALL_COUNT = 16;
     private static final int FULL_RESPONSE_BYTES = TradeChannel.READY_THRESHOLD_BYTES / 2;
 
+    /** Events wait this long after a response for the next answer, because a message costs as much as hundreds of events. */
+    private static final long MAX_EVENT_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(60);
+
     private final RelayService relay;
     private final RelayHost host;
     private final ServerCallStreamObserver<RelayResponse> observer;
@@ -33,6 +37,7 @@ final class ClientStream {
     private final RelayResponse.Builder response = RelayResponse.newBuilder();
     private long responseByteCount;
     private long nanosSinceResponse;
+    private boolean hasAnswer;
     private boolean readingPaused;
     private boolean ended;
 
@@ -70,7 +75,9 @@ final class ClientStream {
         for (int index = calls.size() - 1; index >= 0 && index < calls.size(); index--) {
             calls.get(index).checkLeader(intervalNanos);
         }
-        flush();
+        if (hasAnswer || readingPaused || nanosSinceResponse >= MAX_EVENT_DELAY_NANOS) {
+            flush();
+        }
     }
 
     /** Sends what is waiting, or a heartbeat that is due, if the transport can take it. */
@@ -82,6 +89,7 @@ final class ClientStream {
             observer.onNext(response.build());
             response.clear();
             responseByteCount = 0;
+            hasAnswer = false;
             nanosSinceResponse = 0;
             calls.forEach(Call::recordResponse);
         }
@@ -176,6 +184,7 @@ final class ClientStream {
             if (!Objects.equals(leaderId, relay.findLeaderIdOfRound(shardId))
                     || (link == null && ageNanos >= Link.HEARTBEAT_NANOS)) {
                 cancel();
+                hasAnswer = true;
                 response.addMessages(Link.createEnd(
                         id, Status.UNAVAILABLE.withDescription("the leader of shard " + shardId + " has changed")));
             }
@@ -202,6 +211,7 @@ final class ClientStream {
             responseByteCount += message.getPayload().size();
             unreportedByteCount += message.getPayload().size();
             awaitsAnswer &= !message.getIsAnswer();
+            hasAnswer |= message.getIsAnswer();
             if (message.hasEnd()) {
                 calls.remove(this);
             }

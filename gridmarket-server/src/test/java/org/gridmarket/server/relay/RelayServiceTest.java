@@ -68,7 +68,8 @@ class RelayServiceTest {
 
     @Test
     void roundCostsOneFrameEachWayAndOneResponseForEachClient() {
-        List<Client> clients = IntStream.range(0, 30).mapToObj(index -> new Client(1, 2)).toList();
+        List<Client> clients =
+                IntStream.range(0, 30).mapToObj(index -> new Client(1, 2)).toList();
         await().until(() -> clients.stream().allMatch(client -> client.countPayloads() == 2));
         peerFrames.clear();
         clients.forEach(client -> client.responses.clear());
@@ -99,8 +100,9 @@ class RelayServiceTest {
         Client client = openClient(2);
         LeaderStream stream = leaderStreams.get(0);
         AtomicInteger frameCount = new AtomicInteger();
-        lossFilter = frame ->
-                frame.getIsFromLeader() == isFromLeader && frame.getMessagesCount() > 0 && frameCount.incrementAndGet() == 1;
+        lossFilter = frame -> frame.getIsFromLeader() == isFromLeader
+                && frame.getMessagesCount() > 0
+                && frameCount.incrementAndGet() == 1;
         Runnable sender = isFromLeader ? () -> stream.channel.sendResponse(RESULT) : () -> client.sendBatches(2);
 
         sender.run();
@@ -132,7 +134,10 @@ class RelayServiceTest {
 
         assertThat(client.awaitEnd()).isEqualTo(Status.Code.UNAVAILABLE);
         await().until(() -> leaderStreams.stream().anyMatch(stream -> stream.released));
-        assertThat(leaderStreams).filteredOn(stream -> stream.released).map(stream -> stream.nodeId).containsExactly("b");
+        assertThat(leaderStreams)
+                .filteredOn(stream -> stream.released)
+                .map(stream -> stream.nodeId)
+                .containsExactly("b");
     }
 
     @ParameterizedTest
@@ -161,7 +166,8 @@ class RelayServiceTest {
 
         client.ready = false;
         channel.sendResponse(TradeResponse.newBuilder()
-                .addItems(TradeItem.newBuilder().setEvents(EventBatch.newBuilder().setEvents(events)))
+                .addItems(
+                        TradeItem.newBuilder().setEvents(EventBatch.newBuilder().setEvents(events)))
                 .build());
         client.sendBatches(2);
         await().until(() -> leaderStreams.get(0).batchCount.get() == 1);
@@ -271,11 +277,14 @@ class RelayServiceTest {
 
         Client(int... shardIds) {
             Caller caller = new Caller("acme", Role.AGGREGATOR, List.of("acme"));
-            Context context = Context.current().withValues(Caller.CONTEXT_KEY, caller, TokenInterceptor.SECRET_KEY, "s");
+            Context context =
+                    Context.current().withValues(Caller.CONTEXT_KEY, caller, TokenInterceptor.SECRET_KEY, "s");
             Context previous = context.attach();
             requests = servicesByNodeId.get("a").trade(this);
             context.detach(previous);
-            TradeRequest open = TradeRequest.newBuilder().setOpen(OpenStream.getDefaultInstance()).build();
+            TradeRequest open = TradeRequest.newBuilder()
+                    .setOpen(OpenStream.getDefaultInstance())
+                    .build();
             for (int shardId : shardIds) {
                 send(CallMessage.newBuilder().setCallId(shardId).setStartShardId(shardId));
                 send(CallMessage.newBuilder().setCallId(shardId).setPayload(open.toByteString()));
@@ -299,12 +308,18 @@ class RelayServiceTest {
         }
 
         Status.Code awaitEnd() {
-            await().atMost(30, TimeUnit.SECONDS).until(() -> !listMessages(CallMessage::hasEnd).isEmpty());
-            return Status.fromCodeValue(listMessages(CallMessage::hasEnd).get(0).getEnd().getCode()).getCode();
+            await().atMost(30, TimeUnit.SECONDS)
+                    .until(() -> !listMessages(CallMessage::hasEnd).isEmpty());
+            return Status.fromCodeValue(
+                            listMessages(CallMessage::hasEnd).get(0).getEnd().getCode())
+                    .getCode();
         }
 
         private List<CallMessage> listMessages(Predicate<CallMessage> filter) {
-            return responses.stream().flatMap(response -> response.getMessagesList().stream()).filter(filter).toList();
+            return responses.stream()
+                    .flatMap(response -> response.getMessagesList().stream())
+                    .filter(filter)
+                    .toList();
         }
 
         @Override

@@ -1,0 +1,154 @@
+package org.gridmarket.faultcheck.workload;
+
+import io.grpc.ChannelCredentials;
+import io.grpc.Grpc;
+import io.grpc.InsecureChannelCredentials;
+import io.grpc.ManagedChannel;
+import io.grpc.Status;
+import io.grpc.TlsChannelCredentials;
+import io.grpc.stub.MetadataUtils;
+import io.grpc.stub.StreamObserver;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Consumer;
+import org.gridmarket.client.ClusterFile;
+import org.gridmarket.protocol.DecodedEvent;
+import org.gridmarket.protocol.access.Tokens;
+import org.gridmarket.protocol.v1.GatewayRequest;
+import org.gridmarket.protocol.v1.GatewayResponse;
+import org.gridmarket.protocol.v1.GatewayServiceGrpc;
+import org.gridmarket.protocol.v1.ShardEvents;
+import org.jspecify.annotations.Nullable;
+
+/** Reads a token's events from the gateway stream, as docs/grpc-api.md tells a client in another language to. It is thread-safe. */
+final class GatewayFeed implements AutoCloseable {
+    private static final long MAX_SILENCE_NANOS = TimeUnit.SECONDS.toNanos(2);
+    private static final Set<Status.Code> FINAL_CODES = Set.of(
+            Status.Code.INVALID_ARGUMENT,
+            Status.Code.OUT_OF_RANGE,
+            Status.Code.UNAUTHENTICATED,
+            Status.Code.PERMISSION_DENIED);
+
+    private final ClusterFile cluster;
+    private final String token;
+    private final Consumer<DecodedEvent> listener;
+    private final Map<Integer, Long> positionsByShardId = new HashMap<>();
+    private String cursor = "start";
+    private @Nullable ManagedChannel channel;
+    private @Nullable Status failure;
+    private long deadlineNanos = System.nanoTime();
+    private int nodeIndex;
+
+    GatewayFeed(ClusterFile cluster, String token, Consumer<DecodedEvent> listener) {
+        this.cluster = cluster;
+        this.token = token;
+        this.listener = listener;
+    }
+
+    /** Moves to the next node if the stream has ended, is silent or lacks a shard. Throws if no node would serve it. */
+    synchronized void maintain() {
+        if (failure != null) {
+            throw failure.asRuntimeException();
+        }
+        if (System.nanoTime() - deadlineNanos < 0) {
+            return;
+        }
+        close();
+        deadlineNanos = System.nanoTime() + MAX_SILENCE_NANOS;
+        String address =
+                cluster.nodes().get(nodeIndex++ % cluster.nodes().size()).grpcAddress();
+        channel = Grpc.newChannelBuilder(address, createCredentials())
+                .intercept(MetadataUtils.newAttachHeadersInterceptor(Tokens.createHeaders(token)))
+                .build();
+        GatewayServiceGrpc.newStub(channel)
+                .trade(new Receiver(channel))
+                .onNext(GatewayRequest.newBuilder().setEventCursor(cursor).build());
+    }
+
+    synchronized void awaitPositions(Map<Integer, Long> positions, long timeoutNanos)
+            throws InterruptedException, TimeoutException {
+        long startNanos = System.nanoTime();
+        while (positions.entrySet().stream()
+                .anyMatch(entry -> positionsByShardId.getOrDefault(entry.getKey(), -1L) < entry.getValue())) {
+            if (System.nanoTime() - startNanos > timeoutNanos) {
+                throw new TimeoutException("the gateway stream is at " + positionsByShardId + ", not at " + positions);
+            }
+            maintain();
+            wait(100);
+        }
+    }
+
+    @Override
+    public synchronized void close() {
+        if (channel != null) {
+            channel.shutdownNow();
+            channel = null;
+        }
+    }
+
+    private ChannelCredentials createCredentials() {
+        String certificate = cluster.caCertificate();
+        try {
+            return certificate == null
+                    ? InsecureChannelCredentials.create()
+                    : TlsChannelCredentials.newBuilder()
+                            .trustManager(new ByteArrayInputStream(certificate.getBytes(StandardCharsets.UTF_8)))
+                            .build();
+        } catch (IOException exception) {
+            throw new UncheckedIOException(exception);
+        }
+    }
+
+    private synchronized void handleResponse(ManagedChannel source, GatewayResponse response) {
+        if (source != channel) {
+            return;
+        }
+        for (ShardEvents events : response.getEventsList()) {
+            DecodedEvent.decodeBatch(events.getBatch()).forEach(listener);
+            positionsByShardId.put(events.getShardId(), events.getBatch().getWatermark());
+        }
+        if (!response.getEventCursor().isEmpty()) {
+            cursor = response.getEventCursor();
+        }
+        if (response.getUnreachableShardIdsCount() == 0) {
+            deadlineNanos = System.nanoTime() + MAX_SILENCE_NANOS;
+        }
+    }
+
+    private synchronized void handleEnd(ManagedChannel source, Status status) {
+        if (source == channel) {
+            deadlineNanos = System.nanoTime();
+            failure = FINAL_CODES.contains(status.getCode()) ? status : null;
+        }
+    }
+
+    private final class Receiver implements StreamObserver<GatewayResponse> {
+        private final ManagedChannel source;
+
+        Receiver(ManagedChannel source) {
+            this.source = source;
+        }
+
+        @Override
+        public void onNext(GatewayResponse response) {
+            handleResponse(source, response);
+        }
+
+        @Override
+        public void onError(Throwable cause) {
+            handleEnd(source, Status.fromThrowable(cause));
+        }
+
+        @Override
+        public void onCompleted() {
+            handleEnd(source, Status.OK);
+        }
+    }
+}
