@@ -23,7 +23,7 @@ final class HoldbackWait {
     }
 
     /** Returns whether no slot of the order's window is expected to be short, or has a limit that binds above the feeder. */
-    private boolean isWindowIdle(int order) {
+    boolean isWindowIdle(int order) {
         int endSlot = book.getEndSlot(order);
         for (int slot = book.getFirstSlot(order); slot < endSlot; slot++) {
             int row = Horizon.toRow(slot, orders.getDirection(order));
@@ -35,7 +35,7 @@ final class HoldbackWait {
     }
 
     /**
-     * Returns the energy that {@code order} does not book at {@code cost} or more.
+     * Returns the energy that {@code order} does not book at {@code cost} or more. Its window must be {@linkplain #isWindowIdle idle}.
      *
      * @param oldQueuedWh the order's own part of the feeder's queue
      */
@@ -43,9 +43,7 @@ final class HoldbackWait {
         long queuedWh = book.queueChanges[orders.getDirection(order).getIndex()].getQueuedWh();
         long otherQueuedWh = Math.max(0, queuedWh - oldQueuedWh);
         long heldWh = computeHeldWh(order, cost, otherQueuedWh);
-        return heldWh <= 0 || !isWindowIdle(order)
-                ? 0
-                : Math.max(0, Math.min(heldWh, computeFallbackWh(order, cost, otherQueuedWh)));
+        return heldWh <= 0 ? 0 : Math.max(0, Math.min(heldWh, computeFallbackWh(order, cost, otherQueuedWh)));
     }
 
     /** Returns the energy that the order can get below {@code cost} only when the holdback has ended. */

@@ -138,12 +138,15 @@ final class Matcher {
         collectSlots(order, quoteVersion, advanceWh <= 0, othersWait);
         boolean hasAlternatives = slots.size() > 1;
         boolean mayWait = quoteVersion == Command.NO_QUOTE && book.policy.hasHoldback();
+        boolean isIdle = mayWait && !slots.isEmpty() && holdbackWait.isWindowIdle(order);
         while (!slots.isEmpty() && needsMore(order)) {
             int slot = slots.pollCheapest();
             if (mayWait) {
                 room.setHasAlternatives(isAtCommand && hasAlternatives);
                 waitingWh = Math.min(
-                        holdbackWait.computeWaitingWh(order, slots.getPolledCost(), trader.getOldQueuedWh()),
+                        isIdle
+                                ? holdbackWait.computeWaitingWh(order, slots.getPolledCost(), trader.getOldQueuedWh())
+                                : 0,
                         computeUnreservedWh(order) + waitingWh - slots.getPolledReservedWh());
             }
             if (evaluator.lacksFillMemory(slot) || !needsMore(order)) {
