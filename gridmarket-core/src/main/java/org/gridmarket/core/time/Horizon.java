@@ -29,6 +29,7 @@ public final class Horizon {
     private final int slotSeconds;
     private final int slotCount;
     private long startSecond;
+    private long firstEpochSlot;
 
     /** Slots that start at or before this time have reached their gate. */
     private long gateSecond;
@@ -61,7 +62,7 @@ public final class Horizon {
 
     /** Returns an identifier of {@code row} that is equal in all markets, and does not change when a slot closes. */
     public long toRowId(int row) {
-        return startSecond / slotSeconds * ROWS_PER_SLOT + row;
+        return firstEpochSlot * ROWS_PER_SLOT + row;
     }
 
     /** Returns the row of {@code rowId}, or -1 if it lies outside the window or can no longer be traded. */
@@ -96,7 +97,7 @@ public final class Horizon {
 
     /** Returns the number of slots from the epoch to {@code slot}, which is the same in every market. */
     public long toEpochSlot(int slot) {
-        return startSecond / slotSeconds + slot;
+        return firstEpochSlot + slot;
     }
 
     public long getStartMillis(int slot) {
@@ -176,13 +177,18 @@ public final class Horizon {
     }
 
     public void closeSlot() {
-        startSecond += slotSeconds;
+        setStartSecond(startSecond + slotSeconds);
+    }
+
+    private void setStartSecond(long second) {
+        startSecond = second;
+        firstEpochSlot = second / slotSeconds;
     }
 
     /** Aligns the window and the gate with the clock. */
     public void review() {
         long second = clock.getMarketMillis() / 1000;
-        startSecond = second / slotSeconds * slotSeconds;
+        setStartSecond(second / slotSeconds * slotSeconds);
         gateSecond = (second + rules.get(Parameter.GATE_SECONDS)) / REVIEW_SECONDS * REVIEW_SECONDS;
     }
 
@@ -190,7 +196,7 @@ public final class Horizon {
         if (codec.transfer(slotSeconds) != slotSeconds || codec.transfer(slotCount) != slotCount) {
             throw new InvalidInputException("the market's slot_minutes or horizon_hours differs from this shard's");
         }
-        startSecond = codec.transfer(startSecond);
+        setStartSecond(codec.transfer(startSecond));
         gateSecond = codec.transfer(gateSecond);
         notBeforeSecond = codec.transfer(notBeforeSecond);
     }
