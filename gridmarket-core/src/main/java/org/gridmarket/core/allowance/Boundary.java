@@ -21,10 +21,9 @@ public final class Boundary {
 
     /** Hears of each slot whose energy price has changed. */
     public interface PriceListener {
-        PriceListener NONE = (slot, oldPrice, newPrice) -> {};
+        PriceListener NONE = (slot, importChange, exportChange) -> {};
 
-        /** Receives the import prices. {@code oldPrice} is {@link #NO_PRICE} unless the export price has moved equally. */
-        void onPriceChange(int slot, int oldPrice, int newPrice);
+        void onPriceChange(int slot, int importChange, int exportChange);
     }
 
     /** The {@link Summary#DRAINED_VERSION} of a row that may still have fills. */
@@ -388,13 +387,13 @@ public final class Boundary {
     public boolean setEnergyPrices(int slot, int importPrice, int exportPrice, PriceListener listener) {
         int importRow = slot * Horizon.ROWS_PER_SLOT;
         int exportRow = Horizon.toOppositeRow(importRow);
-        int oldPrice = getEnergyPrice(importRow);
+        int importChange = importPrice - getEnergyPrice(importRow);
         int exportChange = exportPrice - getEnergyPrice(exportRow);
-        boolean changed = importPrice != oldPrice || exportChange != 0;
+        boolean changed = importChange != 0 || exportChange != 0;
         if (changed) {
             rows.set(importRow, Row.ENERGY_PRICE, importPrice);
             rows.set(exportRow, Row.ENERGY_PRICE, exportPrice);
-            listener.onPriceChange(slot, importPrice - oldPrice == exportChange ? oldPrice : NO_PRICE, importPrice);
+            listener.onPriceChange(slot, importChange, exportChange);
         }
         return changed;
     }

@@ -156,9 +156,10 @@ public final class Feeder implements Allocator {
         book.supply.applySignal(listener);
     }
 
-    /** Notes that every price of {@code slot} has moved by {@code change}. */
-    public void shiftPrice(int slot, int change) {
-        book.offers.shiftPrice(slot, change);
+    /** Notes that the energy prices of {@code slot} have moved, and no rent. */
+    public void shiftPrices(int slot, int importChange, int exportChange) {
+        book.offers.shiftCost(Horizon.toRow(slot, Direction.IMPORT), importChange);
+        book.offers.shiftCost(Horizon.toRow(slot, Direction.EXPORT), -exportChange);
         crosser.recordChange();
         if (book.orders.getQueuedCount() > 0) {
             book.changedRows.set(Horizon.toRow(slot, Direction.IMPORT), Horizon.toRow(slot + 1, Direction.IMPORT));

@@ -225,15 +225,13 @@ final class Offers {
         }
     }
 
-    /** Does what {@link #refresh} would after only the energy price has moved, without reading the slot's rows. */
-    void shiftPrice(int slot, int change) {
-        int cheaperRow = Horizon.toRow(slot, change < 0 ? Direction.IMPORT : Direction.EXPORT);
-        costs[cheaperRow] -= Math.abs(change);
-        costs[Horizon.toOppositeRow(cheaperRow)] += Math.abs(change);
-        int openLevelCount = states[cheaperRow] & OPEN_LEVEL_COUNT;
-        if (openLevelCount > 0 && isAwaited(cheaperRow)) {
-            improvedRows.set(cheaperRow);
-            queueTimer.request(computePriority(cheaperRow, openLevelCount, openLevelCount));
+    /** Does what {@link #refresh} would after only the energy price of {@code row} has moved, without reading the row. */
+    void shiftCost(int row, int change) {
+        costs[row] += change;
+        int openLevelCount = states[row] & OPEN_LEVEL_COUNT;
+        if (change < 0 && openLevelCount > 0 && isAwaited(row)) {
+            improvedRows.set(row);
+            queueTimer.request(computePriority(row, openLevelCount, openLevelCount));
         }
     }
 

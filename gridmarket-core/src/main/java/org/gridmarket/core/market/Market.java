@@ -299,19 +299,24 @@ final class Market {
         }
     }
 
-    /** Unless the operator's caps cut a rent, all prices of the slot move with the energy price and nothing else changes. */
-    private void applyPriceChange(int slot, int oldPrice, int newPrice) {
-        if (oldPrice == Boundary.NO_PRICE
-                || RentCurve.isCapped(context.rules, oldPrice)
-                || RentCurve.isCapped(context.rules, newPrice)) {
-            allocator.invalidate(Horizon.toRow(slot, Direction.IMPORT));
-            allocator.invalidate(Horizon.toRow(slot, Direction.EXPORT));
+    /** Unless the operator's caps cut a rent, each row's cost moves with its energy price and nothing else changes. */
+    private void applyPriceChange(int slot, int importChange, int exportChange) {
+        int importRow = Horizon.toRow(slot, Direction.IMPORT);
+        int exportRow = Horizon.toRow(slot, Direction.EXPORT);
+        if (wasOrIsCapped(importRow, importChange) || wasOrIsCapped(exportRow, exportChange)) {
+            allocator.invalidate(importRow);
+            allocator.invalidate(exportRow);
         } else {
-            quotes.shiftPrice(slot, newPrice - oldPrice);
+            quotes.shiftPrice(slot, importChange);
             if (allocator instanceof Feeder feeder) {
-                feeder.shiftPrice(slot, newPrice - oldPrice);
+                feeder.shiftPrices(slot, importChange, exportChange);
             }
         }
+    }
+
+    private boolean wasOrIsCapped(int row, int priceChange) {
+        int price = boundary.getEnergyPrice(row);
+        return RentCurve.isCapped(context.rules, price) || RentCurve.isCapped(context.rules, price - priceChange);
     }
 
     /** The upward half of a tick. Children on the same shard have already reported. */

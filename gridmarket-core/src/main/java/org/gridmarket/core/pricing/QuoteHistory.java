@@ -63,7 +63,7 @@ public final class QuoteHistory {
 
     /** Moves the price of {@code slot}, if it has one, by {@code change} in the next quote. */
     public void shiftPrice(int slot, int change) {
-        if (nextEntry[PRICES + slot] != NO_PRICE) {
+        if (change != 0 && nextEntry[PRICES + slot] != NO_PRICE) {
             nextEntry[PRICES + slot] += change;
             changed = true;
         }

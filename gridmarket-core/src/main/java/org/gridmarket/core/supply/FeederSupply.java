@@ -207,8 +207,12 @@ public final class FeederSupply {
     public boolean refresh(Boundary.PriceListener listener) {
         curves = position.getCurves();
         boolean updated = periodReporter.adoptPeriods(position.getPeriods());
-        for (int slot = 0; slot < horizon.getSlotCount(); slot++) {
-            updated |= updatePrices(slot, listener);
+        long first = horizon.toEpochSlot(0);
+        long end = first + horizon.getSlotCount();
+        for (long epochSlot = position.findNewPrice(first, end, knownVersion);
+                epochSlot < end;
+                epochSlot = position.findNewPrice(epochSlot + 1, end, knownVersion)) {
+            updated |= updatePrices((int) (epochSlot - first), listener);
         }
         knownVersion = position.getVersion();
         return updated;

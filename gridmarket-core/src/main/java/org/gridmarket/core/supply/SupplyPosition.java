@@ -65,6 +65,16 @@ public final class SupplyPosition {
         return priceVersions[toIndex(epochSlot)] > knownVersion;
     }
 
+    /** Returns the first slot of {@code [epochSlot, endEpochSlot)} that {@link #hasNewPrice}, or {@code endEpochSlot}. */
+    long findNewPrice(long epochSlot, long endEpochSlot, long knownVersion) {
+        int offset = 0;
+        for (int count = (int) (endEpochSlot - epochSlot);
+                offset < count && !hasNewPrice(epochSlot + offset, knownVersion); ) {
+            offset++;
+        }
+        return epochSlot + offset;
+    }
+
     SupplyCurves getCurves() {
         return curves;
     }
