@@ -309,7 +309,7 @@ final class Book {
                 positions,
                 fillCloser,
                 partSlotLimits,
-                reliefReservations,
+                deliveredFloors,
                 unconfirmedSales,
                 supply,
                 changedRows,
@@ -317,6 +317,7 @@ final class Book {
                 curveTimer,
                 queueTimer,
                 queueChanges);
+        reliefReservations.collectHotObjects(objects);
         devices.collectHotObjects(objects);
         orders.collectHotObjects(objects);
         policy.collectHotObjects(objects);

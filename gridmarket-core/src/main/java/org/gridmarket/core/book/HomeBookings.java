@@ -20,7 +20,9 @@ final class HomeBookings {
     private @Nullable CostFloors costFloors;
     private int usableWatts;
     private long deliveredSlot;
-    private int deliveredFloor;
+    private DeliveredFloors deliveredFloors = new DeliveredFloors();
+    private int home;
+    private Direction opposite = Direction.EXPORT;
 
     // Valid only with a sibling load.
     private int ratingWatts;
@@ -34,14 +36,11 @@ final class HomeBookings {
         if (siblingLoad != null) {
             loadWindow(book, order);
         }
-        Direction opposite = orders.getDirection(order).getOpposite();
-        costFloors = orders.getIndex().getOrderCount(orders.getHome(order), opposite) > 0
-                ? loadCostFloors(book, order, opposite)
-                : null;
-        deliveredSlot = book.deliveredFloors.getEpochSlot() - book.horizon.toEpochSlot(0);
-        deliveredFloor = deliveredSlot < 0
-                ? CostFloors.NO_FLOOR
-                : book.deliveredFloors.getFloor(orders.getHome(order), opposite);
+        home = orders.getHome(order);
+        opposite = orders.getDirection(order).getOpposite();
+        costFloors = orders.getIndex().getOrderCount(home, opposite) > 0 ? loadCostFloors(book, order) : null;
+        deliveredFloors = book.deliveredFloors;
+        deliveredSlot = deliveredFloors.getEpochSlot() - book.horizon.toEpochSlot(0);
     }
 
     private DeviceLoad loadSiblings(Book book, int order) {
@@ -85,9 +84,8 @@ final class HomeBookings {
         endSecond = orders.getDeadline(order);
     }
 
-    private CostFloors loadCostFloors(Book book, int order, Direction opposite) {
+    private CostFloors loadCostFloors(Book book, int order) {
         OrderIndex index = book.orders.getIndex();
-        int home = book.orders.getHome(order);
         if (index.getDeviceCount(home) + index.getOrderCount(home, opposite) <= MAX_UNCACHED_COUNT) {
             return collectCostFloors(book, home, opposite, scratchFloors);
         }
@@ -132,7 +130,7 @@ final class HomeBookings {
     /** Returns the least cost per Wh: a fill against the home's opposite fills is priced as their release. */
     int getCostFloor(int slot) {
         int floor = costFloors == null ? CostFloors.NO_FLOOR : costFloors.getFloor(slot);
-        return slot == deliveredSlot ? Math.max(floor, deliveredFloor) : floor;
+        return slot == deliveredSlot ? Math.max(floor, deliveredFloors.getFloor(home, opposite)) : floor;
     }
 
     /** Scales {@code energyWh} down by the factor by which the device's queued orders exceed its rating in the current slot. */

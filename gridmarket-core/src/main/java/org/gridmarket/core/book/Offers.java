@@ -385,6 +385,6 @@ final class Offers {
     }
 
     void collectHotObjects(List<Object> objects) {
-        Collections.addAll(objects, this, costs, states, crossingSlots);
+        Collections.addAll(objects, this, costs, states, crossingSlots, reachedRows);
     }
 }

@@ -53,7 +53,9 @@ final class OrderCloser {
             int watts = homeBookings.getMaxWatts(0) - book.workspace.schedule.getPeakWatts(start, end);
             if (watts > 0
                     && !orders.isBelowMinimum(order, homeBookings.getMaxWatts(0))
-                    && Math.max(book.offers.getCost(row), homeBookings.getCostFloor(0)) <= orders.getMaxCost(order)) {
+                    && (!orders.hasLimitPrice(order)
+                            || Math.max(book.offers.getCost(row), homeBookings.getCostFloor(0))
+                                    <= orders.getMaxCost(order))) {
                 deniedWh = homeBookings.scaleToRating(book, order, Units.computeEnergyWh(watts, end - start));
                 book.policy.recordDenial(orders.getDirection(order), end - start);
             }

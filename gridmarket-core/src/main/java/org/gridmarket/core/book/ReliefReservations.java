@@ -1,6 +1,7 @@
 package org.gridmarket.core.book;
 
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.Stream;
 import org.gridmarket.core.Units;
@@ -147,6 +148,10 @@ final class ReliefReservations {
 
     boolean hasCommitments() {
         return !committedHomes.isEmpty();
+    }
+
+    void collectHotObjects(List<Object> objects) {
+        Collections.addAll(objects, this, committedHomes);
     }
 
     void transfer(Codec codec) {

@@ -24,6 +24,7 @@ final class SlotEvaluator {
     private int lastSlot;
     private long quoteVersion;
     private boolean othersWait;
+    private boolean hasFillBelowMinimum;
     private int cost;
 
     SlotEvaluator(Book book) {
@@ -47,6 +48,10 @@ final class SlotEvaluator {
         firstSlot = book.horizon.getSlot(book.getWindowStart(order));
         lastSlot = book.getEndSlot(order) - 1;
         homeBookings.load(book, order);
+        hasFillBelowMinimum = false;
+        for (int fill = 0; fill < book.workspace.schedule.size(); fill++) {
+            hasFillBelowMinimum |= orders.isBelowMinimum(order, book.workspace.schedule.getWatts(fill));
+        }
     }
 
     /**
@@ -104,8 +109,7 @@ final class SlotEvaluator {
 
     /** Other fills are being cut so that a fill below the minimum power can go, and a refill would waste those cuts. */
     private boolean holdsRemainder(int slot) {
-        return book.workspace.schedule.size() > 0
-                && orders.getMinWatts(order) > 0
+        return hasFillBelowMinimum
                 && book.positions.hasWaitingCurtailment(slot)
                 && orders.isBelowMinimum(order, getHeldWatts(slot));
     }
