@@ -266,7 +266,7 @@ final class Trader {
         return amount;
     }
 
-    /** Records the costs at which {@code energyWh} is about to trade. */
+    /** Records the costs at which {@code energyWh} is about to trade. A new fill at one cost needs no parts. */
     private void recordMarginalCosts(int order, int slot, int fill, int energyWh) {
         schedule.getPrices().beginTrade(fill, 0, orders.getMaxCost(order));
         int row = Horizon.toRow(slot, orders.getDirection(order));
@@ -274,7 +274,9 @@ final class Trader {
             int cost = Math.max(book.maker.computeCost(row, startWh), book.workspace.homeBookings.getCostFloor(slot));
             long flatWh = book.maker.limitByCost(row, energyWh, cost);
             long endWh = flatWh > startWh ? flatWh : energyWh;
-            schedule.getPrices().addEnergy(fill, cost, endWh - startWh);
+            if (endWh - startWh < energyWh || schedule.getEnergyWh(fill) > 0) {
+                schedule.getPrices().addEnergy(fill, cost, endWh - startWh);
+            }
             startWh = endWh;
         }
     }

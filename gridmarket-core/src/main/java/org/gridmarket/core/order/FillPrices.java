@@ -116,6 +116,9 @@ public final class FillPrices {
     public void beginTrade(int fill, long releasedWh, int maxCost) {
         int start = findStart(fill);
         int end = findEnd(start);
+        if (start == end) {
+            return;
+        }
         long totalWh = schedule.getEnergyWh(fill);
         long acceptableWh = computeAcceptableWh(fill, maxCost);
         long keptWh = acceptableWh == 0 ? totalWh : Math.max(totalWh - releasedWh, acceptableWh);
@@ -137,7 +140,7 @@ public final class FillPrices {
     void finishTrade(int fill, boolean removed) {
         int start = findStart(fill);
         int end = findEnd(start);
-        if (removed || end - start == STRIDE) {
+        if (start < end && (removed || end - start == STRIDE)) {
             cells.removeElements(start, end);
         }
     }
@@ -178,7 +181,9 @@ public final class FillPrices {
 
     void load(int[] source, int start, int end) {
         cells.clear();
-        cells.addElements(0, source, start, end - start);
+        if (start < end) {
+            cells.addElements(0, source, start, end - start);
+        }
     }
 
     /** Appends the parts to the first {@code length} cells of {@code target} if all fit, and returns the new length. */

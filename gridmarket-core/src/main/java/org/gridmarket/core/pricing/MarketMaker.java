@@ -228,7 +228,10 @@ public final class MarketMaker {
             return Math.max(level, rows.get(row, Row.GATE_LEVEL));
         }
         long allowanceWh = getAllowanceWh(row);
-        while (level < RentCurve.TOP_LEVEL && netWh >= RentCurve.computeThresholdWh(allowanceWh, level + 1)) {
+        if (level == RentCurve.TOP_LEVEL || netWh >= RentCurve.computeThresholdWh(allowanceWh, RentCurve.TOP_LEVEL)) {
+            return RentCurve.TOP_LEVEL;
+        }
+        while (netWh >= RentCurve.computeThresholdWh(allowanceWh, level + 1)) {
             level++;
         }
         return level;
