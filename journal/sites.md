@@ -22,3 +22,9 @@ A node's site is a field of its membership, so a recovery restores it with the o
 The spares were asked for their status one at a time, and each unreachable one cost a timeout. With sites, those of the lost site are
 preferred, so they came first. All are now asked at once. The commit also no longer waits for dead nodes to learn of it.
 This came from reading the code, and was not timed.
+
+## Measured
+
+One run of nine local processes on a busy 32-core machine: two cells and a spare in each site, 20,000 devices, no load and no added delay.
+After SIGKILL of one site's three nodes, every shard had three replicas again in 35 s, of which 30 s are the replacement delay.
+The cells were in three sites again 15 s after `cluster start` had returned with the restarted nodes. The audit passed.
