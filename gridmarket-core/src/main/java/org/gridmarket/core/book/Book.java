@@ -311,7 +311,7 @@ final class Book {
                 positions,
                 fillCloser,
                 partSlotLimits,
-                reliefReservations,
+                deliveredFloors,
                 unconfirmedSales,
                 supply,
                 changedRows,
@@ -319,6 +319,7 @@ final class Book {
                 curveTimer,
                 queueTimer,
                 queueChanges);
+        reliefReservations.collectHotObjects(objects);
         devices.collectHotObjects(objects);
         orders.collectHotObjects(objects);
         policy.collectHotObjects(objects);
