@@ -25,7 +25,7 @@ A meter changes a capacity every 10 s, so "the last change" would often blame th
 |---|---|
 | Each change marks the rows that fit before it | 8 of the first 200: a forecast that was only sent again marked the rows |
 | It marks only those that it also lowers | 1 of 600 (seed 239) |
-| A feeder also decides which rows exceed their capacity before a pass, and not at each cut | 0 of 200 |
+| A feeder also decides which rows exceed their capacity before a pass, and not at each cut | 0 of 1,400 |
 
 In seed 239 opposite fills were curtailed together. The first cut put the other side above its capacity for an instant, so that side took an old mark
 of its own row. It is a `lost_offset`.
