@@ -1,0 +1,28 @@
+package org.gridmarket.cli.invoice;
+
+import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
+
+/** Numbers the pairs of a device and an invoice. A device has several only after a transfer. */
+final class Accounts {
+    private final Object2IntOpenHashMap<Account> indexes = new Object2IntOpenHashMap<>();
+    private final List<Account> accounts = new ArrayList<>();
+
+    record Account(String deviceId, String invoiceId) {}
+
+    int getIndex(String deviceId, String invoiceId) {
+        Account account = new Account(deviceId, invoiceId);
+        int index = indexes.getOrDefault(account, accounts.size());
+        if (index == accounts.size()) {
+            indexes.put(account, index);
+            accounts.add(account);
+        }
+        return index;
+    }
+
+    /** Returns the accounts by device and invoice. */
+    List<Account> listSorted() {
+        return accounts.stream()
+                .sorted(Comparator.comparing(Account::deviceId).thenComparing(Account::invoiceId))
+                .toList();
+    }
+}

@@ -1,0 +1,69 @@
+package org.gridmarket.cli.invoice;
+
+/** A file of meter readings, with the owner that answers for each and the price of its imbalance. */
+final class Metering {
+    private static final List<String> COLUMNS = List.of("device_id", "start", "energy_kwh");
+
+    private final Path file;
+    private final InvoicePeriod period;
+    private final Map<String, MeteredDevice> devicesById = new HashMap<>();
+    private final Map<String, Map<Long, Integer>> pricesByRootIdAndStart = new HashMap<>();
+
+    private record MeteredDevice(String deviceId, Ownership ownership, String prefixInvoiceId, String rootId) {}
+
+    Metering(Path file, InvoicePeriod period, Iterable<DeviceDetail> devices, RoutingTable table, InvoiceOwners owners) {
+        this.file = file;
+        this.period = period;
+        for (DeviceDetail detail : devices) {
+            String deviceId = detail.device().id();
+            String rootId = Iterables.getLast(table.listPathIds(detail.device().feederId()));
+            devicesById.put(
+                    deviceId,
+                    new MeteredDevice(deviceId, detail.ownership(), owners.findPrefixInvoiceId(deviceId), rootId));
+        }
+    }
+
+    /** Adds the period's readings, each for the owner at the start of its slot, and returns their count. An empty energy is no reading. */
+    long addReadings(Accounts accounts, SlotFiles slots) throws IOException {
+        long readingCount = 0;
+        try (CsvTable row = CsvTable.open(file, COLUMNS)) {
+            while (row.readRow()) {
+                long startMillis = row.getAlignedTime("start", period.slotMillis());
+                MeteredDevice device = devicesById.get(row.getId("device_id"));
+                if (device == null) {
+                    throw row.createError("device_id", "the cluster has no such device");
+                }
+                if (row.isEmpty("energy_kwh") || !period.contains(startMillis)) {
+                    continue;
+                }
+                String ownerId = device.ownership().findAggregatorId(startMillis);
+                slots.addEntry(
+                        period.toSlotIndex(startMillis),
+                        SlotFiles.Kind.READING,
+                        accounts.getIndex(device.deviceId(), ownerId.isEmpty() ? device.prefixInvoiceId() : ownerId),
+                        (int) row.getKilo("energy_kwh", -Limits.MAX_ORDER_WH, Limits.MAX_ORDER_WH),
+                        row.getRowNumber());
+                readingCount++;
+            }
+        }
+        return readingCount;
+    }
+
+    void addPrices(List<FinalPrice> prices) {
+        prices.forEach(price -> pricesByRootIdAndStart
+                .computeIfAbsent(price.getMarketId(), id -> new HashMap<>())
+                .put(price.getSlotStartMillis(), price.getPrice()));
+    }
+
+    /** Returns the final prices at the supply point of {@code deviceId}, by slot start. */
+    Map<Long, Integer> getPrices(String deviceId) {
+        MeteredDevice device = devicesById.get(deviceId);
+        return device == null ? Map.of() : pricesByRootIdAndStart.getOrDefault(device.rootId(), Map.of());
+    }
+
+    InvalidInputException createRepeatError(long rowNumber, long firstRowNumber, String deviceId, long startMillis) {
+        return new InvalidInputException(file + ", row " + rowNumber + ", field start, value '"
+                + Instant.ofEpochMilli(startMillis) + "': row " + firstRowNumber + " already has a reading of device '"
+                + deviceId + "' for this slot");
+    }
+}
