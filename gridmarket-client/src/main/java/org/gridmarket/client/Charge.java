@@ -1,5 +1,7 @@
 package org.gridmarket.client;
 
+import org.gridmarket.core.order.FillKind;
+
 /**
  * One schedule change, as a line of an invoice.
  *

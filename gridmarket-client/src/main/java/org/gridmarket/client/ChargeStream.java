@@ -1,6 +1,25 @@
 package org.gridmarket.client;
 
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Function;
+import org.gridmarket.core.InvalidInputException;
+import org.gridmarket.core.order.DeviceEvent;
+import org.gridmarket.protocol.DecodedEvent;
+import org.gridmarket.protocol.v1.BillingServiceGrpc;
+import org.gridmarket.protocol.v1.FinalPrice;
+import org.gridmarket.protocol.v1.InvoiceOwnerServiceGrpc;
+import org.gridmarket.protocol.v1.ListInvoiceOwnersRequest;
+import org.gridmarket.protocol.v1.PlanChargesRequest;
+import org.gridmarket.protocol.v1.ReadChargesRequest;
+import org.gridmarket.protocol.v1.ReadChargesResponse;
 
 /**
  * The token's charges of a final period, each exactly once and in no particular order, from one pass over every shard's history. It
@@ -13,7 +32,7 @@ public final class ChargeStream {
     /** A map entry with its id, and a month's sequences. */
     private static final int DEVICE_BYTES = 300;
 
-    private final Queries queries;
+    private final Function<ReadChargesRequest, CompletableFuture<ReadChargesResponse>> pageReader;
     private final InvoiceOwners owners;
     private final PlanChargesRequest period;
     private final long slotMillis;
@@ -29,8 +48,11 @@ public final class ChargeStream {
 
     private record DeviceEntry(long index, String deviceId, String prefixInvoiceId) {}
 
-    private ChargeStream(Queries queries, InvoiceOwners owners, List<ReadChargesRequest> plans) {
-        this.queries = queries;
+    ChargeStream(
+            Function<ReadChargesRequest, CompletableFuture<ReadChargesResponse>> pageReader,
+            InvoiceOwners owners,
+            List<ReadChargesRequest> plans) {
+        this.pageReader = pageReader;
         this.owners = owners;
         period = plans.get(0).getPeriod();
         slotMillis = plans.get(0).getSlotMillis();
@@ -60,7 +82,13 @@ public final class ChargeStream {
                         client.callAnyNode(
                                 InvoiceOwnerServiceGrpc.getListInvoiceOwnersMethod(),
                                 ListInvoiceOwnersRequest.getDefaultInstance()),
-                        (plans, owners) -> new ChargeStream(queries, new InvoiceOwners(owners), plans));
+                        (plans, owners) -> new ChargeStream(
+                                read -> queries.callShard(
+                                        read.getPeriod().getShardId(),
+                                        BillingServiceGrpc.getReadChargesMethod(),
+                                        id -> read),
+                                new InvoiceOwners(owners),
+                                plans));
     }
 
     public InvoiceOwners getOwners() {
@@ -109,10 +137,7 @@ public final class ChargeStream {
     }
 
     private void startRead(ReadChargesRequest request) {
-        reads.add(new Read(
-                request,
-                queries.callShard(
-                        request.getPeriod().getShardId(), BillingServiceGrpc.getReadChargesMethod(), id -> request)));
+        reads.add(new Read(request, pageReader.apply(request)));
     }
 
     private void addCharges(DeviceEvent event, List<Charge> charges) {

@@ -1,6 +1,12 @@
 package org.gridmarket.client;
 
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
 import org.gridmarket.core.network.Device;
+import org.gridmarket.protocol.access.DeviceScope;
+import org.gridmarket.protocol.v1.ListInvoiceOwnersResponse;
 
 /**
  * Names the one invoice of each charge: the device's aggregator id, or else the names of all prefix tokens that cover it now,
@@ -41,6 +47,7 @@ public final class InvoiceOwners {
     /** Returns whether {@link #findPrefixInvoiceId} has returned {@code invoiceId} for a device that no token or several cover. */
     public boolean lacksSingleOwner(String invoiceId) {
         return invoiceIdsByTokenNames.entrySet().stream()
-                .anyMatch(entry -> entry.getKey().size() != 1 && entry.getValue().equals(invoiceId));
+                .anyMatch(
+                        entry -> entry.getKey().size() != 1 && entry.getValue().equals(invoiceId));
     }
 }

@@ -16,6 +16,7 @@ import org.gridmarket.core.settlement.Posting;
 import org.gridmarket.core.settlement.SettlementRow;
 import org.gridmarket.protocol.EventEncoder;
 import org.gridmarket.protocol.HistoryEpochs;
+import org.gridmarket.protocol.v1.FinalPrice;
 import org.gridmarket.protocol.v1.log.MoveRecord;
 import org.gridmarket.protocol.v1.log.SnapshotHeader;
 import org.gridmarket.protocol.v1.log.StatementBlock;
@@ -96,6 +97,17 @@ final class OutputCollector implements ShardOutput, HandoffOutput {
         settledRowsBySlot
                 .computeIfAbsent(row.slotStartMillis(), slot -> new ArrayList<>())
                 .add(row);
+    }
+
+    @Override
+    public void onFinalPrice(String marketId, long slotStartMillis, int price) {
+        byte[] payload = FinalPrice.newBuilder()
+                .setMarketId(marketId)
+                .setSlotStartMillis(slotStartMillis)
+                .setPrice(price)
+                .build()
+                .toByteArray();
+        records.append(RecordKind.FINAL_PRICE, DeviceEvent.NO_POSITION, payload, payload.length);
     }
 
     @Override

@@ -1,6 +1,9 @@
 package org.gridmarket.cli.invoice;
 
 import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
 
 /** Numbers the pairs of a device and an invoice. A device has several only after a transfer. */
 final class Accounts {

@@ -1,5 +1,9 @@
 package org.gridmarket.cli.invoice;
 
+import java.nio.file.Path;
+import java.util.List;
+import org.gridmarket.scenario.csv.CsvOutput;
+
 /** The totals of one aggregator. Amounts are positive when it pays. */
 final class Invoice {
     static final String FILE = "invoices.csv";

@@ -1,7 +1,23 @@
 package org.gridmarket.cli.invoice;
 
-import org.gridmarket.scenario.TemporaryDirectory;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ForkJoinPool;
+import java.util.function.Consumer;
+import org.gridmarket.client.Charge;
+import org.gridmarket.client.ChargeStream;
+import org.gridmarket.client.Futures;
+import org.gridmarket.client.GridClient;
+import org.gridmarket.client.OrderSnapshot;
+import org.gridmarket.client.RoutingTable;
+import org.gridmarket.core.InvalidInputException;
+import org.gridmarket.core.order.FillKind;
+import org.gridmarket.scenario.TemporaryDirectory;
+import org.jspecify.annotations.Nullable;
 
 /** Writes the invoices of one period. The output directory changes only once they are complete. */
 public final class InvoiceRun {
@@ -12,7 +28,8 @@ public final class InvoiceRun {
     private final Accounts accounts = new Accounts();
 
     /** Throws if the period is not final, or not complete. */
-    public InvoiceRun(GridClient client, long fromMillis, long toMillis, boolean hasReadings, Consumer<String> warnings) {
+    public InvoiceRun(
+            GridClient client, long fromMillis, long toMillis, boolean hasReadings, Consumer<String> warnings) {
         this.client = client;
         this.warnings = warnings;
         charges = Futures.await(ChargeStream.open(client, fromMillis, toMillis, hasReadings));

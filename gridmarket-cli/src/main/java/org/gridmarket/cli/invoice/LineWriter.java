@@ -1,5 +1,16 @@
 package org.gridmarket.cli.invoice;
 
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.gridmarket.scenario.csv.CsvOutput;
+import org.jspecify.annotations.Nullable;
+
 /** Nets one slot at a time by account, writes its lines and missing readings, and keeps each invoice's totals. */
 final class LineWriter implements AutoCloseable {
     static final String LINES_FILE = "lines.csv";

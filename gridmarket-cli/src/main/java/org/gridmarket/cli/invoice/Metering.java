@@ -1,5 +1,21 @@
 package org.gridmarket.cli.invoice;
 
+import com.google.common.collect.Iterables;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.gridmarket.client.InvoiceOwners;
+import org.gridmarket.client.RoutingTable;
+import org.gridmarket.core.InvalidInputException;
+import org.gridmarket.core.Limits;
+import org.gridmarket.core.network.Ownership;
+import org.gridmarket.core.view.DeviceDetail;
+import org.gridmarket.protocol.v1.FinalPrice;
+import org.gridmarket.scenario.csv.CsvTable;
+
 /** A file of meter readings, with the owner that answers for each and the price of its imbalance. */
 final class Metering {
     private static final List<String> COLUMNS = List.of("device_id", "start", "energy_kwh");
@@ -11,7 +27,8 @@ final class Metering {
 
     private record MeteredDevice(String deviceId, Ownership ownership, String prefixInvoiceId, String rootId) {}
 
-    Metering(Path file, InvoicePeriod period, Iterable<DeviceDetail> devices, RoutingTable table, InvoiceOwners owners) {
+    Metering(
+            Path file, InvoicePeriod period, Iterable<DeviceDetail> devices, RoutingTable table, InvoiceOwners owners) {
         this.file = file;
         this.period = period;
         for (DeviceDetail detail : devices) {

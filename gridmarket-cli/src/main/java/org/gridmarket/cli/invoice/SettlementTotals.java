@@ -1,5 +1,14 @@
 package org.gridmarket.cli.invoice;
 
+import java.io.IOException;
+import java.math.BigInteger;
+import java.time.Instant;
+import java.util.HashMap;
+import java.util.Map;
+import org.gridmarket.client.Futures;
+import org.gridmarket.client.Queries;
+import org.gridmarket.core.Units;
+import org.gridmarket.core.settlement.SettlementRow;
 
 /** Reads what all devices together pay in each slot, by the markets' ledgers, a window of slots at a time. */
 final class SettlementTotals {

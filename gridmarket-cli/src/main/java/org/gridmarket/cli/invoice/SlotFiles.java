@@ -1,5 +1,12 @@
 package org.gridmarket.cli.invoice;
 
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import org.jspecify.annotations.Nullable;
+
 /** Groups entries by slot in temporary files, so that memory does not grow with the length of the period. */
 final class SlotFiles {
     private static final int ENTRY_BYTES = 1 + 2 * Integer.BYTES + Long.BYTES;

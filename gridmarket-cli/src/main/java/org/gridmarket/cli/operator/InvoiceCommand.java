@@ -1,5 +1,17 @@
 package org.gridmarket.cli.operator;
 
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.time.DateTimeException;
+import java.time.Duration;
+import java.time.OffsetDateTime;
+import org.gridmarket.cli.invoice.InvoiceRun;
+import org.gridmarket.cli.options.CsvOptions;
+import org.gridmarket.client.ClientException;
+import org.gridmarket.core.InvalidInputException;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;

@@ -6,4 +6,7 @@ import org.gridmarket.core.book.BookOutput;
 public interface ShardOutput extends BookOutput {
     /** Receives a message for a market on another shard. It may be lost, repeated, delayed or reordered. */
     void onMessage(MarketMessage message);
+
+    /** Receives the energy price in a root's last quote of a slot, when the slot closes. */
+    default void onFinalPrice(String marketId, long slotStartMillis, int price) {}
 }

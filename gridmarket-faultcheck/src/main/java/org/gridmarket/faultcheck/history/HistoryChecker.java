@@ -39,6 +39,7 @@ public final class HistoryChecker implements Consumer<Observation> {
                 new QuoteCheck(findings),
                 new ClockCheck(findings, initialClock),
                 new MoneyCheck(findings),
+                new InvoiceCheck(findings),
                 termsCheck,
                 changeCheck,
                 capacities,

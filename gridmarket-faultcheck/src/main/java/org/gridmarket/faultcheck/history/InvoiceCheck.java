@@ -1,5 +1,11 @@
 package org.gridmarket.faultcheck.history;
 
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.gridmarket.client.Charge;
+import org.gridmarket.core.order.DeviceEvent;
+
 /** Compares the charges of the final slots with the delivered events, by device and slot. {@link MoneyCheck} ties those to settlement. */
 final class InvoiceCheck implements Consumer<Observation> {
     private static final Sum ZERO = new Sum(0, 0);

@@ -2,6 +2,7 @@ package org.gridmarket.faultcheck.history;
 
 import java.util.List;
 import java.util.Map;
+import org.gridmarket.client.Charge;
 import org.gridmarket.client.CommandResult;
 import org.gridmarket.client.EventPage;
 import org.gridmarket.client.Settlement;
@@ -111,6 +112,16 @@ public sealed interface Observation {
 
     /** Every event that {@code settlement} covers has been delivered. */
     record SettlementReceived(Settlement settlement) implements Observation {}
+
+    record ChargesReceived(List<Charge> charges) implements Observation {
+        @Override
+        public String toString() {
+            return "ChargesReceived[" + charges.size() + " charges]";
+        }
+    }
+
+    /** All charges and all events of the slots before {@code toMillis} have been received. */
+    record InvoiceEnded(long toMillis) implements Observation {}
 
     /**
      * All subscriptions have passed every event that existed at {@link SettlementRequested}, when every shard's clock had

@@ -15,6 +15,7 @@ public enum Promise {
     QUOTES("a quote version has one set of prices, which bind for at most 1 s"),
     CLOCK("market time neither goes back nor runs ahead"),
     MONEY("settlement balances, and equals the charges that devices saw"),
+    INVOICE("the invoices of the final slots have each delivered schedule change once"),
     CUT_OFF_TRADING("cut-off feeders keep filling, and queue the rest"),
     RECOVERY("the cluster recovers from each fault without an operator"),
     FAILOVER("every market decides again soon after its leader is killed or becomes slow"),

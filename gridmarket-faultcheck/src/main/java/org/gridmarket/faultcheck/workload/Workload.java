@@ -17,6 +17,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Supplier;
+import org.gridmarket.client.ChargeStream;
 import org.gridmarket.client.ClientOptions;
 import org.gridmarket.client.ClusterFile;
 import org.gridmarket.client.EventSelection;
@@ -230,10 +231,21 @@ public final class Workload implements AutoCloseable {
         recorder.addObservation(new Observation.SettlementReceived(settlement));
         awaitDelivery(relayedEvents, settlement.positionsByShardId());
         rereadHistory(settlement.positionsByShardId());
+        readInvoices(Slots.getStartMillis(marketMillis));
         recorder.addObservation(new Observation.RunEnded(marketMillis));
         return settlement.rows().stream()
                 .filter(row -> row.slotStartMillis() < Slots.getStartMillis(marketMillis))
                 .toList();
+    }
+
+    private void readInvoices(long toMillis) throws InterruptedException, ExecutionException {
+        ChargeStream charges = ChargeStream.open(client, 0, toMillis, /* includesPrices= */ false)
+                .get();
+        while (charges.hasNextPage()) {
+            recorder.addObservation(
+                    new Observation.ChargesReceived(charges.readPage(threads).get()));
+        }
+        recorder.addObservation(new Observation.InvoiceEnded(toMillis));
     }
 
     private void rereadHistory(Map<Integer, Long> endPositions)

@@ -7,10 +7,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.gridmarket.client.Charge;
 import org.gridmarket.client.EventPage;
 import org.gridmarket.client.MarketClock;
 import org.gridmarket.core.network.Device;
@@ -18,6 +20,7 @@ import org.gridmarket.core.network.DeviceKind;
 import org.gridmarket.core.network.Network;
 import org.gridmarket.core.network.NetworkNode;
 import org.gridmarket.core.network.NodeKind;
+import org.gridmarket.core.order.FillKind;
 import org.gridmarket.core.view.DeviceDetail;
 import org.gridmarket.protocol.DecodedEvent;
 import org.gridmarket.protocol.v1.OrderProto;
@@ -84,6 +87,27 @@ class HistoryCheckerTest {
                         delivery,
                         new Observation.OrdersReceived(devices, Map.of(delivery.shardId(), position))))
                 .isEqualTo(isValid ? Set.of() : Set.of(Promise.ORDER_SNAPSHOT));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, false", "1, true", "2, false"})
+    void findsAChargeThatIsMissingOrRepeated(int chargeCount, boolean isValid) {
+        Observation.EventDelivered delivery = (Observation.EventDelivered) createDelivery("a", 1, 500);
+        Charge charge = new Charge(
+                "owner",
+                delivery.event().getDeviceId(),
+                1,
+                "order",
+                FillKind.FILL,
+                SLOT_MILLIS,
+                250,
+                delivery.event().getChangeAmount(0));
+
+        assertThat(checkHistory(
+                        delivery,
+                        new Observation.ChargesReceived(Collections.nCopies(chargeCount, charge)),
+                        new Observation.InvoiceEnded(SLOT_MILLIS + Slots.LENGTH_MILLIS)))
+                .isEqualTo(isValid ? Set.of() : Set.of(Promise.INVOICE));
     }
 
     @Test

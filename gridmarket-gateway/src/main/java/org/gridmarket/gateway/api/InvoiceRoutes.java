@@ -1,5 +1,27 @@
 package org.gridmarket.gateway.api;
 
+import java.math.BigDecimal;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import org.eclipse.jetty.http.HttpMethod;
+import org.gridmarket.client.Charge;
+import org.gridmarket.client.ChargeStream;
+import org.gridmarket.client.GridClient;
+import org.gridmarket.core.Units;
+import org.gridmarket.core.order.FillKind;
+import org.gridmarket.gateway.export.ExportQuota;
+import org.gridmarket.gateway.http.Field;
+import org.gridmarket.gateway.http.Gateway;
+import org.gridmarket.gateway.http.Json;
+import org.gridmarket.gateway.http.Request;
+import org.gridmarket.gateway.http.Response;
+import org.jspecify.annotations.Nullable;
+
 /** Streams the lines of a period's invoices, one for each schedule change, and then their totals. */
 final class InvoiceRoutes {
     private static final String CSV_HEADER =
@@ -55,11 +77,11 @@ final class InvoiceRoutes {
         String invoiceId = aggregator.isPresent() ? aggregator.asText() : null;
         boolean isCsv = Csv.isRequested(request);
         ExportQuota.Reservation reservation = quota.reserve(request.requireCaller());
-        return reservation.releaseOnFailure(ChargeStream.open(
-                        client, period.fromMillis(), period.toMillis(), /* includesPrices= */ false)
-                .thenApply(charges -> Response.stream(
-                        isCsv ? Csv.CONTENT_TYPE : "application/json",
-                        new Export(charges, invoiceId, isCsv, reservation))));
+        return reservation.releaseOnFailure(
+                ChargeStream.open(client, period.fromMillis(), period.toMillis(), /* includesPrices= */ false)
+                        .thenApply(charges -> Response.stream(
+                                isCsv ? Csv.CONTENT_TYPE : "application/json",
+                                new Export(charges, invoiceId, isCsv, reservation))));
     }
 
     private static final class Export implements Response.StreamedBody {

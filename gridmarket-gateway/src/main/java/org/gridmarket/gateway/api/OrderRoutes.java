@@ -71,16 +71,11 @@ final class OrderRoutes {
     private static CompletableFuture<Response> exportOrders(Request request, GridClient client, ExportQuota quota) {
         boolean isCsv = Csv.isRequested(request);
         ExportQuota.Reservation reservation = quota.reserve(request.requireCaller());
-        return client.getQueries()
+        return reservation.releaseOnFailure(client.getQueries()
                 .listOrders(reservation::addBytes)
                 .thenApply(snapshot -> Response.stream(
                         isCsv ? Csv.CONTENT_TYPE : "application/json",
-                        new Export((isCsv ? formatCsv(snapshot) : formatJson(snapshot)).iterator(), reservation)))
-                .whenComplete((response, failure) -> {
-                    if (failure != null) {
-                        reservation.release();
-                    }
-                });
+                        new Export((isCsv ? formatCsv(snapshot) : formatJson(snapshot)).iterator(), reservation))));
     }
 
     private static Iterable<String> formatCsv(OrderSnapshot snapshot) {

@@ -1,6 +1,7 @@
 package org.gridmarket.gateway.export;
 
 import io.grpc.Status;
+import java.util.concurrent.CompletableFuture;
 import org.gridmarket.client.ClientException;
 import org.gridmarket.protocol.access.Caller;
 import org.gridmarket.protocol.access.CallerCounter;
@@ -53,6 +54,15 @@ public final class ExportQuota {
                         "need more memory for exports than this node allows; the Java client has no such limit");
             }
             byteCount += addedBytes;
+        }
+
+        /** Returns {@code result}, whose value must otherwise release the reservation. */
+        public <T> CompletableFuture<T> releaseOnFailure(CompletableFuture<T> result) {
+            return result.whenComplete((value, failure) -> {
+                if (failure != null) {
+                    release();
+                }
+            });
         }
 
         /** Only the first call has an effect. */

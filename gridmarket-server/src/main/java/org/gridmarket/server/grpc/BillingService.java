@@ -1,12 +1,29 @@
 package org.gridmarket.server.grpc;
 
 import io.grpc.Status;
-import org.gridmarket.shard.ShardState;
-import org.gridmarket.shard.ShardLeader;
+import io.grpc.StatusRuntimeException;
+import io.grpc.stub.StreamObserver;
+import java.io.IOException;
+import java.time.Instant;
+import java.util.concurrent.TimeUnit;
+import org.gridmarket.core.InvalidInputException;
+import org.gridmarket.core.Limits;
+import org.gridmarket.protocol.access.Caller;
 import org.gridmarket.protocol.access.Permission;
+import org.gridmarket.protocol.v1.BillingServiceGrpc;
+import org.gridmarket.protocol.v1.PlanChargesRequest;
+import org.gridmarket.protocol.v1.ReadChargesRequest;
+import org.gridmarket.protocol.v1.ReadChargesResponse;
+import org.gridmarket.shard.ShardState;
+import org.gridmarket.shard.ShardView;
+import org.gridmarket.shard.history.ChargeReader;
+import org.gridmarket.shard.history.StatementReader;
 
 /** Serves passes over a shard's history for invoices. It refuses a period that it cannot give whole. */
 final class BillingService extends BillingServiceGrpc.BillingServiceImplBase {
+    /** A page may exceed it by one statement block. */
+    private static final int MAX_RESPONSE_BYTES = 512 << 10;
+
     private final QueryRunner runner;
 
     BillingService(QueryRunner runner) {
@@ -33,7 +50,8 @@ final class BillingService extends BillingServiceGrpc.BillingServiceImplBase {
             }
             Limits.checkRange(
                     "end_offset", request.getEndOffset(), 0, state.getHistory().getEndPosition());
-            ReadChargesResponse page = new ChargeReader(state.getHistory(), request, caller.getScope()).readPage();
+            ReadChargesResponse page =
+                    new ChargeReader(state.getHistory(), request, caller.getScope(), MAX_RESPONSE_BYTES).readPage();
             checkRetention(state, request.getPeriod());
             return page;
         });

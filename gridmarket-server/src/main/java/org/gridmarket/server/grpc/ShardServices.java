@@ -41,6 +41,8 @@ public final class ShardServices {
                                 .bindService(),
                         new QueryService(queries).bindService(),
                         new ChangeService(host, queries).bindService(),
+                        new BillingService(new QueryRunner(host, createExecutor("billing", 1, archiveTimeout)))
+                                .bindService(),
                         new OrderScanService(new QueryRunner(host, createExecutor("order-scan", 1, archiveTimeout)))
                                 .bindService(),
                         new OperationService(

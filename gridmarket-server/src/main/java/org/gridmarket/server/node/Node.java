@@ -49,6 +49,7 @@ import org.gridmarket.replication.ReplicationOptions;
 import org.gridmarket.replication.transport.NodeTransport;
 import org.gridmarket.replication.transport.TransportConfig;
 import org.gridmarket.server.grpc.CallerRates;
+import org.gridmarket.server.grpc.InvoiceOwnerService;
 import org.gridmarket.server.grpc.LiftGuard;
 import org.gridmarket.server.grpc.ShardServices;
 import org.gridmarket.server.maintenance.MaintenanceService;
@@ -187,6 +188,9 @@ public final class Node {
         services.add(addComponent(new RebalancingService(cache, control, shards, client))
                 .bindService());
         services.add(new OrderSnapshotService(client).bindService());
+        services.add(new InvoiceOwnerService(
+                        () -> cache.getView().getCallersBySecretHash().values())
+                .bindService());
         EventLoop gatewayLoop = eventLoops.next();
         GatewayCredentials credentials = new GatewayCredentials(member.getId(), cache, nodeRequests);
         GridClient gatewayClient = addComponent(GridClient.create(createClientOptions()

@@ -13,6 +13,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.TimeoutException;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.assertj.core.groups.Tuple;
 import org.gridmarket.control.ControlView;
 import org.gridmarket.core.Limits;
@@ -25,6 +28,7 @@ import org.gridmarket.protocol.CommandBatchWriter;
 import org.gridmarket.protocol.DecodedEvent;
 import org.gridmarket.protocol.EventEncoder;
 import org.gridmarket.protocol.OperationCodec;
+import org.gridmarket.protocol.access.DeviceScope;
 import org.gridmarket.protocol.control.ControlState;
 import org.gridmarket.protocol.control.Load;
 import org.gridmarket.protocol.control.LostStay;
@@ -34,7 +38,11 @@ import org.gridmarket.protocol.control.StartMoveRequest;
 import org.gridmarket.protocol.control.StaySelection;
 import org.gridmarket.protocol.v1.ApplyOperationsResponse;
 import org.gridmarket.protocol.v1.DeviceStatement;
+import org.gridmarket.protocol.v1.FinalPrice;
 import org.gridmarket.protocol.v1.MarketMove;
+import org.gridmarket.protocol.v1.PlanChargesRequest;
+import org.gridmarket.protocol.v1.ReadChargesRequest;
+import org.gridmarket.protocol.v1.ReadChargesResponse;
 import org.gridmarket.protocol.v1.UndecidedCommand;
 import org.gridmarket.protocol.v1.log.HandoffProgress;
 import org.gridmarket.protocol.v1.log.HandoffStep;
@@ -52,6 +60,7 @@ import org.gridmarket.shard.ShardState;
 import org.gridmarket.shard.ShardView;
 import org.gridmarket.shard.UnreplicatedShard;
 import org.gridmarket.shard.handoff.MarketHistories;
+import org.gridmarket.shard.history.ChargeReader;
 import org.gridmarket.shard.history.SettlementIndex;
 
 /**
@@ -249,6 +258,7 @@ final class SimulatedCluster implements MoveDriver.Cluster, AutoCloseable {
         checkStatement(shardId, 0);
         checkStatement(
                 shardId, TestClusters.CLOCK.startMillis() + Duration.ofHours(5).toMillis());
+        checkCharges(shardId);
         return expiredCount;
     }
 
@@ -293,6 +303,58 @@ final class SimulatedCluster implements MoveDriver.Cluster, AutoCloseable {
                 .isEqualTo(energyWhByOrderId.keySet().stream()
                         .map(id -> Tuple.tuple(id, energyWhByOrderId.get(id), amountsByOrderId.get(id)))
                         .toList());
+    }
+
+    /** Compares a pass in small pages with the emitted events, and expects one final price for each closed slot that had supply. */
+    private void checkCharges(int shardId) throws IOException {
+        assertThat(readCharges(shardId).stream()
+                        .flatMap(page -> page.getEventsList().stream())
+                        .map(DecodedEvent::decode)
+                        .filter(event -> event.getDeviceId().equals(DEVICE_ID))
+                        .map(SimulatedCluster::describeCharges)
+                        .collect(Collectors.toSet()))
+                .isEqualTo(recordedEvents.stream()
+                        .filter(event -> event.getChangeCount() > 0)
+                        .map(SimulatedCluster::describeCharges)
+                        .collect(Collectors.toSet()));
+        long slotMillis = TestClusters.SCENARIO.getParameters().getSlotMillis();
+        long endMillis = Math.min(
+                TestClusters.SCENARIO.getEndMillis(),
+                getState(1).query(view -> view.queries().getMarketMillis()));
+        assertThat(readCharges(1).stream()
+                        .flatMap(page -> page.getPricesList().stream())
+                        .map(FinalPrice::getSlotStartMillis))
+                .containsExactlyInAnyOrderElementsOf(
+                        LongStream.range(TestClusters.CLOCK.startMillis() / slotMillis, endMillis / slotMillis)
+                                .mapToObj(slot -> slot * slotMillis)
+                                .toList());
+    }
+
+    private List<ReadChargesResponse> readCharges(int shardId) throws IOException {
+        ShardState state = getState(shardId);
+        ReadChargesRequest.Builder request = ReadChargesRequest.newBuilder()
+                .setPeriod(PlanChargesRequest.newBuilder()
+                        .setFromMillis(TestClusters.CLOCK.startMillis())
+                        .setToMillis(Limits.MAX_TIME_MILLIS)
+                        .setIncludesPrices(true))
+                .setEndOffset(state.getHistory().getEndPosition());
+        MARKET_IDS.forEach(id -> request.putStartOffsetsByMarketId(
+                id, state.getArrivals().getArrival(id).getStartPosition()));
+        List<ReadChargesResponse> pages = new ArrayList<>();
+        ReadChargesResponse page;
+        do {
+            page = new ChargeReader(state.getHistory(), request.build(), DeviceScope.ALL, 200).readPage();
+            pages.add(page);
+            request.setPosition(page.getNext());
+        } while (page.hasNext());
+        return pages;
+    }
+
+    private static String describeCharges(DeviceEvent event) {
+        return event.getSequence() + " "
+                + IntStream.range(0, event.getChangeCount())
+                        .mapToObj(index -> List.of(event.getChangeStartMillis(index), event.getChangeAmount(index)))
+                        .toList();
     }
 
     @Override

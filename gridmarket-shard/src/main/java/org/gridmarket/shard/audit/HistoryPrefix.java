@@ -100,7 +100,7 @@ final class HistoryPrefix implements AutoCloseable {
             switch (reader.getKind()) {
                 case EVENT -> observer.onEvent(DecodedEvent.decode(bytes, offset, length));
                 case COPIED_EVENT -> observer.onCopiedEvent(bytes, offset, length);
-                case COPIED_STATEMENTS -> {}
+                case COPIED_STATEMENTS, FINAL_PRICE -> {}
                 case MOVE -> observer.onMove(MoveRecord.parser().parseFrom(bytes, offset, length));
                 case SETTLEMENT -> SettlementHistory.readRows(reader).forEach(observer::onSettled);
                 case OPERATION ->

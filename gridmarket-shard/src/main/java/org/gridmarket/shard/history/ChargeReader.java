@@ -1,13 +1,28 @@
 package org.gridmarket.shard.history;
 
+import java.io.IOException;
+import java.util.List;
+import org.gridmarket.core.InvalidInputException;
+import org.gridmarket.core.Limits;
+import org.gridmarket.core.order.DeviceEvent;
+import org.gridmarket.protocol.DecodedEvent;
+import org.gridmarket.protocol.access.DeviceScope;
+import org.gridmarket.protocol.v1.FinalPrice;
+import org.gridmarket.protocol.v1.ReadChargesRequest;
+import org.gridmarket.protocol.v1.ReadChargesResponse;
+import org.gridmarket.protocol.v1.log.SettledSlot;
+import org.gridmarket.protocol.v1.log.StatementBlock;
+import org.gridmarket.shard.columns.ColumnBlock;
+import org.gridmarket.shard.columns.EventColumns;
+
 /** Reads one page of a pass over a history: the events that charge or pay a scope's devices in a period. See journal/invoices.md. */
 public final class ChargeReader {
     private static final int MAX_SCANNED_BYTES = 4 << 20;
-    private static final int MAX_RESPONSE_BYTES = 512 << 10;
 
     private final History history;
     private final ReadChargesRequest request;
     private final DeviceScope scope;
+    private final int maxResponseBytes;
     private final long fromMillis;
     private final long toMillis;
     private final ReadChargesResponse.Builder response = ReadChargesResponse.newBuilder();
@@ -17,7 +32,8 @@ public final class ChargeReader {
     private int blockIndex;
 
     /** @param request one whose end offset lies inside {@code history} */
-    public ChargeReader(History history, ReadChargesRequest request, DeviceScope scope) {
+    public ChargeReader(History history, ReadChargesRequest request, DeviceScope scope, int maxResponseBytes) {
+        this.maxResponseBytes = maxResponseBytes;
         this.history = history;
         this.request = request;
         this.scope = scope;
@@ -51,7 +67,7 @@ public final class ChargeReader {
     }
 
     private boolean isFull() {
-        return scannedBytes >= MAX_SCANNED_BYTES || responseBytes >= MAX_RESPONSE_BYTES;
+        return scannedBytes >= MAX_SCANNED_BYTES || responseBytes >= maxResponseBytes;
     }
 
     private void readRecords(HistoryReader reader, long endOffset) throws IOException {

@@ -13,7 +13,9 @@ public enum RecordKind {
     /** An encoded {@code MoveRecord}: markets left or arrived at this position. It has no link. */
     MOVE,
     /** An encoded {@code StatementBlock} that a move copied. It links to the feeder's previous block of that move. */
-    COPIED_STATEMENTS;
+    COPIED_STATEMENTS,
+    /** An encoded {@code FinalPrice}: a supply point has closed a slot. It has no link. */
+    FINAL_PRICE;
 
     /** Returns whether the payload is a device event. */
     public boolean isEvent() {

@@ -58,6 +58,12 @@ public final class StatementReader {
         return emittedBeforeMillis - emittedBeforeMillis % HOUR_MILLIS + MAX_LEAD_MILLIS;
     }
 
+    /** Returns the time from which every change is in a retained event or a statement block. */
+    public static long readCompleteFromMillis(History history, long missingBeforeMillis) throws IOException {
+        long expiredBeforeMillis = Math.max(missingBeforeMillis, history.readStatementsExpiredBeforeMillis());
+        return expiredBeforeMillis == 0 ? 0 : computeChangesEndMillis(expiredBeforeMillis);
+    }
+
     /**
      * Reads from new to old, so that a concurrent compaction can only move events to a source that is still to be read.
      *
@@ -69,9 +75,7 @@ public final class StatementReader {
         if (!readRetainedEvents()) {
             readCopiedBlocks(arrival.getLastBlockPosition());
             readStatementFiles(arrival.getStartPosition());
-            long expiredBeforeMillis = Math.max(missingBeforeMillis, history.readStatementsExpiredBeforeMillis());
-            statement.setCompleteFromMillis(
-                    expiredBeforeMillis == 0 ? 0 : computeChangesEndMillis(expiredBeforeMillis));
+            statement.setCompleteFromMillis(readCompleteFromMillis(history, missingBeforeMillis));
         }
         if (statement.getCompleteFromMillis() <= fromMillis) {
             statement.addAllLines(sumByOrder());
