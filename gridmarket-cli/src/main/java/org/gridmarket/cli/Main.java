@@ -10,6 +10,7 @@ import org.gridmarket.cli.cluster.DashboardCommand;
 import org.gridmarket.cli.cluster.NodeCommand;
 import org.gridmarket.cli.operator.ChangeQueryCommands;
 import org.gridmarket.cli.operator.DeviceCommand;
+import org.gridmarket.cli.operator.InvoiceCommand;
 import org.gridmarket.cli.operator.MarketCommands;
 import org.gridmarket.cli.operator.OrderCommand;
 import org.gridmarket.cli.operator.QueryCommands;
@@ -51,6 +52,7 @@ public final class Main {
             QueryCommands.ListMarkets.class,
             QueryCommands.ExportStatement.class,
             QueryCommands.ExportSettlement.class,
+            InvoiceCommand.class,
             MarketCommands.ChangeLimits.class,
             ChangeQueryCommands.ListLimits.class,
             MarketCommands.SetMargin.class,

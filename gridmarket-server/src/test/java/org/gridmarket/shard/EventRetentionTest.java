@@ -18,13 +18,17 @@ import org.gridmarket.client.EventPage;
 import org.gridmarket.core.settlement.SettlementRow;
 import org.gridmarket.protocol.DecodedEvent;
 import org.gridmarket.protocol.v1.BatchResult;
+import org.gridmarket.protocol.v1.BillingServiceGrpc;
+import org.gridmarket.protocol.v1.ChargePosition;
 import org.gridmarket.protocol.v1.DeviceStatement;
 import org.gridmarket.protocol.v1.EventBatch;
 import org.gridmarket.protocol.v1.GetDeviceStatementRequest;
 import org.gridmarket.protocol.v1.ListDeviceEventsRequest;
 import org.gridmarket.protocol.v1.ListDeviceEventsResponse;
 import org.gridmarket.protocol.v1.OpenStream;
+import org.gridmarket.protocol.v1.PlanChargesRequest;
 import org.gridmarket.protocol.v1.QueryServiceGrpc;
+import org.gridmarket.protocol.v1.ReadChargesRequest;
 import org.gridmarket.protocol.v1.SubscribeEvents;
 import org.gridmarket.protocol.v1.TradingServiceGrpc;
 import org.gridmarket.replication.ReplicationOptions;
@@ -81,6 +85,42 @@ class EventRetentionTest {
         assertThat(Audit.checkCluster(directory).violations().listExamples()).isEmpty();
         assertThat(Replay.writeResults(directory, outputDirectory).expiredBeforeMillis())
                 .isGreaterThan(TestGrid.START_MILLIS);
+    }
+
+    @Test
+    void chargesAreRefusedOnceTheirStatementsExpire() throws IOException {
+        try (ShardCluster cluster = new ShardCluster(directory, OPTIONS, nodeId -> ShardObserver.NONE)) {
+            TestClient client = TestClient.loadGrid(cluster);
+            client.submit(createCommands("far-0", 1, 1000));
+            client.submit(createCommands("far-0", 1001, 5));
+            client.advanceToSlot(1);
+            BillingServiceGrpc.BillingServiceBlockingStub billing = BillingServiceGrpc.newBlockingStub(
+                    cluster.connect(cluster.awaitLeaderId(FAR_SHARD), TestClient.OPERATOR));
+            PlanChargesRequest period = PlanChargesRequest.newBuilder()
+                    .setShardId(FAR_SHARD)
+                    .setFromMillis(TestGrid.START_MILLIS)
+                    .setToMillis(TestGrid.START_MILLIS + Duration.ofMinutes(30).toMillis())
+                    .build();
+            ReadChargesRequest plan = billing.planCharges(period);
+            assertThat(billing.readCharges(plan).getEventsList()).isNotEmpty();
+            ReadChargesRequest pastTheEnd =
+                    plan.toBuilder().setEndOffset(Long.MAX_VALUE).build();
+            assertThatThrownBy(() -> billing.readCharges(pastTheEnd)).hasMessageStartingWith("INVALID_ARGUMENT");
+            ReadChargesRequest insideARecord = plan.toBuilder()
+                    .setPosition(ChargePosition.newBuilder().setHistoryOffset(plan.getEndOffset() - 1))
+                    .build();
+            assertThatThrownBy(() -> billing.readCharges(insideARecord))
+                    .hasMessageContaining("not the position of a record");
+
+            cluster.advanceClock(TestGrid.START_MILLIS + Duration.ofDays(70).toMillis());
+
+            awaitCondition().untilAsserted(() -> {
+                cluster.takeSnapshots();
+                assertThatThrownBy(() -> billing.planCharges(period))
+                        .hasMessageStartingWith("OUT_OF_RANGE: the earlier charges are no longer retained");
+            });
+            assertThatThrownBy(() -> billing.readCharges(plan)).hasMessageContaining("no longer retained");
+        }
     }
 
     private static void checkReaders(TestClient client) {

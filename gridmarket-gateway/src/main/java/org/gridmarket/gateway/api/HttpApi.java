@@ -26,6 +26,7 @@ public final class HttpApi {
         FleetEventRoutes.addTo(gateway);
         ExportQuota exportQuota = new ExportQuota();
         OrderRoutes.addTo(gateway, exportQuota);
+        InvoiceRoutes.addTo(gateway, exportQuota);
         MarketRoutes.addTo(gateway);
         SettlementRoutes.addTo(gateway);
         OperatorRoutes.addTo(gateway);

@@ -461,6 +461,21 @@ paths:
             application/json: {schema: {$ref: "#/components/schemas/Settlement"}}
             text/csv: {schema: {type: string}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/invoices:
+    get:
+      operationId: exportInvoices
+      summary: Exports the token's schedule changes of a final period, and their totals by aggregator.
+      parameters:
+        - {name: from, in: query, required: true, description: The start of the first slot., schema: {type: string, format: date-time}}
+        - {name: to, in: query, required: true, description: The end of the last slot., schema: {type: string, format: date-time}}
+        - {name: aggregatorId, in: query, description: Selects one invoice., schema: {type: string}}
+      responses:
+        "200":
+          description: Success. The CSV has only the lines.
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/Invoices"}}
+            text/csv: {schema: {type: string}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/parameters:
     get:
       operationId: getParameters
@@ -995,6 +1010,28 @@ components:
       properties:
         slotStart: {type: string, format: date-time}
         marketId: {type: string}
+    Invoices:
+      type: object
+      required: [lines, invoices]
+      properties:
+        lines: {type: array, items: {$ref: "#/components/schemas/InvoiceLine"}}
+        invoices: {type: array, items: {$ref: "#/components/schemas/InvoiceTotal"}}
+    InvoiceTotal:
+      type: object
+      required: [aggregatorId, energyKwh, amountGbp]
+      properties:
+        aggregatorId: {type: string}
+        energyKwh: {type: number}
+        amountGbp: {type: number}
+    InvoiceLine:
+      allOf: [{$ref: "#/components/schemas/InvoiceTotal"}]
+      required: [deviceId, slotStart, eventSequence, orderId, kind]
+      properties:
+        deviceId: {type: string}
+        slotStart: {type: string, format: date-time}
+        eventSequence: {type: integer}
+        orderId: {type: string}
+        kind: {type: string, enum: [fill, release, curtailment]}
     ChangeStatus:
       type: object
       required: [status, requestedVersion, effectiveVersion, excessKw, unreachableChildIds]

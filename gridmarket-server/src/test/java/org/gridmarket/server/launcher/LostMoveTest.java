@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
+import org.gridmarket.client.ChargeStream;
 import org.gridmarket.client.ClientException;
 import org.gridmarket.client.ClientOptions;
 import org.gridmarket.client.EventSelection;
@@ -195,6 +196,11 @@ class LostMoveTest {
                 .hasMessageContaining("is incomplete");
         assertThatThrownBy(() ->
                         client.getQueries().checkSettlement(0, Long.MAX_VALUE).join())
+                .hasMessageContaining("is incomplete");
+        long slotEndMillis =
+                expiryMillis - expiryMillis % Duration.ofMinutes(30).toMillis();
+        assertThatThrownBy(
+                        () -> ChargeStream.open(client, 0, slotEndMillis, false).join())
                 .hasMessageContaining("is incomplete");
         client.getQueries().checkSettlement(0, startMillis).join();
         client.getQueries().checkSettlement(expiryMillis, Long.MAX_VALUE).join();

@@ -154,6 +154,18 @@ class HttpApiTest {
     }
 
     @Test
+    void invoicesOnlyAFinalPeriod() {
+        String invoices = "/v1/invoices?from=2030-01-15T00:00:00Z";
+
+        assertThat(api.get(invoices + "&to=" + START)).hasToString("{\"lines\":[],\"invoices\":[]}");
+        assertThat(api.call(400, "GET", invoices + "&to=2030-01-16T00:00:00Z", "")
+                        .get("message")
+                        .asText())
+                .contains("not final", "must be " + START);
+        assertThat(api.call(400, "GET", invoices, "").get("field").asText()).isEqualTo("to");
+    }
+
+    @Test
     void continuesFromThePagesCursor() {
         String device = enrolDevice("cursor", "north-1");
         assertThat(api.get(device + "/events").get("cursor").asText()).isEqualTo("0@0");
