@@ -32,6 +32,7 @@ import org.gridmarket.core.state.Codec;
 import org.gridmarket.core.supply.ClosingCorrections;
 import org.gridmarket.core.supply.FeederSupply;
 import org.gridmarket.core.time.Horizon;
+import org.gridmarket.core.view.Quote;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -192,6 +193,10 @@ final class Market {
         saveForSnapshot();
         nextHeartbeatMillis = 0;
         for (int count = 0; count < horizon.getSlotCount() && horizon.hasCurrentSlotEnded(); count++) {
+            Quote.SlotPrice price = boundary.isRoot() ? quotes.findLatestPrice(0) : null;
+            if (price != null) {
+                context.output.onFinalPrice(node.id(), price.startMillis(), price.energyPrice());
+            }
             allocator.closeSlot();
             corrections.closeSlot();
             boundary.closeSlot();
