@@ -86,6 +86,9 @@ class MessageCodecTest {
                 new Operation.SetBaseLoad("f", List.of(new BaseLoad(1_800_000, -1), new BaseLoad(3_600_000, 0))),
                 new Operation.SetBaseLoad("f", List.of(new BaseLoad(3_600_000, -1), new BaseLoad(1_800_000, 0))),
                 new Operation.PublishSupply("f", List.of(), 5),
+                new Operation.SetRating("f", 0, ScheduledLimit.UNCHANGED),
+                new Operation.SetRating("f", ScheduledLimit.UNCHANGED, 5),
+                new Operation.RetireMarket("f", true),
                 new Operation.SetMargin("f", 0),
                 new Operation.SetMargin("f", 5));
         Operation configure =
@@ -120,6 +123,7 @@ class MessageCodecTest {
                 new ChangeStatus(2, 1, 3, List.of("c"), new ChangeStatus.Overload(Direction.EXPORT, 4, 5)),
                 11,
                 12,
+                true,
                 true);
         MarketDetail.Flow importFlow = new MarketDetail.Flow(1, -2, -3, -4, -5, -6, 7, List.of(-8, 9));
         MarketDetail.Flow exportFlow = new MarketDetail.Flow(7, 6, 5, 4, 3, 2, 1, List.of());

@@ -35,7 +35,7 @@ public final class Boundary {
     private final Capacity capacity;
     private final Link link;
     private final int depth;
-    private final long ratingWatts;
+    private long ratingWatts;
     private int unconfirmedEpoch;
     private RecoveryPhase recoveryPhase = RecoveryPhase.NONE;
 
@@ -74,9 +74,13 @@ public final class Boundary {
         return depth;
     }
 
-    /** Returns the higher of the limits that the node was added with. */
+    /** Returns the higher of the ratings that the node was added with. It sets the share of supply, which a new rating must not move. */
     public long getRatingWatts() {
         return ratingWatts;
+    }
+
+    public boolean isRetired() {
+        return link.getOutgoingHeader(Summary.Header.RETIRED) != 0;
     }
 
     public boolean isRoot() {
@@ -440,6 +444,7 @@ public final class Boundary {
         }
         if (codec.getVersion() > 3) {
             unconfirmedEpoch = codec.transfer(unconfirmedEpoch);
+            ratingWatts = codec.transfer(ratingWatts);
         }
     }
 }

@@ -40,7 +40,6 @@ import org.jspecify.annotations.Nullable;
  * root, from supply. Its {@link Allocator} hands that on, to orders or to children.
  */
 final class Market {
-    private final NetworkNode node;
     private final List<String> ancestorIds;
     private final ShardContext context;
     private final Horizon horizon;
@@ -74,7 +73,6 @@ final class Market {
     boolean mayLackChildren;
 
     Market(NetworkNode node, List<String> ancestorIds, ShardContext context) {
-        this.node = node;
         this.ancestorIds = ancestorIds;
         this.context = context;
         horizon = new Horizon(context.rules, context.clock);
@@ -100,7 +98,7 @@ final class Market {
     }
 
     NetworkNode getNode() {
-        return node;
+        return boundary.getCapacity().getNode();
     }
 
     List<String> getAncestorIds() {
@@ -195,7 +193,7 @@ final class Market {
         for (int count = 0; count < horizon.getSlotCount() && horizon.hasCurrentSlotEnded(); count++) {
             Quote.SlotPrice price = boundary.isRoot() ? quotes.findLatestPrice(0) : null;
             if (price != null) {
-                context.output.onFinalPrice(node.id(), price.startMillis(), price.energyPrice());
+                context.output.onFinalPrice(getNode().id(), price.startMillis(), price.energyPrice());
             }
             allocator.closeSlot();
             corrections.closeSlot();
@@ -235,7 +233,8 @@ final class Market {
 
     void publishSupply(List<SlotSupply> slots) {
         if (!boundary.isRoot()) {
-            throw new InvalidInputException("node '" + node.id() + "' has a parent; supply is published at roots only");
+            throw new InvalidInputException(
+                    "node '" + getNode().id() + "' has a parent; supply is published at roots only");
         }
         supply.publish(slots);
         updateSupply();
@@ -259,10 +258,10 @@ final class Market {
     }
 
     String getRootId() {
-        return ancestorIds.isEmpty() ? node.id() : ancestorIds.get(0);
+        return ancestorIds.isEmpty() ? getNode().id() : ancestorIds.get(0);
     }
 
-    private void applyForecastChange() {
+    void applyForecastChange() {
         boundary.getLink().setOutgoingForecast(boundary.getCapacity().getSubtreeForecast());
         applyCapacityChange();
     }
@@ -274,7 +273,7 @@ final class Market {
     /** Returns this market's end of the link to {@code peerId}, which is its parent or a child. */
     @Nullable
     Link findLink(String peerId) {
-        if (peerId.equals(node.parentId())) {
+        if (peerId.equals(getNode().parentId())) {
             return boundary.getLink();
         }
         return allocator instanceof Clearing clearing ? clearing.findLink(peerId) : null;
@@ -439,9 +438,9 @@ final class Market {
     }
 
     void write(Codec writer) {
-        writer.transfer(node.id());
-        writer.transfer(node.kind().name());
-        writer.transfer(new long[] {node.importLimitWatts(), node.exportLimitWatts()});
+        writer.transfer(getNode().id());
+        writer.transfer(getNode().kind().name());
+        writer.transfer(new long[] {getNode().importLimitWatts(), getNode().exportLimitWatts()});
         writer.transferList(ancestorIds, "", writer::transfer);
         transferState(writer);
     }
