@@ -38,3 +38,5 @@ It is not built. It needs no chain: read a shard's statement files and retained 
 feeder's arrival, and keep a set of sequences for the devices of moved feeders. Decoding takes 0.5 to 0.7 µs for each expired
 event and 0.8 to 1.0 µs for a compressed one. At `evening-peak`'s 8.3 events a day, a month of 4 million devices is therefore
 about 11 minutes of one core, or one minute on each of 12 shards.
+
+It has since been built as [invoices](invoices.md), with a set of sequences for every device.

@@ -1,0 +1,56 @@
+# Invoices from one pass over the history
+
+## Problem
+
+Billing an aggregator meant one statement call for each home: about 28 minutes for 200,000 devices, by extrapolation. Nothing took a meter reading.
+
+## Where lines are netted
+
+A month of 200,000 devices has about 40 million schedule changes. The history is in the order of emission, and an event changes slots up to 73 hours ahead.
+Only the last option was built.
+
+| Option | Verdict |
+|---|---|
+| Net on the leader | It needs a window of three days of lines for each export, on the heap that the markets need, and a change of leader loses it |
+| Read a batch of feeders at a time | Statement files allow it, but the last seven days are not grouped by feeder, so they would be read once for each batch |
+| Net in the gateway | The same window, on the same heaps |
+| Stateless pages of events; the command groups them by slot in temporary files | Chosen. A request holds the whole position, so any leader continues. HTTP streams the changes without netting them |
+
+A slot's file is netted in arrays by account, so nothing but the accounts is ever sorted, and readings may come in any order.
+
+## Each event once
+
+Three things repeat an event: a move during which segments expire, a statement file that spans a feeder's return, and a segment that one leader has
+compacted and the next has not. Sums cannot be deduplicated, so pages hold events, and the client keeps one bit for each device and sequence.
+With that bit, a page that finds its segment in another form simply starts the segment again.
+
+- **Rejected: each shard bills the events that it emitted.** It needs no arrivals, but a statement file does not say which events were copies.
+- **Rejected: the union of all shards' events.** After a forced recovery, an abandoned copy can hold another event under the same sequence. So a shard answers only for
+  the feeders that it had when the pass began, from their arrival on. The period is final by then, so a later move changes nothing.
+
+Retention is checked again after each page, because a file can expire during the pass. The command also compares each slot with the ledgers, which are an
+independent record. An aggregator cannot: the totals would show its competitors' trade.
+
+## Owners
+
+An event names its device's aggregator, and statement files keep that field, so money needs no lookup. For a device without one, the longest prefix was
+considered and rejected: both tokens can trade, so either choice may bill the wrong party, and two tokens with equal prefixes are normal during a rotation. The invoice
+takes all their names, with a warning. Tokens have no history, so a revoked token's devices become `(unassigned)`.
+
+## The final price
+
+No record had it.
+
+| Option | Verdict |
+|---|---|
+| The average price of the slot's trades | It does not exist for a slot without trades, where an unscheduled device still has an imbalance |
+| Recompute the merit order from stored supply and base load | A second implementation of forecasts, issue times and tranches |
+| Each feeder's last quote | 9,000 records in the longest pause of a shard. Its rent is a premium between two orders, and means nothing in a slot's last second |
+| The supply point's last energy price, as a history record | Chosen: one record for each tree and slot, which compaction keeps |
+
+The market emits it when it closes the slot. Reading quotes in the shard before the clock advances would have needed no change to the core, but misses
+a slot that ends while the supply point is between two shards. A device takes the price of the supply point that its feeder has now.
+
+## Times
+
+They are in `docs/invoices.md`.
