@@ -7,6 +7,7 @@ import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.gridmarket.client.InvoiceOwners;
 import org.gridmarket.client.RoutingTable;
 import org.gridmarket.core.InvalidInputException;
@@ -33,7 +34,8 @@ final class Metering {
         this.period = period;
         for (DeviceDetail detail : devices) {
             String deviceId = detail.device().id();
-            String rootId = Iterables.getLast(table.listPathIds(detail.device().feederId()));
+            String rootId = Objects.requireNonNull(
+                    Iterables.getLast(table.listPathIds(detail.device().feederId())));
             devicesById.put(
                     deviceId,
                     new MeteredDevice(deviceId, detail.ownership(), owners.findPrefixInvoiceId(deviceId), rootId));
