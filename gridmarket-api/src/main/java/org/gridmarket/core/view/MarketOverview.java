@@ -1,6 +1,7 @@
 package org.gridmarket.core.view;
 
 import org.gridmarket.core.network.NetworkNode;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The headline figures of a market, cheap enough to list for all markets every second. Figures cover the subtree.
@@ -33,4 +34,16 @@ public record MarketOverview(
         long forecastRemainingMillis,
         int assumedSlotCount,
         boolean currentSlotOpen,
-        boolean retired) {}
+        @Nullable MeasuredFlow measurement,
+        boolean retired) {
+    public boolean hasStaleMeasurement() {
+        return measurement != null && measurement.stale();
+    }
+
+    /** Returns whether the latest measurement is fresh, and beyond a limit of the current slot. */
+    public boolean hasMeasuredOverload() {
+        return measurement != null
+                && !measurement.stale()
+                && (measurement.watts() > importLimitWatts || -measurement.watts() > exportLimitWatts);
+    }
+}

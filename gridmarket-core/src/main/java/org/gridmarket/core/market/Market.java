@@ -16,10 +16,12 @@ import org.gridmarket.core.allowance.Summary;
 import org.gridmarket.core.allowance.Update;
 import org.gridmarket.core.book.Feeder;
 import org.gridmarket.core.clearing.Clearing;
+import org.gridmarket.core.config.Parameter;
 import org.gridmarket.core.network.BaseLoad;
 import org.gridmarket.core.network.Direction;
 import org.gridmarket.core.network.NetworkNode;
 import org.gridmarket.core.network.NodeKind;
+import org.gridmarket.core.order.CauseKind;
 import org.gridmarket.core.order.Command;
 import org.gridmarket.core.policy.FairSharePolicy;
 import org.gridmarket.core.pricing.QuoteHistory;
@@ -203,7 +205,10 @@ final class Market {
         }
         if (!horizon.hasReachedGate(0) || horizon.hasCurrentSlotEnded()) {
             review();
+        } else if (boundary.getCapacity().getMeter().hasReduction()) {
+            applyMeasuredExcess();
         }
+        recordExpectedFlow();
     }
 
     /** Applies the present lead times and rules. */
@@ -218,13 +223,52 @@ final class Market {
     void open() {
         open = true;
         mayLackChildren = false;
-        applyForecastChange();
+        applyForecastChange(CauseKind.BASE_LOAD);
         allocator.review();
     }
 
     void setBaseLoad(List<BaseLoad> loads) {
         boundary.getCapacity().setBaseLoad(loads, open);
-        applyForecastChange();
+        applyForecastChange(CauseKind.BASE_LOAD);
+    }
+
+    /** A measurement that changes no capacity leaves the market asleep. */
+    void acceptMeasurement(long timeMillis, long watts) {
+        long nowMillis = context.clock.getMarketMillis();
+        Operation.Publication.checkNotFuture("measurement time", timeMillis, nowMillis);
+        saveForSnapshot();
+        recordExpectedFlow();
+        if (!boundary.isRetired()
+                && boundary.getCapacity()
+                        .getMeter()
+                        .acceptMeasurement(
+                                timeMillis, watts, nowMillis, context.rules.get(Parameter.DEADBAND_PERMILLE))) {
+            applyMeasuredExcess();
+        }
+    }
+
+    private void applyMeasuredExcess() {
+        prepareForChange();
+        Capacity capacity = boundary.getCapacity();
+        capacity.getCauses()
+                .recordChange(
+                        CauseKind.MEASUREMENT,
+                        Capacity.MEASURED_ROW_COUNT,
+                        capacity,
+                        allocator,
+                        () -> capacity.recomputeMeasuredRows(allocator::invalidate, allocator::applyPartSlotLimits));
+    }
+
+    /** Samples the running slot. Commands do not, but each leads to a scan, which does. */
+    private void recordExpectedFlow() {
+        Capacity capacity = boundary.getCapacity();
+        for (int row = 0; row < Horizon.ROWS_PER_SLOT; row++) {
+            capacity.getMeter()
+                    .recordExpectedFlow(
+                            Horizon.toDirection(row),
+                            capacity.getBaseWatts(row) + allocator.getPosition(row),
+                            context.clock.getMarketMillis());
+        }
     }
 
     Supply getSupply() {
@@ -261,13 +305,20 @@ final class Market {
         return ancestorIds.isEmpty() ? getNode().id() : ancestorIds.get(0);
     }
 
-    void applyForecastChange() {
+    void applyForecastChange(CauseKind kind) {
         boundary.getLink().setOutgoingForecast(boundary.getCapacity().getSubtreeForecast());
-        applyCapacityChange();
+        applyCapacityChange(kind);
     }
 
-    void applyCapacityChange() {
-        boundary.getCapacity().recompute(allocator::invalidate, allocator::applyPartSlotLimits);
+    void applyCapacityChange(CauseKind kind) {
+        Capacity capacity = boundary.getCapacity();
+        capacity.getCauses()
+                .recordChange(
+                        kind,
+                        horizon.getRowCount(),
+                        capacity,
+                        allocator,
+                        () -> capacity.recompute(allocator::invalidate, allocator::applyPartSlotLimits));
     }
 
     /** Returns this market's end of the link to {@code peerId}, which is its parent or a child. */
@@ -304,26 +355,31 @@ final class Market {
         }
     }
 
-    /** Unless the operator's caps cut a rent, all prices of the slot move with the energy price and nothing else changes. */
-    private void applyPriceChange(int slot, int oldPrice, int newPrice) {
-        if (oldPrice == Boundary.NO_PRICE
-                || RentCurve.isCapped(context.rules, oldPrice)
-                || RentCurve.isCapped(context.rules, newPrice)) {
-            allocator.invalidate(Horizon.toRow(slot, Direction.IMPORT));
-            allocator.invalidate(Horizon.toRow(slot, Direction.EXPORT));
+    /** Unless the operator's caps cut a rent, each row's cost moves with its energy price and nothing else changes. */
+    private void applyPriceChange(int slot, int importChange, int exportChange) {
+        int importRow = Horizon.toRow(slot, Direction.IMPORT);
+        int exportRow = Horizon.toRow(slot, Direction.EXPORT);
+        if (wasOrIsCapped(importRow, importChange) || wasOrIsCapped(exportRow, exportChange)) {
+            allocator.invalidate(importRow);
+            allocator.invalidate(exportRow);
         } else {
-            quotes.shiftPrice(slot, newPrice - oldPrice);
+            quotes.shiftPrice(slot, importChange);
             if (allocator instanceof Feeder feeder) {
-                feeder.shiftPrice(slot, newPrice - oldPrice);
+                feeder.shiftPrices(slot, importChange, exportChange);
             }
         }
+    }
+
+    private boolean wasOrIsCapped(int row, int priceChange) {
+        int price = boundary.getEnergyPrice(row);
+        return RentCurve.isCapped(context.rules, price) || RentCurve.isCapped(context.rules, price - priceChange);
     }
 
     /** The upward half of a tick. Children on the same shard have already reported. */
     void report() {
         prepareForChange();
         if (allocator instanceof Clearing clearing && clearing.collectForecasts()) {
-            applyForecastChange();
+            applyForecastChange(CauseKind.BASE_LOAD_BELOW);
         }
         allocator.report();
         corrections.settleEndedPeriods();
@@ -365,7 +421,7 @@ final class Market {
             if (allocator instanceof Clearing clearing) {
                 clearing.updateForecasts();
             }
-            applyForecastChange();
+            applyForecastChange(CauseKind.BASE_LOAD);
             // This tick sells the headroom that a lower forecast frees, so it needs that forecast's curve.
             updateSupply();
         }
@@ -383,7 +439,10 @@ final class Market {
     void allocate() {
         saveForSnapshot();
         refreshPrices();
+        // A curtailment must not hide the flow that preceded it.
+        recordExpectedFlow();
         allocator.allocate();
+        recordExpectedFlow();
         quotes.record();
         if (relief.startTick()) {
             context.scheduleRelief(this);
@@ -434,6 +493,7 @@ final class Market {
         prepareForChange();
         allocator.report();
         refreshPrices();
+        recordExpectedFlow();
         allocator.allocate();
     }
 
@@ -454,7 +514,7 @@ final class Market {
         Market market = new Market(new NetworkNode(id, parentId, kind, limits[0], limits[1]), ancestorIds, context);
         market.transferState(reader);
         if (market.boundary.getCapacity().assumeMissingLoads(reader.getVersion())) {
-            market.applyForecastChange();
+            market.applyForecastChange(CauseKind.BASE_LOAD);
             market.wake();
         }
         if (reader.getVersion() < 4) {

@@ -9,8 +9,10 @@ import org.gridmarket.client.Settlement;
 import org.gridmarket.core.network.NetworkNode;
 import org.gridmarket.core.order.Command;
 import org.gridmarket.core.view.DeviceDetail;
+import org.gridmarket.core.view.MeasuredFlow;
 import org.gridmarket.core.view.Quote;
 import org.gridmarket.protocol.DecodedEvent;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Something that a client sent or received. A request is recorded before it is sent and a response after it arrives, so
@@ -102,6 +104,12 @@ public sealed interface Observation {
 
     /** Every event that was committed at the last {@link FlowSampleStarted} has now been delivered. */
     record FlowSampleEnded() implements Observation {}
+
+    /** {@code stored} is from a read that began after the market had acknowledged a measurement of {@code acknowledgedMillis}. */
+    record MeasurementRead(
+            String marketId,
+            long acknowledgedMillis,
+            @Nullable MeasuredFlow stored) implements Observation {}
 
     record MoveRequested(String marketId) implements Observation {}
 

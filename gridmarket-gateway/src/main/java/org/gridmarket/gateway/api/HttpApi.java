@@ -23,6 +23,7 @@ public final class HttpApi {
     public static void addGatewayRoutes(Gateway gateway) {
         CommandRoutes.addTo(gateway);
         DeviceRoutes.addTo(gateway);
+        ExplanationRoutes.addTo(gateway);
         FleetEventRoutes.addTo(gateway);
         ExportQuota exportQuota = new ExportQuota();
         OrderRoutes.addTo(gateway, exportQuota);
@@ -30,6 +31,7 @@ public final class HttpApi {
         MarketRoutes.addTo(gateway);
         SettlementRoutes.addTo(gateway);
         OperatorRoutes.addTo(gateway);
+        MeasurementRoutes.addTo(gateway);
         NetworkRoutes.addTo(gateway);
         ChangeRoutes.addTo(gateway);
         ClusterRoutes.addTo(gateway);
