@@ -53,4 +53,11 @@ a slot that ends while the supply point is between two shards. A device takes th
 
 ## Times
 
-They are in `docs/invoices.md`.
+They are in `docs/invoices.md`. In both runs the total equalled the sum of the fleet's `fills.csv` exactly. The small month ran at clock speed 24,000, and has fewer
+changes a day than the large run for its size.
+
+**The target of 60 s for a month of 200,000 devices is probably missed:** 31 times the warm 3.4 s is 105 s. That counts the one-time numbering and sorting of accounts 31 times,
+but it read raw segments, where a month reads statement files and compressed ones. The command is the limit, at 3.7 s of CPU for each day.
+
+**Wrong guess:** a profile put about half of its samples in the lookups of devices, sequences and accounts. A `BitSet` in each device's entry, with an array from device to account, took 3.4 to 4.7 s
+against 3.3 to 4.0 s in alternating warm runs, and was dropped. The lookup of the device id remained. Untried: one thread for each shard's pages, and a device index that the leader assigns.
