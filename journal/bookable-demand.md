@@ -56,8 +56,9 @@ The shares precede the last five rules. The second column includes the changes t
 |---|---|---|
 | Under a limit inside the slot, a full row made no request. A release reported the position with that empty queue, and the row then counted as current | 631,794, 636,436 | Each change of such a row rebuilds its curve |
 | A row detects a rise in the headroom of its lowest open level. Under a claim that is only what the feeder offsets, here 1 W, so a grant for gold woke nothing | 506,986 | Each change of an offset row under a claim wakes the queue |
-| An order had left room for a minimum power. The maximum flow then rose, and the headroom did not | 610,988 | That rise wakes the queue of a watched row |
+| An order had left room for a minimum power. The maximum flow then changed, and the headroom did not | 610,988, 722,426 | That change wakes the queue of a watched row |
 | The allowance for a holdback was computed from a share rounded to 0.1%. Of 8,006 W, 69 W opened instead of 100 | 706,126 | It is the exact inverse |
+| In a ranked slot before the gate, a gold request of 42 W got a share below the 100 W that open a row, so bronze booked it | 635,225 | Ranked slots meet gold's claims too, if all fit |
 
 ## What remains
 
@@ -66,6 +67,7 @@ Seeds 700,001 to 716,000 then had one waiting order, and one break of the order 
 | Seed | Cause |
 |---|---|
 | 700,052 | A feeder with a negative export capacity keeps a pledge that serves only a sibling's slack. The import row therefore stays gross, and a buy cannot use a sell's headroom. A later change of the supply rounds altered the seed, which now passes |
+| 630,594 | A substation met its gold claim and reopened the row to bronze. A tick later the root recalled that headroom for a release elsewhere, and only gold's part was still unsold |
 
 ## Wrong guesses
 

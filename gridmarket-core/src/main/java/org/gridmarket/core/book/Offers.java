@@ -295,7 +295,7 @@ final class Offers {
         boolean isOffsetUnderClaim = boundary.getClaimFlags(row) != 0 && positions.getFloor(row) < 0;
         if (isOpenTo(row, 0)
                 && isAwaited(row)
-                && (isOffsetUnderClaim || ((states[row] & WATCHED) != 0 && boundary.getMaxFlow(row) > oldMaxFlow))) {
+                && (isOffsetUnderClaim || ((states[row] & WATCHED) != 0 && boundary.getMaxFlow(row) != oldMaxFlow))) {
             improvedRows.set(row);
             queueTimer.request(ScanPriority.ROUTINE);
         }

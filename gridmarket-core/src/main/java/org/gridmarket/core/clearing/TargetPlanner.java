@@ -41,6 +41,9 @@ final class TargetPlanner {
         if (column > Summary.RENT_POINTS && sum.get(Summary.MIN_STEP) > 0) {
             if (!ranked) {
                 meetClaims(row, budget);
+            } else if (sum.get(Summary.GOLD_CLAIM) > 0) {
+                // Before the gate, a gold request can be below the power that opens its row.
+                raiseTargets(listWatts(child -> child.getClaimedAllowance(row, 1)), budget);
             }
             MinimumSteps.reassignShares(children, row, targets);
         }
@@ -64,9 +67,15 @@ final class TargetPlanner {
             }
             lowerBounds = claims;
         }
-        long[] bounds = startQueues(row, lowerBounds, budget);
-        Arrays.setAll(upperBounds, index -> Math.max(targets[index], bounds[index]));
-        setTargets(bounds, upperBounds, budget);
+        raiseTargets(startQueues(row, lowerBounds, budget), budget);
+    }
+
+    /** Raises each target to its element of {@code bounds} at the expense of the others, if all of those fit {@code budget}. */
+    private void raiseTargets(long[] bounds, long budget) {
+        if (LongStream.of(bounds).sum() <= budget) {
+            Arrays.setAll(upperBounds, index -> Math.max(targets[index], bounds[index]));
+            setTargets(bounds, upperBounds, budget);
+        }
     }
 
     /**
