@@ -184,7 +184,7 @@ public final class BookQueries {
                 long watts = Math.min(
                         requests.getUnusedWatts(book, order, slot),
                         Units.computePowerWatts(orders.getUnfilledWh(order), end - start));
-                wattsByRow[row] += requests.addRequest(book, order, slot, watts, false);
+                wattsByRow[row] += requests.addRequest(book, order, slot, slot + 1, watts, false);
             }
         }
     }

@@ -204,7 +204,9 @@ final class CurveBuilder {
                 hasPartSlotLimits |= !book.partSlotLimits
                         .getLimits(Horizon.toRow(slot, direction))
                         .isEmpty();
-                minUnsoldWatts = Math.min(minUnsoldWatts, reliefQuoter.getUnsoldWatts(Horizon.toRow(slot, direction)));
+                book.workspace.unsoldWatts[slot] =
+                        IntegerMath.saturate(Math.max(1, reliefQuoter.getUnsoldWatts(Horizon.toRow(slot, direction))));
+                minUnsoldWatts = Math.min(minUnsoldWatts, book.workspace.unsoldWatts[slot]);
             }
         }
         if (orders.getQueuedCount(direction) * 8 > orders.getRowCount()) {
@@ -275,7 +277,7 @@ final class CurveBuilder {
                 || orders.getFilledWh(order) > 0
                 || (orders.hasLimitPrice(order) && orders.getIndex().getOrderCount(orders.getHome(order), opposite) > 0)
                 || (orders.isDeferred(order) && !hasUniformAdvanceLimit(order, firstSlot, endSlot))
-                || orders.getMinWatts(order) > Math.max(1, minUnsoldWatts);
+                || orders.getMinWatts(order) > minUnsoldWatts;
     }
 
     private boolean hasUniformAdvanceLimit(int order, int firstSlot, int endSlot) {
@@ -296,9 +298,9 @@ final class CurveBuilder {
         }
         if (yieldsPartSlot(order, firstSlot) || yieldsPartSlot(order, endSlot - 1)) {
             boolean isFirst = yieldsPartSlot(order, firstSlot);
-            addUnrankedRequest(order, isFirst ? firstSlot : endSlot - 1, watts, stepWatts, false);
-            demand.addUnstarted(
-                    isFirst ? firstSlot : endSlot - 1, isFirst ? firstSlot + 1 : endSlot, stepWatts > 1 ? watts : 0);
+            int slot = isFirst ? firstSlot : endSlot - 1;
+            addUnrankedRequest(order, slot, slot + 1, watts, stepWatts, false);
+            demand.addUnstarted(slot, slot + 1, stepWatts > 1 ? watts : 0);
             addUnfilledOrder(order, isFirst ? firstSlot + 1 : firstSlot, isFirst ? endSlot : endSlot - 1, watts);
             return;
         }
@@ -325,19 +327,18 @@ final class CurveBuilder {
         return mayBook && matcher.outranksLowerLevels(order) ? orders.getLevel(order) : QueuedDemand.UNCLAIMED;
     }
 
-    /** An order that cannot book the slot now claims nothing, and gets only the headroom that no other order requests. */
-    private void addUnrankedRequest(int order, int slot, long watts, int stepWatts, boolean isOversized) {
+    /** An order that cannot book the slots now claims nothing, and gets only the headroom that no other order requests. */
+    private void addUnrankedRequest(int order, int slot, int endSlot, long watts, int stepWatts, boolean isOversized) {
         if (isOversized || yieldsPartSlot(order, slot)) {
-            demand.addDemoted(slot, orders.getLevel(order), watts);
-            demand.addStep(slot, stepWatts);
+            demand.addDemoted(slot, endSlot, orders.getLevel(order), watts);
+            demand.addStep(slot, endSlot, stepWatts);
         } else {
-            demand.addAtLevel(slot, slot + 1, orders.getLevel(order), watts);
-            demand.addClaim(
-                    slot,
-                    slot + 1,
-                    watts == 0 ? QueuedDemand.UNCLAIMED : getClaimingLevel(order, slot),
-                    Math.min(computeClaimWatts(order), deviceRequests.getUnusedWatts(book, order, slot)),
-                    stepWatts);
+            demand.addAtLevel(slot, endSlot, orders.getLevel(order), watts);
+            int level = watts == 0 ? QueuedDemand.UNCLAIMED : getClaimingLevel(order, slot);
+            long claimWatts = level == QueuedDemand.UNCLAIMED
+                    ? 0
+                    : Math.min(computeClaimWatts(order), deviceRequests.getUnusedWatts(book, order, slot));
+            demand.addClaim(slot, endSlot, level, claimWatts, stepWatts);
         }
     }
 
@@ -349,35 +350,69 @@ final class CurveBuilder {
         if (slot >= 0 && slot < endSlot) {
             deviceRequests.loadOrder(book, order);
         }
-        for (; slot >= 0 && slot < endSlot; slot = slots.nextSetBit(slot + 1)) {
+        for (int runEndSlot; slot >= 0 && slot < endSlot; slot = slots.nextSetBit(runEndSlot)) {
+            runEndSlot = slot + 1;
             long usableWatts = Math.min(maxWatts, deviceRequests.getUnusedWatts(book, order, slot));
             if (usableWatts == 0 || !acceptsEnergyPrice(order, slot)) {
                 continue;
+            }
+            boolean acceptsEveryRent = orders.getMaxCost(order) >= book.workspace.topCosts[slot];
+            if (acceptsEveryRent) {
+                runEndSlot = findRunEnd(order, slot, Math.min(endSlot, slots.nextClearBit(slot)));
             }
             long requestedWatts = matcher.computeRequestedWatts(order, slot);
             if (requestedWatts == 0) {
                 continue;
             }
-            long watts = addDeviceRequest(order, slot, Math.min(usableWatts, requestedWatts));
+            long watts = addDeviceRequest(order, slot, runEndSlot, Math.min(usableWatts, requestedWatts));
             int stepWatts = matcher.computeMinIncreaseWatts(order, slot);
-            if (orders.getMaxCost(order) < book.workspace.topCosts[slot]) {
-                addRequest(ranker, order, slot, watts, stepWatts);
+            if (acceptsEveryRent) {
+                boolean isOversized = countOversized(order, slot, runEndSlot, watts);
+                addUnrankedRequest(order, slot, runEndSlot, watts, stepWatts, isOversized);
             } else {
-                addUnrankedRequest(order, slot, watts, stepWatts, countOversized(order, slot, watts));
+                addRequest(ranker, order, slot, watts, stepWatts);
             }
         }
     }
 
-    private boolean acceptsEnergyPrice(int order, int slot) {
-        return book.maker.computeCostAtLevel(Horizon.toRow(slot, orders.getDirection(order)), 0)
-                <= orders.getMaxCost(order);
+    /** Returns the end, at most {@code endSlot}, of the unranked slots from {@code firstSlot} in which the loaded order makes equal requests. */
+    private int findRunEnd(int order, int firstSlot, int endSlot) {
+        if (hasPartSlotLimits || book.getWindowStart(order) > horizon.getStartSecond(firstSlot)) {
+            return firstSlot + 1;
+        }
+        int wholeEndSlot = orders.getDeadline(order) < horizon.getEndSecond(endSlot - 1) ? endSlot - 1 : endSlot;
+        int maxEndSlot = deviceRequests.findRunEnd(book, firstSlot, wholeEndSlot);
+        int maxCost = orders.getMaxCost(order);
+        int minWatts = orders.getMinWatts(order);
+        boolean isDeferred = orders.isDeferred(order);
+        Direction direction = orders.getDirection(order);
+        int[] unsoldWatts = book.workspace.unsoldWatts;
+        HomeBookings bookings = book.workspace.homeBookings;
+        boolean isOversized = minWatts > unsoldWatts[firstSlot];
+        boolean isLimited = book.offers.isLimitedByAdvanceShare(Horizon.toRow(firstSlot, direction));
+        int slot = firstSlot + 1;
+        while (slot < maxEndSlot
+                && isOversized == (minWatts > unsoldWatts[slot])
+                && (!isDeferred || isLimited == book.offers.isLimitedByAdvanceShare(Horizon.toRow(slot, direction)))
+                && (maxCost == Integer.MAX_VALUE
+                        || (maxCost >= book.workspace.topCosts[slot]
+                                && bookings.getCostFloor(slot) == bookings.getCostFloor(firstSlot)))) {
+            slot++;
+        }
+        return slot;
     }
 
-    private long addDeviceRequest(int order, int slot, long watts) {
+    private boolean acceptsEnergyPrice(int order, int slot) {
+        int maxCost = orders.getMaxCost(order);
+        return maxCost >= book.workspace.topCosts[slot]
+                || book.maker.computeCostAtLevel(Horizon.toRow(slot, orders.getDirection(order)), 0) <= maxCost;
+    }
+
+    private long addDeviceRequest(int order, int slot, int endSlot, long watts) {
         boolean isDemoted = orders.hasSiblings(order)
                 && (yieldsPartSlot(order, slot)
                         || reliefQuoter.isOversized(order, Horizon.toRow(slot, orders.getDirection(order))));
-        return deviceRequests.addRequest(book, order, slot, watts, isDemoted);
+        return deviceRequests.addRequest(book, order, slot, endSlot, watts, isDemoted);
     }
 
     private void addRankedRequests(
@@ -392,7 +427,7 @@ final class CurveBuilder {
                 }
                 long watts = matcher.computeRequestedWatts(order, slot);
                 int stepWatts = watts > 0 ? matcher.computeStepWatts(order, slot, watts) : 0;
-                addRequest(ranker, order, slot, addDeviceRequest(order, slot, watts), stepWatts);
+                addRequest(ranker, order, slot, addDeviceRequest(order, slot, slot + 1, watts), stepWatts);
             }
         }
     }
@@ -409,7 +444,7 @@ final class CurveBuilder {
         if (stepWatts == 0 || rentLevel < 0) {
             return;
         }
-        demand.addStep(slot, stepWatts);
+        demand.addStep(slot, slot + 1, stepWatts);
         if (watts == 0) {
             return;
         }
@@ -417,7 +452,7 @@ final class CurveBuilder {
             demand.addPriceLimited(slot, rentLevel, watts);
         } else {
             book.workspace.curveBudget.consume(ScanBudget.RANKING_COST);
-            boolean isOversized = countOversized(order, slot, watts);
+            boolean isOversized = countOversized(order, slot, slot + 1, watts);
             boolean yields = yieldsPartSlot(order, slot);
             int rank = yields ? RankHistogram.YIELDING_RANK : ranker.computeRank(order);
             boolean isBookable = !isOversized && !yields;
@@ -432,16 +467,16 @@ final class CurveBuilder {
     }
 
     /** Returns whether the order is oversized. */
-    private boolean countOversized(int order, int slot, long watts) {
+    private boolean countOversized(int order, int slot, int endSlot, long watts) {
         boolean isOversized = reliefQuoter.isOversized(order, Horizon.toRow(slot, orders.getDirection(order)));
         if (isOversized) {
-            demand.addOversized(slot, watts);
+            demand.addOversized(slot, endSlot, watts);
             if (getClaimingLevel(order, slot) == ServiceLevel.GOLD.ordinal() && !yieldsPartSlot(order, slot)) {
-                demand.addGoldStep(slot, matcher.computeMinIncreaseWatts(order, slot));
+                demand.addGoldStep(slot, endSlot, matcher.computeMinIncreaseWatts(order, slot));
             }
         }
         if (reliefQuoter.isUnstarted(order, slot)) {
-            demand.addUnstarted(slot, slot + 1, watts);
+            demand.addUnstarted(slot, endSlot, watts);
         }
         return isOversized;
     }
@@ -469,8 +504,8 @@ final class CurveBuilder {
             if (plannedWatts <= Math.min(maxWatts, reliefQuoter.getUnsoldWatts(row))) {
                 demand.addRelease(slot, watts, plannedWatts);
             } else {
-                demand.addDemoted(slot, ServiceLevel.GOLD.ordinal(), watts);
-                demand.addStep(slot, plannedWatts);
+                demand.addDemoted(slot, slot + 1, ServiceLevel.GOLD.ordinal(), watts);
+                demand.addStep(slot, slot + 1, plannedWatts);
             }
         }
     }

@@ -65,11 +65,31 @@ final class DeviceRequests {
     }
 
     /**
-     * Returns the part of the loaded order's request of {@code watts} that the earlier requests of its siblings leave.
+     * Returns the end, at most {@code endSlot}, of the slots from {@code firstSlot} in which the loaded order has no fill, and its
+     * siblings hold and request equal powers.
+     */
+    int findRunEnd(Book book, int firstSlot, int endSlot) {
+        HomeBookings bookings = book.workspace.homeBookings;
+        long freeWatts = hasSiblings ? bookings.getFreeRatingWatts(firstSlot) : 0;
+        int slot = firstSlot;
+        while (slot < endSlot
+                && heldWatts[slot] == 0
+                && (!hasSiblings
+                        || (requestedWatts[slot] == requestedWatts[firstSlot]
+                                && demotedWatts[slot] == demotedWatts[firstSlot]
+                                && bookings.getFreeRatingWatts(slot) == freeWatts))) {
+            slot++;
+        }
+        return slot;
+    }
+
+    /**
+     * Returns the part of the loaded order's request of {@code watts} that the earlier requests of its siblings leave in each slot of a
+     * {@linkplain #findRunEnd run}.
      *
      * @param isDemoted whether the order cannot book the slot now. Its request then limits only other such requests
      */
-    long addRequest(Book book, int order, int slot, long watts, boolean isDemoted) {
+    long addRequest(Book book, int order, int slot, int endSlot, long watts, boolean isDemoted) {
         if (!hasSiblings) {
             return watts;
         }
@@ -79,7 +99,8 @@ final class DeviceRequests {
         if (addedWatts < watts && book.orders.isBelowMinimum(order, heldWatts[slot] + addedWatts)) {
             return 0;
         }
-        (isDemoted ? demotedWatts : requestedWatts)[slot] += addedWatts;
+        long[] totalWatts = isDemoted ? demotedWatts : requestedWatts;
+        Arrays.fill(totalWatts, slot, endSlot, totalWatts[slot] + addedWatts);
         return addedWatts;
     }
 }

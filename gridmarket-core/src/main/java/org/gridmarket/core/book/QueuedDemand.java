@@ -13,14 +13,28 @@ final class QueuedDemand {
     /** Stands for the service level of a request that makes no claim. */
     static final int UNCLAIMED = ServiceLevel.BRONZE.ordinal();
 
+    /** The kind of step of the requests that are demoted, or do not accept every rent. The claiming levels and {@link #UNCLAIMED} precede it. */
+    private static final int OTHER_STEP = UNCLAIMED + 1;
+
+    private static final int GOLD_STEP = OTHER_STEP + 1;
+    private static final int STEP_KIND_COUNT = GOLD_STEP + 1;
+
+    // The indexes of powersByKind.
+    /** By service level, the demand that accepts any rent and can book now, in unranked slots. */
+    private static final int AT_LEVEL = 0;
+    /** By service level, the rest of that demand. */
+    private static final int DEMOTED = AT_LEVEL + Summary.SERVICE_LEVEL_COUNT;
+    /** By gold and silver, the claims. */
+    private static final int CLAIMED = DEMOTED + Summary.SERVICE_LEVEL_COUNT;
+
+    private static final int OVERSIZED = CLAIMED + UNCLAIMED;
+    private static final int UNSTARTED = OVERSIZED + 1;
+
     /** By rent level below the top one, the demand that accepts that rent and no more. */
     private final long[][] priceLimitedWatts = new long[RentCurve.TOP_LEVEL][Horizon.MAX_SLOT_COUNT];
 
-    /** By service level, the demand that accepts any rent, in unranked slots, as the change from the slot before. */
-    private final long[][] levelWatts = new long[Summary.SERVICE_LEVEL_COUNT][Horizon.MAX_SLOT_COUNT + 1];
-
-    /** By service level and slot, the rest of that demand, which its orders cannot book now. */
-    private final long[][] demotedWatts = new long[Summary.SERVICE_LEVEL_COUNT][Horizon.MAX_SLOT_COUNT];
+    /** By slot. Until {@link #finish}, each is the change from the slot before. */
+    private final long[][] powersByKind = new long[UNSTARTED + 1][Horizon.MAX_SLOT_COUNT + 1];
 
     /** By ranked slot, the requests that their orders can book now. */
     private final long[] rankedBookableWatts = new long[Horizon.MAX_SLOT_COUNT];
@@ -30,26 +44,12 @@ final class QueuedDemand {
     /** By slot, the least power on which a release can execute, or 0. */
     private final int[] releaseStepWatts = new int[Horizon.MAX_SLOT_COUNT];
 
-    /** By slot, the least step of the requests that are demoted, or do not accept every rent. */
-    private final int[] otherStepWatts = new int[Horizon.MAX_SLOT_COUNT];
-
-    /** By slot, the {@link Summary#OVERSIZED} part of the demand that accepts any rent. */
-    private final long[] oversizedWatts = new long[Horizon.MAX_SLOT_COUNT];
-
-    private final int[] goldStepWatts = new int[Horizon.MAX_SLOT_COUNT];
-
-    /** Its {@link Summary#UNSTARTED} part, as the change from the slot before. */
-    private final long[] unstartedWatts = new long[Horizon.MAX_SLOT_COUNT + 1];
-
-    /** By gold and silver, the claims as the change from the slot before. */
-    private final long[][] claimWatts = new long[UNCLAIMED][Horizon.MAX_SLOT_COUNT + 1];
-
-    /** By claiming level or {@link #UNCLAIMED}, and by slot, the least power on which a request can start, or 0. */
-    private final int[][] minStepWatts = new int[UNCLAIMED + 1][Horizon.MAX_SLOT_COUNT];
-
-    /** For each of those a sparse table: by exponent and first slot, a step of {@code 2^exponent} slots, or 0. {@link #finish} empties it. */
-    private final int[][][] rangeStepWatts =
-            new int[UNCLAIMED + 1][floorLog2(Horizon.MAX_SLOT_COUNT) + 1][Horizon.MAX_SLOT_COUNT];
+    /**
+     * For each kind of step a sparse table: by exponent and first slot, the least power on which a request can start in {@code
+     * 2^exponent} slots, or 0. {@link #finish} moves all to the exponent 0.
+     */
+    private final int[][][] stepWatts =
+            new int[STEP_KIND_COUNT][floorLog2(Horizon.MAX_SLOT_COUNT) + 1][Horizon.MAX_SLOT_COUNT];
 
     /** {@code slot, rank, watts} of each order that accepts any rent in a ranked slot. */
     private final IntArrayList rankedRequests = new IntArrayList();
@@ -58,24 +58,14 @@ final class QueuedDemand {
         for (long[] watts : priceLimitedWatts) {
             Arrays.fill(watts, 0, slotCount, 0);
         }
-        for (long[] watts : levelWatts) {
+        for (long[] watts : powersByKind) {
             Arrays.fill(watts, 0, slotCount, 0);
         }
         Arrays.fill(rankedBookableWatts, 0, slotCount, 0);
         Arrays.fill(releaseWatts, 0, slotCount, 0);
         Arrays.fill(releaseStepWatts, 0, slotCount, 0);
-        Arrays.fill(otherStepWatts, 0, slotCount, 0);
-        Arrays.fill(oversizedWatts, 0, slotCount, 0);
-        Arrays.fill(goldStepWatts, 0, slotCount, 0);
-        Arrays.fill(unstartedWatts, 0, slotCount, 0);
-        for (long[] watts : claimWatts) {
-            Arrays.fill(watts, 0, slotCount, 0);
-        }
-        for (long[] watts : demotedWatts) {
-            Arrays.fill(watts, 0, slotCount, 0);
-        }
-        for (int[] watts : minStepWatts) {
-            Arrays.fill(watts, 0, slotCount, 0);
+        for (int[][] table : stepWatts) {
+            Arrays.fill(table[0], 0, slotCount, 0);
         }
         rankedRequests.clear();
     }
@@ -84,45 +74,37 @@ final class QueuedDemand {
         priceLimitedWatts[rentLevel][slot] += watts;
     }
 
-    void addAtLevel(int firstSlot, int endSlot, int level, long watts) {
-        levelWatts[level][firstSlot] += watts;
-        levelWatts[level][endSlot] -= watts;
+    private void addPower(int kind, int firstSlot, int endSlot, long watts) {
+        powersByKind[kind][firstSlot] += watts;
+        powersByKind[kind][endSlot] -= watts;
     }
 
-    void addDemoted(int slot, int level, long watts) {
-        demotedWatts[level][slot] += watts;
+    void addAtLevel(int firstSlot, int endSlot, int level, long watts) {
+        addPower(AT_LEVEL + level, firstSlot, endSlot, watts);
+    }
+
+    void addDemoted(int firstSlot, int endSlot, int level, long watts) {
+        addPower(DEMOTED + level, firstSlot, endSlot, watts);
     }
 
     /** Turns the changes into totals. Call it once, after the last addition. */
     void finish(int slotCount) {
-        for (long[] watts : levelWatts) {
-            accumulateChanges(watts, slotCount);
-        }
-        accumulateChanges(unstartedWatts, slotCount);
-        for (long[] watts : claimWatts) {
-            accumulateChanges(watts, slotCount);
-        }
-        for (int level = 0; level <= UNCLAIMED; level++) {
-            distributeSteps(level, slotCount);
-        }
-    }
-
-    private void distributeSteps(int level, int slotCount) {
-        for (int exponent = 0; exponent < rangeStepWatts[level].length; exponent++) {
-            int[] watts = rangeStepWatts[level][exponent];
-            int length = 1 << exponent;
-            for (int firstSlot = 0; firstSlot + length <= slotCount; firstSlot++) {
-                for (int slot = firstSlot; watts[firstSlot] > 0 && slot < firstSlot + length; slot++) {
-                    mergeStep(minStepWatts[level], slot, watts[firstSlot]);
-                }
-                watts[firstSlot] = 0;
+        for (long[] watts : powersByKind) {
+            for (int slot = 1; slot < slotCount; slot++) {
+                watts[slot] += watts[slot - 1];
             }
         }
-    }
-
-    private static void accumulateChanges(long[] watts, int slotCount) {
-        for (int slot = 1; slot < slotCount; slot++) {
-            watts[slot] += watts[slot - 1];
+        for (int[][] table : stepWatts) {
+            for (int exponent = floorLog2(slotCount); exponent > 0; exponent--) {
+                for (int slot = 0; slot + (1 << exponent) <= slotCount; slot++) {
+                    int watts = table[exponent][slot];
+                    if (watts > 0) {
+                        mergeStep(table[exponent - 1], slot, watts);
+                        mergeStep(table[exponent - 1], slot + (1 << (exponent - 1)), watts);
+                        table[exponent][slot] = 0;
+                    }
+                }
+            }
         }
     }
 
@@ -142,45 +124,50 @@ final class QueuedDemand {
         mergeStep(releaseStepWatts, slot, stepWatts);
     }
 
-    void addOversized(int slot, long watts) {
-        oversizedWatts[slot] += watts;
+    void addOversized(int firstSlot, int endSlot, long watts) {
+        addPower(OVERSIZED, firstSlot, endSlot, watts);
     }
 
+    /** Returns the {@link Summary#OVERSIZED} power. */
     long getOversizedWatts(int slot) {
-        return oversizedWatts[slot];
+        return powersByKind[OVERSIZED][slot];
     }
 
-    void addGoldStep(int slot, int watts) {
-        mergeStep(goldStepWatts, slot, watts);
+    void addGoldStep(int firstSlot, int endSlot, int watts) {
+        addStep(GOLD_STEP, firstSlot, endSlot, watts);
     }
 
     /** Returns the {@link Summary#GOLD_STEP}. */
     int getGoldStepWatts(int slot) {
-        return goldStepWatts[slot];
+        return stepWatts[GOLD_STEP][0][slot];
     }
 
     void addUnstarted(int firstSlot, int endSlot, long watts) {
-        unstartedWatts[firstSlot] += watts;
-        unstartedWatts[endSlot] -= watts;
+        addPower(UNSTARTED, firstSlot, endSlot, watts);
     }
 
+    /** Returns the {@link Summary#UNSTARTED} power. */
     long getUnstartedWatts(int slot) {
-        return unstartedWatts[slot];
+        return powersByKind[UNSTARTED][slot];
     }
 
-    void addStep(int slot, int watts) {
-        mergeStep(otherStepWatts, slot, watts);
+    void addStep(int firstSlot, int endSlot, int watts) {
+        addStep(OTHER_STEP, firstSlot, endSlot, watts);
     }
 
-    /** Adds a step to each slot of a range that is not empty, in constant time. A claim has at least that power. */
-    void addClaim(int firstSlot, int endSlot, int level, long requestedWatts, int stepWatts) {
-        if (level != UNCLAIMED) {
-            claimWatts[level][firstSlot] += Math.max(requestedWatts, stepWatts);
-            claimWatts[level][endSlot] -= Math.max(requestedWatts, stepWatts);
-        }
+    /** Adds a step to each slot of a range that is not empty, in constant time. */
+    private void addStep(int kind, int firstSlot, int endSlot, int watts) {
         int exponent = floorLog2(endSlot - firstSlot);
-        mergeStep(rangeStepWatts[level][exponent], firstSlot, stepWatts);
-        mergeStep(rangeStepWatts[level][exponent], endSlot - (1 << exponent), stepWatts);
+        mergeStep(stepWatts[kind][exponent], firstSlot, watts);
+        mergeStep(stepWatts[kind][exponent], endSlot - (1 << exponent), watts);
+    }
+
+    /** Adds the step of a request that can book now, and a claim of at least {@code minWatts} unless it is {@link #UNCLAIMED}. */
+    void addClaim(int firstSlot, int endSlot, int level, long requestedWatts, int minWatts) {
+        if (level != UNCLAIMED) {
+            addPower(CLAIMED + level, firstSlot, endSlot, Math.max(requestedWatts, minWatts));
+        }
+        addStep(level, firstSlot, endSlot, minWatts);
     }
 
     private static void mergeStep(int[] stepWatts, int index, int watts) {
@@ -194,23 +181,23 @@ final class QueuedDemand {
     /** Returns the {@link Summary#MIN_STEP}. */
     int getMinStepWatts(int slot) {
         int watts = releaseStepWatts[slot];
-        for (int level = 0; level <= UNCLAIMED && watts == 0; level++) {
-            watts = minStepWatts[level][slot];
+        for (int kind = 0; kind <= OTHER_STEP && watts == 0; kind++) {
+            watts = stepWatts[kind][0][slot];
         }
-        return watts == 0 ? otherStepWatts[slot] : watts;
+        return watts;
     }
 
     /** Returns the {@link Summary#BOOKABLE} power. */
     long getBookableWatts(int slot) {
         long watts = releaseWatts[slot] + rankedBookableWatts[slot];
-        for (long[] wattsBySlot : levelWatts) {
-            watts += wattsBySlot[slot];
+        for (int level = 0; level < Summary.SERVICE_LEVEL_COUNT; level++) {
+            watts += powersByKind[AT_LEVEL + level][slot];
         }
         return watts;
     }
 
     long getClaimWatts(int slot, ServiceLevel level) {
-        return claimWatts[level.ordinal()][slot];
+        return powersByKind[CLAIMED + level.ordinal()][slot];
     }
 
     long getPriceLimitedWatts(int slot, int rentLevel) {
@@ -228,11 +215,11 @@ final class QueuedDemand {
             }
         } else {
             for (int level = 0; level < Summary.SERVICE_LEVEL_COUNT; level++) {
-                histogram.add(book.policy.getLevelRank(level), levelWatts[level][slot]);
+                histogram.add(book.policy.getLevelRank(level), powersByKind[AT_LEVEL + level][slot]);
             }
         }
         for (int level = 0; level < Summary.SERVICE_LEVEL_COUNT; level++) {
-            histogram.add(RankHistogram.demoteRank(book.policy.getLevelRank(level)), demotedWatts[level][slot]);
+            histogram.add(RankHistogram.demoteRank(book.policy.getLevelRank(level)), powersByKind[DEMOTED + level][slot]);
         }
     }
 }

@@ -39,6 +39,8 @@ public final class Workspace {
     final DeviceRequests deviceRequests = new DeviceRequests();
     /** By slot, the cost at the highest rent. */
     final int[] topCosts = new int[Horizon.MAX_SLOT_COUNT];
+    /** By slot, the minimum power above which an order without a fill there is oversized. */
+    final int[] unsoldWatts = new int[Horizon.MAX_SLOT_COUNT];
 
     final Curve curve = new Curve();
     final RankedOrders rankedOrders = new RankedOrders();
