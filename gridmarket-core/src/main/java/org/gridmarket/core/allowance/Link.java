@@ -126,6 +126,11 @@ public final class Link {
         this.localPeer = localPeer;
     }
 
+    /** Returns the mirror of the peer's table, for reading. */
+    public RowStore getIncomingRows() {
+        return incoming;
+    }
+
     public int getIncoming(int row, int column) {
         return incoming.get(row, column);
     }

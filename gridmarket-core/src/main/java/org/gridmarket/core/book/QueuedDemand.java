@@ -219,7 +219,8 @@ final class QueuedDemand {
             }
         }
         for (int level = 0; level < Summary.SERVICE_LEVEL_COUNT; level++) {
-            histogram.add(RankHistogram.demoteRank(book.policy.getLevelRank(level)), powersByKind[DEMOTED + level][slot]);
+            histogram.add(
+                    RankHistogram.demoteRank(book.policy.getLevelRank(level)), powersByKind[DEMOTED + level][slot]);
         }
     }
 }

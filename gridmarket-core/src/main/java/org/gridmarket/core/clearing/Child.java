@@ -10,11 +10,13 @@ import org.gridmarket.core.allowance.Signal;
 import org.gridmarket.core.allowance.Summary;
 import org.gridmarket.core.policy.Holdback;
 import org.gridmarket.core.state.Codec;
+import org.gridmarket.core.state.RowStore;
 import org.gridmarket.core.time.Horizon;
 
 /** A parent's view of one child: its last summary, and the signal for it. */
 final class Child {
     private final Link link;
+    private final RowStore summaries;
     private final Horizon horizon;
     private final BitSet grossRows;
 
@@ -30,6 +32,7 @@ final class Child {
         this.horizon = horizon;
         this.grossRows = grossRows;
         link = Link.createToChild(id, horizon);
+        summaries = link.getIncomingRows();
     }
 
     Link getLink() {
@@ -38,10 +41,19 @@ final class Child {
 
     /** In a gross row, the headroom that opposite fills free is the child's alone, so its curve starts at 0 or above. */
     long getSummary(int row, int column) {
-        long value = link.getIncoming(row, column);
-        if (!grossRows.get(row)) {
-            return value;
+        return grossRows.get(row) ? getGrossSummary(row, column) : summaries.get(row, column);
+    }
+
+    /** Adds the row's first {@code sums.length} columns, times {@code sign}, to {@code sums}. */
+    void addSummaryTo(long[] sums, int row, int sign) {
+        boolean isGross = grossRows.get(row);
+        for (int column = 0; column < sums.length; column++) {
+            sums[column] += sign * (isGross ? getGrossSummary(row, column) : summaries.get(row, column));
         }
+    }
+
+    private long getGrossSummary(int row, int column) {
+        long value = summaries.get(row, column);
         return switch (column) {
             case Summary.MIN_STEP, Summary.GOLD_CLAIM, Summary.GOLD_STEP, Summary.BOOKABLE ->
                 Math.max(0, value + Math.min(0, link.getIncoming(row, Summary.FLOOR)));

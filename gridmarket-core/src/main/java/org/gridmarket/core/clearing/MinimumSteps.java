@@ -1,32 +1,24 @@
 package org.gridmarket.core.clearing;
 
 import java.util.Arrays;
-import java.util.Comparator;
-import java.util.stream.IntStream;
 import org.gridmarket.core.allowance.Summary;
 
 /** Keeps a rationed row's headroom from children whose queues cannot start on it, because of their minimum powers. */
 final class MinimumSteps {
+    private static final long NO_STEP_KEY = (long) Integer.MAX_VALUE << Integer.SIZE;
+
     private MinimumSteps() {}
 
-    /** Returns the {@link Summary#MIN_STEP} of a parent of {@code children}. */
-    static long mergeSteps(Child[] children, int row) {
-        int level = Arrays.stream(children)
-                .filter(child -> getDemandWatts(child, row) > child.getSummary(row, Summary.FLOOR))
-                .mapToInt(child -> findStepPriority(child, row))
-                .min()
-                .orElse(0);
-        long stepWatts = 0;
-        for (Child child : children) {
-            long demandWatts = getDemandWatts(child, row) - child.getSummary(row, Summary.FLOOR);
-            if (demandWatts > 0 && findStepPriority(child, row) == level) {
-                long childWatts = Math.max(1, child.getSummary(row, Summary.MIN_STEP));
-                // A child whose capacity is below its step can use no allowance.
-                childWatts = childWatts <= demandWatts ? childWatts : Integer.MAX_VALUE;
-                stepWatts = stepWatts == 0 ? childWatts : Math.min(stepWatts, childWatts);
-            }
+    /** Returns a key whose minimum over a parent's children has the parent's {@link Summary#MIN_STEP} in its low 32 bits. */
+    static long computeStepKey(Child child, int row) {
+        long demandWatts = getDemandWatts(child, row) - child.getSummary(row, Summary.FLOOR);
+        if (demandWatts <= 0) {
+            return NO_STEP_KEY;
         }
-        return stepWatts;
+        long stepWatts = Math.max(1, child.getSummary(row, Summary.MIN_STEP));
+        // A child whose capacity is below its step can use no allowance.
+        return (long) findStepPriority(child, row) << Integer.SIZE
+                | (stepWatts <= demandWatts ? stepWatts : Integer.MAX_VALUE);
     }
 
     /** Returns the index of the demand whose step the child reports: releases, gold, silver, bronze, and then the demoted. */
@@ -34,7 +26,7 @@ final class MinimumSteps {
         if (child.getStartingAllowance(row) == child.getSummary(row, Summary.FLOOR)
                 && child.getSummary(row, Summary.MIN_STEP) > 0) {
             // Its step exceeds its capacity.
-            return Integer.MAX_VALUE;
+            return Summary.SERVICE_LEVEL_COUNT + 1;
         }
         if (child.hasPendingRelease(row)) {
             return -1;
@@ -117,16 +109,19 @@ final class MinimumSteps {
 
     /** Returns the indexes of the children with demand above their targets, highest unserved rank first. */
     private static int[] listUnservedChildren(Child[] children, int row, long[] targets) {
-        return IntStream.range(0, children.length)
-                .filter(index -> getDemandWatts(children[index], row) > targets[index])
-                .boxed()
-                .sorted(Comparator.comparingLong((Integer index) -> {
-                            int band = findUnservedBand(children[index], row, targets[index]);
-                            return band < 0 ? 0 : children[index].getSummary(row, Summary.BAND_RANKS + band);
-                        })
-                        .reversed())
-                .mapToInt(Integer::intValue)
-                .toArray();
+        long[] keys = new long[children.length];
+        int count = 0;
+        for (int index = 0; index < children.length; index++) {
+            if (getDemandWatts(children[index], row) > targets[index]) {
+                int band = findUnservedBand(children[index], row, targets[index]);
+                long rank = band < 0 ? 0 : children[index].getSummary(row, Summary.BAND_RANKS + band);
+                keys[count++] = -rank << Integer.SIZE | index;
+            }
+        }
+        Arrays.sort(keys, 0, count);
+        int[] indexes = new int[count];
+        Arrays.setAll(indexes, position -> (int) keys[position]);
+        return indexes;
     }
 
     /** Returns the best band that {@code target} does not cover, or -1 for the demand that does not accept every rent. */

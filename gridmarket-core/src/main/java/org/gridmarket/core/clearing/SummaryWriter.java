@@ -41,7 +41,7 @@ final class SummaryWriter {
         sum.applyCapacity(boundary, row);
         long stepWatts = sum.get(Summary.MIN_STEP);
         if (stepWatts > 0 && !boundary.isRoot()) {
-            sum.add(Summary.MIN_STEP, MinimumSteps.mergeSteps(children, row) - stepWatts);
+            sum.add(Summary.MIN_STEP, sums.findMinStepWatts(children, row) - stepWatts);
         }
         if (exact
                 || horizon.isRanked(Horizon.toSlot(row))
