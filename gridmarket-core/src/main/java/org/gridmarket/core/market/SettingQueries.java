@@ -16,6 +16,7 @@ import org.gridmarket.core.network.BaseLoad;
 import org.gridmarket.core.network.Device;
 import org.gridmarket.core.network.Direction;
 import org.gridmarket.core.network.LimitEdit;
+import org.gridmarket.core.network.NetworkNode;
 import org.gridmarket.core.network.ScheduledLimit;
 import org.gridmarket.core.pricing.SlotSupply;
 import org.jspecify.annotations.Nullable;
@@ -46,6 +47,10 @@ public final class SettingQueries {
         return market.getOperatorState().getChangeLog();
     }
 
+    public NetworkNode getNode() {
+        return market.getNode();
+    }
+
     public long getMarginWatts() {
         return capacity.getMarginWatts();
     }
@@ -71,10 +76,13 @@ public final class SettingQueries {
     /** Returns the part of {@code operation} that no later issue or row has outdated and no limit repeats, or null if there is none. */
     public Operation.@Nullable OnMarket removeOutdatedValues(Operation.OnMarket operation) {
         OperatorState state = market.getOperatorState();
+        if (operation instanceof Operation.RetireMarket && market.getBoundary().isRetired()) {
+            return null;
+        }
         if (operation instanceof Operation.Publication publication
                 && !publication.listStartsMillis().isEmpty()) {
             Operation.Publication current =
-                    publication.selectPeriods(startMillis -> !state.hasLaterIssue(publication, startMillis));
+                    publication.selectPeriods(startMillis -> !isOutdated(publication, startMillis));
             return current.listStartsMillis().isEmpty() ? null : current;
         }
         if (operation instanceof Operation.AddLimit limit && !limit.replace() && hasEqualLimit(limit)) {
@@ -84,6 +92,13 @@ public final class SettingQueries {
                         && (state.hasApplied(row.row()) || row.endMillis() <= getMarketMillis())
                 ? null
                 : operation;
+    }
+
+    /** A retirement counts as the last issue of the base load, so that a file for the whole network still loads. */
+    private boolean isOutdated(Operation.Publication publication, long startMillis) {
+        return (publication instanceof Operation.SetBaseLoad
+                        && market.getBoundary().isRetired())
+                || market.getOperatorState().hasLaterIssue(publication, startMillis);
     }
 
     private boolean hasEqualLimit(Operation.AddLimit limit) {
@@ -98,8 +113,7 @@ public final class SettingQueries {
     /** Returns the starts of the open or future periods in which a later issue has another value than {@code publication}. */
     public List<Long> listOutdatedStarts(Operation.Publication publication) {
         long nowMillis = getMarketMillis();
-        Operation.Publication outdated = publication.selectPeriods(
-                startMillis -> market.getOperatorState().hasLaterIssue(publication, startMillis));
+        Operation.Publication outdated = publication.selectPeriods(startMillis -> isOutdated(publication, startMillis));
         if (outdated instanceof Operation.SetBaseLoad forecast) {
             return forecast.loads().stream()
                     .filter(load -> load.startMillis() + BaseLoad.PERIOD_MILLIS > nowMillis
@@ -123,6 +137,8 @@ public final class SettingQueries {
     public Supplier<SettingValues> createValueReader(Operation.OnMarket operation) {
         if (operation instanceof Operation.LimitChange change) {
             return createLimitReader(change);
+        } else if (operation instanceof Operation.NetworkChange) {
+            return () -> new SettingValues.NodeValue(getNode());
         } else if (operation instanceof Operation.SetMargin) {
             return () -> new SettingValues.MarginValue(capacity.getMarginWatts());
         } else if (operation instanceof Operation.SetBaseLoad forecast) {
