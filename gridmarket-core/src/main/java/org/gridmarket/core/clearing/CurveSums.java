@@ -13,6 +13,9 @@ final class CurveSums {
         /** The number of children with a release that waits for headroom. */
         int pendingReleaseCount;
 
+        /** The power of those releases. */
+        long releaseWatts;
+
         /** A lower bound on the children's {@linkplain MinimumSteps#computeStepKey step keys}. */
         long minStepKey = Long.MIN_VALUE;
 
@@ -38,6 +41,10 @@ final class CurveSums {
 
     boolean hasPendingRelease(int row) {
         return rows[row].pendingReleaseCount > 0;
+    }
+
+    long getReleaseWatts(int row) {
+        return rows[row].releaseWatts;
     }
 
     /** Returns the parent's {@link Summary#MIN_STEP}. It visits the children only after the last one with the least step has changed it. */
@@ -70,7 +77,11 @@ final class CurveSums {
     private void accumulate(Child child, int row, int sign) {
         RowSums sums = rows[row];
         child.addSummaryTo(sums.columns, row, sign);
-        sums.pendingReleaseCount += child.hasPendingRelease(row) ? sign : 0;
+        if (child.hasPendingRelease(row)) {
+            sums.pendingReleaseCount += sign;
+            sums.releaseWatts +=
+                    sign * (child.getSummary(row, Summary.FLOOR - 1) - child.getSummary(row, Summary.FLOOR));
+        }
         if (sums.minStepKey != Long.MIN_VALUE) {
             sums.addStepKey(MinimumSteps.computeStepKey(child, row), sign);
         }

@@ -170,7 +170,7 @@ final class SignalWriter {
                 rentLevel, openLevelCount, binding ? boundary.getDepth() : boundary.getBindingDepth(row));
         long unclaimedWatts = Math.max(0, ownLimit - sum.get(Summary.FLOOR)) - sum.get(Summary.GOLD_CLAIM);
         // A release precedes gold, and may stop at its minimum power with part of its grant unused.
-        boolean isGoldUnmet = unclaimedWatts < 0 || (sum.get(Summary.GOLD_CLAIM) > 0 && sums.hasPendingRelease(row));
+        boolean isGoldUnmet = sum.get(Summary.GOLD_CLAIM) > 0 && unclaimedWatts < sums.getReleaseWatts(row);
         terms |= boundary.getClaimFlags(row)
                 | (sum.get(Summary.GOLD_STEP) > 0 ? Signal.GOLD_OVERSIZED : 0)
                 | (isGoldUnmet ? Signal.GOLD_ONLY : 0)
