@@ -338,6 +338,9 @@ final class CurveBuilder {
             long claimWatts = level == QueuedDemand.UNCLAIMED
                     ? 0
                     : Math.min(computeClaimWatts(order), deviceRequests.getUnusedWatts(book, order, slot));
+            if (hasPartSlotLimits && claimWatts > 0) {
+                claimWatts = Math.min(claimWatts, matcher.computeRequestedWatts(order, slot));
+            }
             demand.addClaim(slot, endSlot, level, claimWatts, stepWatts);
         }
     }
