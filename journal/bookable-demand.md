@@ -59,6 +59,7 @@ The shares precede the last five rules. The second column includes the changes t
 | An order had left room for a minimum power. The maximum flow then changed, and the headroom did not | 610,988, 722,426 | That change wakes the queue of a watched row |
 | The allowance for a holdback was computed from a share rounded to 0.1%. Of 8,006 W, 69 W opened instead of 100 | 706,126 | It is the exact inverse |
 | In a ranked slot before the gate, a gold request of 42 W got a share below the 100 W that open a row, so bronze booked it | 635,225 | Ranked slots meet gold's claims too, if all fit |
+| Gold claimed 4,001 W where a limit inside the slot let it book 1 W | 732,640 | Such a limit caps the claim |
 
 ## What remains
 

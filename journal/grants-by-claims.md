@@ -73,7 +73,8 @@ Two options were rejected without a measurement. Returning all freed headroom to
 Closing the row whenever oversized gold waits would leave the remainder unsold.
 
 The first six changes moved the share of the optimum by −0.1 to 0.0 point on six one-day cases of seed 7101. The city and suburb fortnights stayed at 91.1% and 98.3%.
-Their cost in CPU was not measured.
+Their cost in CPU was not measured at first. The last rule then proved to [keep a large tree's running slot closed](tick-cost.md#a-row-that-stayed-closed), so it now applies
+only if the releases leave too little for the claim.
 
 Two failures of the curtailment order (seeds 220,973 and 228,520) were the check's. It looked for bronze at the end of the slot, outside a feeder's limit. It now reads the limit's period.
 

@@ -4,6 +4,14 @@ package org.gridmarket.core;
 public final class Apportionment {
     private Apportionment() {}
 
+    public static long sum(long[] values) {
+        long total = 0;
+        for (long value : values) {
+            total += value;
+        }
+        return total;
+    }
+
     /**
      * Raises every element of {@code low} by the same fraction of its distance to {@code high}, so that the elements sum
      * to {@code total}, or to the nearer end if {@code total} lies outside the two sums.

@@ -1,11 +1,9 @@
 package org.gridmarket.core.book;
 
-import java.util.EnumMap;
-import java.util.EnumSet;
-import java.util.Map;
 import org.gridmarket.core.IntegerMath;
 import org.gridmarket.core.state.Codec;
 import org.gridmarket.core.time.ShardClock;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The work that one kind of scan may still do on a shard, in units of reading one order. A scan that has started always
@@ -17,6 +15,7 @@ final class ScanBudget {
 
     static final int PUBLISHED_ROW_COST = 20;
 
+    private static final ScanPriority[] PRIORITIES = ScanPriority.values();
     private static final int FILL_COST = 10;
     /** A small shard gets the budget of this many markets. */
     private static final int MIN_MARKET_COUNT = 500;
@@ -42,24 +41,31 @@ final class ScanBudget {
     }
 
     private final int unitsPerMarketAndSecond;
-    private final Map<ScanPriority, Account> accounts = new EnumMap<>(ScanPriority.class);
+    /** By priority. An immediate scan has none. */
+    private final @Nullable Account[] accounts = new Account[PRIORITIES.length];
+
     private ScanPriority runningPriority = ScanPriority.NONE;
 
     ScanBudget(int unitsPerMarketAndSecond) {
         this.unitsPerMarketAndSecond = unitsPerMarketAndSecond;
-        EnumSet.range(ScanPriority.ROUTINE, ScanPriority.PROMPT)
-                .forEach(priority -> accounts.put(priority, new Account()));
+        for (ScanPriority priority : PRIORITIES) {
+            accounts[priority.ordinal()] = priority.budgetPercent > 0 ? new Account() : null;
+        }
     }
 
     void renew(int marketCount, long elapsedMillis) {
         long unitsPerSecond = (long) Math.max(marketCount, MIN_MARKET_COUNT) * unitsPerMarketAndSecond;
-        accounts.forEach(
-                (priority, account) -> account.renew(unitsPerSecond / 100 * priority.budgetPercent, elapsedMillis));
+        for (ScanPriority priority : PRIORITIES) {
+            Account account = accounts[priority.ordinal()];
+            if (account != null) {
+                account.renew(unitsPerSecond / 100 * priority.budgetPercent, elapsedMillis);
+            }
+        }
     }
 
     /** Returns whether a scan may start {@code waitedMillis} after its feeder could first have been scanned again. */
     boolean allows(ScanPriority priority, long waitedMillis) {
-        Account account = accounts.get(priority);
+        Account account = accounts[priority.ordinal()];
         return account == null || (account.remainingUnits > 0 && waitedMillis >= account.backoffMillis);
     }
 
@@ -69,7 +75,7 @@ final class ScanBudget {
 
     /** Charges the running scan. An immediate one is free. */
     void consume(int units) {
-        Account account = accounts.get(runningPriority);
+        Account account = accounts[runningPriority.ordinal()];
         if (account != null) {
             account.remainingUnits -= units;
         }
@@ -81,9 +87,11 @@ final class ScanBudget {
     }
 
     void transfer(Codec codec) {
-        for (Account account : accounts.values()) {
-            account.backoffMillis = codec.transfer(account.backoffMillis);
-            account.remainingUnits = codec.transfer(account.remainingUnits);
+        for (Account account : accounts) {
+            if (account != null) {
+                account.backoffMillis = codec.transfer(account.backoffMillis);
+                account.remainingUnits = codec.transfer(account.remainingUnits);
+            }
         }
     }
 }

@@ -1,6 +1,7 @@
 package org.gridmarket.core.clearing;
 
 import java.util.Arrays;
+import org.gridmarket.core.Apportionment;
 import org.gridmarket.core.allowance.Summary;
 
 /** Keeps a rationed row's headroom from children whose queues cannot start on it, because of their minimum powers. */
@@ -40,7 +41,7 @@ final class MinimumSteps {
             bounds[index] =
                     computeUnusableWatts(children[index], row, bounds[index]) > 0 ? claims[index] : bounds[index];
         }
-        long freeWatts = budget - Arrays.stream(bounds).sum();
+        long freeWatts = budget - Apportionment.sum(bounds);
         for (int index : listUnservedChildren(children, row, bounds)) {
             Child child = children[index];
             long watts = child.getStartingAllowance(row) - bounds[index];

@@ -1,8 +1,6 @@
 package org.gridmarket.core.clearing;
 
 import java.util.Arrays;
-import java.util.function.ToLongFunction;
-import java.util.stream.LongStream;
 import org.gridmarket.core.Apportionment;
 import org.gridmarket.core.IntegerMath;
 import org.gridmarket.core.allowance.Curve;
@@ -43,7 +41,7 @@ final class TargetPlanner {
                 meetClaims(row, budget);
             } else if (sum.get(Summary.GOLD_CLAIM) > 0) {
                 // Before the gate, a gold request can be below the power that opens its row.
-                raiseTargets(listWatts(child -> child.getClaimedAllowance(row, 1)), budget);
+                raiseTargets(listClaimedAllowances(row, 1), budget);
             }
             MinimumSteps.reassignShares(children, row, targets);
         }
@@ -55,13 +53,13 @@ final class TargetPlanner {
      * claims of gold and then silver, and then {@linkplain #startQueues starts the other queues}.
      */
     private void meetClaims(int row, long budget) {
-        long[] lowerBounds = listWatts(child -> child.getClaimedAllowance(row, 0));
-        if (LongStream.of(lowerBounds).sum() >= budget) {
+        long[] lowerBounds = listClaimedAllowances(row, 0);
+        if (Apportionment.sum(lowerBounds) >= budget) {
             return;
         }
-        for (int levelCount : new int[] {1, 2}) {
-            long[] claims = listWatts(child -> child.getClaimedAllowance(row, levelCount));
-            if (LongStream.of(claims).sum() >= budget) {
+        for (int levelCount = 1; levelCount < Summary.SERVICE_LEVEL_COUNT; levelCount++) {
+            long[] claims = listClaimedAllowances(row, levelCount);
+            if (Apportionment.sum(claims) >= budget) {
                 setTargets(lowerBounds, claims, budget);
                 return;
             }
@@ -72,7 +70,7 @@ final class TargetPlanner {
 
     /** Raises each target to its element of {@code bounds} at the expense of the others, if all of those fit {@code budget}. */
     private void raiseTargets(long[] bounds, long budget) {
-        if (LongStream.of(bounds).sum() <= budget) {
+        if (Apportionment.sum(bounds) <= budget) {
             Arrays.setAll(upperBounds, index -> Math.max(targets[index], bounds[index]));
             setTargets(bounds, upperBounds, budget);
         }
@@ -85,7 +83,7 @@ final class TargetPlanner {
     private long[] startQueues(int row, long[] claims, long budget) {
         long[] bounds = new long[children.length];
         Arrays.setAll(bounds, index -> Math.max(claims[index], children[index].getBookableAllowance(row)));
-        if (LongStream.of(bounds).sum() > budget) {
+        if (Apportionment.sum(bounds) > budget) {
             return claims;
         }
         MinimumSteps.raiseToSteps(children, row, claims, bounds, budget);
@@ -101,8 +99,12 @@ final class TargetPlanner {
         return bounds;
     }
 
-    private long[] listWatts(ToLongFunction<Child> getWatts) {
-        return Arrays.stream(children).mapToLong(getWatts).toArray();
+    private long[] listClaimedAllowances(int row, int levelCount) {
+        long[] watts = new long[children.length];
+        for (int index = 0; index < children.length; index++) {
+            watts[index] = children[index].getClaimedAllowance(row, levelCount);
+        }
+        return watts;
     }
 
     private void setTargets(long[] lowWatts, long[] highWatts, long budget) {

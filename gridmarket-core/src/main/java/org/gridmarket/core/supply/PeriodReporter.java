@@ -64,11 +64,14 @@ final class PeriodReporter {
     private Account createAccount(int slot, long periodId) {
         long importWh = boundary.getNetImportWh(slot);
         long amount = ledger.getPaidToSupply(slot);
-        for (Account account : link.getPeriodReport().listAccounts(horizon.toEpochSlot(slot))) {
-            importWh -= account.importWh();
-            amount -= account.supplyAmount();
+        long epochSlot = horizon.toEpochSlot(slot);
+        for (Account account : link.getPeriodReport().accounts()) {
+            if (account.epochSlot() == epochSlot) {
+                importWh -= account.importWh();
+                amount -= account.supplyAmount();
+            }
         }
-        return new Account(horizon.toEpochSlot(slot), periodId, importWh, amount);
+        return new Account(epochSlot, periodId, importWh, amount);
     }
 
     private void sendReport(List<Account> newAccounts) {

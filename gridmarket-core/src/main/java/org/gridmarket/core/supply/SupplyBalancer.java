@@ -193,7 +193,7 @@ public final class SupplyBalancer {
 
     /** Cuts {@code offersWh} to their largest parts that sum to {@code netWh}, and returns the remainder if none do. */
     private static long acceptOffers(long[] offersWh, long netWh) {
-        long excessWh = Arrays.stream(offersWh).sum() - netWh;
+        long excessWh = Apportionment.sum(offersWh) - netWh;
         if (excessWh == 0) {
             return 0;
         }

@@ -36,7 +36,7 @@ class MixedSimulationTest {
     void freedHeadroomGoesToGoldFirst() {
         assertCheckHolds(
                 Check.LEVEL_ORDER, 305, 746, 2883, 3770, 3833, 200_498, 201_077, 205_591, 206_771, 211_998, 212_902);
-        assertCheckHolds(Check.LEVEL_ORDER, 203_076, 247_028, 258_355, 300_642);
+        assertCheckHolds(Check.LEVEL_ORDER, 203_076, 247_028, 258_355, 300_642, 635_225);
     }
 
     @Test
@@ -56,13 +56,13 @@ class MixedSimulationTest {
 
     @Test
     void queuedOrderBooksTheHeadroomOfItsFeeder() {
-        assertCheckHolds(Check.PROGRESS, 506_986);
+        assertCheckHolds(Check.PROGRESS, 506_986, 722_426);
         assertCheckHolds(Check.PROGRESS_BY_NETTING, 610_988);
     }
 
     @Test
-    void releaseUnderAPartSlotLimitRenewsTheRequests() {
-        assertCheckHolds(Check.PROGRESS, 631_794, 636_436);
+    void requestsFollowALimitInsideTheSlot() {
+        assertCheckHolds(Check.PROGRESS, 631_794, 636_436, 732_640);
     }
 
     @Test
