@@ -22,7 +22,7 @@ import org.gridmarket.core.time.Horizon;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The flexible flow that a node can carry, {@code limit - base load - margin}, and the progress of changes to it.
+ * The flexible flow that a node can carry, {@code limit - base load - margin - measured excess}, and the progress of changes to it.
  *
  * <p>A change restricts new sales at once. It is effective when the committed flow fits and, for a forecast, when every
  * ancestor has reserved it. Each new forecast in the subtree takes the next <i>forecast version</i>, which travels up
@@ -33,6 +33,9 @@ public final class Capacity {
     /** The highest capacity in an outage. No fill fits a capacity that is negative in both directions. */
     private static final int OUTAGE_WATTS = -1;
 
+    /** A measurement applies to the running and the next slot. */
+    public static final int MEASURED_ROW_COUNT = 2 * Horizon.ROWS_PER_SLOT;
+
     private static final long NO_EXCESS = Long.MAX_VALUE;
     private static final int SOLAR_DAY_HOURS = 8;
 
@@ -40,6 +43,7 @@ public final class Capacity {
     private final Horizon horizon;
     private final LimitSchedule limits;
     private final Table rows;
+    private final CurtailmentCauses causes;
 
     /** By row id, the periods in which a feeder's capacity is below that of the row, which is the highest of its slot. */
     private final NavigableMap<Long, List<PartSlotLimit>> partSlotLimitsByRowId = new TreeMap<>();
@@ -49,6 +53,7 @@ public final class Capacity {
 
     private long[] dailyWh = new long[2];
     private long marginWatts;
+    private FlowMeter meter = new FlowMeter();
 
     private PublishedLoads publishedLoads = PublishedLoads.NONE;
 
@@ -72,6 +77,7 @@ public final class Capacity {
         this.node = node;
         this.rows = rows;
         this.horizon = horizon;
+        causes = new CurtailmentCauses(horizon.getRowCount());
         limits = new LimitSchedule(node);
     }
 
@@ -104,7 +110,9 @@ public final class Capacity {
 
     /** Returns the limit that the capacity of {@code row} has: the highest of its slot at a feeder, and otherwise the lowest. */
     public long getRowLimitWatts(int row) {
-        return getPartSlotLimits(row).isEmpty() ? getLimitWatts(row) : getWatts(row) + marginWatts + getBaseWatts(row);
+        return getPartSlotLimits(row).isEmpty()
+                ? getLimitWatts(row)
+                : getWatts(row) + marginWatts + getInflexibleWatts(row);
     }
 
     /** Returns the periods of the row's slot that have less capacity than the row, in the order of time. Only a feeder has any. */
@@ -128,7 +136,7 @@ public final class Capacity {
         while (millis < endMillis) {
             long nextMillis = Math.min(endMillis, limits.findNextStepMillis(millis));
             long limitWatts = limits.getMinimumWatts(millis, nextMillis, Horizon.toDirection(row));
-            int watts = clampCapacity(limitWatts - marginWatts - getBaseWatts(row));
+            int watts = clampCapacity(limitWatts - marginWatts - getInflexibleWatts(row));
             // Fills have whole seconds, so a period covers each second that it touches.
             periods.add(new PartSlotLimit(
                     startSecond,
@@ -151,7 +159,7 @@ public final class Capacity {
     }
 
     private int computeWatts(int row, int maxOutageWatts) {
-        int watts = clampCapacity(getLimitWatts(row) - marginWatts - getBaseWatts(row));
+        int watts = clampCapacity(getLimitWatts(row) - marginWatts - getInflexibleWatts(row));
         watts = publishedLoads.isUnknown() ? Math.min(0, watts) : watts;
         return isOutage(row) ? Math.min(watts, maxOutageWatts) : watts;
     }
@@ -183,6 +191,19 @@ public final class Capacity {
         long millis = horizon.getStartMillis(Horizon.toSlot(row));
         Direction direction = Horizon.toDirection(row);
         return ownForecast.getFlowWatts(millis, direction) + childrenForecast.getFlowWatts(millis, direction);
+    }
+
+    /** Returns the base flow in the row's direction, plus the measured excess. */
+    public long getInflexibleWatts(int row) {
+        return getBaseWatts(row) + (row < MEASURED_ROW_COUNT ? meter.getReductionWatts(Horizon.toDirection(row)) : 0);
+    }
+
+    public CurtailmentCauses getCauses() {
+        return causes;
+    }
+
+    public FlowMeter getMeter() {
+        return meter;
     }
 
     public long getMarginWatts() {
@@ -249,6 +270,7 @@ public final class Capacity {
 
     /** Requests a base load of 0 W for all time, which needs no forecast. */
     public void clearBaseLoad() {
+        meter = new FlowMeter();
         requestLoads(PublishedLoads.NONE, /* trading= */ true);
     }
 
@@ -323,7 +345,18 @@ public final class Capacity {
     /** Recomputes every row, and passes the changed ones to {@code onChange}, and also those with other part-slot limits to {@code onNewPeriods}. */
     public void recompute(IntConsumer onChange, IntConsumer onNewPeriods) {
         limits.discardBefore(horizon.getClock().getMarketMillis());
-        for (int row = 0; row < horizon.getRowCount(); row++) {
+        recomputeRows(horizon.getRowCount(), onChange, onNewPeriods);
+        knownRowCount = horizon.getRowCount();
+        computeDailyWh();
+    }
+
+    /** As {@link #recompute}, for only the rows that a measurement applies to. */
+    public void recomputeMeasuredRows(IntConsumer onChange, IntConsumer onNewPeriods) {
+        recomputeRows(Math.min(knownRowCount, MEASURED_ROW_COUNT), onChange, onNewPeriods);
+    }
+
+    private void recomputeRows(int rowCount, IntConsumer onChange, IntConsumer onNewPeriods) {
+        for (int row = 0; row < rowCount; row++) {
             List<PartSlotLimit> periods = listPeriods(row);
             int newWatts = periods.isEmpty()
                     ? computeWatts(row, OUTAGE_WATTS)
@@ -347,9 +380,6 @@ public final class Capacity {
                 onNewPeriods.accept(row);
             }
         }
-        knownRowCount = horizon.getRowCount();
-
-        computeDailyWh();
     }
 
     private void computeDailyWh() {
@@ -422,6 +452,7 @@ public final class Capacity {
     }
 
     void closeSlot() {
+        causes.closeSlot();
         limits.removeEndedEntries(horizon.getStartMillis(0));
 
         partSlotLimitsByRowId.headMap(horizon.toRowId(Horizon.ROWS_PER_SLOT)).clear();
@@ -448,6 +479,8 @@ public final class Capacity {
         excessSinceMillis = codec.transfer(excessSinceMillis);
         checkDue = codec.transfer(checkDue);
         if (codec.getVersion() > 3) {
+            meter.transfer(codec);
+            causes.transfer(codec);
             codec.transferMap(
                     partSlotLimitsByRowId,
                     List.of(),

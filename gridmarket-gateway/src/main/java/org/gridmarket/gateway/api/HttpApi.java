@@ -23,12 +23,14 @@ public final class HttpApi {
     public static void addGatewayRoutes(Gateway gateway) {
         CommandRoutes.addTo(gateway);
         DeviceRoutes.addTo(gateway);
+        ExplanationRoutes.addTo(gateway);
         FleetEventRoutes.addTo(gateway);
         ExportQuota exportQuota = new ExportQuota();
         OrderRoutes.addTo(gateway, exportQuota);
         MarketRoutes.addTo(gateway);
         SettlementRoutes.addTo(gateway);
         OperatorRoutes.addTo(gateway);
+        MeasurementRoutes.addTo(gateway);
         NetworkRoutes.addTo(gateway);
         ChangeRoutes.addTo(gateway);
         ClusterRoutes.addTo(gateway);
