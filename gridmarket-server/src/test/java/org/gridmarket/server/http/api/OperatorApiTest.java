@@ -288,15 +288,15 @@ class OperatorApiTest {
                 api.get("/v1/changes?marketId=" + feederId).get("changes").size();
 
         api.post("/v1/measurements", formatMeasurements(-120, 5));
-        assertThat(listMarketIds("stale_measurement")).contains(feederId);
+        // A node caches the list of markets.
+        await().until(() -> listMarketIds("stale_measurement").contains(feederId));
         api.post("/v1/measurements", formatMeasurements(0, 118));
         JsonNode receipt = otherNode.post("/v1/measurements", formatMeasurements(-90, 0));
 
         assertThat(receipt.get("staleCount").asInt()).isEqualTo(1);
         assertThat(api.get(market).at("/measurement/importReductionKw").asInt()).isEqualTo(118);
         assertThat(api.get(market).at("/slots/1/importFlow/capacityKw").asInt()).isEqualTo(-18);
-        assertThat(otherNode.get("/v1/markets?state=measured_overload").findValuesAsText("marketId"))
-                .contains(feederId);
+        await().until(() -> listMarketIds("measured_overload").contains(feederId));
         assertThat(api.get("/v1/changes?marketId=" + feederId).get("changes")).hasSize(changeCount);
     }
 
