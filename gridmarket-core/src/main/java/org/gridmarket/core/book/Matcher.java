@@ -358,9 +358,12 @@ final class Matcher {
     }
 
     private boolean hasPower(long second, List<PlannedFill> plan) {
-        return schedule.getPeakWatts(second, second + 1) > 0
-                || plan.stream()
-                        .anyMatch(fill -> fill.startSecond() <= second && second < fill.startSecond() + fill.seconds());
+        for (PlannedFill fill : plan) {
+            if (fill.startSecond() <= second && second < fill.startSecond() + fill.seconds()) {
+                return true;
+            }
+        }
+        return schedule.getPeakWatts(second, second + 1) > 0;
     }
 
     /** A segment that already holds a fill has no room for a shorter one. */
@@ -559,7 +562,9 @@ final class Matcher {
     private void addGap(int order, long start, long end) {
         int row = getSegmentRow(order);
         long gapStart = start;
-        for (PartSlotLimit limit : book.partSlotLimits.getLimits(row)) {
+        List<PartSlotLimit> limits = book.partSlotLimits.getLimits(row);
+        for (int index = 0; index < limits.size(); index++) {
+            PartSlotLimit limit = limits.get(index);
             long headroom = limit.capacityWatts() - book.positions.getFloor(row);
             if (limit.overlaps(gapStart, end)
                     && headroom < homeBookings.getMaxWatts(segments.getSlot())

@@ -29,7 +29,9 @@ final class PartSlotLimits {
     /** Returns the lowest capacity that such a limit gives {@code row} in {@code [startSecond, endSecond)}, or one that no flow reaches. */
     long getCapacityWatts(int row, long startSecond, long endSecond) {
         long watts = Integer.MAX_VALUE;
-        for (PartSlotLimit limit : getLimits(row)) {
+        List<PartSlotLimit> limits = getLimits(row);
+        for (int index = 0; index < limits.size(); index++) {
+            PartSlotLimit limit = limits.get(index);
             watts = limit.overlaps(startSecond, endSecond) ? Math.min(watts, limit.capacityWatts()) : watts;
         }
         return watts;

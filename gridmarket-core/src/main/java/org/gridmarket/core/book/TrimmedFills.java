@@ -2,7 +2,6 @@ package org.gridmarket.core.book;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Collectors;
 import org.gridmarket.core.state.Codec;
 import org.gridmarket.core.view.DeviceDetail;
 
@@ -40,9 +39,7 @@ final class TrimmedFills {
     /** Reads all entries only once the oldest has expired, so at most once in a second. */
     void removeExpired(long nowMillis) {
         if (!entries.isEmpty() && !entries.get(0).isRetained(nowMillis)) {
-            entries = entries.stream()
-                    .filter(entry -> entry.isRetained(nowMillis))
-                    .collect(Collectors.toCollection(ArrayList::new));
+            entries.removeIf(entry -> !entry.isRetained(nowMillis));
         }
     }
 

@@ -53,6 +53,7 @@ final class Market {
     private final @Nullable FeederSupply feederSupply;
     private final ReliefCoordinator relief;
     private final BiConsumer<String, Update> network;
+    private final Boundary.PriceListener priceListener = this::applyPriceChange;
 
     private boolean open;
 
@@ -280,7 +281,7 @@ final class Market {
     }
 
     private void updateSupply() {
-        boolean curvesChanged = supply.updateBoundary(allocator, this::applyPriceChange);
+        boolean curvesChanged = supply.updateBoundary(allocator, priceListener);
         if (boundary.isRoot() && !isFeeder()) {
             corrections.updatePeriods(curvesChanged);
         }
@@ -290,7 +291,7 @@ final class Market {
     void refreshPrices() {
         if (feederSupply != null && feederSupply.isOutdated()) {
             saveForSnapshot();
-            if (feederSupply.refresh(this::applyPriceChange)) {
+            if (feederSupply.refresh(priceListener)) {
                 wake();
             }
         }
@@ -340,7 +341,7 @@ final class Market {
             return;
         }
         BitSet changedRows = boundary.receive(update);
-        allocator.applySupply(this::applyPriceChange);
+        allocator.applySupply(priceListener);
         allocator.invalidateAll(changedRows);
         if (open && allocator instanceof Clearing) {
             allocator.allocate();

@@ -18,6 +18,7 @@ public final class FillPrices {
     private static final int CUMULATIVE_WH = 3;
 
     private static final int STRIDE = Schedule.STRIDE;
+    private static final int[] BLANK_PART = new int[STRIDE];
 
     /** Beyond this, the two cheapest parts of a fill merge at the higher of their costs. */
     private static final int MAX_PART_COUNT = 32;
@@ -98,7 +99,10 @@ public final class FillPrices {
         }
         if (part == end || cells.getInt(part + COST) != cost) {
             int cheaperWh = part == start ? 0 : cells.getInt(part - STRIDE + CUMULATIVE_WH);
-            cells.addElements(part, new int[] {(int) schedule.getEnd(fill), 0, cost, cheaperWh});
+            cells.addElements(part, BLANK_PART);
+            cells.set(part + END_SECOND, (int) schedule.getEnd(fill));
+            cells.set(part + COST, cost);
+            cells.set(part + CUMULATIVE_WH, cheaperWh);
             end += STRIDE;
         }
         for (; part < end; part += STRIDE) {
