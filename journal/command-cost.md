@@ -70,6 +70,53 @@ A node applies one shard's entry at a time, and the benchmark's busy devices soo
 Sorting is the only sizeable gain, and was not kept. A server's decisions must be in batch order, so the client would have to sort, and undo that in the
 results. With the 800 commands of a batch on a slow machine, sorting gives only 0.95, or 0.94 if a repeated feeder is prefetched once.
 
+## On the shard's supply position
+
+`CellBenchmark 333333 1 7 warm:50000:5 high:50000:15`, with a node's JVM options. Each pair ran side by side, once, on two cores of a busy Xeon virtual machine.
+Runs at different times differ by up to 20%, so only the ratios compare.
+
+| Change | Commands, µs | Ratio | Events |
+|---|---|---|---|
+| Test once whether the window is idle, before the holdback's scans. They ran for each polled slot, and a congested window discarded the result | 9.43 to 7.62 | 0.81 | Equal |
+| Store the horizon's first epoch slot, which saves a division in each price lookup | 7.62 to 7.41 | 0.97 | Equal |
+| At a tranche edge, shift the import and export costs separately, instead of refreshing the slot in every feeder. Scan for new prices in one loop | 6.26 to 5.85 | 0.93 | Differ; served 49.30 to 49.33% |
+| Read the delivered floors, and a slot's waiting curtailment, only where they decide. Prefetch two more bit sets | 5.85 to 5.40 | 0.92 | Equal |
+| Record no parts for a new fill at one cost, and test the top rent level first | 5.40 to 5.45; filling the book, 10.03 to 9.47 | 1.01; 0.94 | Equal |
+| No lambda for a price refresh and no streams, measured with an unrolled comparison of ids that was not kept | 5.98 to 5.92 | 0.99 | Equal |
+| Store the trading second (not kept) | 5.99 to 5.98 | 1.00 | Equal |
+| A prefetch window of 16 (not kept) | 5.92 to 6.01 | 1.02 | Equal |
+| Prefetch a traded slot's turnover and part-slot limits (not kept) | 5.18 to 5.14 | 0.99 | Equal |
+| Sort each entry by device id, not counting the sort (not kept). The whole engine took 1.01 | 5.18 to 5.02 | 0.97 | Differ |
+| The JVM's default inlining; an inlining depth of 30; limits between the two (not kept) | 5.98 to 5.99; 6.01; 5.79 | 1.00; 1.01; 0.97 | Equal |
+
+The first change adds one scan of the window to an order in an idle market with flat prices. That case was not measured.
+
+The kept changes together, in `CellBenchmark 1000000 3 SEED warm:50000:3 high:50000:10 herd:33333:4`, seeds 31 and 32:
+
+| Phase | Commands before, µs | After | Whole engine before, µs | After | Served before, % | After |
+|---|---|---|---|---|---|---|
+| Filling the book | 15.3, 15.3 | 9.6, 9.5 | 24.9, 24.8 | 19.3, 18.8 | 47.60, 47.66 | 47.60, 47.65 |
+| 50,000/s | 9.6, 9.4 | 6.3, 6.3 | 17.0, 16.7 | 13.7, 13.6 | 49.20, 49.15 | 49.21, 49.15 |
+| Herd | 12.5, 13.0 | 9.4, 9.7 | 23.4, 23.9 | 20.2, 20.7 | 45.66, 46.06 | 45.83, 46.14 |
+
+The target of 3 µs for the whole engine is missed. What remains of a command:
+
+| Part | Share, % |
+|---|---|
+| Trades: price, rent, ledger, position, and the refresh of the slot | 23 |
+| Prefetch | 18 |
+| Segments, tranche reservations and the slot's cache misses | 13 |
+| Evaluating the open slots | 9 |
+| Adopting the prices that other feeders have moved | 7 |
+| Finding the device and the order | 6 |
+| Loading and storing the schedule, the release plan, denials, terms, the event and the rest, none above 4 | 24 |
+
+With 10,000 devices, whose state is far smaller but whose devices each get many more commands, a command took 5.7 µs against 5.2. That and the sort suggest that cache misses no longer lead.
+A trade evaluates the rent level about twelve times and the tranche about nine. The next step is to evaluate each once, and to read energy prices from the shard's position instead of copying them into every feeder.
+
+An amendment that fills or releases in later slots allocates nothing, which `CommandAllocationTest` checks. Before its fixes all commands averaged 330 bytes, of which 70% were the growth and compaction of the order tables.
+`simulate` gains little: on `evening-peak` at scale 0.01, commands were 2% of its samples and curves 68%.
+
 ## Wrong guesses
 
 - That one pass could walk a feeder's whole object tree, because its loads are independent between commands. It ran at about 90 ns a
