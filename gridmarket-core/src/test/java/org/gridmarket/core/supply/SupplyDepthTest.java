@@ -81,6 +81,17 @@ class SupplyDepthTest {
         grid.finishAudit();
     }
 
+    /** At the edge only the import price rises, and beyond it the export price follows. Slot 2 costs 10,000. */
+    @Test
+    void siblingComparesSlotsByEachDirectionsPriceAtAnEdge() {
+        TestGrid grid = buildTree(1);
+
+        grid.place("a", buy(4000));
+        assertThat(grid.place("c", sell(100).withSlots(1, 2)).sumAmounts()).isEqualTo(-100L * TestGrid.ENERGY_PRICE);
+        grid.place("b", buy(1000));
+        assertThat(grid.place("d", sell(100).withSlots(1, 2)).sumAmounts()).isEqualTo(-100L * HIGH_PRICE);
+    }
+
     /** The second round must have the level after the fill that the first has allowed. */
     @Test
     void limitOrderGetsItsShareOfTheRestInEachRound() {
