@@ -17,6 +17,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Supplier;
+import org.gridmarket.client.ChargeStream;
 import org.gridmarket.client.ClientOptions;
 import org.gridmarket.client.ClusterFile;
 import org.gridmarket.client.EventSelection;
@@ -51,6 +52,7 @@ public final class Workload implements AutoCloseable {
     private final boolean expiresEvents;
     private final EventSubscription events;
     private final EventSubscription relayedEvents;
+    private final GatewayFeed gatewayFeed;
     private final QuoteSubscription quotes;
     private final QuoteSubscription relayedQuotes;
     private final ExecutorService threads = Executors.newCachedThreadPool();
@@ -80,6 +82,11 @@ public final class Workload implements AutoCloseable {
         relayedEvents = aggregator.subscribeEvents(
                 EventSelection.FROM_START,
                 (shardId, event) -> recorder.addObservation(new Observation.EventRelayed(event)));
+        recorder.addObservation(new Observation.StreamOpened());
+        gatewayFeed = new GatewayFeed(
+                cluster,
+                tradingClients.getAggregatorToken(),
+                event -> recorder.addObservation(new Observation.EventStreamed(event)));
         relayedQuotes = aggregator.subscribeQuotes(
                 scenario.listFeederIds(),
                 quote -> recorder.addObservation(new Observation.QuoteReceived(quote, System.nanoTime())));
@@ -93,6 +100,7 @@ public final class Workload implements AutoCloseable {
         quotes = tradingClients.getDirectClient().subscribeQuotes(scenario.listFeederIds(), commands::handleQuote);
         Random supplyRandom = new Random(seeds.nextLong());
 
+        startLoop(Duration.ofMillis(100), gatewayFeed::maintain);
         startLoop(Duration.ofMillis(5), () -> commands.sendDueCommands(clock.getMarketMillis()));
         startLoop(
                 Duration.ofSeconds(2), () -> publishSupply(scenario.drawSupply(clock.getMarketMillis(), supplyRandom)));
@@ -232,11 +240,23 @@ public final class Workload implements AutoCloseable {
         awaitDelivery(events, settlement.positionsByShardId());
         recorder.addObservation(new Observation.SettlementReceived(settlement));
         awaitDelivery(relayedEvents, settlement.positionsByShardId());
+        gatewayFeed.awaitPositions(settlement.positionsByShardId(), CLIENT_TIMEOUT.toNanos());
         rereadHistory(settlement.positionsByShardId());
+        readInvoices(Slots.getStartMillis(marketMillis));
         recorder.addObservation(new Observation.RunEnded(marketMillis));
         return settlement.rows().stream()
                 .filter(row -> row.slotStartMillis() < Slots.getStartMillis(marketMillis))
                 .toList();
+    }
+
+    private void readInvoices(long toMillis) throws InterruptedException, ExecutionException {
+        ChargeStream charges = ChargeStream.open(client, 0, toMillis, /* includesPrices= */ false)
+                .get();
+        while (charges.hasNextPage()) {
+            recorder.addObservation(
+                    new Observation.ChargesReceived(charges.readPage(threads).get()));
+        }
+        recorder.addObservation(new Observation.InvoiceEnded(toMillis));
     }
 
     private void rereadHistory(Map<Integer, Long> endPositions)
@@ -264,6 +284,7 @@ public final class Workload implements AutoCloseable {
         threads.shutdownNow();
         events.close();
         relayedEvents.close();
+        gatewayFeed.close();
         quotes.close();
         relayedQuotes.close();
         tradingClients.close();
