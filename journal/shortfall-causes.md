@@ -30,6 +30,9 @@ A meter changes a capacity every 10 s, so "the last change" would often blame th
 In seed 239 opposite fills were curtailed together. The first cut put the other side above its capacity for an instant, so that side took an old mark
 of its own row. It is a `lost_offset`.
 
+Seeds 740139 and 740986 then failed, 2 of a further 3,000. After a jump of the clock, a review moved a measured reduction to the next slot and marked nothing.
+The reduction now moves before the review.
+
 The check is one of plausibility. `EventCauseTest` has the exact cases.
 
 Explaining an ended order with a few events takes 6 to 30 ms with 1,000 or 200,000 devices, and up to 80 ms the first time. It reads all retained events of the device.

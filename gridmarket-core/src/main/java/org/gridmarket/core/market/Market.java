@@ -204,10 +204,12 @@ final class Market {
             quotes.closeSlot();
             horizon.closeSlot();
         }
+        // A review would also move the reduction to the next slot, but without naming it as the cause.
+        if (boundary.getCapacity().getMeter().hasReduction()) {
+            applyMeasuredExcess();
+        }
         if (!horizon.hasReachedGate(0) || horizon.hasCurrentSlotEnded()) {
             review();
-        } else if (boundary.getCapacity().getMeter().hasReduction()) {
-            applyMeasuredExcess();
         }
         recordExpectedFlow();
     }

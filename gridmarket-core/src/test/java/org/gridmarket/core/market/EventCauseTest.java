@@ -115,6 +115,20 @@ class EventCauseTest {
     }
 
     @Test
+    void measurementIsTheCauseInTheSlotThatItReachesAfterAClockJump() {
+        TestGrid grid = createTree(1);
+        grid.place("b", buy(5000).withSlots(2, 2));
+        grid.runPriceRounds();
+        grid.apply(new Operation.ReportMeasurement("left", grid.getMarketMillis(), 16_000));
+        grid.runPriceRounds();
+
+        grid.advanceClocks(toSlotMillis(1) + 1000 - grid.getMarketMillis(), 0);
+        grid.runPriceRounds();
+
+        assertCause(grid, "b", EventType.CURTAILED, CauseKind.MEASUREMENT, "left");
+    }
+
+    @Test
     void expiryBesideHeadroomNamesNoMarket() {
         TestGrid grid = createTree(1);
         grid.place("b", buy(1000).withLimitPrice(ENERGY_PRICE - 1));
