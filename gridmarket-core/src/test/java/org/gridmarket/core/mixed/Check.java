@@ -12,6 +12,10 @@ enum Check {
     FIRMNESS,
     /** A removed device gets no fill, and on an idle network holds none. */
     REMOVAL,
+    /** On an idle network, no device holds more than its rating. */
+    RATING,
+    /** Once every slot has ended, each device has the owner and ratings that it was last given. */
+    OWNER,
     /** A command is decided by the input that carries it. */
     IMMEDIATE_DECISION,
 

@@ -242,6 +242,12 @@ final class CheckedGrid {
     }
 
     void checkFinalSettlement() {
+        ledger.devicesById
+                .values()
+                .forEach(device -> findings.require(
+                        Check.OWNER,
+                        grid.getDevice(device.id()).device().equals(device),
+                        () -> device + " has not been applied"));
         money.checkSettlement(grid.listSettlement(), /* isIdle= */ true);
         money.checkFinalCosts();
     }

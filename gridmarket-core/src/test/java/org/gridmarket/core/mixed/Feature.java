@@ -28,7 +28,9 @@ enum Feature {
     /** Changes of leader, and restarts from a snapshot. */
     RESTARTS(35),
     MOVES(25),
-    RECOVERIES(20);
+    RECOVERIES(20),
+    /** New ratings, minimum powers and owners. */
+    DEVICE_CHANGES(25);
 
     final int percent;
 

@@ -71,12 +71,21 @@ final class IdleChecker {
 
     private void checkFill(OrderLedger order, int slot) {
         long watts = order.summarizePower(slot, nowMillis).getMax();
+        // A fill that relieves the base load has no other fill to curtail, and stays firm like a cancelled one.
+        boolean relievesBaseLoad = order.feeder.path.stream()
+                .anyMatch(node -> node.computeLowestCapacityWatts(
+                                slot, order.getDirection().getOpposite())
+                        < 0);
+        long lastMillis = toSlotMillis(slot + 1) - 1;
+        long deviceWatts = ledger.ordersById.values().stream()
+                .filter(other -> other.device.equals(order.device) && other.getDirection() == order.getDirection())
+                .mapToLong(other -> other.power.getWatts(lastMillis))
+                .sum();
+        results.add(new Result(
+                Check.RATING,
+                relievesBaseLoad || Math.max(watts, lastMillis < nowMillis ? 0 : deviceWatts) <= order.getRatingWatts(),
+                () -> order + " exceeds the rating of " + order.device));
         if (ledger.removedDeviceIds.contains(order.device.id())) {
-            // A fill that relieves the base load has no other fill to curtail, and stays firm like a cancelled one.
-            boolean relievesBaseLoad = order.feeder.path.stream()
-                    .anyMatch(node -> node.computeLowestCapacityWatts(
-                                    slot, order.getDirection().getOpposite())
-                            < 0);
             results.add(
                     new Result(Check.REMOVAL, watts == 0 || relievesBaseLoad, () -> "a removed device keeps " + order));
         } else if (watts > 0 && order.getMinWatts() > 0 && order.pendingReleaseWh == 0) {

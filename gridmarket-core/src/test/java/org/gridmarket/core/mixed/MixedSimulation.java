@@ -49,6 +49,9 @@ final class MixedSimulation {
     /** A sequence of its own, so that a seed without recoveries has the same other inputs. */
     private final RandomChoices recoveryRandom;
 
+    /** Likewise for the changes of devices. */
+    private final RandomChoices deviceRandom;
+
     private final Set<Feature> features = EnumSet.noneOf(Feature.class);
     private final GridLedger ledger = new GridLedger();
     private final Findings findings;
@@ -62,7 +65,12 @@ final class MixedSimulation {
         random = new RandomChoices(seed);
         findings = new Findings(tracing);
         recoveryRandom = new RandomChoices(-seed);
+        deviceRandom = new RandomChoices(~seed << 20);
+        if (deviceRandom.drawChance(Feature.DEVICE_CHANGES.percent)) {
+            features.add(Feature.DEVICE_CHANGES);
+        }
         Stream.of(Feature.values())
+                .filter(feature -> feature != Feature.DEVICE_CHANGES)
                 .filter(feature ->
                         (feature == Feature.RECOVERIES ? recoveryRandom : random).drawChance(feature.percent))
                 .forEach(features::add);
@@ -158,6 +166,9 @@ final class MixedSimulation {
                 submitCommand();
             } else if (percentile < 88) {
                 applyOperation();
+                if (features.contains(Feature.DEVICE_CHANGES) && deviceRandom.drawChance(60)) {
+                    new DeviceChanger(deviceRandom, grid, ledger, findings).changeDevice();
+                }
                 recoveries.discardSnapshots();
             } else if (percentile < 98) {
                 String description = injector.injectFault(faults);

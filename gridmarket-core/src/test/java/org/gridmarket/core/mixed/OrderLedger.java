@@ -16,7 +16,7 @@ import org.gridmarket.core.order.OrderTerms;
 
 /** One order, rebuilt from its events. Arrays are indexed by slot, and power is positive in the order's direction. */
 final class OrderLedger {
-    final Device device;
+    Device device;
     final String id;
     final NodeLedger feeder;
     final PowerProfile power = new PowerProfile();
