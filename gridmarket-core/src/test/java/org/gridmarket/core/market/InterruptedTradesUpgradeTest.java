@@ -17,10 +17,13 @@ import org.gridmarket.core.fixture.GridBuilder;
 import org.gridmarket.core.fixture.RecordedEvent;
 import org.gridmarket.core.fixture.ReleaseFixture;
 import org.gridmarket.core.fixture.ReleasedShards;
+import org.gridmarket.core.fixture.TestOrder;
 import org.gridmarket.core.network.BaseLoad;
 import org.gridmarket.core.order.Action;
 import org.gridmarket.core.order.EventType;
 import org.gridmarket.core.order.FillKind;
+import org.gridmarket.core.pricing.SlotSupply;
+import org.gridmarket.core.pricing.Tranche;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -58,6 +61,49 @@ class InterruptedTradesUpgradeTest {
         assertThat(shards.getDevice("b").orders().get(0).schedule().get(0).amount())
                 .isEqualTo(5000L * 50_000);
         assertThat(sumNetworkRent(shards)).isZero();
+    }
+
+    /** Slot 1 has 4 kWh at 5,000, and then costs 30,000. "a" has just bought 3.5 kWh, with depth that "right" has lent to "left". */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2, 4, 8, 16, 24})
+    void lentDepthIsSoldOnce(int tickCount) throws IOException {
+        ReleasedShards shards = ReleasedShards.readResource("lent-depth-format-3.bin.gz");
+        shards.runTicks(tickCount);
+
+        shards.execute("c", Action.PLACE, ORDER_ID, TestOrder.buy(2000).withLimitPrice(5000));
+        shards.execute("b", Action.PLACE, ORDER_ID, TestOrder.sell(2000).withLimitPrice(30_000));
+        shards.runTicks(2 * SETTLING_TICK_COUNT);
+
+        assertThat(sumPowerWatts(shards, "c", 1)).isBetween(996L, 1000L);
+        assertThat(sumPowerWatts(shards, "b", 1)).isZero();
+    }
+
+    @Test
+    void lentDepthIsWithheldWhileTheBorrowerIsCutOff() throws IOException {
+        ReleasedShards shards = ReleasedShards.readResource("lent-depth-format-3.bin.gz");
+        shards.runTicksWithout("left", SETTLING_TICK_COUNT);
+
+        shards.execute("c", Action.PLACE, ORDER_ID, TestOrder.buy(2000).withLimitPrice(5000));
+        shards.runTicks(2 * SETTLING_TICK_COUNT);
+
+        assertThat(sumPowerWatts(shards, "c", 1)).isBetween(996L, 1000L);
+    }
+
+    /** The net import ends at 5 kWh, of which the new supply has 4 kWh at the low price. */
+    @Test
+    @ExpectedFailure(
+            "the sale moved load on the supply curve and the purchase does not, so the loads miss the net import")
+    void reliefThatSpansTheUpgradeLeavesThePriceOfTheNetImport() throws IOException {
+        ReleasedShards shards = ReleasedShards.readResource("relief-sold-format-3.bin.gz");
+        shards.runTicks(SETTLING_TICK_COUNT);
+        List<Tranche> tranches = List.of(new Tranche(5000, 8000), new Tranche(30_000, 400_000));
+        shards.apply(new Operation.PublishSupply("gsp", List.of(new SlotSupply(toSlotMillis(1), tranches))));
+        shards.runTicks(SETTLING_TICK_COUNT);
+
+        shards.execute("d", Action.PLACE, ORDER_ID, TestOrder.sell(100).withLimitPrice(30_000));
+        shards.runTicks(SETTLING_TICK_COUNT);
+
+        assertThat(sumPowerWatts(shards, "d", 1)).isEqualTo(-200);
     }
 
     @Test
