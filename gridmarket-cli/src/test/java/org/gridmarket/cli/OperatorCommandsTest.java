@@ -183,6 +183,34 @@ class OperatorCommandsTest {
     }
 
     @Test
+    void aggregatorImportsDevicesThatTheOperatorThenChanges(@TempDir Path directory) throws Exception {
+        String token = " --token="
+                + runCommand(
+                                0,
+                                "token create acme --role aggregator --aggregator-id acme --device-quota 2 --service-level silver,bronze --expires-at 2099-01-01T00:00:00Z")
+                        .replaceFirst("token", "")
+                        .strip();
+        Path file = directory.resolve("fleet.csv");
+        String rows =
+                "device_id,home_id,feeder_id,kind,max_import_kw,max_export_kw\nx1,x1,north-1,ev,7,0\nx2,x2,%s,ev,7,0\n";
+        Files.writeString(file, rows.formatted("south"));
+        assertThat(runCommand(2, "device import " + file + token))
+                .contains("fleet.csv, row 3, field feeder_id, value 'south'");
+        Files.writeString(file, rows.formatted("south-1"));
+        runCommand(0, "device import --dry-run " + file + token);
+
+        assertThat(runCommand(0, "device import " + file + token)).containsPattern("newDeviceCount +2");
+        runCommand(0, "device remove x2" + token);
+        assertThat(runCommand(2, "order place x1 o --energy-kwh 1 --deadline 23:00 --service-level gold" + token))
+                .contains("service level");
+        assertThat(runCommand(0, "device change x1 --max-import-kw 3.6 --aggregator-id other"))
+                .containsPattern("maxImportKw +3.6")
+                .containsPattern("aggregatorId +other");
+        assertThat(runCommand(2, "device show x1" + token)).contains("does not cover");
+        runCommand(0, "token revoke acme");
+    }
+
+    @Test
     void distinguishesRefusalFromBadInput() {
         assertThat(runCommand(1, "order cancel battery-1 absent")).contains("unknown_order");
         assertThat(runCommand(2, "order place battery-1 o1 --energy-kwh many --deadline 07:00"))

@@ -3,6 +3,7 @@ package org.gridmarket.client;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.gridmarket.core.market.Operation;
+import org.gridmarket.core.network.Device;
 import org.gridmarket.protocol.control.ControlGrpc;
 import org.gridmarket.protocol.control.SupplyFile;
 
@@ -42,6 +43,11 @@ public final class Operations {
     /** Returns what {@link #publish} would return now, and changes nothing. */
     public CompletableFuture<List<Operation.Publication>> preview(List<? extends Operation.Publication> publications) {
         return new OperationCall(routing, token, options, publications).preview();
+    }
+
+    /** Checks {@code devices} on all their shards and, unless this is a dry run, then enrols them. Returns how many have new ids. */
+    public CompletableFuture<Long> enrolDevices(List<Device> devices, boolean isDryRun) {
+        return new BulkEnrolment(routing, token, options, devices).enrolDevices(isDryRun);
     }
 
     /** Records that the rows of a supply.csv are about to be sent, and returns whether a later file has replaced that one. */

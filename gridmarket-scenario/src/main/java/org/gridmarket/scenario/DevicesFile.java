@@ -29,27 +29,38 @@ final class DevicesFile {
             List.of("device_id", "home_id", "feeder_id", "kind", "max_import_kw", "max_export_kw");
 
     private static final String MIN_POWER_COLUMN = "min_power_kw";
+    private static final String AGGREGATOR_COLUMN = "aggregator_id";
+    private static final Pattern AGGREGATOR_STEM = Pattern.compile("^aggregator");
     static final Pattern MIN_POWER_STEM = Pattern.compile("^min(imum)?(power|kw)");
 
     private DevicesFile() {}
 
     static void read(Path directory, NetworkFile network, Consumer<Device> action) {
-        try (CsvTable row = CsvTable.open(ScenarioFiles.findFile(directory, NAME), COLUMNS)) {
+        readFile(ScenarioFiles.findFile(directory, NAME), network, /* readsOwner= */ false, action);
+    }
+
+    /** @param readsOwner false for a scenario, whose devices belong to tokens by prefix whatever further columns it has */
+    static void readFile(Path file, NetworkFile network, boolean readsOwner, Consumer<Device> action) {
+        try (CsvTable row = CsvTable.open(file, COLUMNS)) {
             while (row.readRow()) {
-                action.accept(parseDevice(row, network));
+                action.accept(parseDevice(row, network, readsOwner));
             }
         }
     }
 
     /** Checks each row, and the rules that span rows. */
     static void check(Path directory, NetworkFile network, ProblemHandler problems) {
+        checkFile(ScenarioFiles.findFile(directory, NAME), network, problems);
+    }
+
+    static void checkFile(Path file, NetworkFile network, ProblemHandler problems) {
         // Hashes take a fifth of the memory of the ids. Equal hashes only select the rows for an exact second pass.
         LongOpenHashSet deviceHashes = new LongOpenHashSet();
         Long2ObjectOpenHashMap<String> feedersByHomeHash = new Long2ObjectOpenHashMap<>();
         Set<Long> conflictingHashes = new HashSet<>();
         Map<String, Integer> deviceCounts = new HashMap<>();
-        CsvTable.read(ScenarioFiles.findFile(directory, NAME), COLUMNS, problems, row -> {
-            Device device = parseDevice(row, network);
+        CsvTable.read(file, COLUMNS, problems, row -> {
+            Device device = parseDevice(row, network, /* readsOwner= */ false);
             long deviceHash = Hashing.hashText(device.id());
             if (!deviceHashes.add(deviceHash)) {
                 conflictingHashes.add(deviceHash);
@@ -64,7 +75,7 @@ final class DevicesFile {
             }
         });
         if (!conflictingHashes.isEmpty()) {
-            findConflicts(directory, conflictingHashes)
+            findConflicts(file, conflictingHashes)
                     .forEach(message -> problems.report(new InvalidInputException(message)));
         }
     }
@@ -96,11 +107,11 @@ final class DevicesFile {
         }
     }
 
-    private static List<String> findConflicts(Path directory, Set<Long> hashes) {
+    private static List<String> findConflicts(Path file, Set<Long> hashes) {
         List<String> messages = new ArrayList<>();
         Set<String> deviceIds = new HashSet<>();
         Map<String, String> feedersByHome = new HashMap<>();
-        CsvTable.read(ScenarioFiles.findFile(directory, NAME), COLUMNS, reportedProblem -> {}, row -> {
+        CsvTable.read(file, COLUMNS, reportedProblem -> {}, row -> {
             String deviceId = row.getId("device_id");
             if (hashes.contains(Hashing.hashText(deviceId)) && !deviceIds.add(deviceId)) {
                 messages.add(row.describeField("device_id") + ": the device is defined twice");
@@ -117,9 +128,12 @@ final class DevicesFile {
         return messages;
     }
 
-    private static Device parseDevice(CsvTable row, NetworkFile network) {
+    private static Device parseDevice(CsvTable row, NetworkFile network, boolean readsOwner) {
         DeviceKind kind = row.getEnum("kind", DeviceKind.values());
         row.checkColumnName(MIN_POWER_COLUMN, MIN_POWER_STEM);
+        if (readsOwner) {
+            row.checkColumnName(AGGREGATOR_COLUMN, AGGREGATOR_STEM);
+        }
         return new Device(
                 row.getId("device_id"),
                 row.getId("home_id"),
@@ -130,6 +144,7 @@ final class DevicesFile {
                 row.getKilo("max_export_kw", 0, Limits.MAX_DEVICE_WATTS),
                 row.isEmpty(MIN_POWER_COLUMN)
                         ? kind.getDefaultMinPowerWatts()
-                        : row.getKilo(MIN_POWER_COLUMN, 0, Limits.MAX_DEVICE_WATTS));
+                        : row.getKilo(MIN_POWER_COLUMN, 0, Limits.MAX_DEVICE_WATTS),
+                readsOwner && !row.isEmpty(AGGREGATOR_COLUMN) ? row.getId(AGGREGATOR_COLUMN) : Device.NO_AGGREGATOR);
     }
 }

@@ -8,11 +8,12 @@ import java.util.Comparator;
 import java.util.List;
 import org.gridmarket.core.InvalidInputException;
 import org.gridmarket.core.market.Operation;
+import org.gridmarket.core.network.Device;
 import org.gridmarket.core.network.Network;
 import org.gridmarket.core.network.NetworkNode;
 import org.gridmarket.scenario.csv.ProblemHandler;
 
-/** Reads a base_load.csv or a supply.csv under any name, for the network that a cluster has now. */
+/** Reads a base_load.csv, a supply.csv or a devices.csv under any name, for the network that a cluster has now. */
 public final class UploadFiles {
     private final NetworkFile network;
     private final Network tree;
@@ -63,6 +64,16 @@ public final class UploadFiles {
                     + Instant.ofEpochMilli(marketMillis) + " for a slot that has not ended");
         }
         return new Upload(publications, (long) rows.size() - dueRows.size());
+    }
+
+    public List<Device> readDevices(Path file) {
+        DevicesFile.checkFile(requireFile(file), network, ProblemHandler.THROWING);
+        List<Device> devices = new ArrayList<>();
+        DevicesFile.readFile(file, network, /* readsOwner= */ true, devices::add);
+        if (devices.isEmpty()) {
+            throw new InvalidInputException(file + " has no rows");
+        }
+        return devices;
     }
 
     private static Path requireFile(Path file) {

@@ -55,6 +55,22 @@ class ControlStateTest {
     }
 
     @Test
+    void tokenThatExpiresOrCannotAdministerDoesNotReplaceTheLastOperator() {
+        ControlView view = INITIAL;
+        for (TokenScope.Builder scope : List.of(
+                TokenScope.newBuilder().setName("expiring").setExpiresMillis(System.currentTimeMillis() + 3_600_000),
+                TokenScope.newBuilder().setName("limited").addPermissions(TokenScope.Permission.LIMITS))) {
+            Token token = Tokens.createToken(scope.setRole(Role.OPERATOR).build(), scope.getName());
+            view = view.applyChange(ControlChanges.createToken(view, token));
+        }
+        ControlView result = view;
+
+        assertThatThrownBy(() -> ControlChanges.revokeToken(
+                        result, INITIAL.getState().getTokens(0).getScope().getName()))
+                .hasMessageContaining("last operator token");
+    }
+
+    @Test
     void aLoadResumesOnlyWithTheSameScenarioAndFixesTheSlotLength() {
         ControlView view = INITIAL.applyChange(ControlChanges.beginLoad(INITIAL, List.of(ROOT), 7));
 

@@ -100,6 +100,11 @@ public sealed interface Operation {
             }
         }
 
+        /** Returns the error of a token, to follow its name. */
+        public static String describeQuotaExcess(long newCount, long remainingCount) {
+            return "has room for " + remainingCount + " more devices in its deviceQuota, not for " + newCount;
+        }
+
         /** Returns the error for a device or home that {@code feederId} already has. */
         public static String describeDuplicate(String noun, String id, String feederId) {
             return noun + " '" + id + "' is already enrolled on feeder '" + feederId + "'";

@@ -2,24 +2,51 @@ package org.gridmarket.cli.operator;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import org.gridmarket.cli.options.CsvOptions;
+import org.gridmarket.client.Futures;
+import org.gridmarket.core.InvalidInputException;
+import org.gridmarket.core.network.Device;
 import org.gridmarket.core.network.DeviceKind;
+import org.gridmarket.gateway.http.Json;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** The {@code device} commands. */
 @Command(
         name = "device",
-        description = "Shows, enrols or removes a device.",
-        subcommands = {DeviceCommand.Show.class, DeviceCommand.Enrol.class, DeviceCommand.Remove.class})
+        description = "Shows, enrols, changes or removes devices.",
+        subcommands = {
+            DeviceCommand.Show.class,
+            DeviceCommand.Enrol.class,
+            DeviceCommand.Import.class,
+            DeviceCommand.Change.class,
+            DeviceCommand.Remove.class
+        })
 @SuppressWarnings("NullAway.Init") // picocli sets the fields.
 public final class DeviceCommand {
     private abstract static class DeviceChange extends ChangeCommand {
         @Parameters(paramLabel = "DEVICE", description = "The device id.")
         String deviceId;
+
+        /** An aggregator cannot read a market, so the node reads the version for it. */
+        static @Nullable String findVersionPath(ApiClient api, String feederId) {
+            return api.get("/v1/caller").path("role").asText().equals("aggregator")
+                    ? null
+                    : formatVersionPath(feederId);
+        }
+
+        final boolean sendToDevice(ApiClient api, String method, @Nullable Object body) {
+            String path = ApiClient.formatPath("devices", deviceId);
+            String feederId = api.get(path).path("feederId").asText();
+            return printResponse(sendChange(api, method, path, body, findVersionPath(api, feederId)));
+        }
     }
 
     @Command(name = "show", description = "Prints a device with its live orders and next sequence.")
@@ -68,17 +95,111 @@ public final class DeviceCommand {
                 description = "The lowest power of a fill (default: 1.38 for a vehicle, otherwise 0).")
         private @Nullable String minPowerKw;
 
+        @Option(
+                names = "--aggregator-id",
+                paramLabel = "ID",
+                description = "The owner (default: that of an aggregator's token, otherwise none).")
+        private @Nullable String aggregatorId;
+
         @Override
         boolean execute(ApiClient api) {
             Map<String, Object> device = ApiClient.collectFields("deviceId", deviceId, "homeId", homeId, "kind", kind);
             device.putAll(ApiClient.collectFields(
-                    "maxImportKw", importKw, "maxExportKw", exportKw, "minPowerKw", minPowerKw));
+                    "maxImportKw",
+                    importKw,
+                    "maxExportKw",
+                    exportKw,
+                    "minPowerKw",
+                    minPowerKw,
+                    "aggregatorId",
+                    aggregatorId));
             return printResponse(sendChange(
                     api,
                     "POST",
                     ApiClient.formatPath("markets", feederId, "devices"),
                     Map.of("devices", List.of(device)),
-                    formatVersionPath(feederId)));
+                    findVersionPath(api, feederId)));
+        }
+    }
+
+    @Command(
+            name = "import",
+            description = "Enrols the devices of a file, on any feeders. It checks all of them first.")
+    static final class Import extends ChangeCommand {
+        @Parameters(
+                paramLabel = "FILE",
+                description = "A file like devices.csv, optionally with the column aggregator_id.")
+        private Path file;
+
+        @Option(
+                names = "--aggregator-id",
+                paramLabel = "ID",
+                description =
+                        "The owner of the rows that name none (default: that of an aggregator's token, otherwise none).")
+        private @Nullable String aggregatorId;
+
+        @Option(names = "--dry-run", description = "Checks the file against the cluster, and changes nothing.")
+        private boolean isDryRun;
+
+        @Mixin
+        CsvOptions csvOptions = new CsvOptions();
+
+        private record Summary(String status, int deviceCount, long newDeviceCount) {}
+
+        @Override
+        boolean execute(ApiClient api) throws InterruptedException {
+            if (seenVersion != null) {
+                throw new InvalidInputException("the file names its own markets, so it takes no --if-match");
+            }
+            String ownerId = aggregatorId != null
+                    ? aggregatorId
+                    : api.get("/v1/caller").path("aggregatorId").asText();
+            return runWithGridClient(client -> {
+                List<Device> devices = UploadCommands.openFiles(client, 0).readDevices(file).stream()
+                        .map(device -> device.aggregatorId().isEmpty() ? device.withAggregatorId(ownerId) : device)
+                        .toList();
+                long newCount = Futures.await(client.withChangeOptions(getChangeOptions())
+                        .getOperations()
+                        .enrolDevices(devices, isDryRun));
+                Summary summary = new Summary(isDryRun ? "dry_run" : "enrolled", devices.size(), newCount);
+                return printResponse(Json.parse(Json.encode(summary).getBytes(StandardCharsets.UTF_8)));
+            });
+        }
+    }
+
+    @Command(
+            name = "change",
+            description = "Changes a device's rating, minimum power or owner. A new owner cancels its orders.")
+    static final class Change extends DeviceChange {
+        @Option(names = "--max-import-kw", paramLabel = "KW", description = "The import rating.")
+        private @Nullable String importKw;
+
+        @Option(names = "--max-export-kw", paramLabel = "KW", description = "The export rating.")
+        private @Nullable String exportKw;
+
+        @Option(names = "--min-power-kw", paramLabel = "KW", description = "The lowest power of a fill.")
+        private @Nullable String minPowerKw;
+
+        @Option(
+                names = "--aggregator-id",
+                paramLabel = "ID",
+                description = "The new owner, or \"\" for the tokens with a prefix of the device's id.")
+        private @Nullable String aggregatorId;
+
+        @Override
+        boolean execute(ApiClient api) {
+            return sendToDevice(
+                    api,
+                    "PATCH",
+                    ApiClient.collectFields(
+                            "maxImportKw",
+                            importKw,
+                            "maxExportKw",
+                            exportKw,
+                            "minPowerKw",
+                            minPowerKw,
+                            "aggregatorId",
+                            aggregatorId));
         }
     }
 
@@ -86,9 +207,7 @@ public final class DeviceCommand {
     static final class Remove extends DeviceChange {
         @Override
         boolean execute(ApiClient api) {
-            String path = ApiClient.formatPath("devices", deviceId);
-            String feederId = api.get(path).path("feederId").asText();
-            return printResponse(sendChange(api, "DELETE", path, null, formatVersionPath(feederId)));
+            return sendToDevice(api, "DELETE", null);
         }
     }
 }

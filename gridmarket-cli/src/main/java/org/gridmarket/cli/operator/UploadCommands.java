@@ -32,6 +32,13 @@ import picocli.CommandLine.Parameters;
 public final class UploadCommands {
     private UploadCommands() {}
 
+    static UploadFiles openFiles(GridClient client, long marketMillis) {
+        List<NetworkNode> nodes = Futures.await(client.getQueries().getRoutingTable()).markets().values().stream()
+                .map(market -> new NetworkNode(market.id(), market.parentId(), market.kind(), 0, 0))
+                .toList();
+        return new UploadFiles(nodes, marketMillis);
+    }
+
     abstract static class Upload extends CapacityCommand {
         private static final int MAX_WARNING_COUNT = 20;
 
@@ -99,15 +106,12 @@ public final class UploadCommands {
         }
 
         private boolean uploadFile(GridClient client, Path path) throws InterruptedException {
-            List<NetworkNode> nodes = Futures.await(client.getQueries().getRoutingTable()).markets().values().stream()
-                    .map(market -> new NetworkNode(market.id(), market.parentId(), market.kind(), 0, 0))
-                    .toList();
             long marketMillis = Futures.await(client.getQueries().getClock()).readingMillis();
             long issuedMillis = issueTime == null
                     ? Operation.Publication.UPLOAD_TIME
                     : issueTime.toInstant().toEpochMilli();
             Operation.Publication.checkNotFuture("--issued-at", issuedMillis, marketMillis);
-            UploadFiles.Upload upload = readFile(new UploadFiles(nodes, marketMillis), path, client);
+            UploadFiles.Upload upload = readFile(openFiles(client, marketMillis), path, client);
             List<Operation.Publication> publications = upload.publications().stream()
                     .map(publication -> publication.withIssueTime(issuedMillis))
                     .toList();

@@ -28,25 +28,30 @@ public final class Enrolment {
         devices = book.devices;
     }
 
-    /** Appends {@code newDevices}, whose ids must be new, to the device table. It adds none if a limit is exceeded. */
-    public void enrol(List<Device> newDevices) {
+    /** Throws {@link InvalidInputException} if the feeder or a home has no room for {@code newDevices}. */
+    public void checkLimits(List<Device> newDevices) {
         Limits.checkRange(
                 "device count of feeder '" + book.feederId + "'",
                 (long) devices.getDeviceCount() + newDevices.size(),
                 0,
                 Limits.MAX_DEVICES_PER_FEEDER);
-        Map<String, Integer> homesById = new HashMap<>();
         Map<String, Integer> deviceCountsByHomeId = new HashMap<>();
         for (int device = 0; device < devices.getDeviceCount(); device++) {
-            String homeId = devices.getHomeId(devices.getHome(device));
-            homesById.put(homeId, devices.getHome(device));
-            deviceCountsByHomeId.merge(homeId, 1, Integer::sum);
+            deviceCountsByHomeId.merge(devices.getHomeId(devices.getHome(device)), 1, Integer::sum);
         }
         for (Device device : newDevices) {
             if (deviceCountsByHomeId.merge(device.homeId(), 1, Integer::sum) > Limits.MAX_DEVICES_PER_HOME) {
                 throw new InvalidInputException("home '" + device.homeId() + "' has more than "
                         + Limits.MAX_DEVICES_PER_HOME + " devices, including removed ones");
             }
+        }
+    }
+
+    /** Appends {@code newDevices}, whose ids must be new and which must pass {@link #checkLimits}, to the device table. */
+    public void enrol(List<Device> newDevices) {
+        Map<String, Integer> homesById = new HashMap<>();
+        for (int home = 0; home < devices.getHomeCount(); home++) {
+            homesById.put(devices.getHomeId(home), home);
         }
         for (Device device : newDevices) {
             int home = homesById.computeIfAbsent(device.homeId(), this::addHome);

@@ -1,26 +1,17 @@
 package org.gridmarket.core.market;
 
 import java.time.Instant;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
-import java.util.Map;
-import java.util.Set;
-import java.util.TreeMap;
-import org.gridmarket.core.Hashing;
 import org.gridmarket.core.InvalidInputException;
 import org.gridmarket.core.Units;
 import org.gridmarket.core.allowance.Capacity;
-import org.gridmarket.core.book.DeviceChanges;
-import org.gridmarket.core.book.Feeder;
 import org.gridmarket.core.change.Change;
 import org.gridmarket.core.change.ChangeLog;
 import org.gridmarket.core.clearing.Clearing;
 import org.gridmarket.core.config.MarketParameters;
 import org.gridmarket.core.config.Parameter;
-import org.gridmarket.core.network.Device;
 import org.gridmarket.core.network.Direction;
 import org.gridmarket.core.network.NetworkNode;
 
@@ -29,11 +20,13 @@ final class OperationHandler {
     private final ShardContext context;
     private final MarketRegistry markets;
     private final DeviceIndex deviceIndex;
+    private final DeviceRegistry devices;
 
     OperationHandler(ShardContext context, MarketRegistry markets) {
         this.context = context;
         this.markets = markets;
         deviceIndex = markets.getDeviceIndex();
+        devices = new DeviceRegistry(markets);
     }
 
     void apply(Operation operation) {
@@ -63,13 +56,11 @@ final class OperationHandler {
             addChildren(market, List.of(addChild.childId()));
             markets.updateLinks(market);
         } else if (operation instanceof Operation.EnrolDevices enrol) {
-            enrolDevices(market, enrol.devices());
+            devices.enrolDevices(market, enrol.devices());
         } else if (operation instanceof Operation.RemoveDevices remove) {
-            removeDevices(market, remove.deviceIds());
+            devices.removeDevices(market, remove.deviceIds());
         } else if (operation instanceof Operation.ChangeDevice change) {
-            int row = findRow(market, change.deviceId());
-            DeviceChanges changes = requireFeeder(market).getDeviceChanges();
-            changes.changeDevice(row, change.applyTo(changes.getRequestedAttributes(row)));
+            devices.changeDevice(market, change);
         } else if (operation instanceof Operation.Publication || operation instanceof Operation.LimitChange) {
             SettingQueries settings = new SettingQueries(market, deviceIndex);
             Operation current = settings.removeOutdatedValues((Operation.OnMarket) operation);
@@ -190,88 +181,5 @@ final class OperationHandler {
             }
         }
         clearing.addChildren(childIds);
-    }
-
-    private void enrolDevices(Market market, List<Device> devices) {
-        Feeder feeder = requireFeeder(market);
-        List<Device> newDevices = new ArrayList<>();
-        Map<Integer, Device> knownDevicesByRow = new TreeMap<>();
-        Set<Long> newHashes = new HashSet<>();
-        for (Device device : devices) {
-            int location = deviceIndex.find(device.id());
-            long hash = Hashing.hashText(device.id());
-            if (location != DeviceIndex.ABSENT) {
-                checkRepeatedEnrolment(device, location);
-                knownDevicesByRow.put(DeviceIndex.getRow(location), device);
-            } else if (deviceIndex.containsHash(hash) || !newHashes.add(hash)) {
-                throw new InvalidInputException(
-                        "device id '" + device.id() + "' is listed twice, or has the same hash as another id");
-            } else {
-                newDevices.add(device);
-            }
-        }
-        checkHomes(market.getNode().id(), devices);
-        int firstHome = feeder.getDevices().getHomeCount();
-        int firstRow = feeder.getDevices().getDeviceCount();
-        feeder.getEnrolment().enrol(newDevices);
-        deviceIndex.addDevices(market, feeder.getDevices(), firstRow);
-        markets.getHomeIndex().addHomes(market, firstHome);
-        knownDevicesByRow.forEach((row, device) -> {
-            if (feeder.getDevices().isRemoved(row)) {
-                feeder.getDeviceChanges().changeDevice(row, device);
-                feeder.getEnrolment().setRemoved(row, false);
-            }
-        });
-    }
-
-    /** Stored data of earlier releases may have a home on several feeders. Each of those can still enrol its devices. */
-    private void checkHomes(String feederId, List<Device> devices) {
-        List<String> homeIds = devices.stream().map(Device::homeId).toList();
-        markets.getHomeIndex().findActiveFeederIds(homeIds).forEach((homeId, feederIds) -> {
-            if (!feederIds.contains(feederId)) {
-                throw new InvalidInputException(
-                        Operation.EnrolDevices.describeDuplicate("home", homeId, feederIds.first()));
-            }
-        });
-    }
-
-    /** A removed device returns with any attributes, but to its own home and feeder, which hold its history. */
-    private void checkRepeatedEnrolment(Device device, int location) {
-        Feeder feeder = deviceIndex.getFeeder(location);
-        Device enrolled = feeder.getDeviceChanges().getRequestedAttributes(DeviceIndex.getRow(location));
-        if (!enrolled.equals(device) && !feeder.getDevices().isRemoved(DeviceIndex.getRow(location))) {
-            throw new InvalidInputException(
-                    "device '" + device.id() + "' is already enrolled with other attributes: " + enrolled);
-        }
-        if (!enrolled.homeId().equals(device.homeId()) || !enrolled.feederId().equals(device.feederId())) {
-            throw new InvalidInputException("removed device '" + device.id() + "' can be enrolled again only in home '"
-                    + enrolled.homeId() + "' on feeder '" + enrolled.feederId() + "'");
-        }
-    }
-
-    private void removeDevices(Market market, List<String> deviceIds) {
-        Feeder feeder = requireFeeder(market);
-        for (int row : deviceIds.stream()
-                .mapToInt(deviceId -> findRow(market, deviceId))
-                .toArray()) {
-            feeder.getEnrolment().setRemoved(row, true);
-        }
-    }
-
-    private int findRow(Market market, String deviceId) {
-        int location = deviceIndex.find(deviceId);
-        if (location == DeviceIndex.ABSENT || deviceIndex.getMarket(location) != market) {
-            throw new InvalidInputException("device '" + deviceId + "' is not enrolled on feeder '"
-                    + market.getNode().id() + "'");
-        }
-        return DeviceIndex.getRow(location);
-    }
-
-    private static Feeder requireFeeder(Market market) {
-        if (market.getAllocator() instanceof Feeder feeder) {
-            return feeder;
-        }
-        throw new InvalidInputException(
-                "node '" + market.getNode().id() + "' is not a feeder; only feeders hold devices");
     }
 }

@@ -105,6 +105,16 @@ public final class ShardQueries {
         return MemoryModel.FILL_BYTES * context.workspace.getAdmittedFillCount() + context.admittedForecastBytes;
     }
 
+    /** Returns the devices whose ids are new, or throws the exception with which this shard would refuse the enrolment. */
+    public List<Device> checkEnrolment(Operation.EnrolDevices enrolment) {
+        return new DeviceRegistry(markets).checkEnrolment(markets.get(enrolment.marketId()), enrolment.devices());
+    }
+
+    /** Includes the removed devices. */
+    public long countDevices(String aggregatorId) {
+        return new DeviceRegistry(markets).countDevices(aggregatorId);
+    }
+
     /** Returns the memory that {@code operation} would add, which is 0 for a repeat. */
     public long estimateAddedBytes(Operation operation) {
         if (operation instanceof Operation.AddMarket addition && markets.find(addition.marketId()) == null) {

@@ -142,6 +142,13 @@ public final class DeviceTable {
         setStateBits(device, -1 << OWNER_SHIFT, aggregatorIds.indexOf(aggregatorId) << OWNER_SHIFT);
     }
 
+    public long countDevices(String aggregatorId) {
+        int index = aggregatorIds.indexOf(aggregatorId);
+        return IntStream.range(0, index < 0 ? 0 : getDeviceCount())
+                .filter(device -> getState(device) >>> OWNER_SHIFT == index)
+                .count();
+    }
+
     private int getState(int device) {
         return isRemoved(device) ? ~devices.get(device, STATE) : devices.get(device, STATE);
     }

@@ -34,6 +34,7 @@ public final class HistoryChecker implements Consumer<Observation> {
         checks = List.of(
                 new CommandCheck(findings),
                 new EventCheck(findings),
+                new OwnershipCheck(findings),
                 new OrderSnapshotCheck(findings),
                 new ExpiryCheck(findings, retention),
                 new QuoteCheck(findings),

@@ -41,6 +41,15 @@ public sealed interface Observation {
     /** An event from the aggregator's feed, which also stays open through all faults. */
     record EventRelayed(DecodedEvent event) implements Observation {}
 
+    /** Aggregators with ids take turns to own {@code deviceId}. */
+    record TransfersStarted(String deviceId) implements Observation {}
+
+    /** An event from the feed of one of them. */
+    record OwnerEventDelivered(String aggregatorId, DecodedEvent event) implements Observation {}
+
+    /** The result of a command that an aggregator sent after its transfer was complete. */
+    record FormerOwnerAnswered(CommandResult result) implements Observation {}
+
     /** An event from a second reading of the retained history, after the last fault. */
     record EventRedelivered(DecodedEvent event) implements Observation {}
 

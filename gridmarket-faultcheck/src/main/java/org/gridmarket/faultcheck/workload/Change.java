@@ -117,6 +117,10 @@ record Change(String method, String path, String versionPath, Map<String, ?> bod
                 "/v1/devices/", formatVersionPath(device.feederId()), new Setting(Kind.ENROLMENT, device.id()));
     }
 
+    static Change changeDevice(Device device, Map<String, ?> body) {
+        return new Change("PATCH", "/v1/devices/" + device.id(), formatVersionPath(device.feederId()), body, Map.of());
+    }
+
     static Change addFeeder(NetworkNode feeder) {
         Map<String, ?> body = Map.of(
                 "marketId", feeder.id(),

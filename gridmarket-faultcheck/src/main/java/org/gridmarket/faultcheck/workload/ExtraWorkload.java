@@ -12,6 +12,8 @@ public enum ExtraWorkload {
     FIXED_POWER,
     /** An operator lowers limits below base load and margin. */
     NEGATIVE_CAPACITY,
+    /** Two aggregators take turns to own a battery, whose rating also changes. */
+    TRANSFERS,
     /** A second publisher changes the number and the widths of the tranches in slots that have trades. */
     REPUBLICATION;
 

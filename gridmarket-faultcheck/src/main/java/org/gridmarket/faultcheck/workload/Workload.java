@@ -54,6 +54,7 @@ public final class Workload implements AutoCloseable {
     private final QuoteSubscription quotes;
     private final QuoteSubscription relayedQuotes;
     private final ExecutorService threads = Executors.newCachedThreadPool();
+    private final List<EventSubscription> ownerFeeds = new ArrayList<>();
     private final List<Future<?>> loops = new ArrayList<>();
     private final CountDownLatch stopSignal = new CountDownLatch(1);
     private volatile MarketClock clock;
@@ -70,6 +71,9 @@ public final class Workload implements AutoCloseable {
         pages = new PageTraffic(client, recorder);
         settings = new SettingReader(client, recorder);
         allDevices = new ArrayList<>(scenario.getDevices());
+        if (options.extraWorkloads().contains(ExtraWorkload.TRANSFERS)) {
+            allDevices.add(TransferTraffic.DEVICE);
+        }
         expiresEvents = options.retention() != null;
         recorder.addObservation(new Observation.SettingsLoaded(scenario.collectSettings()));
         Random seeds = new Random(options.seed());
@@ -117,6 +121,13 @@ public final class Workload implements AutoCloseable {
         ChangeSender sender = new ChangeSender(cluster, recorder);
         startOperators(sender, scenario, commands, seeds);
         startSettingReaders(scenario);
+        if (options.extraWorkloads().contains(ExtraWorkload.TRANSFERS)) {
+            // Its own sequence of random numbers leaves the other workloads' unchanged.
+            TransferTraffic transfers =
+                    new TransferTraffic(tradingClients, sender, recorder, new Random(options.seed()));
+            ownerFeeds.addAll(transfers.getFeeds());
+            startLoop(Duration.ofMillis(500), () -> transfers.runTurn(clock.getMarketMillis()));
+        }
         if (options.extraWorkloads().contains(ExtraWorkload.NEGATIVE_CAPACITY)) {
             startLoop(Duration.ofSeconds(2), createOperator(sender, scenario, seeds)::overloadNode);
         }
@@ -201,6 +212,7 @@ public final class Workload implements AutoCloseable {
     public void checkRunning() throws InterruptedException, ExecutionException {
         for (Future<?> task : Iterables.concat(
                 loops,
+                Lists.transform(ownerFeeds, EventSubscription::getCompletion),
                 List.of(
                         events.getCompletion(),
                         relayedEvents.getCompletion(),
@@ -229,6 +241,9 @@ public final class Workload implements AutoCloseable {
         awaitDelivery(events, settlement.positionsByShardId());
         recorder.addObservation(new Observation.SettlementReceived(settlement));
         awaitDelivery(relayedEvents, settlement.positionsByShardId());
+        for (EventSubscription feed : ownerFeeds) {
+            awaitDelivery(feed, settlement.positionsByShardId());
+        }
         rereadHistory(settlement.positionsByShardId());
         recorder.addObservation(new Observation.RunEnded(marketMillis));
         return settlement.rows().stream()
@@ -261,6 +276,7 @@ public final class Workload implements AutoCloseable {
         threads.shutdownNow();
         events.close();
         relayedEvents.close();
+        ownerFeeds.forEach(EventSubscription::close);
         quotes.close();
         relayedQuotes.close();
         tradingClients.close();

@@ -20,7 +20,7 @@ import org.gridmarket.gateway.http.HttpException;
 import org.gridmarket.gateway.http.Request;
 import org.gridmarket.gateway.http.Response;
 
-/** Changes a market's limits, margin, base load, supply and devices. */
+/** Changes a market's limits, margin, base load and supply. */
 final class OperatorRoutes {
     private static final int LIMIT_ID_LENGTH = 12;
 
@@ -30,6 +30,7 @@ final class OperatorRoutes {
     private record PublicationJson(@JsonUnwrapped ChangeStatusJson change, List<Instant> outdatedStarts) {}
 
     static void addTo(Gateway gateway) {
+        EnrolmentRoutes.addTo(gateway);
         gateway.addChange(HttpMethod.POST, "/v1/markets/{marketId}/limits", OperatorRoutes::addLimit);
         gateway.addChange(HttpMethod.DELETE, "/v1/markets/{marketId}/limits/{limitId}", OperatorRoutes::removeLimit);
         gateway.add(
@@ -44,8 +45,6 @@ final class OperatorRoutes {
                 "/v1/markets/{marketId}/change",
                 (request, client) -> describeMarket(request, client, OperatorRoutes::describeChange));
         gateway.addChange(HttpMethod.POST, "/v1/markets/{marketId}/supply", createPublisher(RequestBodies::readSupply));
-        gateway.addChange(HttpMethod.POST, "/v1/markets/{marketId}/devices", OperatorRoutes::enrolDevices);
-        gateway.addChange(HttpMethod.DELETE, "/v1/devices/{deviceId}", OperatorRoutes::removeDevice);
     }
 
     private static CompletableFuture<Response> addLimit(Request request, Field body, GridClient client) {
@@ -108,23 +107,6 @@ final class OperatorRoutes {
                 .flatMap(part -> part.listStartsMillis().stream())
                 .map(Instant::ofEpochMilli)
                 .toList();
-    }
-
-    private static CompletableFuture<Response> enrolDevices(Request request, Field body, GridClient client) {
-        return applyOperation(client, RequestBodies.readEnrolment(request.getPathId("marketId"), body));
-    }
-
-    private static CompletableFuture<Response> removeDevice(Request request, Field body, GridClient client) {
-        body.asObject();
-        String deviceId = request.getPathId("deviceId");
-        return client.getQueries()
-                .getFeederId(deviceId)
-                .thenCompose(
-                        feederId -> applyOperation(client, new Operation.RemoveDevices(feederId, List.of(deviceId))));
-    }
-
-    private static CompletableFuture<Response> applyOperation(GridClient client, Operation operation) {
-        return client.getOperations().apply(operation).thenApply(applied -> Response.EMPTY_OBJECT);
     }
 
     private static ChangeStatusJson describeChange(MarketDetail market) {

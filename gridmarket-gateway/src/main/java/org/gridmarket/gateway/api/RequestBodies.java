@@ -125,9 +125,13 @@ final class RequestBodies {
                 readIssueTime(body));
     }
 
-    static Operation.EnrolDevices readEnrolment(String feederId, Field body) {
-        return new Operation.EnrolDevices(
-                feederId, body.asObject("devices").get("devices").asList(device -> readDevice(feederId, device)));
+    /** A device's {@code aggregatorId} defaults to {@code ownerId}. If {@code feederId} is null, each device names its feeder. */
+    static List<Device> readEnrolment(@Nullable String feederId, String ownerId, Field body) {
+        return body.asObject("devices")
+                .get("devices")
+                .asList(device -> feederId == null
+                        ? readDevice(device.get("feederId").asId(), ownerId, device.omitMembers("feederId"))
+                        : readDevice(feederId, ownerId, device));
     }
 
     /** Returns the change for a feeder id. An empty {@code aggregatorId} removes the owner. */
@@ -186,7 +190,7 @@ final class RequestBodies {
                 readNodeWatts(tranche.get("quantityKw")));
     }
 
-    private static Device readDevice(String feederId, Field device) {
+    private static Device readDevice(String feederId, String ownerId, Field device) {
         device.asObject("deviceId", "homeId", "kind", "maxImportKw", "maxExportKw", "minPowerKw", "aggregatorId");
         DeviceKind kind = device.get("kind").asEnum(DeviceKind.class);
         Field minPower = device.get("minPowerKw");
@@ -198,7 +202,7 @@ final class RequestBodies {
                 readWatts(device.get("maxImportKw"), 0, Limits.MAX_DEVICE_WATTS),
                 readWatts(device.get("maxExportKw"), 0, Limits.MAX_DEVICE_WATTS),
                 minPower.isPresent() ? readWatts(minPower, 0, Limits.MAX_DEVICE_WATTS) : kind.getDefaultMinPowerWatts(),
-                device.get("aggregatorId").asOptional().map(Field::asId).orElse(Device.NO_AGGREGATOR));
+                device.get("aggregatorId").asOptional().map(Field::asId).orElse(ownerId));
     }
 
     private static long readWatts(Field kilowatts, long minimumWatts, long maximumWatts) {

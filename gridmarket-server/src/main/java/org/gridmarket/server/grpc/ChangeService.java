@@ -39,10 +39,14 @@ final class ChangeService extends ChangeServiceGrpc.ChangeServiceImplBase {
 
     @Override
     public void getVersions(GetVersionsRequest request, StreamObserver<GetVersionsResponse> observer) {
-        runQuery(
+        runner.runLinearizable(
                 request.getShardId(),
                 observer,
-                state -> state.query(view -> {
+                (caller, leader) -> leader.getState().query(view -> {
+                    // An aggregator needs the versions for its own enrolments.
+                    if (caller.token().getDeviceQuota() == 0) {
+                        caller.requireAllDevices();
+                    }
                     CallPeriod period = CallPeriod.ofAge(request.getAgeMillis(), host.getClock());
                     GetVersionsResponse.Builder response = GetVersionsResponse.newBuilder()
                             .setUploadMillis(Operation.Publication.toUploadMillis(

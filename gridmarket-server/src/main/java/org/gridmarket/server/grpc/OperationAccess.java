@@ -13,7 +13,23 @@ final class OperationAccess {
         if (operations.isEmpty()) {
             caller.require(Permission.ADMINISTRATION);
         }
-        operations.forEach(operation -> caller.require(findPermission(operation)));
+        for (OperationProto.Operation operation : operations) {
+            if (caller.token().getDeviceQuota() > 0 && (operation.hasEnrolDevices() || operation.hasRemoveDevices())) {
+                checkOwnDevices(caller, operation.getEnrolDevices());
+            } else {
+                caller.require(findPermission(operation));
+            }
+        }
+    }
+
+    /** The shard checks the present owner of each id that it knows. */
+    private static void checkOwnDevices(Caller caller, OperationProto.EnrolDevices enrolment) {
+        for (OperationProto.Device device : enrolment.getDevicesList()) {
+            if (!device.getAggregatorId().equals(caller.token().getAggregatorId())) {
+                throw caller.createDenial("can enrol device '" + device.getId() + "' only with the aggregatorId '"
+                        + caller.token().getAggregatorId() + "'");
+            }
+        }
     }
 
     private static Permission findPermission(OperationProto.Operation operation) {

@@ -11,7 +11,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.stream.Stream;
 import org.gridmarket.core.InvalidInputException;
-import org.gridmarket.core.market.Operation;
 import org.gridmarket.protocol.access.Caller;
 import org.gridmarket.protocol.change.ChangeHeaders;
 import org.gridmarket.protocol.v1.ApplyOperationsRequest;
@@ -59,13 +58,7 @@ final class OperationService extends OperationServiceGrpc.OperationServiceImplBa
                         + " supersedes no other limit, and RemoveLimit with the id of a limit to lift it");
             }
             ShardLeader leader = host.requireLeader(request.getShardId());
-            List<String> deviceIds = request.getOperationsList().stream()
-                    .flatMap(OperationService::streamEnrolledIds)
-                    .toList();
-            List<String> homeIds = request.getOperationsList().stream()
-                    .flatMap(OperationService::streamHomeIds)
-                    .distinct()
-                    .toList();
+            EnrolmentCheck enrolments = new EnrolmentCheck(leader, caller, request.getOperationsList());
             Executor executor =
                     MemoryAdmission.needsState(request.getOperationsList()) ? admissionExecutor : Runnable::run;
             Executor liftExecutor = Context.currentContextExecutor(
@@ -73,12 +66,13 @@ final class OperationService extends OperationServiceGrpc.OperationServiceImplBa
             return CompletableFuture.completedFuture(request.getOperationsList())
                     .thenComposeAsync(operations -> liftGuard.checkOperations(leader, operations), liftExecutor)
                     .thenCompose(confirmed -> guard.runExclusively(
-                            request.getShardId(),
-                            deviceIds,
-                            homeIds,
+                            enrolments.createSearch(),
                             locations -> CompletableFuture.completedFuture(request.getOperationsList())
                                     .thenComposeAsync(
-                                            operations -> applyUpToDuplicate(leader, caller, operations, locations),
+                                            operations -> request.getDryRun()
+                                                    ? CompletableFuture.completedFuture(enrolments.runDry(locations))
+                                                    : applyUpToDuplicate(
+                                                            leader, caller, operations, enrolments, locations),
                                             executor)));
         });
     }
@@ -87,7 +81,9 @@ final class OperationService extends OperationServiceGrpc.OperationServiceImplBa
             ShardLeader leader,
             Caller caller,
             List<OperationProto.Operation> operations,
+            EnrolmentCheck enrolments,
             EnrolmentGuard.Locations locations) {
+        enrolments.checkQuota(locations);
         OperationBatch.Builder batch = OperationBatch.newBuilder();
         MemoryAdmission admission = new MemoryAdmission(leader, host, operations);
         OperationBudget budget = new OperationBudget(leader.getState().getParameters());
@@ -95,7 +91,8 @@ final class OperationService extends OperationServiceGrpc.OperationServiceImplBa
             if (!budget.tryAdd(operation, admission.countLimits(operation.getMarketId()))) {
                 break;
             }
-            Optional<String> error = findDuplicate(leader, operation, locations)
+            Optional<String> error = enrolments
+                    .findDuplicate(operation, locations)
                     .or(() -> findDuplicateStart(operation))
                     .or(() -> admission.findRefusal(batch.getOperationsCount(), operation));
             if (error.isPresent()) {
@@ -123,26 +120,6 @@ final class OperationService extends OperationServiceGrpc.OperationServiceImplBa
                 : response;
     }
 
-    /** Returns the error for a device or home of {@code operation} that another shard holds. */
-    private static Optional<String> findDuplicate(
-            ShardLeader leader, OperationProto.Operation operation, EnrolmentGuard.Locations locations) {
-        String feederId = operation.getMarketId();
-        // An id on the operation's own feeder is no duplicate: that feeder has moved, which the shard reports.
-        for (String deviceId : streamEnrolledIds(operation).toList()) {
-            String otherId = locations.feederIdsByDeviceId().getOrDefault(deviceId, feederId);
-            if (!otherId.equals(feederId)) {
-                return Optional.of(Operation.EnrolDevices.describeDuplicate("device", deviceId, otherId));
-            }
-        }
-        for (String homeId : streamHomeIds(operation).toList()) {
-            String otherId = locations.feederIdsByHomeId().getOrDefault(homeId, feederId);
-            if (!otherId.equals(feederId) && !hasHome(leader, feederId, homeId)) {
-                return Optional.of(Operation.EnrolDevices.describeDuplicate("home", homeId, otherId));
-            }
-        }
-        return Optional.empty();
-    }
-
     /** The engine lets the last value win, because the logs of earlier releases may hold such an operation. */
     private static Optional<String> findDuplicateStart(OperationProto.Operation operation) {
         Set<Long> startsMillis = new HashSet<>();
@@ -156,13 +133,6 @@ final class OperationService extends OperationServiceGrpc.OperationServiceImplBa
                         + Instant.ofEpochMilli(startMillis) + " is listed twice");
     }
 
-    /** Stored data of earlier releases may have a home on this feeder and on another. */
-    private static boolean hasHome(ShardLeader leader, String feederId, String homeId) {
-        return leader.getState()
-                .query(view -> view.queries().findHomeFeederIds(List.of(homeId)).values().stream()
-                        .anyMatch(feederIds -> feederIds.contains(feederId)));
-    }
-
     private static CompletableFuture<ApplyOperationsResponse> offerBatch(ShardLeader leader, OperationBatch batch) {
         CompletableFuture<ApplyOperationsResponse> result = new CompletableFuture<>();
         if (!leader.offerOperations(batch, result)) {
@@ -170,13 +140,5 @@ final class OperationService extends OperationServiceGrpc.OperationServiceImplBa
                     "the operation queue of shard " + leader.getReplica().getShardId() + " is full");
         }
         return result;
-    }
-
-    private static Stream<String> streamEnrolledIds(OperationProto.Operation operation) {
-        return operation.getEnrolDevices().getDevicesList().stream().map(device -> device.getId());
-    }
-
-    private static Stream<String> streamHomeIds(OperationProto.Operation operation) {
-        return operation.getEnrolDevices().getDevicesList().stream().map(device -> device.getHomeId());
     }
 }

@@ -3,13 +3,14 @@ package org.gridmarket.server.maintenance;
 import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.collect.Multiset;
 import io.grpc.Status;
+import io.grpc.StatusRuntimeException;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 import org.gridmarket.control.ControlView;
 import org.gridmarket.core.view.DeviceDetail;
 import org.gridmarket.protocol.control.DeviceSearch;
@@ -33,7 +34,13 @@ final class DeviceReservations implements EnrolmentGuard {
     private final Executor executor;
     private final Multiset<Reservation> reservations = ConcurrentHashMultiset.create();
 
-    private record Reservation(int shardId, boolean isHome, String id) {}
+    private enum Kind {
+        DEVICE,
+        HOME,
+        AGGREGATOR
+    }
+
+    private record Reservation(int shardId, Kind kind, String id) {}
 
     DeviceReservations(Supplier<ControlView> views, LeaderSender sender, Executor executor) {
         this.views = views;
@@ -43,26 +50,26 @@ final class DeviceReservations implements EnrolmentGuard {
 
     @Override
     public CompletableFuture<ApplyOperationsResponse> runExclusively(
-            int shardId,
-            List<String> deviceIds,
-            List<String> homeIds,
-            Function<Locations, CompletableFuture<ApplyOperationsResponse>> enrolment) {
+            DeviceSearch search, Function<Locations, CompletableFuture<ApplyOperationsResponse>> enrolment) {
         ControlView view = views.get();
         // A load has checked its whole device list, and would cost a lookup for each device on each shard.
-        if (deviceIds.isEmpty() || view.getState().getLoad().getPhase() != Load.Phase.LOADED) {
+        if (search.getDeviceIdsCount() == 0
+                || (view.getState().getLoad().getPhase() != Load.Phase.LOADED
+                        && search.getAggregatorId().isEmpty())) {
             return enrolment.apply(Locations.NONE);
         }
-        List<Reservation> reserved = listReservations(shardId, deviceIds, homeIds);
+        List<Reservation> reserved = listReservations(search);
         reservations.addAll(reserved);
+        if (reservations.count(new Reservation(search.getShardId(), Kind.AGGREGATOR, search.getAggregatorId())) > 1) {
+            reserved.forEach(reservations::remove);
+            throw createConflict();
+        }
         List<CompletableFuture<NodeResponse>> responses = view.getMarketShardIds().stream()
-                .filter(otherId -> otherId != shardId)
+                .filter(otherId -> otherId != search.getShardId())
                 .map(otherId -> sender.askLeader(
                         view.getReplicaNodeIds(otherId),
                         NodeRequest.newBuilder()
-                                .setFindDevices(DeviceSearch.newBuilder()
-                                        .setShardId(otherId)
-                                        .addAllDeviceIds(deviceIds)
-                                        .addAllHomeIds(homeIds))
+                                .setFindDevices(search.toBuilder().setShardId(otherId))
                                 .build()))
                 .toList();
         return CompletableFuture.allOf(responses.toArray(CompletableFuture[]::new))
@@ -70,18 +77,19 @@ final class DeviceReservations implements EnrolmentGuard {
                 .whenComplete((response, failure) -> reserved.forEach(reservations::remove));
     }
 
-    private static List<Reservation> listReservations(int shardId, List<String> deviceIds, List<String> homeIds) {
-        return Stream.concat(
-                        deviceIds.stream().map(id -> new Reservation(shardId, /* isHome= */ false, id)),
-                        homeIds.stream().map(id -> new Reservation(shardId, /* isHome= */ true, id)))
-                .toList();
+    private static List<Reservation> listReservations(DeviceSearch search) {
+        List<Reservation> listed = new ArrayList<>();
+        search.getDeviceIdsList().forEach(id -> listed.add(new Reservation(search.getShardId(), Kind.DEVICE, id)));
+        search.getHomeIdsList().forEach(id -> listed.add(new Reservation(search.getShardId(), Kind.HOME, id)));
+        if (!search.getAggregatorId().isEmpty()) {
+            listed.add(new Reservation(search.getShardId(), Kind.AGGREGATOR, search.getAggregatorId()));
+        }
+        return listed;
     }
 
     /** Reads the reservations before the state, because an id leaves the first only after it has entered the second. */
     CompletableFuture<NodeResponse> findDevices(ShardLeader leader, DeviceSearch search) {
-        int shardId = leader.getReplica().getShardId();
-        boolean reserved = listReservations(shardId, search.getDeviceIdsList(), search.getHomeIdsList()).stream()
-                .anyMatch(reservations::contains);
+        boolean reserved = listReservations(search).stream().anyMatch(reservations::contains);
         return leader.getReplica()
                 .getLog()
                 .requestReadBarrier()
@@ -98,6 +106,9 @@ final class DeviceReservations implements EnrolmentGuard {
     private static NodeResponse describeDevices(ShardView view, DeviceSearch search, boolean unsettled) {
         NodeResponse.Builder response = NodeResponse.newBuilder()
                 .setUnsettled(unsettled || view.handoff().hasMovingMarkets());
+        if (!search.getAggregatorId().isEmpty()) {
+            response.setOwnedDeviceCount(view.queries().countDevices(search.getAggregatorId()));
+        }
         for (String deviceId : search.getDeviceIdsList()) {
             DeviceDetail detail = view.queries().findDeviceWithoutOrders(deviceId);
             if (detail != null) {
@@ -110,14 +121,23 @@ final class DeviceReservations implements EnrolmentGuard {
         return response.build();
     }
 
+    private static StatusRuntimeException createConflict() {
+        return Status.UNAVAILABLE
+                .withDescription(
+                        "another call is enrolling one of the devices or homes, or for the same aggregator, or markets are moving")
+                .asRuntimeException();
+    }
+
     private Locations mergeResponses(ControlView view, List<CompletableFuture<NodeResponse>> responses) {
-        Locations locations = new Locations(new HashMap<>(), new HashMap<>());
+        Locations locations = new Locations(
+                new HashMap<>(),
+                new HashMap<>(),
+                responses.stream()
+                        .mapToLong(response -> response.join().getOwnedDeviceCount())
+                        .sum());
         for (CompletableFuture<NodeResponse> response : responses) {
             if (response.join().getUnsettled() || views.get().getVersion() != view.getVersion()) {
-                throw Status.UNAVAILABLE
-                        .withDescription(
-                                "another shard is enrolling one of the devices or homes, or markets are moving")
-                        .asRuntimeException();
+                throw createConflict();
             }
             locations.feederIdsByDeviceId().putAll(response.join().getFeederIdsByDeviceIdMap());
             locations.feederIdsByHomeId().putAll(response.join().getFeederIdsByHomeIdMap());

@@ -1,0 +1,150 @@
+package org.gridmarket.client;
+
+import com.google.common.collect.Lists;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.gridmarket.core.InvalidInputException;
+import org.gridmarket.core.market.Operation;
+import org.gridmarket.core.network.Device;
+import org.gridmarket.protocol.OperationCodec;
+import org.gridmarket.protocol.v1.ApplyOperationsRequest;
+import org.gridmarket.protocol.v1.OperationServiceGrpc;
+
+/**
+ * Enrols devices on many feeders. Every shard checks its part before any enrols one, so a call fails halfway only if a shard becomes
+ * unavailable or another call changes the same devices. Shards take turns, because they share an aggregator's quota.
+ */
+final class BulkEnrolment {
+    /** With ids of the greatest length, a request of this size stays below the limit. */
+    private static final int DEVICES_PER_REQUEST = 2048;
+
+    private final Routing routing;
+    private final String token;
+    private final ChangeOptions options;
+    private final List<Operation.EnrolDevices> enrolments = new ArrayList<>();
+
+    /** One request of a dry run at a time writes these. */
+    private long newCount;
+
+    private long remainingQuota;
+
+    private record Batch(int shardId, List<Operation.EnrolDevices> enrolments) {}
+
+    BulkEnrolment(Routing routing, String token, ChangeOptions options, List<Device> devices) {
+        this.routing = routing;
+        this.token = token;
+        this.options = options;
+        Set<String> deviceIds = new HashSet<>();
+        Map<String, String> feederIdsByHomeId = new HashMap<>();
+        Map<String, List<Device>> devicesByFeederId = new LinkedHashMap<>();
+        for (Device device : devices) {
+            String feederId = feederIdsByHomeId.computeIfAbsent(device.homeId(), homeId -> device.feederId());
+            if (!deviceIds.add(device.id())) {
+                throw new InvalidInputException("device '" + device.id() + "' is listed twice");
+            } else if (!feederId.equals(device.feederId())) {
+                throw new InvalidInputException("home '" + device.homeId() + "' is listed on the feeders '" + feederId
+                        + "' and '" + device.feederId() + "'");
+            }
+            devicesByFeederId.computeIfAbsent(feederId, id -> new ArrayList<>()).add(device);
+        }
+        devicesByFeederId.forEach((feederId, ofFeeder) -> Lists.partition(ofFeeder, DEVICES_PER_REQUEST)
+                .forEach(part -> enrolments.add(new Operation.EnrolDevices(feederId, part))));
+    }
+
+    /** Returns the number of devices whose ids are new. */
+    CompletableFuture<Long> enrolDevices(boolean isDryRun) {
+        return routing.resolve(token, Lists.transform(enrolments, Operation.EnrolDevices::marketId))
+                .thenCompose(resolved -> routing.callWithTable(token, this::checkDevices))
+                .thenCompose(batches -> runInTurn(
+                        isDryRun ? List.of() : batches,
+                        batch -> new OperationCall(routing, token, deriveOptions(batch), batch.enrolments())
+                                .applyByRoutingTable()))
+                .thenApply(done -> newCount);
+    }
+
+    /** A key belongs to one call of a market, and a large feeder needs several. */
+    private ChangeOptions deriveOptions(Batch batch) {
+        String key = options.idempotencyKey();
+        return key == null
+                ? options
+                : options.withIdempotencyKey(UUID.nameUUIDFromBytes((key + "\n"
+                                        + batch.enrolments()
+                                                .get(0)
+                                                .devices()
+                                                .get(0)
+                                                .id())
+                                .getBytes(StandardCharsets.UTF_8))
+                        .toString());
+    }
+
+    private CompletableFuture<List<Batch>> checkDevices(RoutingTable table) {
+        List<Batch> batches = splitIntoBatches(table);
+        newCount = 0;
+        remainingQuota = Long.MAX_VALUE;
+        return runInTurn(batches, this::checkBatch).thenApply(done -> {
+            if (newCount > remainingQuota) {
+                throw new ClientException(
+                        ClientException.Kind.PERMISSION_DENIED,
+                        "the token " + Operation.EnrolDevices.describeQuotaExcess(newCount, remainingQuota));
+            }
+            return batches;
+        });
+    }
+
+    private CompletableFuture<?> checkBatch(Batch batch) {
+        ApplyOperationsRequest request = ApplyOperationsRequest.newBuilder()
+                .setShardId(batch.shardId())
+                .setDryRun(true)
+                .addAllOperations(Lists.transform(batch.enrolments(), OperationCodec::encode))
+                .build();
+        return routing.callLeader(
+                        batch.shardId(),
+                        new UnaryRequest<>(token, OperationServiceGrpc.getApplyOperationsMethod(), request))
+                .thenAccept(response -> {
+                    if (response.getMarketMoved()) {
+                        throw new MarketMovedException("a feeder is moving from shard " + batch.shardId());
+                    }
+                    newCount += response.getNewDeviceCount();
+                    remainingQuota =
+                            response.hasRemainingDeviceQuota() ? response.getRemainingDeviceQuota() : remainingQuota;
+                });
+    }
+
+    private List<Batch> splitIntoBatches(RoutingTable table) {
+        Map<Integer, List<Operation.EnrolDevices>> enrolmentsByShardId = new TreeMap<>();
+        enrolments.forEach(enrolment -> enrolmentsByShardId
+                .computeIfAbsent(table.getShardId(enrolment.marketId()), id -> new ArrayList<>())
+                .add(enrolment));
+        List<Batch> batches = new ArrayList<>();
+        enrolmentsByShardId.forEach((shardId, ofShard) -> {
+            int deviceCount = DEVICES_PER_REQUEST;
+            for (Operation.EnrolDevices enrolment : ofShard) {
+                if (deviceCount + enrolment.devices().size() > DEVICES_PER_REQUEST) {
+                    batches.add(new Batch(shardId, new ArrayList<>()));
+                    deviceCount = 0;
+                }
+                batches.get(batches.size() - 1).enrolments().add(enrolment);
+                deviceCount += enrolment.devices().size();
+            }
+        });
+        return batches;
+    }
+
+    private static CompletableFuture<?> runInTurn(List<Batch> batches, Function<Batch, CompletableFuture<?>> call) {
+        CompletableFuture<?> previous = CompletableFuture.allOf();
+        for (Batch batch : batches) {
+            previous = previous.thenCompose(done -> call.apply(batch));
+        }
+        return previous;
+    }
+}

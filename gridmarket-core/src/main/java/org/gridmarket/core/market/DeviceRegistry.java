@@ -1,0 +1,128 @@
+package org.gridmarket.core.market;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.gridmarket.core.Hashing;
+import org.gridmarket.core.InvalidInputException;
+import org.gridmarket.core.book.DeviceChanges;
+import org.gridmarket.core.book.Feeder;
+import org.gridmarket.core.network.Device;
+
+/** Checks and applies the enrolment, change and removal of a shard's devices. */
+final class DeviceRegistry {
+    private final MarketRegistry markets;
+    private final DeviceIndex deviceIndex;
+
+    DeviceRegistry(MarketRegistry markets) {
+        this.markets = markets;
+        deviceIndex = markets.getDeviceIndex();
+    }
+
+    /** Returns the devices whose ids are new, or throws {@link InvalidInputException}. It changes nothing. */
+    List<Device> checkEnrolment(Market market, List<Device> devices) {
+        Feeder feeder = requireFeeder(market);
+        List<Device> newDevices = new ArrayList<>();
+        Set<Long> hashes = new HashSet<>();
+        for (Device device : devices) {
+            int location = deviceIndex.find(device.id());
+            long hash = Hashing.hashText(device.id());
+            if (location != DeviceIndex.ABSENT) {
+                checkRepeatedEnrolment(device, location);
+            } else if (deviceIndex.containsHash(hash) || !hashes.add(hash)) {
+                throw new InvalidInputException(
+                        "device id '" + device.id() + "' is listed twice, or has the same hash as another id");
+            } else {
+                newDevices.add(device);
+            }
+        }
+        checkHomes(market.getNode().id(), devices);
+        feeder.getEnrolment().checkLimits(newDevices);
+        return newDevices;
+    }
+
+    void enrolDevices(Market market, List<Device> devices) {
+        List<Device> newDevices = checkEnrolment(market, devices);
+        Feeder feeder = requireFeeder(market);
+        int firstHome = feeder.getDevices().getHomeCount();
+        int firstRow = feeder.getDevices().getDeviceCount();
+        feeder.getEnrolment().enrol(newDevices);
+        deviceIndex.addDevices(market, feeder.getDevices(), firstRow);
+        markets.getHomeIndex().addHomes(market, firstHome);
+        for (Device device : newDevices.size() < devices.size() ? devices : List.<Device>of()) {
+            int row = findRow(market, device.id());
+            if (feeder.getDevices().isRemoved(row)) {
+                feeder.getDeviceChanges().changeDevice(row, device);
+                feeder.getEnrolment().setRemoved(row, false);
+            }
+        }
+    }
+
+    void changeDevice(Market market, Operation.ChangeDevice change) {
+        int row = findRow(market, change.deviceId());
+        DeviceChanges changes = requireFeeder(market).getDeviceChanges();
+        changes.changeDevice(row, change.applyTo(changes.getRequestedAttributes(row)));
+    }
+
+    /** Includes the removed devices. */
+    long countDevices(String aggregatorId) {
+        return Arrays.stream(markets.listParentsFirst())
+                .mapToLong(market -> market.getAllocator() instanceof Feeder feeder
+                        ? feeder.getDevices().countDevices(aggregatorId)
+                        : 0)
+                .sum();
+    }
+
+    /** Stored data of earlier releases may have a home on several feeders. Each of those can still enrol its devices. */
+    private void checkHomes(String feederId, List<Device> devices) {
+        List<String> homeIds = devices.stream().map(Device::homeId).toList();
+        markets.getHomeIndex().findActiveFeederIds(homeIds).forEach((homeId, feederIds) -> {
+            if (!feederIds.contains(feederId)) {
+                throw new InvalidInputException(
+                        Operation.EnrolDevices.describeDuplicate("home", homeId, feederIds.first()));
+            }
+        });
+    }
+
+    /** A removed device returns with any attributes, but to its own home and feeder, which hold its history. */
+    private void checkRepeatedEnrolment(Device device, int location) {
+        Feeder feeder = deviceIndex.getFeeder(location);
+        Device enrolled = feeder.getDeviceChanges().getRequestedAttributes(DeviceIndex.getRow(location));
+        if (!enrolled.equals(device) && !feeder.getDevices().isRemoved(DeviceIndex.getRow(location))) {
+            throw new InvalidInputException(
+                    "device '" + device.id() + "' is already enrolled with other attributes: " + enrolled);
+        }
+        if (!enrolled.homeId().equals(device.homeId()) || !enrolled.feederId().equals(device.feederId())) {
+            throw new InvalidInputException("removed device '" + device.id() + "' can be enrolled again only in home '"
+                    + enrolled.homeId() + "' on feeder '" + enrolled.feederId() + "'");
+        }
+    }
+
+    void removeDevices(Market market, List<String> deviceIds) {
+        Feeder feeder = requireFeeder(market);
+        for (int row : deviceIds.stream()
+                .mapToInt(deviceId -> findRow(market, deviceId))
+                .toArray()) {
+            feeder.getEnrolment().setRemoved(row, true);
+        }
+    }
+
+    private int findRow(Market market, String deviceId) {
+        int location = deviceIndex.find(deviceId);
+        if (location == DeviceIndex.ABSENT || deviceIndex.getMarket(location) != market) {
+            throw new InvalidInputException("device '" + deviceId + "' is not enrolled on feeder '"
+                    + market.getNode().id() + "'");
+        }
+        return DeviceIndex.getRow(location);
+    }
+
+    private static Feeder requireFeeder(Market market) {
+        if (market.getAllocator() instanceof Feeder feeder) {
+            return feeder;
+        }
+        throw new InvalidInputException(
+                "node '" + market.getNode().id() + "' is not a feeder; only feeders hold devices");
+    }
+}

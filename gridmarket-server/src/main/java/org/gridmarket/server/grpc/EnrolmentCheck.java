@@ -1,0 +1,130 @@
+package org.gridmarket.server.grpc;
+
+import io.grpc.Status;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.gridmarket.core.InvalidInputException;
+import org.gridmarket.core.market.Operation;
+import org.gridmarket.core.market.ShardQueries;
+import org.gridmarket.protocol.OperationCodec;
+import org.gridmarket.protocol.access.Caller;
+import org.gridmarket.protocol.control.DeviceSearch;
+import org.gridmarket.protocol.v1.ApplyOperationsResponse;
+import org.gridmarket.protocol.v1.OperationProto;
+import org.gridmarket.shard.ShardLeader;
+
+/** Checks the enrolments of one request against the other shards and against the caller's quota, before they enter the log. */
+record EnrolmentCheck(ShardLeader leader, Caller caller, List<OperationProto.Operation> operations) {
+    DeviceSearch createSearch() {
+        return DeviceSearch.newBuilder()
+                .setShardId(leader.getReplica().getShardId())
+                .addAllDeviceIds(operations.stream()
+                        .flatMap(EnrolmentCheck::streamEnrolledIds)
+                        .toList())
+                .addAllHomeIds(operations.stream()
+                        .flatMap(EnrolmentCheck::streamHomeIds)
+                        .distinct()
+                        .toList())
+                .setAggregatorId(getAggregatorId())
+                .build();
+    }
+
+    private String getAggregatorId() {
+        return caller.token().getAggregatorId();
+    }
+
+    /** Refuses the whole request if its new devices exceed the quota of an aggregator's token. */
+    void checkQuota(EnrolmentGuard.Locations locations) {
+        List<String> deviceIds =
+                getAggregatorId().isEmpty() ? List.of() : createSearch().getDeviceIdsList();
+        if (!deviceIds.isEmpty()) {
+            long remainingCount = computeRemainingQuota(locations);
+            long newCount = leader.getState()
+                    .query(view -> deviceIds.stream()
+                            .filter(id -> view.queries().findDeviceWithoutOrders(id) == null)
+                            .count());
+            if (newCount > remainingCount) {
+                throw caller.createDenial(Operation.EnrolDevices.describeQuotaExcess(newCount, remainingCount));
+            }
+        }
+    }
+
+    private long computeRemainingQuota(EnrolmentGuard.Locations locations) {
+        long ownedCount = leader.getState().query(view -> {
+            if (view.handoff().hasMovingMarkets()) {
+                throw Status.UNAVAILABLE
+                        .withDescription("markets are moving from this shard")
+                        .asRuntimeException();
+            }
+            return view.queries().countDevices(getAggregatorId());
+        });
+        return Math.max(0, caller.token().getDeviceQuota() - ownedCount - locations.ownedDeviceCount());
+    }
+
+    ApplyOperationsResponse runDry(EnrolmentGuard.Locations locations) {
+        ApplyOperationsResponse.Builder response = ApplyOperationsResponse.newBuilder();
+        for (OperationProto.Operation message : operations) {
+            if (!(OperationCodec.decode(message) instanceof Operation.EnrolDevices enrolment)) {
+                throw new InvalidInputException("dry_run takes only enrolments, not " + message.getKindCase());
+            }
+            if (leader.getState().query(view -> view.handoff().hasDeparted(enrolment.marketId()))) {
+                return response.setMarketMoved(true).build();
+            }
+            findDuplicate(message, locations).ifPresent(error -> {
+                throw new InvalidInputException(error);
+            });
+            int newCount = leader.getState().query(view -> countNewDevices(view.queries(), enrolment));
+            response.setNewDeviceCount(response.getNewDeviceCount() + newCount);
+        }
+        if (!getAggregatorId().isEmpty()) {
+            response.setRemainingDeviceQuota(computeRemainingQuota(locations));
+        }
+        return response.build();
+    }
+
+    private int countNewDevices(ShardQueries queries, Operation.EnrolDevices enrolment) {
+        if (!getAggregatorId().isEmpty()) {
+            queries.getSettings(enrolment.marketId())
+                    .findForeignDevice(enrolment, getAggregatorId())
+                    .ifPresent(deviceId -> {
+                        throw caller.createDenial("does not cover device '" + deviceId + "'");
+                    });
+        }
+        return queries.checkEnrolment(enrolment).size();
+    }
+
+    /** Returns the error for a device or home of {@code operation} that another shard holds. */
+    Optional<String> findDuplicate(OperationProto.Operation operation, EnrolmentGuard.Locations locations) {
+        String feederId = operation.getMarketId();
+        // An id on the operation's own feeder is no duplicate: that feeder has moved, which the shard reports.
+        for (String deviceId : streamEnrolledIds(operation).toList()) {
+            String otherId = locations.feederIdsByDeviceId().getOrDefault(deviceId, feederId);
+            if (!otherId.equals(feederId)) {
+                return Optional.of(Operation.EnrolDevices.describeDuplicate("device", deviceId, otherId));
+            }
+        }
+        for (String homeId : streamHomeIds(operation).toList()) {
+            String otherId = locations.feederIdsByHomeId().getOrDefault(homeId, feederId);
+            if (!otherId.equals(feederId) && !hasHome(feederId, homeId)) {
+                return Optional.of(Operation.EnrolDevices.describeDuplicate("home", homeId, otherId));
+            }
+        }
+        return Optional.empty();
+    }
+
+    /** Stored data of earlier releases may have a home on this feeder and on another. */
+    private boolean hasHome(String feederId, String homeId) {
+        return leader.getState()
+                .query(view -> view.queries().findHomeFeederIds(List.of(homeId)).values().stream()
+                        .anyMatch(feederIds -> feederIds.contains(feederId)));
+    }
+
+    private static Stream<String> streamEnrolledIds(OperationProto.Operation operation) {
+        return operation.getEnrolDevices().getDevicesList().stream().map(device -> device.getId());
+    }
+
+    private static Stream<String> streamHomeIds(OperationProto.Operation operation) {
+        return operation.getEnrolDevices().getDevicesList().stream().map(device -> device.getHomeId());
+    }
+}
