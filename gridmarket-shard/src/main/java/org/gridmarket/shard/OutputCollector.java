@@ -34,6 +34,7 @@ final class OutputCollector implements ShardOutput, HandoffOutput {
     private long lastSettlementPosition;
     private long settledBeforeMillis;
     private long runningHash;
+    private boolean hasOwnedEvent;
     private HistoryEpochs epochs;
 
     OutputCollector(SnapshotHeader header, ShardObserver observer) {
@@ -67,6 +68,7 @@ final class OutputCollector implements ShardOutput, HandoffOutput {
 
     void startEntry() {
         records.advance();
+        hasOwnedEvent = false;
         messages = new ArrayList<>();
     }
 
@@ -80,6 +82,7 @@ final class OutputCollector implements ShardOutput, HandoffOutput {
     @Override
     public long onEvent(DeviceEvent event) {
         observer.onEvent(event);
+        hasOwnedEvent |= !event.getAggregatorId().isEmpty();
         int length = encoder.encode(event);
         return records.append(RecordKind.EVENT, event.getPreviousPosition(), encoder.getBytes(), length);
     }
@@ -164,6 +167,9 @@ final class OutputCollector implements ShardOutput, HandoffOutput {
 
     void finishEntry() {
         flushSettlement();
+        if (!hasOwnedEvent) {
+            records.markWithoutOwners();
+        }
         addToHash(records.getBytes());
     }
 

@@ -111,18 +111,14 @@ final class EventSubscription {
         long nextPosition = position;
         Predicate<String> feederFilter = this::includesFeeder;
         EntryRecords.Visitor collector = (eventPosition, bytes, offset, length) -> {
-            if (isIndexExact
-                    ? matchesFeeder(bytes, offset, length)
-                            && (scope.hasAggregatorId() || matchesOwner(bytes, offset, length))
-                    : matches(bytes, offset, length)) {
+            if (isIndexExact ? matchesFeeder(bytes, offset, length) : matches(bytes, offset, length)) {
                 events.add(eventPosition, bytes, offset, length);
             }
         };
         while (nextPosition < limitPosition
                 && nextPosition >= state.getHistory().getRetainedPosition()) {
             EntryRecords entry = recentRecords.find(nextPosition);
-            if (entry == null
-                    || !entry.tryVisitEvents(nextPosition, endPosition, prefixes, scope.aggregatorId(), collector)) {
+            if (entry == null || !entry.tryVisitEvents(nextPosition, endPosition, prefixes, requiredOwner, collector)) {
                 break;
             }
             nextPosition = Math.min(endPosition, entry.getEndPosition());

@@ -43,8 +43,9 @@ final class LiveNetworkCheck {
         });
     }
 
+    /** A scenario does not state owners. */
     private static long hashDevice(Device device) {
-        return Hashing.hashText(device.toString());
+        return Hashing.hashText(device.withAggregatorId(Device.NO_AGGREGATOR).toString());
     }
 
     /** Rejects a margin above the cluster's. Applying it could undo a later change, and ignoring it would sell that headroom. */

@@ -27,6 +27,7 @@ public final class EntryRecords {
     private final long startPosition;
     private final byte[] bytes;
     private final ByteBuffer buffer;
+    private final boolean isWithoutOwners;
     private final IntArrayList eventOffsets = new IntArrayList();
     private final Int2ObjectMap<PrefixIndex> indexesByPrefixLength = new Int2ObjectArrayMap<>();
     private @Nullable Map<String, BitSet> eventsByAggregatorId;
@@ -42,6 +43,7 @@ public final class EntryRecords {
     EntryRecords(RecordBuffer records) {
         ByteBuffer source = records.getBytes();
         startPosition = records.getStartPosition();
+        isWithoutOwners = records.isWithoutOwners();
         bytes = new byte[source.limit()];
         source.get(0, bytes);
         buffer = ByteBuffer.wrap(bytes);
@@ -66,22 +68,30 @@ public final class EntryRecords {
 
     /**
      * Visits, in order, the streamed events in {@code [fromPosition, toPosition)} whose device id starts with one of {@code
-     * prefixes}, or that belong to a non-empty {@code aggregatorId}. Returns false, having visited nothing, if the entry moves markets.
+     * prefixes}. Returns false, having visited nothing, if the entry moves markets.
+     *
+     * @param prefixes none selects every id
+     * @param requiredOwner the aggregator id that an event must have, or null
      */
     public synchronized boolean tryVisitEvents(
-            long fromPosition, long toPosition, List<byte[]> prefixes, String aggregatorId, Visitor visitor) {
+            long fromPosition,
+            long toPosition,
+            List<byte[]> prefixes,
+            @Nullable String requiredOwner,
+            Visitor visitor) {
         scanRecords();
         if (hasMove) {
             return false;
         }
         BitSet matches = new BitSet(eventOffsets.size());
-        if (!aggregatorId.isEmpty()) {
-            matches.or(findEventsOfAggregator(aggregatorId));
-        }
+        matches.set(0, eventOffsets.size(), prefixes.isEmpty());
         for (byte[] prefix : prefixes) {
             indexesByPrefixLength
                     .computeIfAbsent(prefix.length, (int length) -> new PrefixIndex(length))
                     .addMatches(prefix, matches);
+        }
+        if (requiredOwner != null && !(isWithoutOwners && requiredOwner.isEmpty())) {
+            matches.and(findEventsOfAggregator(requiredOwner));
         }
         for (int event = matches.nextSetBit(0); event >= 0; event = matches.nextSetBit(event + 1)) {
             int offset = eventOffsets.getInt(event);

@@ -10,6 +10,7 @@ public final class RecordBuffer {
     private ByteBuffer buffer;
     private long startPosition;
     private int checksummedBytes;
+    private boolean isWithoutOwners;
 
     public RecordBuffer(long startPosition) {
         this(startPosition, INITIAL_BYTES);
@@ -64,10 +65,20 @@ public final class RecordBuffer {
         }
     }
 
+    /** States that no event has an aggregator id, which spares its readers the search for one. */
+    public void markWithoutOwners() {
+        isWithoutOwners = true;
+    }
+
+    boolean isWithoutOwners() {
+        return isWithoutOwners;
+    }
+
     /** Forgets the records. The next record follows them. */
     public void advance() {
         startPosition = getEndPosition();
         checksummedBytes = 0;
+        isWithoutOwners = false;
         buffer = buffer.capacity() > MAX_RETAINED_BYTES ? ByteBuffer.allocate(INITIAL_BYTES) : buffer.clear();
     }
 }
