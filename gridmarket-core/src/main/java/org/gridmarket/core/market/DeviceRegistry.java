@@ -23,6 +23,7 @@ final class DeviceRegistry {
 
     /** Returns the devices whose ids are new, or throws {@link InvalidInputException}. It changes nothing. */
     List<Device> checkEnrolment(Market market, List<Device> devices) {
+        NetworkChanges.requireActive(market);
         Feeder feeder = requireFeeder(market);
         List<Device> newDevices = new ArrayList<>();
         Set<Long> hashes = new HashSet<>();

@@ -5,6 +5,7 @@ import java.util.Map;
 import org.gridmarket.core.network.BaseLoad;
 import org.gridmarket.core.network.Device;
 import org.gridmarket.core.network.Direction;
+import org.gridmarket.core.network.NetworkNode;
 import org.gridmarket.core.network.ScheduledLimit;
 import org.gridmarket.core.pricing.SlotSupply;
 import org.jspecify.annotations.Nullable;
@@ -18,6 +19,8 @@ public sealed interface SettingValues {
      * @param lowestWatts for each direction of the operation, the lowest limit or rating in its period
      */
     record LimitValues(List<ScheduledLimit> limits, Map<Direction, Long> lowestWatts) implements SettingValues {}
+
+    record NodeValue(NetworkNode node) implements SettingValues {}
 
     record MarginValue(long watts) implements SettingValues {}
 

@@ -29,6 +29,8 @@ enum Feature {
     RESTARTS(35),
     MOVES(25),
     RECOVERIES(20),
+    /** New, rerated and retired markets. */
+    NETWORK_CHANGES(25),
     /** New ratings, minimum powers and owners. */
     DEVICE_CHANGES(25);
 

@@ -49,7 +49,10 @@ final class MixedSimulation {
     /** A sequence of its own, so that a seed without recoveries has the same other inputs. */
     private final RandomChoices recoveryRandom;
 
-    /** Likewise for the changes of devices. */
+    /** Likewise, for changes of the network. */
+    private final RandomChoices networkRandom;
+
+    /** Likewise, for changes of devices. */
     private final RandomChoices deviceRandom;
 
     private final Set<Feature> features = EnumSet.noneOf(Feature.class);
@@ -59,22 +62,27 @@ final class MixedSimulation {
     private TestGrid grid;
     private CheckedGrid checkedGrid;
     private RecoveryInjector recoveries;
+    private NetworkInjector networkChanges;
     private int readEventCount;
 
     MixedSimulation(long seed, Set<Feature> disabledFeatures, boolean tracing) {
         random = new RandomChoices(seed);
         findings = new Findings(tracing);
         recoveryRandom = new RandomChoices(-seed);
+        networkRandom = new RandomChoices(Long.MIN_VALUE + seed);
         deviceRandom = new RandomChoices(~seed << 20);
-        if (deviceRandom.drawChance(Feature.DEVICE_CHANGES.percent)) {
-            features.add(Feature.DEVICE_CHANGES);
-        }
         Stream.of(Feature.values())
-                .filter(feature -> feature != Feature.DEVICE_CHANGES)
-                .filter(feature ->
-                        (feature == Feature.RECOVERIES ? recoveryRandom : random).drawChance(feature.percent))
+                .filter(feature -> selectRandom(feature).drawChance(feature.percent))
                 .forEach(features::add);
         features.removeAll(disabledFeatures);
+    }
+
+    private RandomChoices selectRandom(Feature feature) {
+        return switch (feature) {
+            case RECOVERIES -> recoveryRandom;
+            case NETWORK_CHANGES -> networkRandom;
+            default -> random;
+        };
     }
 
     /** A violation of the grid's own invariants, or an exception of the engine, ends the run. */
@@ -142,6 +150,7 @@ final class MixedSimulation {
         checkedGrid = new CheckedGrid(
                 grid, ledger, findings, features.contains(Feature.RELIEF) ? MixedWorkload.MAX_PREMIUM : 0);
         recoveries = new RecoveryInjector(recoveryRandom, grid, ledger, findings);
+        networkChanges = new NetworkInjector(networkRandom, grid, workload, ledger, findings);
         for (int slot = 0; slot < Slots.COUNT; slot++) {
             checkedGrid.publishSupply(slot, workload.drawTranches(slot), /* isIdle= */ true);
         }
@@ -176,6 +185,9 @@ final class MixedSimulation {
                 recoveries.discardSnapshots();
             } else if (features.contains(Feature.TIME_JUMPS)) {
                 jumpMarketClock();
+            }
+            if (features.contains(Feature.NETWORK_CHANGES) && networkChanges.runStep()) {
+                recoveries.discardSnapshots();
             }
             if (features.contains(Feature.RECOVERIES)) {
                 recoveries.runStep();

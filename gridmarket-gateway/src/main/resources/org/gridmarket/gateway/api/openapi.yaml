@@ -93,12 +93,56 @@ paths:
             application/json: {schema: {$ref: "#/components/schemas/EventPage"}}
             text/event-stream: {schema: {type: string}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/devices:
+    post:
+      operationId: enrolDevicesInBulk
+      summary: Enrols devices on any feeders, after checking all of them. An aggregator's token needs a deviceQuota.
+      parameters:
+        - {name: reason, in: query, schema: {type: string}, description: "As in the body."}
+        - {$ref: "#/components/parameters/IdempotencyKey"}
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [devices]
+              properties:
+                devices: {type: array, items: {$ref: "#/components/schemas/Device"}}
+                reason: {type: string, maxLength: 512}
+      responses:
+        "200":
+          description: Success.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [newDeviceCount]
+                properties:
+                  newDeviceCount: {type: integer, format: int64, description: "The devices whose ids were not known before."}
+        default: {$ref: "#/components/responses/Error"}
   /v1/devices/{deviceId}:
     parameters:
       - {name: deviceId, in: path, required: true, schema: {type: string}}
     get:
       operationId: getDevice
       summary: Returns the device with its live orders and next sequence.
+      responses:
+        "200":
+          description: Success.
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/DeviceDetail"}}
+        default: {$ref: "#/components/responses/Error"}
+    patch:
+      operationId: changeDevice
+      summary: Changes the device's rating, minimum power or owner. Fills that it cannot follow are released, and a new owner cancels its orders.
+      parameters:
+        - {name: reason, in: query, schema: {type: string}, description: "As in the body."}
+        - {$ref: "#/components/parameters/IdempotencyKey"}
+        - {$ref: "#/components/parameters/IfMatch"}
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/DeviceChange"}}}
       responses:
         "200":
           description: Success.
@@ -198,8 +242,8 @@ paths:
           schema: {$ref: "#/components/schemas/NodeKind"}
         - name: state
           in: query
-          description: Selects markets with a pending change, with an overdue parent, or with no parent.
-          schema: {type: string, enum: [overloaded, missing_forecast, pending, cut_off, root]}
+          description: Selects markets with a pending change, with an overdue parent, or with no parent. Retired markets are listed only by `retired`.
+          schema: {type: string, enum: [overloaded, missing_forecast, pending, cut_off, retired, root]}
         - name: sort
           in: query
           description: Ids ascend (default); figures descend. `overload` puts the earliest overload first.
@@ -220,7 +264,7 @@ paths:
         default: {$ref: "#/components/responses/Error"}
     post:
       operationId: addFeeder
-      summary: Adds a feeder under a running market.
+      summary: Adds a feeder, a substation or a supply point.
       parameters:
         - {name: reason, in: query, schema: {type: string}, description: "As in the body."}
         - {$ref: "#/components/parameters/IdempotencyKey"}
@@ -245,6 +289,38 @@ paths:
           description: Success.
           content:
             application/json: {schema: {$ref: "#/components/schemas/MarketDetail"}}
+        default: {$ref: "#/components/responses/Error"}
+    patch:
+      operationId: setRating
+      summary: Changes the rating permanently. A higher one needs If-Match.
+      parameters:
+        - {name: reason, in: query, schema: {type: string}, description: "As in the body."}
+        - {$ref: "#/components/parameters/IdempotencyKey"}
+        - {$ref: "#/components/parameters/IfMatch"}
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/RatingChange"}}}
+      responses:
+        "200":
+          description: Success.
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/Limits"}}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      operationId: retireMarket
+      summary: Retires the market, and removes its devices.
+      parameters:
+        - {name: reason, in: query, schema: {type: string}, description: "As in the body."}
+        - {$ref: "#/components/parameters/IdempotencyKey"}
+        - {$ref: "#/components/parameters/IfMatch"}
+      requestBody:
+        required: false
+        content: {application/json: {schema: {$ref: "#/components/schemas/Retirement"}}}
+      responses:
+        "200":
+          description: Success.
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/Limits"}}
         default: {$ref: "#/components/responses/Error"}
   /v1/markets/{marketId}/quote:
     parameters:
@@ -757,6 +833,15 @@ components:
         maxImportKw: {type: number}
         maxExportKw: {type: number}
         minPowerKw: {type: number, description: "The lowest power of a fill. By default 1.38 for a vehicle, and otherwise 0."}
+        aggregatorId: {type: string, description: "The owner. Without one, the device belongs to the tokens with a prefix of its id."}
+    DeviceChange:
+      type: object
+      properties:
+        maxImportKw: {type: number}
+        maxExportKw: {type: number}
+        minPowerKw: {type: number}
+        aggregatorId: {type: string, description: "Empty returns the device to the tokens with a prefix of its id."}
+        reason: {type: string, maxLength: 512}
     Device:
       type: object
       allOf: [{$ref: "#/components/schemas/NewDevice"}]
@@ -772,6 +857,17 @@ components:
         nextSequence: {type: integer, format: int64}
         lastEventSequence: {type: integer, format: int64}
         orders: {type: array, items: {$ref: "#/components/schemas/Order"}}
+        pendingAggregatorId: {type: string, description: "The owner that takes over once the cancelled orders have ended. Not shown to aggregators."}
+        transfers:
+          type: array
+          description: The earlier owners, oldest first. Not shown to aggregators.
+          items:
+            type: object
+            required: [time, fromAggregatorId, lastEventSequence]
+            properties:
+              time: {type: string, format: date-time}
+              fromAggregatorId: {type: string}
+              lastEventSequence: {type: integer, format: int64, description: "The last event that belongs to that owner."}
     Enrolment:
       type: object
       required: [devices]
@@ -903,6 +999,7 @@ components:
         quoting: {type: boolean}
         currentSlotOpen: {type: boolean, description: "If false, pricePerMwh is 0 and means nothing."}
         cutOff: {type: boolean}
+        retired: {type: boolean}
         boundaryAgeMillis: {type: integer, format: int64}
         deviceCount: {type: integer, format: int64}
         liveOrderCount: {type: integer, format: int64}
@@ -1050,8 +1147,8 @@ components:
         changes: {type: array, items: {$ref: "#/components/schemas/Change"}}
     ChangeAction:
       type: string
-      enum: [add_limit, remove_limit, set_margin, set_base_load, publish_supply, enrol_devices, remove_devices, add_market,
-             set_parameters, create_token, revoke_token, set_replacement_delay, confirm_recovery]
+      enum: [add_limit, remove_limit, set_margin, set_base_load, publish_supply, enrol_devices, remove_devices, change_device, add_market,
+             set_parameters, create_token, revoke_token, set_rating, retire_market, set_replacement_delay, confirm_recovery]
     Change:
       type: object
       required: [time, caller, reason, action, version, oldValue, newValue]
@@ -1062,6 +1159,7 @@ components:
         action: {$ref: "#/components/schemas/ChangeAction"}
         marketId: {type: string}
         limitId: {type: string}
+        deviceId: {type: string}
         tokenName: {type: string}
         version: {type: integer, format: int64}
         issuedAt: {type: string, format: date-time}
@@ -1125,12 +1223,24 @@ components:
       properties:
         pricePerMwh: {type: number}
         quantityKw: {type: number}
+    RatingChange:
+      type: object
+      properties:
+        importLimitKw: {type: number}
+        exportLimitKw: {type: number}
+        reason: {type: string, maxLength: 512}
+    Retirement:
+      type: object
+      properties:
+        cancelOrders: {type: boolean, description: "Confirms the retirement of a feeder that has live orders."}
+        reason: {type: string, maxLength: 512}
     NewFeeder:
       type: object
-      required: [marketId, parentId, importLimitKw, exportLimitKw]
+      required: [marketId, importLimitKw, exportLimitKw]
       properties:
         marketId: {type: string}
-        parentId: {type: string}
+        kind: {$ref: "#/components/schemas/NodeKind"}
+        parentId: {type: string, description: "Required, except for a gsp, which has none. The default kind is feeder."}
         importLimitKw: {type: number}
         exportLimitKw: {type: number}
         baseLoad: {type: array, items: {$ref: "#/components/schemas/BaseLoad"}}
@@ -1141,7 +1251,15 @@ components:
       properties:
         name: {type: string}
         role: {type: string, enum: [operator, read_only, aggregator]}
-        deviceIdPrefixes: {type: array, items: {type: string}, description: "An aggregator's devices."}
+        deviceIdPrefixes: {type: array, items: {type: string}, description: "An aggregator owns the devices with these prefixes and no aggregatorId."}
+        aggregatorId: {type: string, description: "In place of prefixes: the token owns the devices with this aggregatorId."}
+        serviceLevels: {type: array, items: {type: string, enum: [gold, silver, bronze]}, description: "What an aggregator may order. The default is all."}
+        deviceQuota: {type: integer, format: int64, description: "With an aggregatorId, the token may enrol devices up to this count, and remove them."}
+        permissions:
+          type: array
+          description: An operator's rights beyond reading. The default is all.
+          items: {type: string, enum: [limits, forecasts, billing, administration, trading]}
+        expiresAt: {type: string, format: date-time, description: "The real time from which the token is refused."}
         reason: {type: string, maxLength: 512}
     TokenList:
       type: object
