@@ -294,7 +294,8 @@ class AccessApiTest {
                 .allMatch(power -> power.asDouble() <= 3));
         assertThat(api.get("/v1/changes?marketId=north-1&action=change_device").get("changes"))
                 .filteredOn(change -> change.get("deviceId").asText().equals("rerated"))
-                .map(change -> change.at("/oldValue/maxImportKw") + " " + change.at("/newValue/maxImportKw") + " "
+                .map(change -> change.at("/oldValue/maxImportKw").asInt() + " "
+                        + change.at("/newValue/maxImportKw").asInt() + " "
                         + change.get("reason").asText())
                 .containsExactlyInAnyOrder("7 5 ", "5 3 fuse");
     }
