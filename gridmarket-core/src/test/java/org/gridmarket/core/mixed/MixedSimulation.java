@@ -81,6 +81,7 @@ final class MixedSimulation {
         return switch (feature) {
             case RECOVERIES -> recoveryRandom;
             case NETWORK_CHANGES -> networkRandom;
+            case DEVICE_CHANGES -> deviceRandom;
             default -> random;
         };
     }

@@ -13,6 +13,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -135,9 +136,12 @@ class AccessApiTest {
                 EventSubscription events = client.withToken(caller.token())
                         .subscribeEvents(EventSelection.FROM_START, (shardId, event) -> {});
                 Stream<String> lines = caller.openEventStream("/v1/devices/ev-1/events", 0)) {
-            assertThatThrownBy(lines::toList).isInstanceOf(UncheckedIOException.class);
+            // A read of the stream ignores the interrupt of a timeout.
+            assertThatThrownBy(
+                            () -> CompletableFuture.supplyAsync(lines::toList).get(60, TimeUnit.SECONDS))
+                    .hasCauseInstanceOf(UncheckedIOException.class);
             assertThat(Instant.now()).isAfterOrEqualTo(expiry);
-            assertThatThrownBy(events.getCompletion()::join).hasMessageContaining("expired at " + expiry);
+            assertThatThrownBy(events.getCompletion()::get).hasMessageContaining("expired at " + expiry);
         }
 
         assertThat(caller.call(401, "GET", "/v1/clock", "").toString()).contains("expired at " + expiry);
