@@ -11,6 +11,7 @@ import org.gridmarket.cli.cluster.NodeCommand;
 import org.gridmarket.cli.operator.ChangeQueryCommands;
 import org.gridmarket.cli.operator.DeviceCommand;
 import org.gridmarket.cli.operator.MarketCommands;
+import org.gridmarket.cli.operator.MeasureCommand;
 import org.gridmarket.cli.operator.NetworkCommands;
 import org.gridmarket.cli.operator.OrderCommand;
 import org.gridmarket.cli.operator.QueryCommands;
@@ -57,6 +58,7 @@ public final class Main {
             MarketCommands.SetMargin.class,
             UploadCommands.SetBaseLoad.class,
             UploadCommands.PublishSupply.class,
+            MeasureCommand.class,
             NetworkCommands.AddMarket.class,
             NetworkCommands.SetRating.class,
             NetworkCommands.RetireMarket.class,

@@ -37,6 +37,7 @@ import org.gridmarket.core.view.DeviceDetail;
 import org.gridmarket.core.view.Explanation;
 import org.gridmarket.core.view.MarketDetail;
 import org.gridmarket.core.view.MarketOverview;
+import org.gridmarket.core.view.MeasuredFlow;
 import org.gridmarket.core.view.Quote;
 import org.gridmarket.core.view.Quote.SlotPrice;
 import org.gridmarket.protocol.v1.OperationProto;
@@ -89,6 +90,7 @@ class MessageCodecTest {
                 new Operation.SetRating("f", 0, ScheduledLimit.UNCHANGED),
                 new Operation.SetRating("f", ScheduledLimit.UNCHANGED, 5),
                 new Operation.RetireMarket("f", true),
+                new Operation.ReportMeasurement("f", 5, -6),
                 new Operation.SetMargin("f", 0),
                 new Operation.SetMargin("f", 5));
         Operation configure =
@@ -124,6 +126,7 @@ class MessageCodecTest {
                 11,
                 12,
                 true,
+                new MeasuredFlow(13, -14, 15, 16, true),
                 true);
         MarketDetail.Flow importFlow = new MarketDetail.Flow(1, -2, -3, -4, -5, -6, 7, List.of(-8, 9));
         MarketDetail.Flow exportFlow = new MarketDetail.Flow(7, 6, 5, 4, 3, 2, 1, List.of());

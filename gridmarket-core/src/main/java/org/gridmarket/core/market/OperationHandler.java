@@ -14,6 +14,7 @@ import org.gridmarket.core.config.MarketParameters;
 import org.gridmarket.core.config.Parameter;
 import org.gridmarket.core.network.Direction;
 import org.gridmarket.core.network.NetworkNode;
+import org.gridmarket.core.order.CauseKind;
 
 /** Checks an operator's input against the shard's state, and applies it. */
 final class OperationHandler {
@@ -32,6 +33,8 @@ final class OperationHandler {
     void apply(Operation operation) {
         if (operation instanceof Operation.Configure configure) {
             configure(configure.parameters());
+        } else if (operation instanceof Operation.ReportMeasurement measurement) {
+            markets.get(measurement.marketId()).acceptMeasurement(measurement.timeMillis(), measurement.watts());
         } else if (operation instanceof Operation.AddMarket addMarket) {
             addMarket(addMarket);
         } else {
@@ -73,7 +76,7 @@ final class OperationHandler {
             }
         } else {
             market.getBoundary().getCapacity().setMargin(((Operation.SetMargin) operation).marginWatts());
-            market.applyCapacityChange();
+            market.applyCapacityChange(CauseKind.MARGIN);
         }
     }
 
@@ -108,7 +111,7 @@ final class OperationHandler {
         if (change instanceof Operation.SetLimit row) {
             market.getOperatorState().recordRow(row.row());
         }
-        market.applyCapacityChange();
+        market.applyCapacityChange(CauseKind.LIMIT);
     }
 
     private void checkNewLimit(NetworkNode node, SettingQueries settings, Operation.AddLimit limit) {

@@ -10,6 +10,9 @@ enum Check {
     OUTAGE,
     /** Only a slot whose capacity has fallen, or in which a removed device had fills, has curtailments. */
     FIRMNESS,
+    /** A curtailment names a market above its device, and a kind of change that this market has had. */
+    CAUSE,
+
     /** A removed device gets no fill, and on an idle network holds none. */
     REMOVAL,
     /** On an idle network, no device holds more than its rating. */
@@ -44,6 +47,9 @@ enum Check {
     TERMINATION,
     /** On an idle network, no child of an overloaded node has flow in that direction. */
     OVERLOAD,
+    /** A market keeps its latest measurement, and only a fresh one that is not older changes its capacity. On an idle network a feeder's flow fits that. */
+    MEASUREMENT,
+
     /** On an idle network, no fill that is not being released is below its minimum power. */
     MINIMUM_POWER,
 

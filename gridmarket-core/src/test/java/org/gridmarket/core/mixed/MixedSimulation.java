@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.gridmarket.core.Hashing;
 import org.gridmarket.core.fixture.RecordedEvent;
 import org.gridmarket.core.fixture.TestGrid;
 import org.gridmarket.core.fixture.TestShard;
@@ -55,6 +56,7 @@ final class MixedSimulation {
     /** Likewise, for changes of devices. */
     private final RandomChoices deviceRandom;
 
+    private final RandomChoices measurementRandom;
     private final Set<Feature> features = EnumSet.noneOf(Feature.class);
     private final GridLedger ledger = new GridLedger();
     private final Findings findings;
@@ -69,6 +71,7 @@ final class MixedSimulation {
         random = new RandomChoices(seed);
         findings = new Findings(tracing);
         recoveryRandom = new RandomChoices(-seed);
+        measurementRandom = new RandomChoices(Hashing.combine(0, seed));
         networkRandom = new RandomChoices(Long.MIN_VALUE + seed);
         deviceRandom = new RandomChoices(~seed << 20);
         Stream.of(Feature.values())
@@ -80,6 +83,7 @@ final class MixedSimulation {
     private RandomChoices selectRandom(Feature feature) {
         return switch (feature) {
             case RECOVERIES -> recoveryRandom;
+            case MEASUREMENTS -> measurementRandom;
             case NETWORK_CHANGES -> networkRandom;
             case DEVICE_CHANGES -> deviceRandom;
             default -> random;
@@ -188,6 +192,10 @@ final class MixedSimulation {
                 jumpMarketClock();
             }
             if (features.contains(Feature.NETWORK_CHANGES) && networkChanges.runStep()) {
+                recoveries.discardSnapshots();
+            }
+            if (features.contains(Feature.MEASUREMENTS) && measurementRandom.drawChance(15)) {
+                new MeasurementInjector(measurementRandom, grid, ledger, findings).reportMeasurement();
                 recoveries.discardSnapshots();
             }
             if (features.contains(Feature.RECOVERIES)) {

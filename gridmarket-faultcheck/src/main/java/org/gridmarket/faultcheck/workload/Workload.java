@@ -121,6 +121,9 @@ public final class Workload implements AutoCloseable {
         ChangeSender sender = new ChangeSender(cluster, recorder);
         startOperators(sender, scenario, commands, seeds);
         startSettingReaders(scenario);
+        startLoop(
+                Duration.ofMillis(500),
+                new MeasurementTraffic(client, recorder, scenario, new Random(~options.seed()))::reportMeasurements);
         if (options.extraWorkloads().contains(ExtraWorkload.TRANSFERS)) {
             // Its own sequence of random numbers leaves the other workloads' unchanged.
             TransferTraffic transfers =

@@ -28,6 +28,7 @@ interface Market extends MarketIdentity {
   pricePerMwh: number;
   peakLoadingPercent: number;
   assumedSlotCount: number;
+  measurement?: { time: string; powerKw: number; importReductionKw: number; exportReductionKw: number; stale: boolean };
   change: ChangeStatus;
 }
 
@@ -95,6 +96,7 @@ interface MarketDetail extends Market {
     networkRentGbp: number;
     releaseMarginGbp: number;
     supplySpreadGbp: number;
+    unfundedPremiumGbp: number;
   };
   slots: MarketSlot[];
 }
@@ -144,6 +146,21 @@ interface Explanation {
   levelShortfallPercent: number;
   advanceLimitKwh: number;
   slots: ExplainedSlot[];
+}
+
+interface EndedOrder {
+  order: Partial<Order> & { orderId: string; status: string; filledKwh: number; amountGbp: number };
+  homeShortfallPercent?: number;
+  levelShortfallPercent?: number;
+  shortfalls: {
+    time: string;
+    type: string;
+    energyKwh?: number;
+    cause?: string;
+    bindingMarketId?: string;
+    changeVersion?: number;
+  }[];
+  changes: { time: string; caller: string; reason: string; action: string; marketId: string; version: number }[];
 }
 
 interface Cluster {
