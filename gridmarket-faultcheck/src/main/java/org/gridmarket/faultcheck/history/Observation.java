@@ -51,6 +51,11 @@ public sealed interface Observation {
 
     /** The result of a command that an aggregator sent after its transfer was complete. */
     record FormerOwnerAnswered(CommandResult result) implements Observation {}
+    /** An event from the aggregator's second feed, on the gateway stream for other languages. */
+    record EventStreamed(DecodedEvent event) implements Observation {}
+
+    /** That feed has opened. */
+    record StreamOpened() implements Observation {}
 
     /** An event from a second reading of the retained history, after the last fault. */
     record EventRedelivered(DecodedEvent event) implements Observation {}

@@ -51,6 +51,7 @@ public final class Workload implements AutoCloseable {
     private final boolean expiresEvents;
     private final EventSubscription events;
     private final EventSubscription relayedEvents;
+    private final GatewayFeed gatewayFeed;
     private final QuoteSubscription quotes;
     private final QuoteSubscription relayedQuotes;
     private final ExecutorService threads = Executors.newCachedThreadPool();
@@ -84,6 +85,11 @@ public final class Workload implements AutoCloseable {
         relayedEvents = aggregator.subscribeEvents(
                 EventSelection.FROM_START,
                 (shardId, event) -> recorder.addObservation(new Observation.EventRelayed(event)));
+        recorder.addObservation(new Observation.StreamOpened());
+        gatewayFeed = new GatewayFeed(
+                cluster,
+                tradingClients.getAggregatorToken(),
+                event -> recorder.addObservation(new Observation.EventStreamed(event)));
         relayedQuotes = aggregator.subscribeQuotes(
                 scenario.listFeederIds(),
                 quote -> recorder.addObservation(new Observation.QuoteReceived(quote, System.nanoTime())));
@@ -97,6 +103,7 @@ public final class Workload implements AutoCloseable {
         quotes = tradingClients.getDirectClient().subscribeQuotes(scenario.listFeederIds(), commands::handleQuote);
         Random supplyRandom = new Random(seeds.nextLong());
 
+        startLoop(Duration.ofMillis(100), gatewayFeed::maintain);
         startLoop(Duration.ofMillis(5), () -> commands.sendDueCommands(clock.getMarketMillis()));
         startLoop(
                 Duration.ofSeconds(2), () -> publishSupply(scenario.drawSupply(clock.getMarketMillis(), supplyRandom)));
@@ -247,6 +254,7 @@ public final class Workload implements AutoCloseable {
         for (EventSubscription feed : ownerFeeds) {
             awaitDelivery(feed, settlement.positionsByShardId());
         }
+        gatewayFeed.awaitPositions(settlement.positionsByShardId(), CLIENT_TIMEOUT.toNanos());
         rereadHistory(settlement.positionsByShardId());
         recorder.addObservation(new Observation.RunEnded(marketMillis));
         return settlement.rows().stream()
@@ -280,6 +288,7 @@ public final class Workload implements AutoCloseable {
         events.close();
         relayedEvents.close();
         ownerFeeds.forEach(EventSubscription::close);
+        gatewayFeed.close();
         quotes.close();
         relayedQuotes.close();
         tradingClients.close();
