@@ -77,3 +77,20 @@ to six copies of the state. That is computed, not run.
 Inside the snapshot, a pause, a backup and a catching-up peer would all wait for it. A thread of its own could delete a file that
 a snapshot was about to link. So a low-priority thread prepares files, and the next snapshot renames them. It waits while the process
 uses over 70% of its cores, for up to four segments for each shard, so a short benchmark at saturation does not pay for it.
+
+## Making it cheaper
+
+Each executing replica compresses the same bytes. A raw segment of 735,866 events from `bench --devices 1000000` was compressed eight times in each of two old and two new
+processes, side by side on a busy machine. In a profile of a shorter segment, parsing took 24%, the transfer to columns 38% and Zstandard 24%.
+
+| Option | Thread CPU for each event | Result |
+|---|---|---|
+| As it is | 2.04 to 2.17 µs, and 294 bytes allocated | |
+| Ids as views of the record instead of copies, and varints converted as one word without a branch | 2.05 to 2.11 µs, and 187 bytes | The same file, and no gain. Removed |
+| `DecisionIndex` as a hash map of sorted arrays instead of a `TreeSet`, on a synthetic full index | 94 to 124 ns, from 145 to 157 | 0.5 ms/s at 10,000 commands/s, for 55 more lines. Removed |
+
+**Wrong guess:** that allocation and mispredicted varint lengths were the cost. The profile stayed flat, over some 35 values for each event.
+
+Compressing once for a cell and copying the file was not built. A block restores its records' checksums by computing them, so a fault during compression gives a file that passes
+every check. Today that damages one replica. A copied file would replace all three raw segments, so a second replica must first decode it and compare. That leaves one compression and one
+decoding of today's three compressions, or of two while the standby copies snapshots. The gain is 4 to 7 ms/s on a node at 10,000 commands/s, if decoding costs as much as compressing, and nothing under overload.

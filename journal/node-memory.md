@@ -38,3 +38,15 @@ One node with 768 MiB and a 48 MiB young generation was 983 MiB resident, and ha
 
 The default stays at 2 GiB. Half of it meets the targets at the daily peak, but misses a p99 of 100 ms at a rate that the default sustains, and a dedicated machine has no
 other use for the memory. The default only postpones a full collection: after 26 minutes, one node's old generation was nearly full.
+
+## The cost of the estimate
+
+Every replica measured its markets' memory once a second, and the measurement visits every order to count the fills that queued ones will add. With a million devices and
+10,000 commands/s that was 18.7 ms of each second on a node, and the largest item of the apply threads outside the markets.
+
+`MemoryEstimate` now measures every 8 s. It returns to once a second after an operation or 50,000 commands, and while any node of the shard is at 80% of its limit, because the
+counter of admitted bytes omits devices and order rows. It takes **3.1 and 2.9 ms**, in one profile of the old code and two of the new
+([conditions](stored-results.md#what-a-follower-spends)). Above 50,000 commands/s for each shard it saves nothing. A running count in the order table would, but a queued order's
+estimate depends on the time.
+
+The price: below 80%, growth that no command or operation causes can stay unseen for 8 s instead of 1.

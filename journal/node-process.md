@@ -45,6 +45,31 @@ of 1,536 MiB, 11 of 12 nodes had none in their first 13 minutes, and the other h
 Transparent huge pages made young pauses of up to 726 ms while the heap was first touched. They are now on for a dedicated machine, whose heap is
 [touched at the start](order-path.md).
 
+### G1 against a limit of 100 ms
+
+The serial collector cannot keep every pause under 100 ms. A full collection with 590 MiB live took 418 ms, and a forced one 465 ms. Filling the book leaves about 1,050 MiB in the old
+generation's 1,536. It then grows by about 0.5 MiB/s, and by about 200 MiB whenever a standby loads a snapshot.
+
+`bench --tls --devices 1000000 --clients 20 --rate 10000 --seed 4107`, three pinned one-core nodes with `-Xmx3g`, JDK 17, about 100 s of load. One run each, in sequence, at load averages
+of 25 to 75, so the latencies are weak evidence. All G1 runs have `G1HeapRegionSize=4m` and `JavaPriority9_To_OSPriority=6`. CPU is in ms per second and node.
+
+| Collector | Longest pause in the last 100 s, ms | Median pause on each node, ms | Collector's CPU | p50, p99, ms | Filling the book, s |
+|---|---|---|---|---|---|
+| Serial, with one full collection and a forced one | 465 | 30 to 40 | 13 | 46, 131 | 58 |
+| Serial, with none | 54 | 34 to 38 | 7 | 37, 90 | 61 |
+| G1, young generation of 64 to 512 MiB, `MaxGCPauseMillis=40` | 52 | 20 to 23 | 68, of which 47 refine cards | 51, 121 | 64 |
+| G1, 128 to 512 MiB, 60 ms, `G1RSetUpdatingPauseTimePercent=80` | 111 | 37 to 48 | 16 | 45, 122 | 76 |
+| G1, 64 to 256 MiB, 50 ms, the same | 89 | 34 to 38 | 32 | 51, 153 | 69 |
+
+G1 had no full collection, even while the fill saturated the core. The markets store references in old objects all the time, so concurrent refinement scans the same cards again and
+again. Leaving the cards to the pause removes that cost, and lengthens the pause. Another run of the fourth row failed to fill the book while a build shared its cores.
+
+The markets alone (`CellBenchmark`, a million devices, the fourth row's options, two processes of each side by side) took 357 and 368 ms per second at 3,333 commands/s for each shard, against 340 and 343 with the serial collector.
+At 50,000 they took 757 against 762 and 767. The whole process, with its set-up and collections, took 106 and 110 s of CPU against 95.
+
+**The default stays serial, and misses the limit.** The two settings that held it cost 2 to 6 points of a core in the collector alone, and no G1 run had a p99 under 120 ms. A rare pause of 0.4 s delays far fewer commands.
+No run lasted 30 minutes. Repeat this once ticks allocate nothing, which should remove most of the dirty cards.
+
 ## The compiler
 
 On one core, compilation was a quarter of the profile for minutes. A saturated node runs slow profiling code, which leaves the

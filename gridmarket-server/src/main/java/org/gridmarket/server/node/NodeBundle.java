@@ -30,6 +30,8 @@ public record NodeBundle(Path directory, Settings settings, ControlState initial
 
     /** For one core and 4 GiB; journal/node-process.md compares the collectors. */
     private static final List<String> JVM_OPTIONS = List.of(
+            // G1 avoids full collections of up to 0.5 s, but takes up to 6% more of the core. Use it where the
+            // longest pause matters more than capacity; docs/operations.md has its options.
             "-XX:+UseSerialGC",
             "-XX:MaxRAMPercentage=70",
             // Each growth of the heap costs a full collection. Untouched pages use no memory.
