@@ -63,7 +63,8 @@ The shares precede the last five rules. The second column includes the changes t
 
 ## What remains
 
-Seeds 700,001 to 716,000 then had one waiting order, and one break of the order of levels, in seed 703,667, which was not traced.
+Of 31,000 seeds from 700,001 on, run on successive builds, four left an order waiting. Three of those are fixed above. Two broke the order of levels, and were not traced:
+703,667, which passed after a change of the supply rounds, and 727,076. That is still 19 in 100,000 at the time of each run, against the target of 10.
 
 | Seed | Cause |
 |---|---|

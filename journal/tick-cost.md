@@ -38,6 +38,19 @@ held up to 44% of their allowance in that slot unsold. The row now closes only i
 
 No small test could see this: the mixed simulation checks an idle network, and `SustainedLoadTest` has no releases that wait. `TickCostTest` now has the case.
 
+### All together
+
+`CellBenchmark 1000000 3 SEED warm:15000:10 warm:3333:20 low:3333:20 high:50000:8 herd:33333:8 settle:0:30 idle:0:40`, both builds side by side, one run for each of seeds 7 and 8.
+
+| Phase | CPU before | CPU after | With commands, µs per command, before | After | Served before, % | After |
+|---|---|---|---|---|---|---|
+| 3,333/s | 225, 241 | 95, 105 | 74, 79 | 36, 39 | 48.75, 48.94 | 49.16, 49.33 |
+| 50,000/s | 263, 279 | 193, 195 | 11.6, 12.0 | 10.1, 10.0 | 49.45, 49.57 | 50.08, 50.24 |
+| Herd | 349, 336 | 251, 254 | 19.1, 18.1 | 16.1, 16.0 | 41.23, 40.88 | 44.65, 44.64 |
+| No commands, 30 to 70 s after the herd | 87, 108 | 40, 28 | | | 44.58, 44.70 | 45.83, 45.78 |
+
+At 50,000/s allocation rose from 31 to 37 MB/s.
+
 ## Without a measurable gain
 
 | Attempt | Result |
