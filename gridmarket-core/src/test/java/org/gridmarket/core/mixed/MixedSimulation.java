@@ -53,6 +53,9 @@ final class MixedSimulation {
     /** Likewise, for changes of the network. */
     private final RandomChoices networkRandom;
 
+    /** Likewise, for changes of devices. */
+    private final RandomChoices deviceRandom;
+
     private final RandomChoices measurementRandom;
     private final Set<Feature> features = EnumSet.noneOf(Feature.class);
     private final GridLedger ledger = new GridLedger();
@@ -70,6 +73,7 @@ final class MixedSimulation {
         recoveryRandom = new RandomChoices(-seed);
         measurementRandom = new RandomChoices(Hashing.combine(0, seed));
         networkRandom = new RandomChoices(Long.MIN_VALUE + seed);
+        deviceRandom = new RandomChoices(~seed << 20);
         Stream.of(Feature.values())
                 .filter(feature -> selectRandom(feature).drawChance(feature.percent))
                 .forEach(features::add);
@@ -81,6 +85,7 @@ final class MixedSimulation {
             case RECOVERIES -> recoveryRandom;
             case MEASUREMENTS -> measurementRandom;
             case NETWORK_CHANGES -> networkRandom;
+            case DEVICE_CHANGES -> deviceRandom;
             default -> random;
         };
     }
@@ -175,6 +180,9 @@ final class MixedSimulation {
                 submitCommand();
             } else if (percentile < 88) {
                 applyOperation();
+                if (features.contains(Feature.DEVICE_CHANGES) && deviceRandom.drawChance(60)) {
+                    new DeviceChanger(deviceRandom, grid, ledger, findings).changeDevice();
+                }
                 recoveries.discardSnapshots();
             } else if (percentile < 98) {
                 String description = injector.injectFault(faults);
