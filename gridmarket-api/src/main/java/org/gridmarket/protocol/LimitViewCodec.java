@@ -2,9 +2,9 @@ package org.gridmarket.protocol;
 
 import java.util.List;
 import org.gridmarket.core.network.Direction;
+import org.gridmarket.core.network.MeasuredFlow;
 import org.gridmarket.core.network.ScheduledLimit;
 import org.gridmarket.core.view.ChangeStatus;
-import org.gridmarket.core.view.MeasuredFlow;
 import org.gridmarket.protocol.v1.ViewProto;
 
 /** Converts the views of a market's limits and their changes. */

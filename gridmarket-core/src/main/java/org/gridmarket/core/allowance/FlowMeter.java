@@ -2,8 +2,8 @@ package org.gridmarket.core.allowance;
 
 import org.gridmarket.core.IntegerMath;
 import org.gridmarket.core.network.Direction;
+import org.gridmarket.core.network.MeasuredFlow;
 import org.gridmarket.core.state.Codec;
-import org.gridmarket.core.view.MeasuredFlow;
 import org.jspecify.annotations.Nullable;
 
 /**

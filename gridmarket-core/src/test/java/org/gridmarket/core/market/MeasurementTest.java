@@ -14,7 +14,7 @@ import org.gridmarket.core.fixture.GridBuilder;
 import org.gridmarket.core.fixture.TestGrid;
 import org.gridmarket.core.network.BaseLoad;
 import org.gridmarket.core.network.Direction;
-import org.gridmarket.core.view.MeasuredFlow;
+import org.gridmarket.core.network.MeasuredFlow;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;

@@ -2,8 +2,8 @@ package org.gridmarket.core.mixed;
 
 import org.gridmarket.core.fixture.TestGrid;
 import org.gridmarket.core.market.Operation;
+import org.gridmarket.core.network.MeasuredFlow;
 import org.gridmarket.core.simulation.RandomChoices;
-import org.gridmarket.core.view.MeasuredFlow;
 
 /** Reports flows near the committed ones, some of them late or stale. The ledger takes the size of a reduction from the market. */
 record MeasurementInjector(RandomChoices random, TestGrid grid, GridLedger ledger, Findings findings) {

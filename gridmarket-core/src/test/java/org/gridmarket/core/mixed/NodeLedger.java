@@ -11,8 +11,8 @@ import java.util.TreeSet;
 import java.util.stream.IntStream;
 import org.gridmarket.core.fixture.PowerProfile;
 import org.gridmarket.core.network.Direction;
+import org.gridmarket.core.network.MeasuredFlow;
 import org.gridmarket.core.order.CauseKind;
-import org.gridmarket.core.view.MeasuredFlow;
 
 /** One node: the flow summed from events, and each version of its settings that may still be the effective one. */
 final class NodeLedger {

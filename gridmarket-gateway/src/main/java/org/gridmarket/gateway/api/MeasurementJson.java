@@ -3,7 +3,7 @@ package org.gridmarket.gateway.api;
 import java.math.BigDecimal;
 import java.time.Instant;
 import org.gridmarket.core.Units;
-import org.gridmarket.core.view.MeasuredFlow;
+import org.gridmarket.core.network.MeasuredFlow;
 
 /** A market's latest measurement. */
 record MeasurementJson(

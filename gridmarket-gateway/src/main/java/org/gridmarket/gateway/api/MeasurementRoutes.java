@@ -7,7 +7,7 @@ import org.eclipse.jetty.http.HttpMethod;
 import org.gridmarket.client.GridClient;
 import org.gridmarket.core.Units;
 import org.gridmarket.core.market.Operation;
-import org.gridmarket.core.view.MeasuredFlow;
+import org.gridmarket.core.network.MeasuredFlow;
 import org.gridmarket.gateway.http.Field;
 import org.gridmarket.gateway.http.Gateway;
 import org.gridmarket.gateway.http.Request;

@@ -1,4 +1,4 @@
-package org.gridmarket.core.view;
+package org.gridmarket.core.network;
 
 /**
  * A node's latest measurement, and what measurements take from its capacity in the running and the next slot.
