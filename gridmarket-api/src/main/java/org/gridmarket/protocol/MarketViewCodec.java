@@ -1,5 +1,7 @@
 package org.gridmarket.protocol;
 
+import org.gridmarket.core.view.FeederSwitch;
+import java.util.Optional;
 import java.math.BigInteger;
 import java.util.List;
 import org.gridmarket.core.settlement.Money;
@@ -32,7 +34,9 @@ public final class MarketViewCodec {
     }
 
     public static ViewProto.MarketOverview encode(MarketOverview market) {
-        return ViewProto.MarketOverview.newBuilder()
+        ViewProto.MarketOverview.Builder message = ViewProto.MarketOverview.newBuilder();
+        Optional.ofNullable(market.openSwitch()).ifPresent(open -> message.setOpenSwitch(encodeSwitch(open)));
+        return message
                 .setNode(NetworkCodec.encode(market.node()))
                 .setQuoting(market.quoting())
                 .setDeviceCount(market.deviceCount())
@@ -101,7 +105,8 @@ public final class MarketViewCodec {
                 market.getForecastRemainingMillis(),
                 market.getAssumedSlotCount(),
                 market.getCurrentSlotOpen(),
-                market.getRetired());
+                market.getRetired(),
+                market.hasOpenSwitch() ? decodeSwitch(market.getOpenSwitch()) : null);
     }
 
     public static MarketDetail decode(ViewProto.MarketDetail market) {
@@ -204,5 +209,22 @@ public final class MarketViewCodec {
                 flow.getExposureWatts(),
                 flow.getQueuedWatts(),
                 List.copyOf(flow.getCurveWattsList()));
+    }
+
+    private static ViewProto.FeederSwitch encodeSwitch(FeederSwitch open) {
+        return ViewProto.FeederSwitch.newBuilder()
+                .setPhase(ViewProto.FeederSwitch.Phase.valueOf(open.phase().name()))
+                .addAllOldAncestorIds(open.oldAncestorIds())
+                .addAllNewAncestorIds(open.newAncestorIds())
+                .putAllVersionsByMarketId(open.versionsByMarketId())
+                .build();
+    }
+
+    private static FeederSwitch decodeSwitch(ViewProto.FeederSwitch open) {
+        return new FeederSwitch(
+                FeederSwitch.Phase.valueOf(open.getPhase().name()),
+                open.getOldAncestorIdsList(),
+                open.getNewAncestorIdsList(),
+                open.getVersionsByMarketIdMap());
     }
 }

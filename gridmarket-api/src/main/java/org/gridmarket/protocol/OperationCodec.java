@@ -66,6 +66,14 @@ public final class OperationCodec {
             setIfDifferent(rating.exportLimitWatts(), ScheduledLimit.UNCHANGED, builder::setExportLimitWatts);
         } else if (operation instanceof Operation.RetireMarket retirement) {
             message.getRetireMarketBuilder().setCancelOrders(retirement.cancelOrders());
+        } else if (operation instanceof Operation.BeginSwitch begin) {
+            message.getBeginSwitchBuilder().addAllAncestorIds(begin.ancestorIds());
+        } else if (operation instanceof Operation.TransferFeeder transfer) {
+            message.getTransferFeederBuilder().addAllAncestorIds(transfer.ancestorIds());
+        } else if (operation instanceof Operation.ConfirmSwitch confirmation) {
+            message.getConfirmSwitchBuilder().setFromMillis(confirmation.fromMillis());
+        } else if (operation instanceof Operation.AbandonSwitch) {
+            message.setAbandonSwitch(OperationProto.AbandonSwitch.getDefaultInstance());
         } else if (operation instanceof Operation.SetMargin margin) {
             message.getSetMarginBuilder().setMarginWatts(margin.marginWatts());
         } else {
@@ -103,6 +111,13 @@ public final class OperationCodec {
             case SET_RATING -> decodeSetRating(marketId, message.getSetRating());
             case RETIRE_MARKET ->
                 new Operation.RetireMarket(marketId, message.getRetireMarket().getCancelOrders());
+            case BEGIN_SWITCH ->
+                new Operation.BeginSwitch(marketId, message.getBeginSwitch().getAncestorIdsList());
+            case TRANSFER_FEEDER ->
+                new Operation.TransferFeeder(marketId, message.getTransferFeeder().getAncestorIdsList());
+            case CONFIRM_SWITCH ->
+                new Operation.ConfirmSwitch(marketId, message.getConfirmSwitch().getFromMillis());
+            case ABANDON_SWITCH -> new Operation.AbandonSwitch(marketId);
             case KIND_NOT_SET -> throw new InvalidInputException("operation kind is missing or unknown");
         };
     }

@@ -86,6 +86,18 @@ class OperatorCommandsTest {
     }
 
     @Test
+    void switchesAFeeder() {
+        runCommand(0, "add-market spur --parent north --import-kw 5 --export-kw 5");
+        assertThat(runCommand(0, "switch spur --to south --wait-seconds 60")).containsPattern("status +reserved");
+        assertThat(runCommand(0, "switch spur --abandon --wait-seconds 60")).containsPattern("parentId +north");
+        runCommand(0, "switch spur --to south --wait-seconds 60");
+        runCommand(2, "switch spur --confirm --abandon");
+
+        assertThat(runCommand(0, "switch spur --confirm")).containsPattern("parentId +south");
+        runCommand(0, "retire spur");
+    }
+
+    @Test
     void tradesAndExports() throws InterruptedException {
         assertThat(runCommand(0, "quote north-1")).containsPattern("2030-01-15T17:30:00Z +132.00");
         assertThat(runCommand(0, "order place ev-1 a/b --energy-kwh 30 --deadline 7:00"))

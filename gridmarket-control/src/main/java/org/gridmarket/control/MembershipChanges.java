@@ -146,10 +146,16 @@ public final class MembershipChanges {
                     if (assigned != null
                             && Objects.equals(assigned, listedView.findMarket(marketId))
                             && !assigned.getMove().getRunning()
-                            && copies.size() == 1
-                            && copies.get(0).getShardId() != assigned.getShardId()) {
-                        change.addMarkets(
-                                setShard(assigned.toBuilder(), copies.get(0).getShardId()));
+                            && copies.size() == 1) {
+                        MarketAssignment.Builder corrected = assigned.toBuilder();
+                        // A feeder's own shard decides its switches.
+                        corrected.getMarketBuilder().setParentId(copies.get(0).getMarket().getParentId());
+                        if (copies.get(0).getShardId() != assigned.getShardId()) {
+                            setShard(corrected, copies.get(0).getShardId());
+                        }
+                        if (!corrected.build().equals(assigned)) {
+                            change.addMarkets(corrected);
+                        }
                     }
                 });
         return change.getMarketsCount() == 0 ? ControlChanges.NONE : change.build();

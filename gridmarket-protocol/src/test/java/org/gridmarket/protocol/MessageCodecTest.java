@@ -1,5 +1,6 @@
 package org.gridmarket.protocol;
 
+import org.gridmarket.core.view.FeederSwitch;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -89,6 +90,10 @@ class MessageCodecTest {
                 new Operation.SetRating("f", 0, ScheduledLimit.UNCHANGED),
                 new Operation.SetRating("f", ScheduledLimit.UNCHANGED, 5),
                 new Operation.RetireMarket("f", true),
+                new Operation.BeginSwitch("f", List.of("g", "s")),
+                new Operation.TransferFeeder("f", List.of("g", "s")),
+                new Operation.ConfirmSwitch("f", 5),
+                new Operation.AbandonSwitch("f"),
                 new Operation.SetMargin("f", 0),
                 new Operation.SetMargin("f", 5));
         Operation configure =
@@ -124,7 +129,7 @@ class MessageCodecTest {
                 11,
                 12,
                 true,
-                true);
+                true, new FeederSwitch(FeederSwitch.Phase.TRANSFERRED, List.of("g", "s"), List.of("g", "t"), Map.of("s", 1L, "t", 2L)));
         MarketDetail.Flow importFlow = new MarketDetail.Flow(1, -2, -3, -4, -5, -6, 7, List.of(-8, 9));
         MarketDetail.Flow exportFlow = new MarketDetail.Flow(7, 6, 5, 4, 3, 2, 1, List.of());
         MarketDetail market = new MarketDetail(

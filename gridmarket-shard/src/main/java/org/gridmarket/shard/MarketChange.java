@@ -49,6 +49,7 @@ final class MarketChange {
         kind = switch (action) {
             case ADD_LIMIT, REMOVE_LIMIT -> ChangeKind.LIMIT;
             case SET_MARGIN -> ChangeKind.MARGIN;
+            case BEGIN_SWITCH, CONFIRM_SWITCH, ABANDON_SWITCH -> ChangeKind.SWITCH;
             case SET_RATING, RETIRE_MARKET -> ChangeKind.RATING;
             case SET_BASE_LOAD -> ChangeKind.BASE_LOAD;
             case PUBLISH_SUPPLY -> ChangeKind.SUPPLY;
@@ -89,6 +90,12 @@ final class MarketChange {
             return ChangeRecord.Action.SET_RATING;
         } else if (operation instanceof Operation.RetireMarket) {
             return ChangeRecord.Action.RETIRE_MARKET;
+        } else if (operation instanceof Operation.BeginSwitch) {
+            return ChangeRecord.Action.BEGIN_SWITCH;
+        } else if (operation instanceof Operation.ConfirmSwitch) {
+            return ChangeRecord.Action.CONFIRM_SWITCH;
+        } else if (operation instanceof Operation.AbandonSwitch) {
+            return ChangeRecord.Action.ABANDON_SWITCH;
         } else if (operation instanceof Operation.SetBaseLoad) {
             return ChangeRecord.Action.SET_BASE_LOAD;
         } else if (operation instanceof Operation.PublishSupply) {

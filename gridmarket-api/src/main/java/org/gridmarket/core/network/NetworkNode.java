@@ -24,4 +24,8 @@ public record NetworkNode(
                 ? new NetworkNode(id, parentId, kind, watts, exportLimitWatts)
                 : new NetworkNode(id, parentId, kind, importLimitWatts, watts);
     }
+
+    public NetworkNode withParentId(String newParentId) {
+        return new NetworkNode(id, newParentId, kind, importLimitWatts, exportLimitWatts);
+    }
 }

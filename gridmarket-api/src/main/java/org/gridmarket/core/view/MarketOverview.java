@@ -1,5 +1,6 @@
 package org.gridmarket.core.view;
 
+import org.jspecify.annotations.Nullable;
 import org.gridmarket.core.network.NetworkNode;
 
 /**
@@ -33,4 +34,5 @@ public record MarketOverview(
         long forecastRemainingMillis,
         int assumedSlotCount,
         boolean currentSlotOpen,
-        boolean retired) {}
+        boolean retired,
+        @Nullable FeederSwitch openSwitch) {}

@@ -79,6 +79,12 @@ public final class Boundary {
         return ratingWatts;
     }
 
+    /** Continues the link, with its totals, with another parent of the same depth. */
+    public void setParentId(String parentId) {
+        capacity.setParentId(parentId);
+        link.setPeerId(parentId);
+    }
+
     public boolean isRetired() {
         return link.getOutgoingHeader(Summary.Header.RETIRED) != 0;
     }
@@ -112,7 +118,7 @@ public final class Boundary {
 
     /** Returns whether the market must neither fill nor grant for new fills. Releases and curtailments continue. */
     public boolean isHeld() {
-        return unconfirmedEpoch != 0;
+        return unconfirmedEpoch != 0 || capacity.getSwitches().isTransferred();
     }
 
     public boolean isOpen(int row) {
@@ -225,6 +231,7 @@ public final class Boundary {
     public boolean allowsRelief(int row, Allocator allocator) {
         int oppositeRow = Horizon.toOppositeRow(row);
         return isSlotTradable(row)
+                && capacity.getSwitches().getOwnSwitch() == null
                 && (!capacity.hasExcess()
                         || Math.max(computeExcessWatts(row, allocator), computeExcessWatts(oppositeRow, allocator))
                                 <= 0);
@@ -352,7 +359,9 @@ public final class Boundary {
 
     /** Returns the allowance above {@code keptWatts}, which must cover the exposure, to the parent. */
     public void releaseDownTo(int row, long keptWatts) {
-        long releasedWatts = getAllowance(row) - keptWatts;
+        // Nobody may rely on the flow of a feeder that can be connected to another parent.
+        long releasedWatts =
+                getAllowance(row) - (capacity.getSwitches().isTransferred() ? Math.max(0, keptWatts) : keptWatts);
         if (releasedWatts > 0 && !isRoot() && recoveryPhase != RecoveryPhase.SYNCHRONIZING) {
             link.addOutgoingLong(row, Summary.RELEASED, releasedWatts);
             copyFromLink(row);

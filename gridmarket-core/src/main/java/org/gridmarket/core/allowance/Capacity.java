@@ -39,6 +39,7 @@ public final class Capacity {
     private NetworkNode node;
     private final Horizon horizon;
     private final LimitSchedule limits;
+    private final SwitchState switches;
     private final Table rows;
 
     /** By row id, the periods in which a feeder's capacity is below that of the row, which is the highest of its slot. */
@@ -73,11 +74,21 @@ public final class Capacity {
         this.rows = rows;
         this.horizon = horizon;
         limits = new LimitSchedule(node);
+        switches = new SwitchState(horizon);
     }
 
     /** Returns the node with its present ratings. */
     public NetworkNode getNode() {
         return node;
+    }
+
+    void setParentId(String parentId) {
+        node = node.withParentId(parentId);
+    }
+
+    /** A caller that changes it must {@link #recompute}. */
+    public SwitchState getSwitches() {
+        return switches;
     }
 
     /** Returns the capacity of {@code row}, which is negative where base load alone exceeds the limit. */
@@ -128,7 +139,7 @@ public final class Capacity {
         while (millis < endMillis) {
             long nextMillis = Math.min(endMillis, limits.findNextStepMillis(millis));
             long limitWatts = limits.getMinimumWatts(millis, nextMillis, Horizon.toDirection(row));
-            int watts = clampCapacity(limitWatts - marginWatts - getBaseWatts(row));
+            int watts = subtractLoads(row, limitWatts);
             // Fills have whole seconds, so a period covers each second that it touches.
             periods.add(new PartSlotLimit(
                     startSecond,
@@ -150,8 +161,12 @@ public final class Capacity {
         return true;
     }
 
+    private int subtractLoads(int row, long limitWatts) {
+        return clampCapacity(switches.restrictCapacity(row, limitWatts - marginWatts - getBaseWatts(row)));
+    }
+
     private int computeWatts(int row, int maxOutageWatts) {
-        int watts = clampCapacity(getLimitWatts(row) - marginWatts - getBaseWatts(row));
+        int watts = subtractLoads(row, getLimitWatts(row));
         watts = publishedLoads.isUnknown() ? Math.min(0, watts) : watts;
         return isOutage(row) ? Math.min(watts, maxOutageWatts) : watts;
     }
@@ -234,6 +249,12 @@ public final class Capacity {
         boolean isEffective = effectiveVersion == requestedVersion;
         requestedVersion = Math.max(requestedVersion, version);
         effectiveVersion = isEffective ? requestedVersion : effectiveVersion;
+    }
+
+    /** Starts a version that is effective once every row fits. */
+    public long requestVersion() {
+        requestCheck();
+        return ++requestedVersion;
     }
 
     public void setMargin(long newMarginWatts) {
@@ -448,6 +469,7 @@ public final class Capacity {
         excessSinceMillis = codec.transfer(excessSinceMillis);
         checkDue = codec.transfer(checkDue);
         if (codec.getVersion() > 3) {
+            switches.transfer(codec);
             codec.transferMap(
                     partSlotLimitsByRowId,
                     List.of(),

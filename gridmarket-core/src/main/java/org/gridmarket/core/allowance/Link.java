@@ -35,7 +35,7 @@ public final class Link {
     private static final int MAX_HEARTBEATS_PER_PARENT_AND_SECOND = 3000;
     private static final int MAX_PACKED_SLOT_SECONDS = 300;
 
-    private final String peerId;
+    private String peerId;
     private final boolean toParent;
     private final Horizon horizon;
     private final RowStore outgoing;
@@ -120,6 +120,10 @@ public final class Link {
 
     public String getPeerId() {
         return peerId;
+    }
+
+    void setPeerId(String newPeerId) {
+        peerId = newPeerId;
     }
 
     public void setLocalPeer(@Nullable Consumer<Update> localPeer) {

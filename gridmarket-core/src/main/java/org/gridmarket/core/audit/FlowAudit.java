@@ -1,5 +1,6 @@
 package org.gridmarket.core.audit;
 
+import java.util.Objects;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
@@ -35,9 +36,15 @@ public final class FlowAudit {
 
     private static final class Node {
         final String id;
-        final @Nullable Node parent;
         final NodeCapacity capacity;
         final Long2ObjectMap<SlotFlow> flowsBySlot = new Long2ObjectOpenHashMap<>();
+        @Nullable
+        Node parent;
+
+        /** The destination of a feeder's latest switch. The audit counts the feeder there from the confirmation. */
+        @Nullable
+        Node newParent;
+
         Set<String> initialChildIds = Set.of();
         boolean open;
 
@@ -61,7 +68,9 @@ public final class FlowAudit {
     private static final class SlotFlow {
         final Node node;
         final long startMillis;
-        final @Nullable SlotFlow parent;
+
+        @Nullable
+        SlotFlow parent;
 
         /** The change in flow at each instant strictly inside the slot. */
         final Long2LongOpenHashMap stepWatts = new Long2LongOpenHashMap(0);
@@ -78,6 +87,14 @@ public final class FlowAudit {
             this.startMillis = startMillis;
             this.parent = parent;
         }
+
+        /** Returns the start of each step, in order. */
+        long[] listInstants() {
+            stepWatts.addTo(startMillis, 0);
+            long[] instants = stepWatts.keySet().toLongArray();
+            Arrays.sort(instants);
+            return instants;
+        }
     }
 
     public FlowAudit(Violations violations) {
@@ -89,11 +106,7 @@ public final class FlowAudit {
         if (operation instanceof Operation.Configure configure) {
             slotMillis = configure.parameters().getSlotMillis();
         } else if (operation instanceof Operation.AddMarket market) {
-            Node parent = null;
-            for (String ancestorId : market.ancestorIds()) {
-                parent = addNode(ancestorId, parent);
-            }
-            Node node = addNode(market.marketId(), parent);
+            Node node = addNode(market.marketId(), addPath(market.ancestorIds()));
             node.capacity.setRatings(market.node());
             node.initialChildIds = Set.copyOf(market.childIds());
         } else if (operation instanceof Operation.LimitChange limit) {
@@ -103,12 +116,60 @@ public final class FlowAudit {
         } else if (operation instanceof Operation.RetireMarket retirement) {
             apply(retirement.toRating());
             getNode(retirement.marketId()).capacity.requestZeroBaseLoad();
+        } else if (operation instanceof Operation.BeginSwitch begin) {
+            getNode(begin.marketId()).newParent = addPath(begin.ancestorIds());
+        } else if (operation instanceof Operation.ConfirmSwitch confirmation) {
+            switchParent(getNode(confirmation.marketId()), confirmation.fromMillis());
         } else if (operation instanceof Operation.SetMargin margin) {
             getNode(margin.marketId()).capacity.requestMargin(margin.marginWatts());
         } else if (operation instanceof Operation.SetBaseLoad baseLoad) {
             baseLoad.loads().forEach(getNode(baseLoad.marketId()).capacity::requestBaseLoad);
         } else if (operation instanceof Operation.OpenMarket market) {
             openMarket(getNode(market.marketId()));
+        }
+    }
+
+    /** Returns the last node of the path. */
+    private @Nullable Node addPath(List<String> pathIds) {
+        Node node = null;
+        for (String nodeId : pathIds) {
+            node = addNode(nodeId, node);
+        }
+        return node;
+    }
+
+    /** Moves a feeder's schedule and base load from {@code fromMillis} on, and holds both paths to their limits at once. */
+    private void switchParent(Node feeder, long fromMillis) {
+        Node oldParent = Objects.requireNonNull(feeder.parent);
+        Node newParent = Objects.requireNonNull(feeder.newParent);
+        for (SlotFlow flow : feeder.flowsBySlot.values()) {
+            long endMillis = flow.startMillis + slotMillis;
+            if (endMillis <= fromMillis) {
+                continue;
+            }
+            long watts = flow.lastInstantWatts;
+            long boughtWatts = flow.lastInstantBoughtWatts;
+            long[] instants = flow.listInstants();
+            SlotFlow newFlow = newParent.getFlow(flow.startMillis);
+            for (int index = instants.length - 1; index >= 0 && endMillis > fromMillis; index--) {
+                long startMillis = Math.max(fromMillis, instants[index]);
+                addFlow(flow.parent, startMillis, endMillis, -watts, -boughtWatts);
+                addFlow(newFlow, startMillis, endMillis, watts, boughtWatts);
+                watts -= flow.stepWatts.get(instants[index]);
+                boughtWatts -= flow.stepBoughtWatts.get(instants[index]);
+                endMillis = startMillis;
+            }
+            flow.parent = newFlow;
+        }
+        feeder.capacity.switchParent(newParent.capacity, fromMillis);
+        feeder.parent = newParent;
+        markPathUnchecked(oldParent);
+        markPathUnchecked(newParent);
+    }
+
+    private void markPathUnchecked(Node lowestNode) {
+        for (Node node = lowestNode; node != null; node = node.parent) {
+            node.flowsBySlot.values().forEach(this::markUnchecked);
         }
     }
 
@@ -130,9 +191,7 @@ public final class FlowAudit {
         // A curtailment starts on the next whole second.
         long fromMillis = (marketMillis / MILLIS_PER_SECOND + 1) * MILLIS_PER_SECOND;
         getNode(nodeId).capacity.markEffective(fromMillis);
-        for (Node node = getNode(nodeId); node != null; node = node.parent) {
-            node.flowsBySlot.values().forEach(this::markUnchecked);
-        }
+        markPathUnchecked(getNode(nodeId));
     }
 
     public void accept(DeviceEvent event) {
@@ -163,12 +222,17 @@ public final class FlowAudit {
                             + Instant.ofEpochMilli(endMillis) + " is not inside one open slot");
             return;
         }
-        for (SlotFlow flow = getNode(feederId).getFlow(slotStartMillis); flow != null; flow = flow.parent) {
-            if (startMillis > slotStartMillis) {
+        addFlow(getNode(feederId).getFlow(slotStartMillis), startMillis, endMillis, powerWatts, boughtWatts);
+    }
+
+    private void addFlow(
+            @Nullable SlotFlow lowestFlow, long startMillis, long endMillis, long powerWatts, long boughtWatts) {
+        for (SlotFlow flow = lowestFlow; flow != null; flow = flow.parent) {
+            if (startMillis > flow.startMillis) {
                 flow.stepWatts.addTo(startMillis, powerWatts);
                 flow.stepBoughtWatts.addTo(startMillis, boughtWatts);
             }
-            if (endMillis < slotEndMillis) {
+            if (endMillis < flow.startMillis + slotMillis) {
                 flow.stepWatts.addTo(endMillis, -powerWatts);
                 flow.stepBoughtWatts.addTo(endMillis, -boughtWatts);
             } else {
@@ -214,14 +278,12 @@ public final class FlowAudit {
     }
 
     private void checkFinalSchedule(SlotFlow flow) {
-        flow.stepWatts.addTo(flow.startMillis, 0);
         flow.node.capacity.forEachLimitEdge(edgeMillis -> {
             if (edgeMillis > flow.startMillis && edgeMillis < flow.startMillis + slotMillis) {
                 flow.stepWatts.addTo(edgeMillis, 0);
             }
         });
-        long[] instants = flow.stepWatts.keySet().toLongArray();
-        Arrays.sort(instants);
+        long[] instants = flow.listInstants();
         long watts = flow.lastInstantWatts;
         long boughtWatts = flow.lastInstantBoughtWatts;
         for (int index = instants.length - 1; index >= 0; index--) {

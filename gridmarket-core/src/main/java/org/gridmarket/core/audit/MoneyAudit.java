@@ -84,6 +84,10 @@ public final class MoneyAudit {
             List<String> pathIds = new ArrayList<>(market.ancestorIds());
             pathIds.add(market.marketId());
             addPath(pathIds);
+        } else if (operation instanceof Operation.TransferFeeder transfer) {
+            List<String> pathIds = new ArrayList<>(transfer.ancestorIds());
+            pathIds.add(transfer.marketId());
+            addPath(pathIds);
         }
     }
 

@@ -31,7 +31,7 @@ final class NodeCapacity {
     private final Long2ObjectMap<Load> loadsByPeriod = new Long2ObjectOpenHashMap<>();
     private final Set<Long> pendingPeriods = new HashSet<>();
     private final LongList gapPeriods = new LongArrayList();
-    private final @Nullable NodeCapacity parent;
+    private @Nullable NodeCapacity parent;
     private long importLimitWatts;
     private long exportLimitWatts;
 
@@ -50,6 +50,11 @@ final class NodeCapacity {
         long highestWatts;
         long subtreeLowestWatts;
         long subtreeHighestWatts;
+
+        void addToSubtree(long addedLowestWatts, long addedHighestWatts, boolean onlyWidens) {
+            subtreeLowestWatts += onlyWidens ? Math.min(0, addedLowestWatts) : addedLowestWatts;
+            subtreeHighestWatts += onlyWidens ? Math.max(0, addedHighestWatts) : addedHighestWatts;
+        }
     }
 
     NodeCapacity(@Nullable NodeCapacity parent) {
@@ -177,6 +182,24 @@ final class NodeCapacity {
             }
             consumer.accept(change.effectiveMillis());
         }
+    }
+
+    /** Moves a feeder's base load to a path of the same length. In the half hour of {@code fromMillis}, either path may have it or not. */
+    void switchParent(NodeCapacity newParent, long fromMillis) {
+        NodeCapacity oldNode = parent;
+        for (NodeCapacity newNode = newParent;
+                oldNode != null && newNode != null && !newNode.equals(oldNode);
+                oldNode = oldNode.parent, newNode = newNode.parent) {
+            for (long periodMillis : loadsByPeriod.keySet().toLongArray()) {
+                if (periodMillis + BaseLoad.PERIOD_MILLIS > fromMillis) {
+                    Load own = getLoad(periodMillis);
+                    boolean isShared = periodMillis < fromMillis;
+                    oldNode.getLoad(periodMillis).addToSubtree(-own.lowestWatts, -own.highestWatts, isShared);
+                    newNode.getLoad(periodMillis).addToSubtree(own.lowestWatts, own.highestWatts, isShared);
+                }
+            }
+        }
+        parent = newParent;
     }
 
     private void setLoadRange(long periodMillis, long lowestWatts, long highestWatts) {

@@ -1,5 +1,6 @@
 package org.gridmarket.core.book;
 
+import org.gridmarket.core.settlement.Ledger;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -98,6 +99,10 @@ public final class Feeder implements Allocator {
 
     public DeviceTable getDevices() {
         return book.devices;
+    }
+
+    public Ledger getLedger() {
+        return book.ledger;
     }
 
     public FeederSupply getSupply() {

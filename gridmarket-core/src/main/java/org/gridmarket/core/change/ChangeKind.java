@@ -12,7 +12,8 @@ public enum ChangeKind {
     MARKET(64),
     REPLACEMENT_DELAY(4),
     RECOVERY(4),
-    RATING(16);
+    RATING(16),
+    SWITCH(16);
 
     /** Each kind has its own budget in a {@link ChangeLog}, so that daily forecasts do not evict the changes of limits. */
     final int retainedBytes;

@@ -25,6 +25,9 @@ final class Child {
 
     private boolean grantsDeferred;
 
+    /** Whether the child is a feeder with an open switch, on whose opposite flow nobody may rely. */
+    boolean isSwitching;
+
     /** @param grossRows the rows in which the parent accepts no {@linkplain Pledges pledge} */
     Child(String id, Horizon horizon, BitSet grossRows) {
         this.horizon = horizon;
@@ -36,10 +39,14 @@ final class Child {
         return link;
     }
 
+    private boolean isGross(int row) {
+        return isSwitching || grossRows.get(row);
+    }
+
     /** In a gross row, the headroom that opposite fills free is the child's alone, so its curve starts at 0 or above. */
     long getSummary(int row, int column) {
         long value = link.getIncoming(row, column);
-        if (!grossRows.get(row)) {
+        if (!isGross(row)) {
             return value;
         }
         return switch (column) {
@@ -100,7 +107,7 @@ final class Child {
         }
         // In a gross row, no claim elsewhere can use what the child's opposite fills free.
         boolean hasOnlyOwnHeadroom =
-                grossRows.get(row) && getTarget(row) <= 0 && link.getIncoming(row, Summary.FLOOR) < 0;
+                isGross(row) && getTarget(row) <= 0 && link.getIncoming(row, Summary.FLOOR) < 0;
         link.setOutgoing(
                 row, Signal.TERMS, hasOnlyOwnHeadroom ? terms & ~(Signal.GOLD_ONLY | Signal.NO_BRONZE) : terms);
     }
@@ -116,7 +123,7 @@ final class Child {
     /** Signals the floor at which the child has freed {@code missingWatts}. In a gross row, a floor below 0 frees nothing. */
     void setGoldFloor(int row, long missingWatts) {
         long floor = getSummary(row, Summary.FLOOR) - missingWatts;
-        boolean isUnreachable = missingWatts >= Integer.MAX_VALUE || (floor < 0 && grossRows.get(row));
+        boolean isUnreachable = missingWatts >= Integer.MAX_VALUE || (floor < 0 && isGross(row));
         link.setOutgoing(row, Signal.GOLD_FLOOR, isUnreachable ? Integer.MIN_VALUE : IntegerMath.saturate(floor));
     }
 
@@ -243,5 +250,6 @@ final class Child {
         forecastVersion = codec.transfer(forecastVersion);
         coveringVersion = codec.transfer(coveringVersion);
         grantsDeferred = codec.transfer(grantsDeferred);
+        isSwitching = codec.getVersion() > 3 && codec.transfer(isSwitching);
     }
 }

@@ -37,6 +37,10 @@ final class ChildReliefQuotes {
         }
     }
 
+    void removeChild(String childId) {
+        outdated |= quotingChildrenById.remove(childId) != null;
+    }
+
     /** Makes the next merge check again which children are reachable. */
     void invalidate() {
         outdated |= !quotingChildrenById.isEmpty();

@@ -92,6 +92,26 @@ public final class Clearing implements Allocator {
         }
     }
 
+    /** Returns the operations that move a child of this market to another parent. */
+    public ChildTransfer getChildTransfer() {
+        return new ChildTransfer(this, boundary, relief, rebuild, reservations);
+    }
+
+    /** Removes a child, and returns it with its link. */
+    Child removeChild(String childId) {
+        Child child = Objects.requireNonNull(childrenById.remove(childId));
+        addChildren(List.of());
+        return child;
+    }
+
+    /** Must follow a change of the children or their links that no summary has caused. */
+    void rebuildSums() {
+        for (int row = 0; row < horizon.getRowCount(); row++) {
+            sums.rebuildRow(children, row);
+        }
+        review();
+    }
+
     private void linkChildren(List<String> childIds) {
         childIds.forEach(childId -> childrenById.computeIfAbsent(childId, id -> new Child(id, horizon, grossRows)));
         children = childrenById.values().toArray(Child[]::new);

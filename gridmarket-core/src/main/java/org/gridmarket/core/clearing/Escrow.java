@@ -49,7 +49,9 @@ final class Escrow {
 
     /** Returns whether {@code row} is overloaded, and no child has a fill in it or can make one. */
     boolean isDrained(int row) {
-        return isOverloaded(row) && Arrays.stream(children).allMatch(child -> child.isDrained(row));
+        return isOverloaded(row)
+                && Arrays.stream(children).allMatch(child -> child.isDrained(row))
+                && !boundary.getCapacity().getSwitches().hasExcessFills(row, boundary.getCapacity());
     }
 
     /** Returns the flow above which the children must curtail. Base load alone leaves them nothing to cut. */

@@ -73,6 +73,10 @@ final class ReliefRouter implements ReliefExecutor {
                 && boundary.allowsRelief(row, clearing);
     }
 
+    boolean hasParticipants() {
+        return !participantsById.isEmpty();
+    }
+
     /** Returns whether sellers may still pledge in the congested {@code row}. */
     boolean hasOpenRound(int row) {
         return isLocked(row) && lockedRowIds.contains(horizon.toRowId(row));
@@ -182,7 +186,7 @@ final class ReliefRouter implements ReliefExecutor {
     }
 
     /** The last child is the newest, so it has an announcement only if all have. */
-    private List<Long> getAnnouncedRowIds() {
+    List<Long> getAnnouncedRowIds() {
         Child[] children = clearing.getChildren();
         return children.length == 0
                 ? List.of()

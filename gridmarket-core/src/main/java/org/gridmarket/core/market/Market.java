@@ -1,5 +1,7 @@
 package org.gridmarket.core.market;
 
+import org.gridmarket.core.view.FeederSwitch;
+import org.gridmarket.core.allowance.SwitchState;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -39,7 +41,7 @@ import org.jspecify.annotations.Nullable;
  * root, from supply. Its {@link Allocator} hands that on, to orders or to children.
  */
 final class Market {
-    private final List<String> ancestorIds;
+    private List<String> ancestorIds;
     private final ShardContext context;
     private final Horizon horizon;
     private final Boundary boundary;
@@ -100,8 +102,38 @@ final class Market {
         return boundary.getCapacity().getNode();
     }
 
+    /** Returns the node with the parent that the operator has last confirmed. */
+    NetworkNode getConnectedNode() {
+        FeederSwitch open = getSwitches().getOwnSwitch();
+        return open == null ? getNode() : getNode().withParentId(open.getOldParentId());
+    }
+
     List<String> getAncestorIds() {
         return ancestorIds;
+    }
+
+    /** Places a feeder below other ancestors of the same root and number. */
+    void setAncestorIds(List<String> newAncestorIds) {
+        for (int depth = 0; depth < ancestorIds.size(); depth++) {
+            if (!ancestorIds.get(depth).equals(newAncestorIds.get(depth))) {
+                ((Feeder) allocator).getLedger().replaceAncestor(depth, newAncestorIds.get(depth));
+            }
+        }
+        ancestorIds = newAncestorIds;
+        boundary.setParentId(ancestorIds.get(ancestorIds.size() - 1));
+    }
+
+    SwitchState getSwitches() {
+        return boundary.getCapacity().getSwitches();
+    }
+
+    boolean isInReliefRound() {
+        return relief.isInRound();
+    }
+
+    /** Sends the changes of {@code link}, which is one of this market's, without waiting for a tick. */
+    void flushLink(Link link) {
+        link.flush(network);
     }
 
     Boundary getBoundary() {

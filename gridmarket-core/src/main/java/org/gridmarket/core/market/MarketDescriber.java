@@ -67,7 +67,7 @@ final class MarketDescriber {
         int importRow = Horizon.toRow(0, Direction.IMPORT);
         Quote.SlotPrice price = market.getQuotes().findLatestPrice(0);
         return new MarketOverview(
-                market.getNode(),
+                market.getConnectedNode(),
                 price != null || !describeQuote().slots().isEmpty(),
                 link.getOutgoingHeader(Summary.Header.DEVICE_COUNT),
                 link.getOutgoingHeader(Summary.Header.LIVE_ORDER_COUNT),
@@ -84,7 +84,8 @@ final class MarketDescriber {
                 computeForecastRemainingMillis(),
                 countAssumedSlots(),
                 price != null,
-                boundary.isRetired());
+                boundary.isRetired(),
+                market.getSwitches().getOwnSwitch());
     }
 
     private long computeForecastRemainingMillis() {

@@ -51,6 +51,11 @@ final class NetworkChanges {
     }
 
     private static void checkRetirement(Market market, Operation.RetireMarket retirement) {
+        if (market.getSwitches().getOwnSwitch() != null
+                || !market.getSwitches().listReservedFeederIds().isEmpty()) {
+            throw new InvalidInputException(
+                    "market '" + retirement.marketId() + "' takes part in a switch; confirm or abandon that first");
+        }
         for (String childId : market.listChildIds()) {
             if (Objects.requireNonNull(market.findLink(childId)).getIncomingHeader(Summary.Header.RETIRED) == 0) {
                 throw new InvalidInputException("market '" + retirement.marketId() + "' has the child '" + childId

@@ -1,5 +1,7 @@
 package org.gridmarket.core.market;
 
+import org.gridmarket.core.view.FeederSwitch;
+import java.util.Objects;
 import java.util.EnumMap;
 import java.util.HashSet;
 import java.util.List;
@@ -76,6 +78,10 @@ public final class SettingQueries {
     /** Returns the part of {@code operation} that no later issue or row has outdated and no limit repeats, or null if there is none. */
     public Operation.@Nullable OnMarket removeOutdatedValues(Operation.OnMarket operation) {
         OperatorState state = market.getOperatorState();
+        if (operation instanceof Operation.ConfirmSwitch) {
+            return new Operation.ConfirmSwitch(
+                    operation.marketId(), market.getBoundary().getHorizon().getTradingSecond() * 1000);
+        }
         if (operation instanceof Operation.RetireMarket && market.getBoundary().isRetired()) {
             return null;
         }
@@ -94,7 +100,7 @@ public final class SettingQueries {
                 : operation;
     }
 
-    /** A retirement counts as the last issue of the base load, so that a file for the whole network still loads. */
+    /** A retirement or an open switch counts as a later issue of the base load, so that a file for the whole network still loads. */
     private boolean isOutdated(Operation.Publication publication, long startMillis) {
         return (publication instanceof Operation.SetBaseLoad
                         && market.getBoundary().isRetired())
@@ -137,6 +143,13 @@ public final class SettingQueries {
     public Supplier<SettingValues> createValueReader(Operation.OnMarket operation) {
         if (operation instanceof Operation.LimitChange change) {
             return createLimitReader(change);
+        } else if (operation instanceof Operation.SwitchStep) {
+            return () -> {
+                FeederSwitch open = market.getSwitches().getOwnSwitch();
+                return new SettingValues.ParentValue(
+                        Objects.requireNonNullElse(market.getConnectedNode().parentId(), ""),
+                        open == null || open.phase() == FeederSwitch.Phase.RETURNING ? null : open.getNewParentId());
+            };
         } else if (operation instanceof Operation.NetworkChange) {
             return () -> new SettingValues.NodeValue(getNode());
         } else if (operation instanceof Operation.SetMargin) {

@@ -22,6 +22,9 @@ public sealed interface SettingValues {
 
     record NodeValue(NetworkNode node) implements SettingValues {}
 
+    /** @param newParentId the destination of the open switch, if any */
+    record ParentValue(String parentId, @Nullable String newParentId) implements SettingValues {}
+
     record MarginValue(long watts) implements SettingValues {}
 
     /** Omits the half hours that have no forecast. */

@@ -56,7 +56,7 @@ public final class ShardQueries {
     /** Returns the epoch of each market that waits for {@link MarketShard#confirmRecovery}. */
     public Map<String, Integer> getUnconfirmedEpochs() {
         return Arrays.stream(markets.listParentsFirst())
-                .filter(market -> market.getBoundary().isHeld())
+                .filter(market -> market.getBoundary().getUnconfirmedEpoch() != 0)
                 .collect(Collectors.toMap(
                         market -> market.getNode().id(),
                         market -> market.getBoundary().getUnconfirmedEpoch()));
@@ -305,5 +305,10 @@ public final class ShardQueries {
         return IntStream.range(0, feeder.getDevices().getDeviceCount())
                 .mapToLong(feeder.getDevices()::getLastEventSequence)
                 .summaryStatistics();
+    }
+
+    /** Returns the next step of each switch that has begun or is abandoned, if the shard can apply it now. */
+    public List<Operation.TransferFeeder> listDueTransfers() {
+        return FeederSwitches.listDueTransfers(markets);
     }
 }

@@ -91,12 +91,13 @@ public final class ReliefCoordinator {
         return executor.hasOutdatedQuotes();
     }
 
+    /** Returns whether the market takes part in a round, or has been asked to. */
+    public boolean isInRound() {
+        return running || isRoundOpen() || boundary.getLink().hasReliefRequest();
+    }
+
     private boolean isBusy() {
-        return running
-                || isRoundOpen()
-                || hasCrossedQuotes
-                || boundary.getLink().hasReliefRequest()
-                || hasOutdatedQuotes();
+        return isInRound() || hasCrossedQuotes || hasOutdatedQuotes();
     }
 
     /**

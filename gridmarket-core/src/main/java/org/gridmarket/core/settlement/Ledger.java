@@ -1,5 +1,7 @@
 package org.gridmarket.core.settlement;
 
+import org.gridmarket.core.Limits;
+import java.util.ArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
@@ -50,10 +52,11 @@ public final class Ledger {
     /** By start second, the carries of the open and retained slots in which an account has wrapped. */
     private final NavigableMap<Long, long[]> carriesBySlot = new TreeMap<>();
 
+    private final FormerRents formerRents = new FormerRents();
     private long[] totals;
     private long[] totalCarries;
 
-    /** @param pathIds the markets from the root down to the feeder */
+    /** @param pathIds the markets from the root down to the feeder, which {@link #replaceAncestor} modifies */
     public Ledger(Horizon horizon, List<String> pathIds) {
         this.horizon = horizon;
         this.pathIds = pathIds;
@@ -65,6 +68,16 @@ public final class Ledger {
         openSlots = new Table(horizon.getSlotCount(), accountCount * 2);
         totals = new long[accountCount];
         totalCarries = new long[accountCount];
+    }
+
+    /** Posts the further rent of {@code depth} to {@code marketId}. The market that had that depth keeps what it has earned. */
+    public void replaceAncestor(int depth, String marketId) {
+        String oldId = pathIds.get(depth);
+        List<SettlementRow> rows = new ArrayList<>();
+        forEachRow(0, Limits.MAX_TIME_MILLIS, rows::add);
+        rows.removeIf(row -> !row.nodeId().equals(oldId));
+        formerRents.replaceParts(depth, oldId, rows);
+        pathIds.set(depth, marketId);
     }
 
     /** Posts {@code amount}, which is positive when the device pays. */
@@ -201,7 +214,7 @@ public final class Ledger {
         long[] accounts = copyAccounts(0);
         long day = horizon.getStartSecond(0) / Horizon.SECONDS_PER_DAY;
         if (hasPostings(0)) {
-            emitRows(horizon.getStartMillis(0), accounts, carriesBySlot, onSettled);
+            emitRows(horizon.getStartMillis(0), accounts, carriesBySlot, pathIds, formerRents, onSettled);
             byte[] packed = closedSlotsByDay.get(day);
             LongArrayList values = packed == null ? new LongArrayList() : LongArrayList.wrap(unpack(packed));
             values.add(horizon.getStartSecond(0));
@@ -211,6 +224,7 @@ public final class Ledger {
         long firstDay = day - horizon.getRules().get(Parameter.SETTLEMENT_RETENTION_DAYS);
         closedSlotsByDay.headMap(firstDay).clear();
         carriesBySlot.headMap(firstDay * Horizon.SECONDS_PER_DAY).clear();
+        formerRents.discardBefore(firstDay * Horizon.SECONDS_PER_DAY);
         openSlots.shiftRows(1);
     }
 
@@ -264,7 +278,8 @@ public final class Ledger {
                 return true;
             }
         }
-        return !carriesBySlot.isEmpty() && carriesBySlot.containsKey(horizon.getStartSecond(slot));
+        return (!carriesBySlot.isEmpty() && carriesBySlot.containsKey(horizon.getStartSecond(slot)))
+ || !formerRents.listParts(horizon.getStartSecond(slot)).isEmpty();
     }
 
     /** Reads copied slots in the order of time. It uses none of the ledger's mutable state. */
@@ -273,6 +288,8 @@ public final class Ledger {
         private final long[] values;
 
         private final Map<Long, long[]> copiedCarriesBySlot = new TreeMap<>();
+        private final List<String> copiedPathIds = List.copyOf(pathIds);
+        private final FormerRents copiedFormerRents = formerRents.copy();
         private int index;
 
         private SlotCursor(long[] values) {
@@ -294,13 +311,13 @@ public final class Ledger {
 
         void readSlot(Consumer<SettlementRow> consumer) {
             long[] accounts = Arrays.copyOfRange(values, index + 1, index + 1 + accountCount);
-            emitRows(getStartMillis(), accounts, copiedCarriesBySlot, consumer);
+            emitRows(getStartMillis(), accounts, copiedCarriesBySlot, copiedPathIds, copiedFormerRents, consumer);
             index += accountCount + 1;
         }
     }
 
     private void emitRows(
-            long startMillis, long[] accounts, Map<Long, long[]> carriesBySecond, Consumer<SettlementRow> consumer) {
+            long startMillis, long[] accounts, Map<Long, long[]> carriesBySecond, List<String> marketIds, FormerRents rents, Consumer<SettlementRow> consumer) {
         long[] carries = carriesBySecond.getOrDefault(startMillis / 1000, new long[accountCount]);
         IntFunction<BigInteger> balances = account ->
                 BigInteger.valueOf(carries[account]).shiftLeft(Long.SIZE).add(BigInteger.valueOf(accounts[account]));
@@ -315,10 +332,22 @@ public final class Ledger {
                                     : BigInteger.ZERO,
                     rentAccount,
                     unfundedAccount);
+            for (FormerRents.Part part : rents.listParts(startMillis / 1000)) {
+                if (part.depth() == depth) {
+                    consumer.accept(
+                            new SettlementRow(startMillis, part.marketId(), toRent(part.rent(), part.unfundedPremium())));
+                    money = money.plus(toRent(part.rent().negate(), part.unfundedPremium().negate()));
+                }
+            }
             if (!money.equals(Money.ZERO)) {
-                consumer.accept(new SettlementRow(startMillis, pathIds.get(depth), money));
+                consumer.accept(new SettlementRow(startMillis, marketIds.get(depth), money));
             }
         }
+    }
+
+    private static Money toRent(BigInteger rent, BigInteger unfundedPremium) {
+        BigInteger zero = BigInteger.ZERO;
+        return new Money(zero, zero, zero, rent, zero, zero, unfundedPremium);
     }
 
     public int prefetchSlot(int slot) {
@@ -340,6 +369,9 @@ public final class Ledger {
         codec.transferMap(carriesBySlot, new long[0], codec::transfer);
         totals = codec.transfer(totals);
         totalCarries = codec.transfer(totalCarries);
+        if (codec.getVersion() > 3) {
+            formerRents.transfer(codec);
+        }
         if (storedAccountCount < accountCount) {
             appendRentParts(storedAccountCount);
         }

@@ -113,7 +113,7 @@ final class NetworkInjector {
     }
 
     private void retireMarket(NodeLedger node) {
-        if (node.path.size() == 1 || !node.children.stream().allMatch(child -> child.isRetired && !child.isPending())) {
+        if (node.isInSwitch || node.path.size() == 1 || !node.children.stream().allMatch(child -> child.isRetired && !child.isPending())) {
             return;
         }
         findings.trace(() -> "RETIRE " + node);

@@ -26,7 +26,11 @@ record Change(String method, String path, String versionPath, Map<String, ?> bod
 
     /** Returns whether the call can lift a restriction, and so is refused without If-Match. */
     boolean needsVersion() {
-        return body.containsKey("replace") || body.containsKey("marginKw");
+        return body.containsKey("replace") || body.containsKey("marginKw") || isRating();
+    }
+
+    private boolean isRating() {
+        return method.equals("PATCH") && body.containsKey("importLimitKw");
     }
 
     static Change setLimits(String marketId, long startMillis, int slotCount, long importWatts, long exportWatts) {
@@ -117,12 +121,22 @@ record Change(String method, String path, String versionPath, Map<String, ?> bod
                 "/v1/devices/", formatVersionPath(device.feederId()), new Setting(Kind.ENROLMENT, device.id()));
     }
 
-    static Change addFeeder(NetworkNode feeder) {
+    /** The history has no values for the changes of the network. The audit of the logs checks them. */
+    static Change setImportRating(String marketId, long watts) {
+        return callMarket("PATCH", marketId, "", Map.of("importLimitKw", toKilowatts(watts)));
+    }
+
+    static Change callMarket(String method, String marketId, String subpath, Map<String, ?> body) {
+        return new Change(method, "/v1/markets/" + marketId + subpath, formatVersionPath(marketId), body, Map.of());
+    }
+
+    static Change addMarket(NetworkNode node) {
         Map<String, ?> body = Map.of(
-                "marketId", feeder.id(),
-                "parentId", Objects.requireNonNull(feeder.parentId()),
-                "importLimitKw", toKilowatts(feeder.importLimitWatts()),
-                "exportLimitKw", toKilowatts(feeder.exportLimitWatts()),
+                "marketId", node.id(),
+                "kind", node.kind().name().toLowerCase(Locale.ROOT),
+                "parentId", Objects.requireNonNull(node.parentId()),
+                "importLimitKw", toKilowatts(node.importLimitWatts()),
+                "exportLimitKw", toKilowatts(node.exportLimitWatts()),
                 // With a forecast of 0 kW for any time, the feeder has no base load, and trades at once.
                 "baseLoad", List.of(Map.of("start", "1970-01-01T00:00:00Z", "loadKw", 0)));
         return new Change("POST", "/v1/markets", CONTROL_VERSION_PATH, body, Map.of());

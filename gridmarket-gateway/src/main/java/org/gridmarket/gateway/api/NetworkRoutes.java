@@ -22,6 +22,7 @@ final class NetworkRoutes {
         gateway.addChange(HttpMethod.POST, "/v1/markets", NetworkRoutes::addMarket);
         gateway.addChange(HttpMethod.PATCH, "/v1/markets/{marketId}", NetworkRoutes::setRating);
         gateway.addChange(HttpMethod.DELETE, "/v1/markets/{marketId}", NetworkRoutes::retireMarket);
+        SwitchRoutes.addTo(gateway);
     }
 
     private static CompletableFuture<Response> addMarket(Request request, Field body, GridClient client) {

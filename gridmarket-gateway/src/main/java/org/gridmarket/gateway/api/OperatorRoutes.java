@@ -102,7 +102,7 @@ final class OperatorRoutes {
                     HttpStatus.CONFLICT_409,
                     "superseded",
                     "the change did not execute, because market '" + publication.marketId()
-                            + "' has values with a later issue time for all its periods, or is retired");
+                            + "' has values with a later issue time for all its periods, is retired or has an open switch");
         }
         return outdated.stream()
                 .flatMap(part -> part.listStartsMillis().stream())

@@ -46,6 +46,9 @@ public final class ChangeRecords {
         } else if (values instanceof SettingValues.NodeValue value) {
             message.setImportLimitWatts(value.node().importLimitWatts())
                     .setExportLimitWatts(value.node().exportLimitWatts());
+        } else if (values instanceof SettingValues.ParentValue value) {
+            message.putAttributes("parentId", value.parentId());
+            Optional.ofNullable(value.newParentId()).ifPresent(id -> message.putAttributes("newParentId", id));
         } else if (values instanceof SettingValues.MarginValue margin) {
             message.setMarginWatts(margin.watts());
         } else if (values instanceof SettingValues.BaseLoadValues forecast) {

@@ -42,6 +42,8 @@ public record LiftGuard(Supplier<CompletableFuture<?>> callerConfirmer) {
                 || operation.hasSetLimit()
                 || operation.hasSetRating()
                 || operation.hasRetireMarket()
+                || operation.hasConfirmSwitch()
+                || operation.hasAbandonSwitch()
                 || operation.hasSetMargin();
     }
 

@@ -237,7 +237,7 @@ public final class RecoveryCensus implements AutoCloseable {
             if (!census.hasLostMarket()) {
                 confirmChildren(leader, parentIds, census.listMarkets());
             }
-        } else if (holdsUnassignedMarket(leader, proposer.getCachedView())) {
+        } else if (holdsUnassignedMarket(leader, proposer.getCachedView()) || holdsSwitchedFeeder(leader, proposer.getCachedView())) {
             collectMarkets();
         }
     }
@@ -264,6 +264,16 @@ public final class RecoveryCensus implements AutoCloseable {
                         ? view.hasRecovered()
                         : (market.getShardId() != leader.getReplica().getShardId()
                                 && !market.getMove().getRunning()));
+    }
+
+    private static boolean holdsSwitchedFeeder(ShardLeader leader, ControlView view) {
+        return leader.getState().query(shard -> shard.queries().listOpenNodes()).stream()
+                .anyMatch(node -> {
+                    MarketAssignment market = view.findMarket(node.id());
+                    return market != null
+                            && !market.getMove().getRunning()
+                            && !market.getMarket().getParentId().equals(Objects.requireNonNullElse(node.parentId(), ""));
+                });
     }
 
     /** Returns the markets of all shards, after correcting any that the control state lacks or misplaces. */
@@ -330,7 +340,7 @@ public final class RecoveryCensus implements AutoCloseable {
         }
     }
 
-    private static void commitBatch(ShardLeader leader, OperationBatch.Builder batch)
+    static void commitBatch(ShardLeader leader, OperationBatch.Builder batch)
             throws InterruptedException, ExecutionException, TimeoutException {
         CompletableFuture<ApplyOperationsResponse> result = new CompletableFuture<>();
         if (leader.offerOperations(batch.build(), result)

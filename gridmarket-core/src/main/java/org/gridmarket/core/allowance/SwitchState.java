@@ -1,0 +1,142 @@
+package org.gridmarket.core.allowance;
+
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.gridmarket.core.state.Codec;
+import org.gridmarket.core.time.Horizon;
+import org.gridmarket.core.view.FeederSwitch;
+
+/**
+ * One market's part in the open {@linkplain FeederSwitch switches} of feeders. Until the operator confirms a switch, its feeder may be
+ * connected to either parent, so every ancestor on one path only must fit both with and without it.
+ */
+public final class SwitchState {
+    /**
+     * A transferred feeder's bounds, which cannot rise until its switch ends.
+     *
+     * @param wattsByRowId the net flexible flow, at least 0, of each row that has fills
+     */
+    public record FeederFlow(Forecast baseLoad, NavigableMap<Long, Long> wattsByRowId) {
+        private static final FeederFlow NONE = new FeederFlow(Forecast.EMPTY, new TreeMap<>());
+
+        private FeederFlow transfer(Codec codec) {
+            FeederFlow flow =
+                    new FeederFlow(baseLoad.transfer(codec), codec.isReading() ? new TreeMap<>() : wattsByRowId);
+            codec.transferMap(flow.wattsByRowId, 0L, watts -> codec.transfer((long) watts));
+            return flow;
+        }
+    }
+
+    private record Reservation(String feederId, FeederFlow flow, boolean isOldPath) {}
+
+    private final Horizon horizon;
+    private List<Reservation> reservations = List.of();
+
+    // Only a feeder has these.
+    private @Nullable FeederSwitch ownSwitch;
+    private FeederFlow ownFlow = FeederFlow.NONE;
+
+    SwitchState(Horizon horizon) {
+        this.horizon = horizon;
+    }
+
+    public @Nullable FeederSwitch getOwnSwitch() {
+        return ownSwitch;
+    }
+
+    public void setOwnSwitch(@Nullable FeederSwitch newSwitch) {
+        ownSwitch = newSwitch;
+        ownFlow = isTransferred() ? ownFlow : FeederFlow.NONE;
+    }
+
+    public void setOwnFlow(FeederFlow flow) {
+        ownFlow = flow;
+    }
+
+    /** Returns whether this market is a feeder whose old ancestors reserve its flow. */
+    public boolean isTransferred() {
+        return ownSwitch != null && ownSwitch.phase() != FeederSwitch.Phase.PREPARING;
+    }
+
+    public List<String> listReservedFeederIds() {
+        return reservations.stream().map(Reservation::feederId).toList();
+    }
+
+    public void addReservation(String feederId, FeederFlow flow, boolean isOldPath) {
+        reservations = Stream.concat(reservations.stream(), Stream.of(new Reservation(feederId, flow, isOldPath)))
+                .toList();
+    }
+
+    public void removeReservation(String feederId) {
+        reservations = reservations.stream()
+                .filter(reservation -> !reservation.feederId.equals(feederId))
+                .toList();
+    }
+
+    /** Returns the part of {@code capacityWatts} that the switches leave in {@code row}. */
+    long restrictCapacity(int row, long capacityWatts) {
+        long watts = capacityWatts;
+        for (int index = 0; index < reservations.size(); index++) {
+            Reservation reservation = reservations.get(index);
+            // A new ancestor counts the feeder as a descendant, and must not rely on its opposite base load.
+            watts -= Math.max(
+                    0,
+                    reservation.isOldPath
+                            ? sumFlowWatts(reservation.flow, row)
+                            : -getBaseWatts(reservation.flow, row));
+        }
+        return isTransferred() ? Math.min(watts, getFlexibleWatts(ownFlow, row)) : watts;
+    }
+
+    /** Returns whether {@code row} has reserved fills that would not fit its {@code capacity} even without any other fill. */
+    public boolean hasExcessFills(int row, Capacity capacity) {
+        return reservations.stream()
+                .anyMatch(reservation -> reservation.isOldPath
+                        && reservation.flow.wattsByRowId.containsKey(horizon.toRowId(row))
+                        && (capacity.isOutage(row)
+                                || capacity.getWatts(row) < Math.min(0, sumFlowWatts(reservation.flow, row))));
+    }
+
+    private long sumFlowWatts(FeederFlow flow, int row) {
+        return getBaseWatts(flow, row) + getFlexibleWatts(flow, row);
+    }
+
+    private long getBaseWatts(FeederFlow flow, int row) {
+        return flow.baseLoad.getFlowWatts(horizon.getStartMillis(Horizon.toSlot(row)), Horizon.toDirection(row));
+    }
+
+    private long getFlexibleWatts(FeederFlow flow, int row) {
+        return flow.wattsByRowId.getOrDefault(horizon.toRowId(row), 0L);
+    }
+
+    void transfer(Codec codec) {
+        reservations = codec.transferList(
+                reservations,
+                new Reservation("", FeederFlow.NONE, false),
+                reservation -> new Reservation(
+                        codec.transfer(reservation.feederId),
+                        reservation.flow.transfer(codec),
+                        codec.transfer(reservation.isOldPath)));
+        if (codec.transfer(ownSwitch != null)) {
+            FeederSwitch stored = Objects.requireNonNullElse(
+                    ownSwitch, new FeederSwitch(FeederSwitch.Phase.PREPARING, List.of(), List.of(), Map.of()));
+            Map<String, Long> versionsByMarketId = new TreeMap<>();
+            for (String marketId :
+                    codec.transferList(List.copyOf(stored.versionsByMarketId().keySet()), "", codec::transfer)) {
+                versionsByMarketId.put(
+                        marketId, codec.transfer((long) stored.versionsByMarketId().getOrDefault(marketId, 0L)));
+            }
+            ownSwitch = new FeederSwitch(
+                    FeederSwitch.Phase.valueOf(codec.transfer(stored.phase().name())),
+                    codec.transferList(stored.oldAncestorIds(), "", codec::transfer),
+                    codec.transferList(stored.newAncestorIds(), "", codec::transfer),
+                    versionsByMarketId);
+            ownFlow = ownFlow.transfer(codec);
+        }
+    }
+}

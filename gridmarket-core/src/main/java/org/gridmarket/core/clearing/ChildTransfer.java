@@ -1,0 +1,115 @@
+package org.gridmarket.core.clearing;
+
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.gridmarket.core.IntegerMath;
+import org.gridmarket.core.allowance.Boundary;
+import org.gridmarket.core.allowance.Link;
+import org.gridmarket.core.allowance.ReliefMessage;
+import org.gridmarket.core.allowance.Signal;
+import org.gridmarket.core.allowance.SlotValues;
+import org.gridmarket.core.allowance.SupplySignal;
+import org.gridmarket.core.state.Codec;
+import org.gridmarket.core.time.Horizon;
+
+/** One parent's part in moving a feeder between two parents on its shard. It holds no state. */
+public final class ChildTransfer {
+    private final Clearing clearing;
+    private final Boundary boundary;
+    private final Horizon horizon;
+    private final ReliefRouter relief;
+    private final PledgeRebuild rebuild;
+    private final Reservations reservations;
+
+    ChildTransfer(
+            Clearing clearing,
+            Boundary boundary,
+            ReliefRouter relief,
+            PledgeRebuild rebuild,
+            Reservations reservations) {
+        this.clearing = clearing;
+        this.boundary = boundary;
+        this.relief = relief;
+        this.rebuild = rebuild;
+        this.reservations = reservations;
+        horizon = boundary.getHorizon();
+    }
+
+    /** Sets whether the parent accepts no pledge of the child. It returns the present ones, and first curtails what relies on them. */
+    public void setSwitching(String childId, boolean isSwitching) {
+        clearing.getChild(childId).isSwitching = isSwitching;
+        reservations.receiveUnreservedFlow(/* isNew= */ true);
+        clearing.rebuildSums();
+    }
+
+    /** Returns whether the child holds the current signal, and neither a recovery nor a supply round is open between the two. */
+    public boolean isLinkSettled(String childId) {
+        Link link = clearing.getChild(childId).getLink();
+        SupplySignal.Round round = link.getSupplySignal().round();
+        return link.isIdle()
+                && link.hasReceived()
+                && !link.isPeerRecovering()
+                && !round.open()
+                && round.equals(boundary.getLink().getSupplySignal().round())
+                && IntStream.range(0, horizon.getRowCount()).noneMatch(rebuild::isRebuilding);
+    }
+
+    public boolean hasReliefParticipants() {
+        return relief.hasParticipants();
+    }
+
+    public boolean acceptsPledge(int row) {
+        return clearing.getPledges().canNet(row);
+    }
+
+    /** Makes a child of {@code source} a child of this market. Its link keeps its totals and versions. */
+    public void takeChild(ChildTransfer source, String childId) {
+        Codec writer = Codec.createWriter();
+        source.clearing.removeChild(childId).getLink().transfer(writer);
+        source.relief.getQuotes().removeChild(childId);
+        source.clearing.rebuildSums();
+
+        List<Long> announcedRowIds = relief.getAnnouncedRowIds();
+        clearing.addChildren(List.of(childId));
+        Child child = clearing.getChild(childId);
+        Link link = child.getLink();
+        link.transfer(Codec.createReader(ByteBuffer.wrap(writer.drainToArray())));
+        link.scaleHeartbeat(clearing.getChildren().length);
+        link.setOutgoingRelief(new ReliefMessage(link.getOutgoingRelief().call(), List.of(), announcedRowIds));
+        relief.getQuotes().updateChild(child);
+        clearing.rebuildSums();
+    }
+
+    /**
+     * Signals a child that a feeder joins or leaves its subtree. The child must itself release the allowance of one that leaves.
+     *
+     * @param sign 1 if the feeder joins, and -1 if it leaves
+     * @param allowances the feeder's allowance by row
+     * @param supply the feeder's share and transfers
+     */
+    public void shiftSignal(String childId, int sign, long[] allowances, SupplySignal supply) {
+        Child child = clearing.getChild(childId);
+        Link link = child.getLink();
+        for (int row = 0; row < allowances.length; row++) {
+            if (allowances[row] > 0) {
+                link.addOutgoingLong(row, Signal.GRANTED, sign > 0 ? allowances[row] : 0);
+                link.setOutgoing(
+                        row, Signal.TARGET, IntegerMath.saturate(child.getTarget(row) + sign * allowances[row]));
+            }
+        }
+        SupplySignal signal = link.getSupplySignal();
+        long firstEpochSlot = horizon.toEpochSlot(0);
+        long[] transferredWh = new long[horizon.getSlotCount()];
+        Arrays.setAll(
+                transferredWh,
+                slot -> signal.transferredWh().get(firstEpochSlot + slot)
+                        + sign * supply.transferredWh().get(firstEpochSlot + slot));
+        link.setSupplySignal(new SupplySignal(
+                signal.share() + sign * supply.share(),
+                signal.round(),
+                SlotValues.copyOf(firstEpochSlot, transferredWh),
+                signal.cutOff()));
+    }
+}

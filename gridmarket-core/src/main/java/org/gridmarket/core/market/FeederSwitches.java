@@ -1,0 +1,135 @@
+package org.gridmarket.core.market;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.gridmarket.core.InvalidInputException;
+import org.gridmarket.core.clearing.Clearing;
+import org.gridmarket.core.view.FeederSwitch;
+import org.gridmarket.core.view.FeederSwitch.Phase;
+
+/** Checks and applies the steps of a {@link FeederSwitch}. Each is one input, of a shard that has all the markets involved. */
+final class FeederSwitches {
+    private FeederSwitches() {}
+
+    static void applyStep(MarketRegistry markets, Market feeder, Operation.SwitchStep step) {
+        FeederSwitch open = feeder.getSwitches().getOwnSwitch();
+        if (step instanceof Operation.BeginSwitch begin) {
+            if (open == null) {
+                beginSwitch(markets, feeder, begin);
+            } else if (open.phase() == Phase.RETURNING || !open.newAncestorIds().equals(begin.ancestorIds())) {
+                throw new InvalidInputException("feeder '" + step.marketId() + "' has an open switch to '"
+                        + open.getNewParentId() + "', which must end first");
+            }
+            return;
+        }
+        if (open == null) {
+            throw new InvalidInputException("market '" + step.marketId() + "' has no open switch");
+        }
+        requireHosted(markets, open);
+        if (step instanceof Operation.ConfirmSwitch confirmation) {
+            confirmSwitch(markets, feeder, open, confirmation.fromMillis());
+        } else if (step instanceof Operation.TransferFeeder transfer) {
+            if (!transfer.equals(findDueTransfer(markets, feeder))) {
+                throw new InvalidInputException("no transfer of feeder '" + step.marketId() + "' is due");
+            }
+            transferFeeder(markets, feeder, open);
+        } else if (open.phase() == Phase.PREPARING) {
+            setSwitch(markets, feeder, null);
+        } else {
+            feeder.getSwitches().setOwnSwitch(open.withPhase(Phase.RETURNING, open.versionsByMarketId()));
+        }
+    }
+
+    static List<Operation.TransferFeeder> listDueTransfers(MarketRegistry markets) {
+        return Arrays.stream(markets.listParentsFirst())
+                .map(market -> findDueTransfer(markets, market))
+                .filter(Objects::nonNull)
+                .toList();
+    }
+
+    private static Operation.@Nullable TransferFeeder findDueTransfer(MarketRegistry markets, Market feeder) {
+        FeederSwitch open = feeder.getSwitches().getOwnSwitch();
+        if (open == null
+                || open.phase() == Phase.TRANSFERRED
+                || open.listInvolvedIds().stream().anyMatch(id -> markets.find(id) == null)) {
+            return null;
+        }
+        FeederTransfer transfer = new FeederTransfer(markets, feeder, open);
+        return transfer.isReady()
+                ? new Operation.TransferFeeder(feeder.getNode().id(), transfer.getDestinationIds())
+                : null;
+    }
+
+    private static void requireHosted(MarketRegistry markets, FeederSwitch open) {
+        for (String marketId : open.listInvolvedIds()) {
+            if (markets.find(marketId) == null) {
+                throw new InvalidInputException("market '" + marketId + "' is not on the feeder's shard");
+            }
+        }
+    }
+
+    private static void beginSwitch(MarketRegistry markets, Market feeder, Operation.BeginSwitch begin) {
+        if (!feeder.isFeeder()) {
+            throw new InvalidInputException("market '" + begin.marketId() + "' is not a feeder; only feeders switch");
+        }
+        NetworkChanges.requireActive(feeder);
+        FeederSwitch opened = FeederSwitch.create(begin.marketId(), feeder.getAncestorIds(), begin.ancestorIds());
+        requireHosted(markets, opened);
+        Market parent = markets.get(opened.getNewParentId());
+        NetworkChanges.requireActive(parent);
+        if (parent.isFeeder()
+                || !parent.getAncestorIds()
+                        .equals(begin.ancestorIds().subList(0, begin.ancestorIds().size() - 1))) {
+            throw new InvalidInputException("ancestors " + begin.ancestorIds() + " are not a path to a substation");
+        }
+        if (markets.get(opened.getOldParentId()).findLink(begin.marketId()) == null) {
+            throw new InvalidInputException("feeder '" + begin.marketId() + "' is not attached to its parent yet");
+        }
+        setSwitch(markets, feeder, opened);
+    }
+
+    private static void transferFeeder(MarketRegistry markets, Market feeder, FeederSwitch open) {
+        Map<String, Long> versionsByMarketId = new FeederTransfer(markets, feeder, open).run();
+        setSwitch(
+                markets,
+                feeder,
+                open.phase() == Phase.PREPARING ? open.withPhase(Phase.TRANSFERRED, versionsByMarketId) : null);
+    }
+
+    private static void confirmSwitch(MarketRegistry markets, Market feeder, FeederSwitch open, long fromMillis) {
+        boolean isReserved = open.phase() == Phase.TRANSFERRED
+                && open.versionsByMarketId().entrySet().stream()
+                        .allMatch(entry -> markets.get(entry.getKey())
+                                        .getBoundary()
+                                        .getCapacity()
+                                        .getEffectiveVersion()
+                                >= entry.getValue());
+        if (!isReserved) {
+            throw new InvalidInputException(
+                    "the switch of feeder '" + feeder.getNode().id() + "' is not reserved, so it cannot be confirmed");
+        }
+        feeder.getBoundary().getHorizon().deferTradingTo(fromMillis / 1000);
+        for (String marketId : open.versionsByMarketId().keySet()) {
+            Market market = markets.get(marketId);
+            market.prepareForChange();
+            market.getBoundary().getHorizon().deferTradingTo(fromMillis / 1000);
+            market.getSwitches().removeReservation(feeder.getNode().id());
+            market.review();
+        }
+        setSwitch(markets, feeder, null);
+    }
+
+    /** Tells the feeder and its present parent. */
+    private static void setSwitch(MarketRegistry markets, Market feeder, @Nullable FeederSwitch open) {
+        Market parent = markets.get(Objects.requireNonNull(feeder.getNode().parentId()));
+        parent.prepareForChange();
+        ((Clearing) parent.getAllocator())
+                .getChildTransfer()
+                .setSwitching(feeder.getNode().id(), open != null);
+        feeder.getSwitches().setOwnSwitch(open);
+        feeder.review();
+    }
+}

@@ -1,0 +1,188 @@
+package org.gridmarket.core.market;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+import org.gridmarket.core.allowance.Boundary;
+import org.gridmarket.core.allowance.Capacity;
+import org.gridmarket.core.allowance.SupplySignal;
+import org.gridmarket.core.allowance.SwitchState;
+import org.gridmarket.core.clearing.ChildTransfer;
+import org.gridmarket.core.clearing.Clearing;
+import org.gridmarket.core.time.Horizon;
+import org.gridmarket.core.view.FeederSwitch;
+
+/**
+ * Moves a feeder from one path to the other, with its link, its allowance, its base load and its part of the supply curve. The common
+ * ancestor's sums of all four stay the same. See journal/feeder-switch.md.
+ */
+final class FeederTransfer {
+    private final MarketRegistry markets;
+    private final Market feeder;
+    private final String feederId;
+    private final boolean isReturn;
+    private final List<String> destinationIds;
+
+    /** Each runs from the lowest common ancestor down to the parent. */
+    private final List<Market> source;
+
+    private final List<Market> destination;
+
+    /** By row, the feeder's net committed flow, and at least 0. It keeps this much of its allowance. */
+    private final long[] allowances;
+
+    FeederTransfer(MarketRegistry markets, Market feeder, FeederSwitch open) {
+        this.markets = markets;
+        this.feeder = feeder;
+        feederId = feeder.getNode().id();
+        isReturn = open.phase() == FeederSwitch.Phase.RETURNING;
+        destinationIds = isReturn ? open.oldAncestorIds() : open.newAncestorIds();
+        source = feeder.getAncestorIds().stream()
+                .skip(open.findCommonDepth())
+                .map(markets::get)
+                .toList();
+        destination = destinationIds.stream()
+                .skip(open.findCommonDepth())
+                .map(markets::get)
+                .toList();
+        allowances = new long[feeder.getBoundary().getHorizon().getRowCount()];
+        Arrays.setAll(allowances, row -> Math.max(0, feeder.getAllocator().getPosition(row)));
+    }
+
+    List<String> getDestinationIds() {
+        return destinationIds;
+    }
+
+    /** Returns whether nothing is in flight on either path, and nobody relies on the feeder's flow. */
+    boolean isReady() {
+        if (!isSettled(getLast(source), feeder)
+                || IntStream.range(0, allowances.length)
+                        .anyMatch(row -> feeder.getBoundary().getAllowance(row) < allowances[row])) {
+            return false;
+        }
+        for (int index = 1; index < source.size(); index++) {
+            if (!isSettled(source.get(index - 1), source.get(index))
+                    || !isSettled(destination.get(index - 1), destination.get(index))
+                    || !canRelease(source.get(index - 1), source.get(index))) {
+                return false;
+            }
+        }
+        // The old ancestors cannot curtail the feeder after the transfer, and they reserve one forecast.
+        return isReturn
+                || (isEffective(feeder)
+                        && source.stream().skip(1).allMatch(FeederTransfer::isEffective)
+                        && !getLast(destination).getBoundary().isRetired());
+    }
+
+    private static boolean isSettled(Market parent, Market child) {
+        String childId = child.getNode().id();
+        return !parent.isRecovering()
+                && !child.isRecovering()
+                && !child.isInReliefRound()
+                && (child.isFeeder() || !getTransfer(child).hasReliefParticipants())
+                && parent.findLink(childId) != null
+                && getTransfer(parent).isLinkSettled(childId);
+    }
+
+    private static boolean isEffective(Market market) {
+        Capacity capacity = market.getBoundary().getCapacity();
+        return capacity.getEffectiveVersion() == capacity.getRequestedVersion() && !capacity.hasExcess();
+    }
+
+    /** Where {@code child} nets the feeder's flow against a sibling's pledge, {@code parent} must accept that pledge. */
+    private boolean canRelease(Market parent, Market child) {
+        IntPredicate needsPledge =
+                row -> allowances[row] > Math.max(0, child.getBoundary().getAllowance(row));
+        return IntStream.range(0, allowances.length)
+                .filter(needsPledge)
+                .allMatch(row ->
+                        getTransfer(parent).acceptsPledge(row) && !needsPledge.test(Horizon.toOppositeRow(row)));
+    }
+
+    /** Returns the version of each ancestor on one path only that is effective once it fits. */
+    Map<String, Long> run() {
+        source.forEach(Market::prepareForChange);
+        destination.forEach(Market::prepareForChange);
+        feeder.prepareForChange();
+        Boundary boundary = feeder.getBoundary();
+        for (int row = 0; row < allowances.length; row++) {
+            boundary.releaseDownTo(row, allowances[row]);
+        }
+        feeder.flushLink(boundary.getLink());
+        getTransfer(getLast(destination)).takeChild(getTransfer(getLast(source)), feederId);
+        feeder.setAncestorIds(destinationIds);
+        markets.updateLinks(feeder);
+        getTransfer(getLast(destination)).setSwitching(feederId, true);
+
+        Map<String, Long> versionsByMarketId = updateReservations();
+        shiftPath(destination, 1);
+        shiftPath(source, -1);
+        // The common ancestor must get both new summaries in this input, since a move may follow it.
+        for (List<Market> path : List.of(source, destination)) {
+            path.get(0).flushLink(Objects.requireNonNull(path.get(0).findLink(path.get(1).getNode().id())));
+            for (int index = path.size() - 1; index > 0; index--) {
+                path.get(index).report();
+            }
+        }
+        return versionsByMarketId;
+    }
+
+    private Map<String, Long> updateReservations() {
+        Horizon horizon = feeder.getBoundary().getHorizon();
+        SwitchState.FeederFlow flow =
+                new SwitchState.FeederFlow(feeder.getBoundary().getCapacity().getSubtreeForecast(), new TreeMap<>());
+        for (int row = 0; row < allowances.length; row++) {
+            if (allowances[row] > 0 || !feeder.getAllocator().isDrained(row)) {
+                flow.wattsByRowId().put(horizon.toRowId(row), allowances[row]);
+            }
+        }
+        Map<String, Long> versionsByMarketId = new TreeMap<>();
+        for (int index = 1; index < source.size(); index++) {
+            for (Market market : List.of(source.get(index), destination.get(index))) {
+                if (isReturn) {
+                    market.getSwitches().removeReservation(feederId);
+                } else {
+                    market.getSwitches().addReservation(feederId, flow, source.contains(market));
+                    versionsByMarketId.put(
+                            market.getNode().id(), market.getBoundary().getCapacity().requestVersion());
+                }
+            }
+        }
+        if (!isReturn) {
+            FeederSwitch open = Objects.requireNonNull(feeder.getSwitches().getOwnSwitch());
+            feeder.getSwitches().setOwnSwitch(open.withPhase(FeederSwitch.Phase.TRANSFERRED, versionsByMarketId));
+            feeder.getSwitches().setOwnFlow(flow);
+            feeder.review();
+        }
+        return versionsByMarketId;
+    }
+
+    /** Adds the feeder to each link of {@code path}, or with a {@code sign} of -1 subtracts it. */
+    private void shiftPath(List<Market> path, int sign) {
+        SupplySignal supply = feeder.getBoundary().getLink().getSupplySignal();
+        for (int index = path.size() - 1; index > 0; index--) {
+            Market market = path.get(index);
+            Boundary boundary = market.getBoundary();
+            getTransfer(path.get(index - 1)).shiftSignal(market.getNode().id(), sign, allowances, supply);
+            for (int row = 0; sign < 0 && row < allowances.length; row++) {
+                boundary.releaseDownTo(row, boundary.getAllowance(row) - allowances[row]);
+            }
+            ((Clearing) market.getAllocator()).updateForecasts();
+            market.applyForecastChange();
+            market.getAllocator().review();
+            market.flushLink(boundary.getLink());
+        }
+    }
+
+    private static ChildTransfer getTransfer(Market parent) {
+        return ((Clearing) parent.getAllocator()).getChildTransfer();
+    }
+
+    private static Market getLast(List<Market> path) {
+        return path.get(path.size() - 1);
+    }
+}

@@ -1,0 +1,196 @@
+package org.gridmarket.core.market;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.gridmarket.core.fixture.TestGrid.toSlotMillis;
+import static org.gridmarket.core.fixture.TestOrder.buy;
+import static org.gridmarket.core.fixture.TestOrder.sell;
+import java.util.List;
+import java.util.stream.Stream;
+import org.gridmarket.core.Limits;
+import org.gridmarket.core.config.Parameter;
+import org.gridmarket.core.fixture.GridBuilder;
+import org.gridmarket.core.fixture.TestGrid;
+import org.gridmarket.core.fixture.TestOrder;
+import org.gridmarket.core.network.BaseLoad;
+import org.gridmarket.core.order.ServiceLevel;
+import org.gridmarket.core.settlement.SettlementRow;
+import org.junit.jupiter.api.Test;
+
+/** "moving" has the devices "a" and "b" and starts below "old", beside "staying" with "c". Below "new" is "host" with "d". */
+class FeederSwitchTest {
+    private static final List<String> NEW_PATH = List.of("gsp", "new");
+
+    private static GridBuilder describeNetwork(long gspWatts, long oldWatts, long newWatts) {
+        return new GridBuilder()
+                .addNode("gsp", null, gspWatts)
+                .addNode("old", "gsp", oldWatts)
+                .addNode("new", "gsp", newWatts)
+                .addNode("moving", "old", 100_000)
+                .addNode("staying", "old", 100_000)
+                .addNode("host", "new", 100_000)
+                .addDevices("moving", "a", "b")
+                .addDevices("staying", "c")
+                .addDevices("host", "d")
+                .assignShard("staying", 1)
+                .assignShard("host", 2);
+    }
+
+    private static Operation createBaseLoad(String marketId, long watts) {
+        return new Operation.SetBaseLoad(marketId, List.of(new BaseLoad(toSlotMillis(1), watts)));
+    }
+
+    private static void placeOrder(TestGrid grid, String deviceId, TestOrder order) {
+        grid.place(deviceId, order);
+        grid.runPriceRounds();
+    }
+
+    private static void runTransfers(TestGrid grid) {
+        for (int tick = 0; tick < 60; tick++) {
+            grid.runTicks(1);
+            grid.getQueries("moving").listDueTransfers().forEach(grid::apply);
+        }
+    }
+
+    private static void reserveSwitch(TestGrid grid, List<String> ancestorIds) {
+        grid.apply(new Operation.BeginSwitch("moving", ancestorIds));
+        runTransfers(grid);
+    }
+
+    private static void confirmSwitch(TestGrid grid) {
+        grid.apply(new Operation.ConfirmSwitch("moving", grid.getMarketMillis() + 1000));
+        grid.runPriceRounds();
+    }
+
+    private static List<Long> listEnergyWh(TestGrid grid) {
+        return Stream.of("a", "b", "c", "d").map(grid::sumEnergyWh).toList();
+    }
+
+    private static void finishAudit(TestGrid grid) {
+        grid.advanceThroughGates(3);
+        grid.finishAudit();
+        assertThat(grid.listSupplyViolations()).isEmpty();
+    }
+
+    @Test
+    void newParentCurtailsByLevelAndTheOldOneReleasesAtTheConfirmation() {
+        TestGrid grid = describeNetwork(100_000, 25_000, 27_000)
+                .addSetup(createBaseLoad("moving", 5000))
+                .build();
+        placeOrder(grid, "a", buy(5000).withLevel(ServiceLevel.GOLD));
+        placeOrder(grid, "b", buy(5000).withLevel(ServiceLevel.BRONZE));
+        placeOrder(grid, "d", buy(5000));
+        placeOrder(grid, "c", buy(5000).withLevel(ServiceLevel.GOLD));
+
+        grid.apply(new Operation.BeginSwitch("moving", NEW_PATH));
+        assertThatThrownBy(() -> confirmSwitch(grid)).hasMessageContaining("not reserved");
+        runTransfers(grid);
+        assertThat(listEnergyWh(grid)).containsExactly(5000L, 1000L, 0L, 5000L);
+
+        confirmSwitch(grid);
+        assertThat(listEnergyWh(grid)).containsExactly(5000L, 1000L, 5000L, 5000L);
+        assertThat(grid.getMarket("new").childIds()).containsExactly("host", "moving");
+        assertThat(grid.getMarket("moving").overview().node().parentId()).isEqualTo("new");
+        finishAudit(grid);
+    }
+
+    @Test
+    void fullCommonAncestorCountsTheFlowOnce() {
+        TestGrid grid = describeNetwork(35_000, 100_000, 100_000)
+                .addSetup(createBaseLoad("moving", 5000))
+                .build();
+        Stream.of("a", "c", "d").forEach(deviceId -> placeOrder(grid, deviceId, buy(5000)));
+        placeOrder(grid, "b", buy(5000));
+        int eventCount = grid.getEvents().size();
+
+        for (List<String> ancestorIds : List.of(NEW_PATH, List.of("gsp", "old"))) {
+            reserveSwitch(grid, ancestorIds);
+            confirmSwitch(grid);
+        }
+
+        assertThat(grid.getEvents()).hasSize(eventCount);
+        assertThat(listEnergyWh(grid)).containsExactly(5000L, 0L, 5000L, 5000L);
+        finishAudit(grid);
+    }
+
+    @Test
+    void abandonmentRestoresWhatTheNewParentCurtailed() {
+        TestGrid grid = describeNetwork(100_000, 50_000, 10_000).build();
+        placeOrder(grid, "a", buy(21_000).withPower(42_000));
+        reserveSwitch(grid, NEW_PATH);
+        assertThat(grid.sumEnergyWh("a")).isEqualTo(5000);
+
+        grid.apply(new Operation.AbandonSwitch("moving"));
+        runTransfers(grid);
+
+        assertThat(grid.getMarket("moving").overview().openSwitch()).isNull();
+        assertThat(grid.getMarket("old").childIds()).contains("moving");
+        assertThat(grid.sumEnergyWh("a")).isEqualTo(21_000);
+        finishAudit(grid);
+    }
+
+    @Test
+    void neitherParentReliesOnTheExportsOfASwitchingFeeder() {
+        TestGrid grid = describeNetwork(100_000, 4000, 4000)
+                .addSetup(createBaseLoad("moving", -2000))
+                .build();
+        placeOrder(grid, "a", sell(1000));
+        placeOrder(grid, "c", buy(5000));
+        placeOrder(grid, "d", buy(5000));
+        assertThat(listEnergyWh(grid)).containsExactly(-1000L, 0L, 4000L, 2000L);
+
+        reserveSwitch(grid, NEW_PATH);
+        assertThat(listEnergyWh(grid)).containsExactly(-1000L, 0L, 2000L, 2000L);
+
+        confirmSwitch(grid);
+        assertThat(listEnergyWh(grid)).containsExactly(-1000L, 0L, 2000L, 4000L);
+        finishAudit(grid);
+    }
+
+    @Test
+    void outageOfTheOldParentIsPendingWhileTheFeederMayBeConnected() {
+        TestGrid grid = describeNetwork(100_000, 50_000, 50_000).build();
+        placeOrder(grid, "a", buy(5000));
+        reserveSwitch(grid, NEW_PATH);
+
+        grid.setLimits("old", 0, 0);
+        grid.runPriceRounds();
+        assertThat(grid.getChangeStatus("old").isPending()).isTrue();
+
+        confirmSwitch(grid);
+        assertThat(grid.getChangeStatus("old").isPending()).isFalse();
+        assertThat(grid.sumEnergyWh("a")).isEqualTo(5000);
+    }
+
+    @Test
+    void rentStaysWithTheMarketThatEarnedIt() {
+        TestGrid grid = describeNetwork(100_000, 12_000, 100_000)
+                .set(Parameter.MAX_CURVE_RENT, 5000)
+                .build();
+        placeOrder(grid, "c", buy(5000));
+        placeOrder(grid, "a", buy(500));
+        List<SettlementRow> rows = grid.listSettlement();
+        assertThat(grid.getQueries("moving").listSettlement(0, Limits.MAX_TIME_MILLIS))
+                .extracting(SettlementRow::nodeId)
+                .contains("old");
+
+        reserveSwitch(grid, NEW_PATH);
+        confirmSwitch(grid);
+        grid.moveMarket("moving", grid.getShard("host"));
+
+        assertThat(grid.listSettlement()).containsExactlyInAnyOrderElementsOf(rows);
+        grid.advanceThroughGates(3);
+        grid.finishAudit();
+    }
+
+    @Test
+    void otherSupplyPointOrDepthIsRefused() {
+        TestGrid grid = describeNetwork(100_000, 50_000, 50_000).build();
+
+        assertThatThrownBy(() -> reserveSwitch(grid, List.of("other", "new")))
+                .hasMessageContaining("must stay below 'gsp'");
+        assertThatThrownBy(() -> reserveSwitch(grid, List.of("gsp"))).hasMessageContaining("has 0 ancestors");
+        assertThatThrownBy(() -> reserveSwitch(grid, List.of("gsp", "old"))).hasMessageContaining("already");
+        assertThat(grid.getMarket("moving").overview().openSwitch()).isNull();
+    }
+}

@@ -1,0 +1,160 @@
+package org.gridmarket.core.mixed;
+
+import java.util.List;
+import java.util.stream.Stream;
+import org.gridmarket.core.simulation.RandomChoices;
+import org.gridmarket.core.fixture.TestGrid;
+import org.gridmarket.core.market.Operation;
+import org.gridmarket.core.view.FeederSwitch;
+
+/** Switches one feeder at a time. The ledger counts it on its old path until the confirmation, and from then on its new path. */
+final class SwitchInjector {
+    private static final int FINISH_TIMEOUT_MILLIS = 60_000;
+
+    private final RandomChoices random;
+    private final TestGrid grid;
+    private final CheckedGrid checkedGrid;
+    private final GridLedger ledger;
+    private final Findings findings;
+
+    /** The feeder of the open switch, or null. */
+    private NodeLedger feeder;
+
+    private NodeLedger newParent;
+
+    SwitchInjector(
+            RandomChoices random, TestGrid grid, CheckedGrid checkedGrid, GridLedger ledger, Findings findings) {
+        this.random = random;
+        this.grid = grid;
+        this.checkedGrid = checkedGrid;
+        this.ledger = ledger;
+        this.findings = findings;
+    }
+
+    /** At times begins, confirms or abandons a switch, and returns whether it may have. */
+    boolean runStep() {
+        if (!random.drawChance(20)) {
+            return false;
+        }
+        if (feeder == null) {
+            beginSwitch();
+        } else if (isReserved() && random.drawChance(70)) {
+            confirmSwitch();
+        } else if (random.drawChance(25)) {
+            abandonSwitch();
+        } else {
+            moveAncestors(readSwitch());
+        }
+        return true;
+    }
+
+    private void beginSwitch() {
+        NodeLedger node = random.chooseElement(
+                ledger.nodes.stream().filter(NodeLedger::isFeeder).toList());
+        List<NodeLedger> parents = ledger.nodes.stream()
+                .filter(other -> !other.isFeeder()
+                        && !other.isRetired
+                        && other.path.size() == node.path.size() - 1
+                        && !node.path.contains(other))
+                .toList();
+        if (node.isRetired || parents.isEmpty()) {
+            return;
+        }
+        feeder = node;
+        newParent = random.chooseElement(parents);
+        findings.trace(() -> "SWITCH " + feeder.path + " to " + newParent.path);
+        moveAncestors(FeederSwitch.create(feeder.id, feeder.path.get(1).listPathIds(), newParent.listPathIds()));
+        Stream.concat(feeder.path.stream(), newParent.path.stream()).forEach(other -> other.isInSwitch = true);
+        markDerated();
+        grid.apply(new Operation.BeginSwitch(feeder.id, newParent.listPathIds()));
+    }
+
+    private void markDerated() {
+        ledger.slots.forEach(accounts -> accounts.markDerated(true));
+    }
+
+    private void moveAncestors(FeederSwitch open) {
+        for (String marketId : open.listInvolvedIds()) {
+            if (!grid.getShard(marketId).equals(grid.getShard(feeder.id))) {
+                findings.trace(() -> "MOVE " + marketId + " to " + feeder);
+                grid.moveMarket(marketId, grid.getShard(feeder.id));
+            }
+        }
+    }
+
+    /** Does the work of a shard's leader, and returns whether there was any. */
+    boolean commitDueTransfer() {
+        List<Operation.TransferFeeder> transfers =
+                feeder == null ? List.of() : grid.getQueries(feeder.id).listDueTransfers();
+        for (Operation.TransferFeeder transfer : transfers) {
+            findings.trace(transfer::toString);
+            markDerated();
+            grid.apply(transfer);
+            closeIfEnded("switches that returned");
+        }
+        return !transfers.isEmpty();
+    }
+
+    private FeederSwitch readSwitch() {
+        return grid.getQueries(feeder.id).getOverview(feeder.id).openSwitch();
+    }
+
+    private boolean isReserved() {
+        return readSwitch().phase() == FeederSwitch.Phase.TRANSFERRED
+                && readSwitch().versionsByMarketId().entrySet().stream()
+                        .allMatch(entry -> grid.getChangeStatus(entry.getKey()).effectiveVersion() >= entry.getValue());
+    }
+
+    private void confirmSwitch() {
+        moveAncestors(readSwitch());
+        findings.trace(() -> "CONFIRM the switch of " + feeder);
+        feeder.switchParent(newParent, checkedGrid.getNowMillis());
+        grid.apply(new Operation.ConfirmSwitch(feeder.id, checkedGrid.getNowMillis()));
+        checkedGrid.checkFlows();
+        closeIfEnded("confirmed switches");
+    }
+
+    private void abandonSwitch() {
+        moveAncestors(readSwitch());
+        findings.trace(() -> "ABANDON the switch of " + feeder);
+        grid.apply(new Operation.AbandonSwitch(feeder.id));
+        closeIfEnded("switches abandoned before the transfer");
+    }
+
+    private void closeIfEnded(String countName) {
+        if (readSwitch() == null) {
+            findings.addCount(countName);
+            ledger.nodes.forEach(node -> node.isInSwitch = false);
+            feeder = null;
+        }
+    }
+
+    /** Ends the open switch on a healed network. {@code runTick} must commit the due transfers. */
+    void finishSwitch(Runnable runTick) {
+        runUntilEnded(runTick);
+        if (feeder != null) {
+            // The old path cannot curtail a transferred feeder, so a later derating there waits for the end of the switch.
+            boolean isOldPathPending = readSwitch().phase() == FeederSwitch.Phase.TRANSFERRED
+                    && feeder.path.stream().anyMatch(NodeLedger::isPending);
+            findings.require(Check.SWITCH, isOldPathPending, () -> "the switch stays open: " + readSwitch());
+            findings.addCount("switches that a derating of the old path blocked");
+            abandonSwitch();
+            runUntilEnded(runTick);
+        }
+        if (feeder != null) {
+            throw new AssertionError(Check.SWITCH + ": the feeder does not return: " + readSwitch());
+        }
+    }
+
+    private void runUntilEnded(Runnable runTick) {
+        long deadlineMillis = ledger.realMillis + FINISH_TIMEOUT_MILLIS;
+        while (feeder != null && ledger.realMillis < deadlineMillis) {
+            moveAncestors(readSwitch());
+            if (isReserved()) {
+                confirmSwitch();
+            } else {
+                runTick.run();
+            }
+        }
+    }
+}

@@ -1,0 +1,204 @@
+package org.gridmarket.gateway.api;
+
+import com.google.common.collect.Lists;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import org.eclipse.jetty.http.HttpMethod;
+import org.eclipse.jetty.http.HttpStatus;
+import org.jspecify.annotations.Nullable;
+import org.gridmarket.client.GridClient;
+import org.gridmarket.client.RoutingTable;
+import org.gridmarket.core.InvalidInputException;
+import org.gridmarket.core.market.Operation;
+import org.gridmarket.core.network.NodeKind;
+import org.gridmarket.core.view.FeederSwitch;
+import org.gridmarket.core.view.MarketDetail;
+import org.gridmarket.core.view.MarketOverview;
+import org.gridmarket.gateway.http.ChangeConditions;
+import org.gridmarket.gateway.http.Field;
+import org.gridmarket.gateway.http.Gateway;
+import org.gridmarket.gateway.http.HttpException;
+import org.gridmarket.gateway.http.Request;
+import org.gridmarket.gateway.http.Response;
+import org.gridmarket.protocol.control.GetMoveRequest;
+import org.gridmarket.protocol.control.RebalancingGrpc;
+import org.gridmarket.protocol.control.StartMoveRequest;
+
+/** Switches a feeder to another parent. Each step first moves the ancestors that it involves to the feeder's shard. */
+final class SwitchRoutes {
+    private static final String PATH = "/v1/markets/{marketId}/switch";
+    private static final Executor POLL_EXECUTOR = CompletableFuture.delayedExecutor(50, TimeUnit.MILLISECONDS);
+
+    /** How often an abandonment reads the feeder before it responds with {@code returning}. */
+    private static final int MAX_RETURN_POLL_COUNT = 100;
+
+    private SwitchRoutes() {}
+
+    private enum Status {
+        NONE,
+        PENDING,
+        RESERVED,
+        RETURNING
+    }
+
+    /**
+     * @param parentId the last confirmed parent
+     * @param ancestors the markets on one path only, once the feeder is transferred
+     */
+    private record SwitchJson(
+            Status status, @Nullable String parentId, @Nullable String newParentId, List<AncestorJson> ancestors) {}
+
+    private record AncestorJson(String marketId, boolean reserved, ChangeStatusJson change) {}
+
+    static void addTo(Gateway gateway) {
+        gateway.add(HttpMethod.GET, PATH, SwitchRoutes::describeSwitch);
+        gateway.addChange(HttpMethod.POST, PATH, SwitchRoutes::beginSwitch);
+        gateway.addChange(HttpMethod.POST, PATH + "/confirm", SwitchRoutes::confirmSwitch);
+        gateway.addChange(HttpMethod.DELETE, PATH, SwitchRoutes::abandonSwitch);
+    }
+
+    private static CompletableFuture<Response> beginSwitch(Request request, Field body, GridClient client) {
+        String feederId = request.getPathId("marketId");
+        String parentId = body.asObject("parentId").get("parentId").asId();
+        return readMarket(client, feederId)
+                .thenCompose(feeder -> readMarket(client, parentId)
+                        .thenCompose(parent -> client.getQueries()
+                                .getRoutingTable()
+                                .thenApply(table -> planSwitch(feeder, parent, table))))
+                .thenCompose(plan ->
+                        applyStep(client, plan, new Operation.BeginSwitch(feederId, plan.newAncestorIds())))
+                .thenCompose(applied -> describeSwitch(request, client));
+    }
+
+    /** Refuses bad input before any market moves. */
+    private static FeederSwitch planSwitch(MarketOverview feeder, MarketOverview parent, RoutingTable table) {
+        String feederId = feeder.node().id();
+        if (feeder.node().kind() != NodeKind.FEEDER || feeder.retired()) {
+            throw new InvalidInputException("market '" + feederId + "' is retired or is not a feeder");
+        }
+        if (parent.node().kind() == NodeKind.FEEDER || parent.retired()) {
+            throw new InvalidInputException("parentId '" + parent.node().id() + "' is retired or is a feeder");
+        }
+        String oldParentId = feeder.node().parentId();
+        return FeederSwitch.create(
+                feederId,
+                oldParentId == null ? List.of() : Lists.reverse(table.listPathIds(oldParentId)),
+                Lists.reverse(table.listPathIds(parent.node().id())));
+    }
+
+    private static CompletableFuture<Response> confirmSwitch(Request request, Field body, GridClient client) {
+        body.asObject();
+        return endSwitch(client, new Operation.ConfirmSwitch(request.getPathId("marketId"), 0))
+                .thenCompose(applied -> describeSwitch(request, client));
+    }
+
+    private static CompletableFuture<Response> abandonSwitch(Request request, Field body, GridClient client) {
+        body.asObject();
+        String feederId = request.getPathId("marketId");
+        return endSwitch(client, new Operation.AbandonSwitch(feederId))
+                .thenCompose(applied -> awaitReturn(client, feederId, MAX_RETURN_POLL_COUNT))
+                .thenCompose(returned -> describeSwitch(request, client));
+    }
+
+    /** Without an open switch, the shard decides whether the call is a repeat or an error. */
+    private static CompletableFuture<Void> endSwitch(GridClient client, Operation.SwitchStep step) {
+        return readMarket(client, step.marketId()).thenCompose(feeder -> applyStep(client, feeder.openSwitch(), step));
+    }
+
+    private static CompletableFuture<Void> awaitReturn(GridClient client, String feederId, int maxPollCount) {
+        return readMarket(client, feederId)
+                .thenComposeAsync(
+                        feeder -> feeder.openSwitch() == null || maxPollCount == 0
+                                ? CompletableFuture.allOf()
+                                : awaitReturn(client, feederId, maxPollCount - 1),
+                        POLL_EXECUTOR);
+    }
+
+    private static CompletableFuture<Void> applyStep(
+            GridClient client, @Nullable FeederSwitch open, Operation.SwitchStep step) {
+        CompletableFuture<Void> moves = open == null
+                ? CompletableFuture.allOf()
+                : moveToFeeder(client, step.marketId(), open.listInvolvedIds());
+        return moves.thenCompose(moved -> client.getOperations().apply(step));
+    }
+
+    private static CompletableFuture<Void> moveToFeeder(GridClient client, String feederId, List<String> marketIds) {
+        return client.getQueries().getRoutingTable().thenCompose(table -> {
+            int shardId = table.getShardId(feederId);
+            CompletableFuture<Void> moves = CompletableFuture.allOf();
+            for (String marketId : marketIds) {
+                if (table.getShardId(marketId) != shardId) {
+                    moves = moves.thenCompose(moved -> moveMarket(client, marketId, shardId));
+                }
+            }
+            return moves;
+        });
+    }
+
+    private static CompletableFuture<Void> moveMarket(GridClient client, String marketId, int shardId) {
+        StartMoveRequest move = StartMoveRequest.newBuilder()
+                .addMarketIds(marketId)
+                .setDestinationShardId(shardId)
+                .build();
+        return client.callAnyNode(RebalancingGrpc.getStartMoveMethod(), move)
+                .thenCompose(started -> awaitMove(client, marketId, started.getId()));
+    }
+
+    private static CompletableFuture<Void> awaitMove(GridClient client, String marketId, long moveId) {
+        GetMoveRequest query = GetMoveRequest.newBuilder().setMarketId(marketId).build();
+        return client.callAnyNode(RebalancingGrpc.getGetMoveMethod(), query)
+                .thenComposeAsync(
+                        move -> {
+                            if (move.getId() < moveId || move.getRunning()) {
+                                return awaitMove(client, marketId, moveId);
+                            }
+                            if (!move.getError().isEmpty()) {
+                                throw new HttpException(
+                                        HttpStatus.SERVICE_UNAVAILABLE_503,
+                                        "unavailable",
+                                        "market '" + marketId + "' did not move to the feeder's shard: "
+                                                + move.getError());
+                            }
+                            return CompletableFuture.allOf();
+                        },
+                        POLL_EXECUTOR);
+    }
+
+    private static CompletableFuture<Response> describeSwitch(Request request, GridClient client) {
+        return readMarket(client, request.getPathId("marketId")).thenCompose(feeder -> {
+            FeederSwitch open = feeder.openSwitch();
+            Map<String, Long> versionsByMarketId = open == null ? Map.of() : open.versionsByMarketId();
+            List<CompletableFuture<AncestorJson>> ancestors = new ArrayList<>();
+            versionsByMarketId.forEach((marketId, version) -> ancestors.add(readMarket(client, marketId)
+                    .thenApply(MarketOverview::changeStatus)
+                    .thenApply(change -> new AncestorJson(
+                            marketId, change.effectiveVersion() >= version, ChangeStatusJson.of(change)))));
+            return CompletableFuture.allOf(ancestors.toArray(CompletableFuture[]::new))
+                    .thenApply(read -> createResponse(
+                            feeder, ancestors.stream().map(CompletableFuture::join).toList()));
+        });
+    }
+
+    private static Response createResponse(MarketOverview feeder, List<AncestorJson> ancestors) {
+        FeederSwitch open = feeder.openSwitch();
+        Status status = open == null
+                ? Status.NONE
+                : switch (open.phase()) {
+                    case PREPARING -> Status.PENDING;
+                    case TRANSFERRED ->
+                        ancestors.stream().allMatch(AncestorJson::reserved) ? Status.RESERVED : Status.PENDING;
+                    case RETURNING -> Status.RETURNING;
+                };
+        SwitchJson json =
+                new SwitchJson(status, feeder.node().parentId(), open == null ? null : open.getNewParentId(), ancestors);
+        return ChangeConditions.addVersion(Response.json(json), feeder.changeStatus().requestedVersion());
+    }
+
+    private static CompletableFuture<MarketOverview> readMarket(GridClient client, String marketId) {
+        return client.getQueries().getMarket(marketId).thenApply(MarketDetail::overview);
+    }
+}
