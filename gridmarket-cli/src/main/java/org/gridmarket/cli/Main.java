@@ -60,6 +60,7 @@ public final class Main {
             NetworkCommands.AddMarket.class,
             NetworkCommands.SetRating.class,
             NetworkCommands.RetireMarket.class,
+            NetworkCommands.SwitchFeeder.class,
             MarketCommands.SetParameters.class,
             ChangeQueryCommands.ListChanges.class,
             DeviceCommand.class,

@@ -37,13 +37,17 @@ abstract class CapacityCommand extends ChangeCommand {
         }
         // The printed version must be that of the printed limits, since the operator may send it as --if-match.
         change.put("requestedVersion", version);
+        warnOfOverload(marketId, change);
+        return printResponse(change) && isEffective(change, version);
+    }
+
+    final void warnOfOverload(String marketId, JsonNode change) {
         JsonNode overload = change.path("overload");
         if (overload.isObject()) {
             printWarning("the " + overload.path("direction").asText() + " of '" + marketId + "' exceeds its limit by "
                     + overload.path("excessKw").asText() + " kW at "
                     + overload.path("slotStart").asText());
         }
-        return printResponse(change) && isEffective(change, version);
     }
 
     private static boolean isEffective(JsonNode change, long version) {

@@ -1,5 +1,7 @@
 package org.gridmarket.cli.operator;
 
+import picocli.CommandLine.ArgGroup;
+import com.fasterxml.jackson.databind.JsonNode;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -81,6 +83,52 @@ public final class NetworkCommands {
             String path = ApiClient.formatPath("markets", marketId);
             return awaitEffective(
                     api, marketId, sendChange(api, "DELETE", path, Map.of("cancelOrders", cancelOrders), null));
+        }
+    }
+
+    @Command(name = "switch", description = "Begins, confirms, abandons or prints the switch of a feeder to another parent.")
+    public static final class SwitchFeeder extends CapacityCommand {
+        @Parameters(paramLabel = "FEEDER", description = "The feeder's id.")
+        private String feederId;
+
+        @ArgGroup
+        private Step step = new Step();
+
+        private static final class Step {
+            @Option(names = "--to", paramLabel = "MARKET", description = "Reserves the feeder's flow below this parent.")
+            private @Nullable String parentId;
+
+            @Option(names = "--confirm", description = "Declares that the feeder is connected to the new parent only.")
+            private boolean confirm;
+
+            @Option(names = "--abandon", description = "Declares that the feeder stays connected to the old parent.")
+            private boolean abandon;
+        }
+
+        @Override
+        boolean execute(ApiClient api) throws InterruptedException {
+            String path = ApiClient.formatPath("markets", feederId, "switch");
+            if (step.parentId != null) {
+                sendChange(api, "POST", path, Map.of("parentId", step.parentId), null);
+                return awaitStatus(api, path, "reserved");
+            } else if (step.abandon) {
+                sendChange(api, "DELETE", path, null, null);
+                return awaitStatus(api, path, "none");
+            }
+            return printResponse(step.confirm ? sendChange(api, "POST", path + "/confirm", null, null) : api.get(path));
+        }
+
+        private boolean awaitStatus(ApiClient api, String path, String status) throws InterruptedException {
+            long deadlineNanos = computeDeadlineNanos();
+            JsonNode response = api.get(path);
+            while (!response.path("status").asText().equals(status) && System.nanoTime() - deadlineNanos < 0) {
+                Thread.sleep(POLL_INTERVAL_MILLIS);
+                response = api.get(path);
+            }
+            for (JsonNode ancestor : response.path("ancestors")) {
+                warnOfOverload(ancestor.path("marketId").asText(), ancestor.path("change"));
+            }
+            return printResponse(response) && response.path("status").asText().equals(status);
         }
     }
 }

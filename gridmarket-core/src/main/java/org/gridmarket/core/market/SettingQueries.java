@@ -102,8 +102,8 @@ public final class SettingQueries {
 
     /** A retirement or an open switch counts as a later issue of the base load, so that a file for the whole network still loads. */
     private boolean isOutdated(Operation.Publication publication, long startMillis) {
-        return (publication instanceof Operation.SetBaseLoad
-                        && market.getBoundary().isRetired())
+        boolean hasFixedBaseLoad = market.getBoundary().isRetired() || market.getSwitches().isTransferred();
+        return (publication instanceof Operation.SetBaseLoad && hasFixedBaseLoad)
                 || market.getOperatorState().hasLaterIssue(publication, startMillis);
     }
 

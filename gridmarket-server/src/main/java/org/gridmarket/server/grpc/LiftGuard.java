@@ -50,6 +50,8 @@ public record LiftGuard(Supplier<CompletableFuture<?>> callerConfirmer) {
     private static boolean liftsRestriction(OperationProto.Operation message, ShardQueries queries) {
         if (message.hasRemoveLimit()
                 || message.hasRetireMarket()
+                || message.hasConfirmSwitch()
+                || message.hasAbandonSwitch()
                 || message.getAddLimit().getReplace()) {
             return true;
         }

@@ -1,5 +1,6 @@
 package org.gridmarket.server.node;
 
+import org.gridmarket.server.maintenance.SwitchDriver;
 import io.grpc.ServerServiceDefinition;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
@@ -135,6 +136,7 @@ public final class Node {
         NodeRequests nodeRequests = addComponent(new NodeRequests(transport, control, shards));
         control.start();
         addComponent(new RecoveryCensus(control.createProposer(), shards, nodeRequests));
+        addComponent(new SwitchDriver(shards));
         addComponent(new MoveSupervisor(cache, control, transport, shards));
 
         GridClient client = addComponent(createClient());

@@ -1,0 +1,46 @@
+# Switching a feeder to another parent
+
+## Problem
+
+Operators back-feed a feeder from another substation, and return it. The only workaround was a fixed limit on the feeder and an equal margin on the new parent, and the flow stayed booked on the old one.
+
+Between the request and the confirmation, the feeder may be connected to either parent. Both paths must therefore fit with it and without it, and an ancestor on both must count it once.
+
+## Options
+
+Only the last was built. The others were rejected on paper.
+
+| Option | Verdict |
+|---|---|
+| Curtail everything, move the empty feeder, and refill | Firm fills are lost although they fit |
+| A second link to the new parent, whose floor it reserves as [after a recovery](rebuilding-allowances.md) | The common ancestor counts base load and flow twice, and curtails if it binds. If the old parent releases first, it can grant that headroom to a third child. The supply share, the transfers, the period accounts and the money totals also travel on the link, and each would need a two-phase handover across three shards |
+| Reserve the flow in the new ancestors' capacity, and change the parent at the confirmation | No double count, but the new parent cannot curtail the feeder. 42 kW never fit a 10 kW substation, and bronze there would outlast gold elsewhere |
+| Put the markets on one shard, change the parent at once in one input, and reserve the flow in the *old* ancestors' capacity | Chosen |
+
+Moves already survive a leader change at every step, and a parent has no devices to pause. On one shard the transfer is atomic. The feeder's link is handed over whole, with its totals and versions, and each
+link of both paths is shifted by the feeder's allowance, supply share and transfers, so the common ancestor's sums do not change. The new parent then has an ordinary child and an ordinary derating. The reservations
+are static, so the markets may separate again between steps.
+
+## What the reservations must cover
+
+- **Old ancestors** subtract `max(0, base + flow)`. The feeder's capacity is capped at that flow, and its base load is fixed.
+- **New ancestors** subtract `max(0, -base)`, because the feeder's generation may not be there yet.
+- **Pledges.** Siblings may rely on the feeder's opposite flow. If it left with its pledge, the new parent could return it while the old parent's fills still relied on it. So a first phase reads the feeder's
+  summary as gross, which makes the pledge unreserved flow, and the transfer waits until it is returned. Where only the common ancestor relied on it, that curtails more than the physics requires.
+- **Netting inside the old parent.** If the feeder's import is offset by a sibling's pledge, the old parent holds less allowance than leaves. It then passes that pledge up, which needs the netting row of the market above.
+  In a gross row the pledge would be returned at once, and the sibling could cancel while the common ancestor still relied on it. The transfer waits instead.
+- **Zero net flow is not no flow.** A capped feeder could still cross buys and sells below an old parent's outage. It therefore makes no fill at all, and an old ancestor is not drained while it reserves a fill.
+
+The transfer is an operation that the shard's leader proposes, and not part of a tick, so that the history and the audit see where the rent accounts change.
+
+## Not solved
+
+- **Another supply point.** The fills were bought from the old supplier, on its curve. They would have to be sold back there and bought again, and somebody must bear the difference. The switch is refused.
+- **Another depth.** The ledger has one rent account for each depth, and a signal names the binding market by depth. The switch is refused.
+- **A derating of the old path** cannot reach the transferred feeder. It stays pending, as it does for a child that is cut off.
+- **A forced recovery** that loses a transfer, but keeps a later move of one of its markets, leaves a feeder and a parent that disagree. Nothing repairs that yet.
+
+## Tests
+
+The mixed simulation's feature `SWITCHES` begins, confirms and abandons switches under all its faults. Its ledger and the audit count the feeder on the old path until the confirmation and on the new path from then on,
+and check both at that instant.
