@@ -171,7 +171,7 @@ final class FeederTransfer {
             for (int row = 0; sign < 0 && row < allowances.length; row++) {
                 boundary.releaseDownTo(row, boundary.getAllowance(row) - allowances[row]);
             }
-            ((Clearing) market.getAllocator()).updateForecasts();
+            ((Clearing) market.getAllocator()).refreshTotals();
             market.applyForecastChange();
             market.getAllocator().review();
             market.flushLink(boundary.getLink());

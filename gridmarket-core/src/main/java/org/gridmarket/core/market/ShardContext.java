@@ -38,6 +38,11 @@ final class ShardContext {
         reliefQueue.add(market);
     }
 
+    /** Leaves the scheduled relief to the next tick, which finds it in the markets' state. */
+    void deferScheduledRelief() {
+        reliefQueue.clear();
+    }
+
     /** Must end each input that can schedule relief. A round between markets of this shard completes within the call. */
     void runScheduledRelief() {
         while (!reliefQueue.isEmpty()) {

@@ -247,6 +247,11 @@ public final class SupplyBalancer {
         }
     }
 
+    /** Sums the children's reports again between two rounds, and changes no share. */
+    public void refreshReport() {
+        link.setSupplyReport(sumReports(/* answering= */ false, /* offering= */ false));
+    }
+
     /** Answers the parent's recovery round after the market's own, and any other round at once without offers. */
     private void reportDuringRecovery() {
         Round round = signal.round();

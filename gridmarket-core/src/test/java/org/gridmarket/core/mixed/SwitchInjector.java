@@ -1,5 +1,6 @@
 package org.gridmarket.core.mixed;
 
+import java.util.stream.LongStream;
 import java.util.List;
 import java.util.stream.Stream;
 import org.gridmarket.core.simulation.RandomChoices;
@@ -132,7 +133,7 @@ final class SwitchInjector {
     /** Ends the open switch on a healed network. {@code runTick} must commit the due transfers. */
     void finishSwitch(Runnable runTick) {
         runUntilEnded(runTick);
-        if (feeder != null) {
+        if (feeder != null && readSwitch().phase() != FeederSwitch.Phase.RETURNING) {
             // The old path cannot curtail a transferred feeder, so a later derating there waits for the end of the switch.
             boolean isOldPathPending = readSwitch().phase() == FeederSwitch.Phase.TRANSFERRED
                     && feeder.path.stream().anyMatch(NodeLedger::isPending);
@@ -146,7 +147,33 @@ final class SwitchInjector {
         }
     }
 
+    /** A transfer can wait for the netting direction of the market above. The manual's remedy is a limit on the feeder. */
     private void runUntilEnded(Runnable runTick) {
+        runUntilTimeout(runTick);
+        if (feeder != null && readSwitch().phase() != FeederSwitch.Phase.TRANSFERRED && isNettedByParent()) {
+            findings.addCount("switches that needed a limit on the feeder");
+            checkedGrid.setLimit(feeder, new NodeLedger.Limit(checkedGrid.getNowMillis(), Slots.END_MILLIS, 0, 0));
+            runUntilTimeout(runTick);
+        }
+    }
+
+    /** Returns whether the feeder's flow opposes the other flow through an ancestor that it must leave. */
+    private boolean isNettedByParent() {
+        boolean isReturning = readSwitch().phase() == FeederSwitch.Phase.RETURNING;
+        List<NodeLedger> oldPath = feeder.path.subList(1, feeder.path.size());
+        return (isReturning ? newParent.path : oldPath)
+                .stream()
+                        .filter(ancestor -> !oldPath.contains(ancestor) || !newParent.path.contains(ancestor))
+                        .anyMatch(ancestor -> LongStream.range(checkedGrid.getNowMillis() / 1000, Slots.END_MILLIS / 1000)
+                                .anyMatch(second -> {
+                                    long watts = feeder.netImport.getWatts(second * 1000);
+                                    long otherWatts =
+                                            ancestor.netImport.getWatts(second * 1000) - (isReturning ? 0 : watts);
+                                    return watts * otherWatts < 0;
+                                }));
+    }
+
+    private void runUntilTimeout(Runnable runTick) {
         long deadlineMillis = ledger.realMillis + FINISH_TIMEOUT_MILLIS;
         while (feeder != null && ledger.realMillis < deadlineMillis) {
             moveAncestors(readSwitch());
