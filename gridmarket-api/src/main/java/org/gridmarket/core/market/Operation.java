@@ -1,5 +1,6 @@
 package org.gridmarket.core.market;
 
+import org.gridmarket.core.view.FeederSwitch;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -439,4 +440,28 @@ public sealed interface Operation {
             return new SetRating(marketId, 0, 0);
         }
     }
+
+    /** A step of a {@link FeederSwitch}. The ancestors that it involves must be on the feeder's shard. */
+    sealed interface SwitchStep extends NetworkChange {}
+
+    /** Opens a switch of a feeder. {@code ancestorIds} runs from the root to the new parent. */
+    record BeginSwitch(String marketId, List<String> ancestorIds) implements SwitchStep {
+        public BeginSwitch {
+            ancestorIds = List.copyOf(ancestorIds);
+            Limits.checkRange("ancestor count", ancestorIds.size(), 1, Limits.MAX_NETWORK_DEPTH - 1);
+        }
+    }
+
+    /** Moves a feeder and its allowance below {@code ancestorIds}, after its switch has begun or is abandoned. The shard's leader sends it. */
+    record TransferFeeder(String marketId, List<String> ancestorIds) implements SwitchStep {
+        public TransferFeeder {
+            ancestorIds = List.copyOf(ancestorIds);
+        }
+    }
+
+    /** Declares that the new parent carries the feeder's flow from {@code fromMillis}. A cluster replaces that by the present. */
+    record ConfirmSwitch(String marketId, long fromMillis) implements SwitchStep {}
+
+    /** Declares that the feeder stays below its old parent. */
+    record AbandonSwitch(String marketId) implements SwitchStep {}
 }

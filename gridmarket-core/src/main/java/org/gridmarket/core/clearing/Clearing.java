@@ -104,6 +104,12 @@ public final class Clearing implements Allocator {
         return child;
     }
 
+    /** Puts the children's present forecasts and supply weights into the capacity and the summary. */
+    public void refreshTotals() {
+        updateForecasts();
+        balancer.refreshReport();
+    }
+
     /** Must follow a change of the children or their links that no summary has caused. */
     void rebuildSums() {
         for (int row = 0; row < horizon.getRowCount(); row++) {

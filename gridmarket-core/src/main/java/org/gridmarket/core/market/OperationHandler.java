@@ -62,6 +62,10 @@ final class OperationHandler {
         } else if (operation instanceof Operation.AddChild addChild) {
             addChildren(market, List.of(addChild.childId()));
             markets.updateLinks(market);
+        } else if (operation instanceof Operation.SwitchStep step) {
+            FeederSwitches.applyStep(markets, market, step);
+            // A trade in this input would post to a path that the history does not have yet.
+            context.deferScheduledRelief();
         } else if (operation instanceof Operation.NetworkChange change) {
             NetworkChanges.applyChange(market, change);
         } else if (operation instanceof Operation.EnrolDevices enrol) {

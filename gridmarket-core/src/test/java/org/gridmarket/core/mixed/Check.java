@@ -2,6 +2,8 @@ package org.gridmarket.core.mixed;
 
 /** A promise that the simulation checks. */
 enum Check {
+    /** On a healthy network, an abandoned switch ends, and any other is reserved unless a later change overloads the old path. */
+    SWITCH,
     /** At every node and instant, the net flow fits the effective capacity, or is not in the overloaded direction. */
     LIMITS,
     /** A feeder's own change restricts its fills at once. */

@@ -142,7 +142,7 @@ final class CheckedGrid {
     }
 
     void setBaseLoad(NodeLedger node, int slot, long watts) {
-        if (node.isRetired) {
+        if (node.isRetired || (node.isFeeder() && node.isInSwitch)) {
             return;
         }
         findings.trace(() -> "BASE LOAD of " + node + " in slot " + slot + ": " + watts + " W");
@@ -229,6 +229,10 @@ final class CheckedGrid {
                                 .isEmpty())) {
             ledger.slots.forEach(SlotAccounts::excuseOpenReliefSales);
         }
+    }
+
+    void checkFlows() {
+        limits.checkFlows(getNowMillis());
     }
 
     /** A market that is being moved takes its settlement along. */

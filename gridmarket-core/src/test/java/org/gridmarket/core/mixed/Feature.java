@@ -30,7 +30,9 @@ enum Feature {
     MOVES(25),
     RECOVERIES(20),
     /** New, rerated and retired markets. */
-    NETWORK_CHANGES(25);
+    NETWORK_CHANGES(25),
+    /** Switches of feeders to another parent. */
+    SWITCHES(30);
 
     final int percent;
 

@@ -60,6 +60,7 @@ final class MixedSimulation {
     private CheckedGrid checkedGrid;
     private RecoveryInjector recoveries;
     private NetworkInjector networkChanges;
+    private SwitchInjector switches;
     private int readEventCount;
 
     MixedSimulation(long seed, Set<Feature> disabledFeatures, boolean tracing) {
@@ -76,7 +77,7 @@ final class MixedSimulation {
     private RandomChoices selectRandom(Feature feature) {
         return switch (feature) {
             case RECOVERIES -> recoveryRandom;
-            case NETWORK_CHANGES -> networkRandom;
+            case NETWORK_CHANGES, SWITCHES -> networkRandom;
             default -> random;
         };
     }
@@ -146,6 +147,7 @@ final class MixedSimulation {
         checkedGrid = new CheckedGrid(
                 grid, ledger, findings, features.contains(Feature.RELIEF) ? MixedWorkload.MAX_PREMIUM : 0);
         recoveries = new RecoveryInjector(recoveryRandom, grid, ledger, findings);
+        switches = new SwitchInjector(networkRandom, grid, checkedGrid, ledger, findings);
         networkChanges = new NetworkInjector(networkRandom, grid, workload, ledger, findings);
         for (int slot = 0; slot < Slots.COUNT; slot++) {
             checkedGrid.publishSupply(slot, workload.drawTranches(slot), /* isIdle= */ true);
@@ -182,6 +184,9 @@ final class MixedSimulation {
             if (features.contains(Feature.NETWORK_CHANGES) && networkChanges.runStep()) {
                 recoveries.discardSnapshots();
             }
+            if (features.contains(Feature.SWITCHES) && switches.runStep()) {
+                recoveries.discardSnapshots();
+            }
             if (features.contains(Feature.RECOVERIES)) {
                 recoveries.runStep();
             }
@@ -191,6 +196,7 @@ final class MixedSimulation {
         recoveries.discardSnapshots();
         recoveries.confirmRecoveries();
         injector.healFaults();
+        switches.finishSwitch(() -> runUnevenTicks(MarketShard.TICK_MILLIS));
         // Market time now stands still. Inside a second, a trimmed fill would keep its headroom for ever.
         grid.advanceClocks(checkedGrid.getNowMillis() - grid.getMarketMillis(), 0);
         awaitIdleNetwork();
@@ -224,6 +230,9 @@ final class MixedSimulation {
                 }
             }
             withdrawBidsAfterSales();
+            if (switches.commitDueTransfer()) {
+                recoveries.discardSnapshots();
+            }
         }
     }
 

@@ -88,7 +88,7 @@ class MixedSimulationTest {
 
     private static void assertCheckHolds(Check check, long... seeds) {
         for (long seed : seeds) {
-            assertThat(new MixedSimulation(seed, Set.of(Feature.NETWORK_CHANGES), false)
+            assertThat(new MixedSimulation(seed, Set.of(Feature.NETWORK_CHANGES, Feature.SWITCHES), false)
                             .runPhases()
                             .getViolationsByKind())
                     .as("seed %d", seed)

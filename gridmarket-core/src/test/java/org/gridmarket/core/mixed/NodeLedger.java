@@ -52,6 +52,9 @@ final class NodeLedger {
 
     boolean isRetired;
 
+    /** Whether the node is on either path of an open switch, or is its feeder. */
+    boolean isInSwitch;
+
     /** The effective version first, and the latest last. */
     private final List<Version> versions = new ArrayList<>();
 
@@ -62,6 +65,23 @@ final class NodeLedger {
             path.addAll(parent.path);
         }
         IntStream.range(0, Slots.COUNT).forEach(slot -> addStep(toSlotMillis(slot)));
+    }
+
+    /** Moves this feeder, and its fills from {@code fromMillis} on. */
+    void switchParent(NodeLedger parent, long fromMillis) {
+        addToAncestors(-1, fromMillis);
+        path.get(1).children.remove(this);
+        path.subList(1, path.size()).clear();
+        path.addAll(parent.path);
+        parent.children.add(this);
+        addToAncestors(1, fromMillis);
+    }
+
+    private void addToAncestors(int sign, long fromMillis) {
+        for (NodeLedger ancestor : path.subList(1, path.size())) {
+            ancestor.netImport.addProfile(netImport, sign, fromMillis);
+            ancestor.grossPower.addProfile(grossPower, sign, fromMillis);
+        }
     }
 
     private void addStep(long millis) {

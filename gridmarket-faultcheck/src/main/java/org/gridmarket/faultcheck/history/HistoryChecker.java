@@ -1,5 +1,6 @@
 package org.gridmarket.faultcheck.history;
 
+import org.gridmarket.core.network.NodeKind;
 import com.google.common.collect.Table;
 import com.google.common.collect.TreeBasedTable;
 import java.time.Duration;
@@ -55,7 +56,8 @@ public final class HistoryChecker implements Consumer<Observation> {
                     .map(Setting::kind)
                     .distinct()
                     .forEach(kind -> changeCounts.row(kind).merge(end.outcome(), 1L, Long::sum));
-        } else if (observation instanceof Observation.FeederRequested) {
+        } else if (observation instanceof Observation.FeederRequested request
+                && request.node().kind() == NodeKind.FEEDER) {
             addedFeederCount++;
         } else if (observation instanceof Observation.MoveEnded move
                 && move.error().isEmpty()) {

@@ -1,5 +1,7 @@
 package org.gridmarket.faultcheck.workload;
 
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Consumer;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
@@ -69,7 +71,7 @@ public final class Workload implements AutoCloseable {
         this.recorder = recorder;
         pages = new PageTraffic(client, recorder);
         settings = new SettingReader(client, recorder);
-        allDevices = new ArrayList<>(scenario.getDevices());
+        allDevices = new CopyOnWriteArrayList<>(scenario.getDevices());
         expiresEvents = options.retention() != null;
         recorder.addObservation(new Observation.SettingsLoaded(scenario.collectSettings()));
         Random seeds = new Random(options.seed());
@@ -152,13 +154,15 @@ public final class Workload implements AutoCloseable {
                 operators.get()::changeParameter,
                 operators.get()::changeToken);
         steps.forEach(step -> startLoop(Duration.ofSeconds(2), step));
-        FeederTraffic feeders = new FeederTraffic(sender, recorder, scenario, new Random(seeds.nextLong()));
-        startLoop(
-                Duration.ofSeconds(20),
-                () -> feeders.addFeeder(device -> {
-                    allDevices.add(device);
-                    commands.addDevice(device);
-                }));
+        long feederSeed = seeds.nextLong();
+        FeederTraffic feeders = new FeederTraffic(sender, recorder, scenario, new Random(feederSeed));
+        Consumer<Device> enrolmentListener = device -> {
+            allDevices.add(device);
+            commands.addDevice(device);
+        };
+        startLoop(Duration.ofSeconds(20), () -> feeders.addFeeder(enrolmentListener));
+        FeederTraffic subtree = new FeederTraffic(sender, recorder, scenario, new Random(feederSeed + 1));
+        startLoop(Duration.ofSeconds(3), () -> subtree.changeNetwork(enrolmentListener));
     }
 
     private void startSettingReaders(CheckScenario scenario) {

@@ -278,6 +278,63 @@ paths:
           content:
             application/json: {schema: {$ref: "#/components/schemas/Limits"}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/markets/{marketId}/switch:
+    parameters:
+      - {name: marketId, in: path, required: true, schema: {type: string}}
+    get:
+      operationId: getSwitch
+      summary: Returns the progress of a feeder's switch to another parent.
+      responses:
+        "200":
+          description: Success.
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/Switch"}}
+        default: {$ref: "#/components/responses/Error"}
+    post:
+      operationId: beginSwitch
+      summary: Reserves a feeder's base load and committed flow below another parent.
+      parameters:
+        - {name: reason, in: query, schema: {type: string}, description: "As in the body."}
+        - {$ref: "#/components/parameters/IdempotencyKey"}
+        - {$ref: "#/components/parameters/IfMatch"}
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/NewSwitch"}}}
+      responses:
+        "200":
+          description: Success.
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/Switch"}}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      operationId: abandonSwitch
+      summary: Leaves the feeder below its old parent.
+      parameters:
+        - {name: reason, in: query, schema: {type: string}, description: "As in the body."}
+        - {$ref: "#/components/parameters/IdempotencyKey"}
+        - {$ref: "#/components/parameters/IfMatch"}
+      responses:
+        "200":
+          description: Success.
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/Switch"}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/markets/{marketId}/switch/confirm:
+    parameters:
+      - {name: marketId, in: path, required: true, schema: {type: string}}
+    post:
+      operationId: confirmSwitch
+      summary: Completes a reserved switch, so that the old ancestors release the flow.
+      parameters:
+        - {name: reason, in: query, schema: {type: string}, description: "As in the body."}
+        - {$ref: "#/components/parameters/IdempotencyKey"}
+        - {$ref: "#/components/parameters/IfMatch"}
+      responses:
+        "200":
+          description: Success.
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/Switch"}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/markets/{marketId}/quote:
     parameters:
       - {name: marketId, in: path, required: true, schema: {type: string}}
@@ -1084,7 +1141,8 @@ components:
     ChangeAction:
       type: string
       enum: [add_limit, remove_limit, set_margin, set_base_load, publish_supply, enrol_devices, remove_devices, add_market,
-             set_parameters, create_token, revoke_token, set_rating, retire_market, set_replacement_delay, confirm_recovery]
+             set_parameters, create_token, revoke_token, set_rating, retire_market, begin_switch, confirm_switch, abandon_switch,
+             set_replacement_delay, confirm_recovery]
     Change:
       type: object
       required: [time, caller, reason, action, version, oldValue, newValue]
@@ -1158,6 +1216,29 @@ components:
       properties:
         pricePerMwh: {type: number}
         quantityKw: {type: number}
+    NewSwitch:
+      type: object
+      required: [parentId]
+      properties:
+        parentId: {type: string}
+        reason: {type: string, maxLength: 512}
+    Switch:
+      type: object
+      required: [status, ancestors]
+      properties:
+        status: {type: string, enum: [none, pending, reserved, returning]}
+        parentId: {type: string, description: "The last confirmed parent."}
+        newParentId: {type: string}
+        ancestors:
+          description: The markets on one path only, once the feeder has left its old parent.
+          type: array
+          items:
+            type: object
+            required: [marketId, reserved, change]
+            properties:
+              marketId: {type: string}
+              reserved: {type: boolean}
+              change: {$ref: "#/components/schemas/ChangeStatus"}
     RatingChange:
       type: object
       properties:
