@@ -1,5 +1,9 @@
 package org.gridmarket.core.market;
 
+import org.gridmarket.core.fixture.ExpectedFailure;
+import org.gridmarket.core.fixture.TestShard;
+import org.gridmarket.core.fixture.Snapshots;
+import java.nio.ByteBuffer;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.gridmarket.core.fixture.TestGrid.toSlotMillis;
@@ -181,6 +185,31 @@ class FeederSwitchTest {
         assertThat(grid.listSettlement()).containsExactlyInAnyOrderElementsOf(rows);
         grid.advanceThroughGates(3);
         grid.finishAudit();
+    }
+
+    @Test
+    @ExpectedFailure("no recovery repairs a feeder whose parent has moved away with the result of a lost switch")
+    void feederResumesAfterARecoveryLosesItsSwitchButKeepsALaterMove() {
+        TestGrid grid = describeNetwork(100_000, 50_000, 50_000).build();
+        TestShard shard = grid.getShard("moving");
+        List<ByteBuffer> snapshot = Snapshots.takeSnapshot(shard.getEngine());
+        reserveSwitch(grid, NEW_PATH);
+        confirmSwitch(grid);
+        grid.moveMarket("old", grid.getShard("staying"));
+
+        shard.rollBack(snapshot);
+        shard.changeLeader(0);
+        grid.applyInput(shard, engine -> {
+            engine.removeMarket("old");
+            engine.beginRecovery(1);
+        });
+        shard.getEngine().getQueries().listUnconfirmedParentIds().forEach(id -> grid.apply(new Operation.OpenMarket(id)));
+        grid.applyInput(shard, engine -> engine.confirmRecovery(engine.getQueries().getUnconfirmedEpochs()));
+        grid.runPriceRounds();
+        placeOrder(grid, "d", buy(5000));
+        placeOrder(grid, "a", buy(5000));
+
+        assertThat(listEnergyWh(grid)).containsExactly(5000L, 0L, 0L, 5000L);
     }
 
     @Test
