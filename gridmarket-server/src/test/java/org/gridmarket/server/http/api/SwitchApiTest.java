@@ -104,7 +104,7 @@ class SwitchApiTest {
         awaitStatus("reserved");
         cluster.startNode(leaderId);
 
-        JsonNode confirmed = api.post(SWITCH + "/confirm", "{'reason': 'closed'}");
+        JsonNode confirmed = api.post(SWITCH + "/confirm?reason=closed", "");
 
         assertThat(confirmed.get("parentId").asText()).isEqualTo(parentId);
         await().until(() -> client.getQueries()
