@@ -32,10 +32,14 @@ public final class SwitchState {
         }
     }
 
-    private record Reservation(String feederId, FeederFlow flow, boolean isOldPath) {}
+    /** @param isDetached whether the feeder has left this market's subtree, as it does on the old path */
+    private record Reservation(String feederId, FeederFlow flow, boolean isDetached) {}
 
     private final Horizon horizon;
     private List<Reservation> reservations = List.of();
+
+    /** The feeders that have ever left this parent. A delayed summary must not make one its child again. */
+    private List<String> formerChildIds = List.of();
 
     // Only a feeder has these.
     private @Nullable FeederSwitch ownSwitch;
@@ -63,12 +67,22 @@ public final class SwitchState {
         return ownSwitch != null && ownSwitch.phase() != FeederSwitch.Phase.PREPARING;
     }
 
+    public void addFormerChild(String feederId) {
+        formerChildIds = Stream.concat(formerChildIds.stream(), Stream.of(feederId))
+                .distinct()
+                .toList();
+    }
+
+    public boolean isFormerChild(String marketId) {
+        return formerChildIds.contains(marketId);
+    }
+
     public List<String> listReservedFeederIds() {
         return reservations.stream().map(Reservation::feederId).toList();
     }
 
-    public void addReservation(String feederId, FeederFlow flow, boolean isOldPath) {
-        reservations = Stream.concat(reservations.stream(), Stream.of(new Reservation(feederId, flow, isOldPath)))
+    public void addReservation(String feederId, FeederFlow flow, boolean isDetached) {
+        reservations = Stream.concat(reservations.stream(), Stream.of(new Reservation(feederId, flow, isDetached)))
                 .toList();
     }
 
@@ -83,10 +97,10 @@ public final class SwitchState {
         long watts = capacityWatts;
         for (int index = 0; index < reservations.size(); index++) {
             Reservation reservation = reservations.get(index);
-            // A new ancestor counts the feeder as a descendant, and must not rely on its opposite base load.
+            // An ancestor that counts the feeder as a descendant must not rely on its opposite base load.
             watts -= Math.max(
                     0,
-                    reservation.isOldPath
+                    reservation.isDetached
                             ? sumFlowWatts(reservation.flow, row)
                             : -getBaseWatts(reservation.flow, row));
         }
@@ -96,7 +110,7 @@ public final class SwitchState {
     /** Returns whether {@code row} has reserved fills that would not fit its {@code capacity} even without any other fill. */
     public boolean hasExcessFills(int row, Capacity capacity) {
         return reservations.stream()
-                .anyMatch(reservation -> reservation.isOldPath
+                .anyMatch(reservation -> reservation.isDetached
                         && reservation.flow.wattsByRowId.containsKey(horizon.toRowId(row))
                         && (capacity.isOutage(row)
                                 || capacity.getWatts(row) < Math.min(0, sumFlowWatts(reservation.flow, row))));
@@ -115,13 +129,14 @@ public final class SwitchState {
     }
 
     void transfer(Codec codec) {
+        formerChildIds = codec.transferList(formerChildIds, "", codec::transfer);
         reservations = codec.transferList(
                 reservations,
                 new Reservation("", FeederFlow.NONE, false),
                 reservation -> new Reservation(
                         codec.transfer(reservation.feederId),
                         reservation.flow.transfer(codec),
-                        codec.transfer(reservation.isOldPath)));
+                        codec.transfer(reservation.isDetached)));
         if (codec.transfer(ownSwitch != null)) {
             FeederSwitch stored = Objects.requireNonNullElse(
                     ownSwitch, new FeederSwitch(FeederSwitch.Phase.PREPARING, List.of(), List.of(), Map.of()));

@@ -1,5 +1,7 @@
 package org.gridmarket.core.market;
 
+import org.gridmarket.core.allowance.SwitchState;
+import java.util.TreeMap;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -37,7 +39,7 @@ final class FeederSwitches {
             }
             transferFeeder(markets, feeder, open);
         } else if (open.phase() == Phase.PREPARING) {
-            setSwitch(markets, feeder, null);
+            endSwitch(markets, feeder, open);
         } else {
             feeder.getSwitches().setOwnSwitch(open.withPhase(Phase.RETURNING, open.versionsByMarketId()));
         }
@@ -88,6 +90,18 @@ final class FeederSwitches {
         if (markets.get(opened.getOldParentId()).findLink(begin.marketId()) == null) {
             throw new InvalidInputException("feeder '" + begin.marketId() + "' is not attached to its parent yet");
         }
+        // The old ancestors stop relying on the feeder's base load while they can still curtail its fills.
+        SwitchState.FeederFlow baseLoad =
+                new SwitchState.FeederFlow(feeder.getBoundary().getCapacity().getSubtreeForecast(), new TreeMap<>());
+        for (String marketId : opened.oldAncestorIds()) {
+            if (!opened.newAncestorIds().contains(marketId)) {
+                Market market = markets.get(marketId);
+                market.prepareForChange();
+                market.getSwitches().addReservation(begin.marketId(), baseLoad, /* isDetached= */ false);
+                market.getBoundary().getCapacity().requestVersion();
+                market.review();
+            }
+        }
         setSwitch(markets, feeder, opened);
     }
 
@@ -112,10 +126,15 @@ final class FeederSwitches {
                     "the switch of feeder '" + feeder.getNode().id() + "' is not reserved, so it cannot be confirmed");
         }
         feeder.getBoundary().getHorizon().deferTradingTo(fromMillis / 1000);
-        for (String marketId : open.versionsByMarketId().keySet()) {
+        endSwitch(markets, feeder, open);
+        open.listInvolvedIds()
+                .forEach(id -> markets.get(id).getBoundary().getHorizon().deferTradingTo(fromMillis / 1000));
+    }
+
+    private static void endSwitch(MarketRegistry markets, Market feeder, FeederSwitch open) {
+        for (String marketId : open.listInvolvedIds()) {
             Market market = markets.get(marketId);
             market.prepareForChange();
-            market.getBoundary().getHorizon().deferTradingTo(fromMillis / 1000);
             market.getSwitches().removeReservation(feeder.getNode().id());
             market.review();
         }

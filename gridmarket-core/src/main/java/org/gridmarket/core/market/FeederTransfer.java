@@ -114,6 +114,7 @@ final class FeederTransfer {
         }
         feeder.flushLink(boundary.getLink());
         getTransfer(getLast(destination)).takeChild(getTransfer(getLast(source)), feederId);
+        getLast(source).getSwitches().addFormerChild(feederId);
         feeder.setAncestorIds(destinationIds);
         markets.updateLinks(feeder);
         getTransfer(getLast(destination)).setSwitching(feederId, true);
@@ -143,9 +144,8 @@ final class FeederTransfer {
         Map<String, Long> versionsByMarketId = new TreeMap<>();
         for (int index = 1; index < source.size(); index++) {
             for (Market market : List.of(source.get(index), destination.get(index))) {
-                if (isReturn) {
-                    market.getSwitches().removeReservation(feederId);
-                } else {
+                market.getSwitches().removeReservation(feederId);
+                if (!isReturn) {
                     market.getSwitches().addReservation(feederId, flow, source.contains(market));
                     versionsByMarketId.put(
                             market.getNode().id(), market.getBoundary().getCapacity().requestVersion());

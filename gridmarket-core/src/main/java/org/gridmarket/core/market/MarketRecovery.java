@@ -1,5 +1,6 @@
 package org.gridmarket.core.market;
 
+import org.gridmarket.core.allowance.Capacity;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
@@ -66,12 +67,19 @@ final class MarketRecovery {
         return IntStream.range(horizon.getFirstTradingRow(), horizon.getRowCount())
                 .allMatch(row -> market.getAllocator().getExposure(row)
                                 <= market.getBoundary().getAllowance(row)
-                        && market.computeExcessWatts(row) <= 0);
+                        && (market.computeExcessWatts(row) <= 0 || awaitsSwitch(market, row)));
     }
 
     private static List<Link> listLinks(Market market) {
         return Stream.concat(Stream.ofNullable(market.getNode().parentId()), market.listChildIds().stream())
                 .map(peerId -> Objects.requireNonNull(market.findLink(peerId)))
                 .toList();
+    }
+
+    /** Such an excess ends only with the switch, and an abandoned switch ends only after the recovery. */
+    private static boolean awaitsSwitch(Market market, int row) {
+        Capacity capacity = market.getBoundary().getCapacity();
+        return market.getSwitches().hasExcessFills(row, capacity)
+                || market.getSwitches().hasExcessFills(Horizon.toOppositeRow(row), capacity);
     }
 }

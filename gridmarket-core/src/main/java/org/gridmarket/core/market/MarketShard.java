@@ -206,6 +206,7 @@ public final class MarketShard {
             if (market != null
                     && market.isRecovering()
                     && !market.isFeeder()
+                    && !market.getSwitches().isFormerChild(message.senderId())
                     && market.findLink(message.senderId()) == null) {
                 // Only a child sends to a market that does not know it.
                 apply(new Operation.AddChild(message.recipientId(), message.senderId()));

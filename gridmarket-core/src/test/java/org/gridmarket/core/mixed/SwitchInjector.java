@@ -109,8 +109,9 @@ final class SwitchInjector {
     private void confirmSwitch() {
         moveAncestors(readSwitch());
         findings.trace(() -> "CONFIRM the switch of " + feeder);
-        feeder.switchParent(newParent, checkedGrid.getNowMillis());
-        grid.apply(new Operation.ConfirmSwitch(feeder.id, checkedGrid.getNowMillis()));
+        long fromMillis = (grid.getLatestMarketMillis() + 999) / 1000 * 1000;
+        feeder.switchParent(newParent, fromMillis);
+        grid.apply(new Operation.ConfirmSwitch(feeder.id, fromMillis));
         checkedGrid.checkFlows();
         closeIfEnded("confirmed switches");
     }
@@ -137,7 +138,9 @@ final class SwitchInjector {
             // The old path cannot curtail a transferred feeder, so a later derating there waits for the end of the switch.
             boolean isOldPathPending = readSwitch().phase() == FeederSwitch.Phase.TRANSFERRED
                     && feeder.path.stream().anyMatch(NodeLedger::isPending);
-            findings.require(Check.SWITCH, isOldPathPending, () -> "the switch stays open: " + readSwitch());
+            if (!isOldPathPending) {
+                throw new AssertionError(Check.SWITCH + ": the switch stays open: " + readSwitch());
+            }
             findings.addCount("switches that a derating of the old path blocked");
             abandonSwitch();
             runUntilEnded(runTick);
