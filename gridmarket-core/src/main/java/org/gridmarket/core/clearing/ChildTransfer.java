@@ -48,11 +48,14 @@ public final class ChildTransfer {
     public boolean isLinkSettled(String childId) {
         Link link = clearing.getChild(childId).getLink();
         SupplySignal.Round round = link.getSupplySignal().round();
+        // A child without feeders gets no signal of a round until the next one opens.
+        boolean hasCurrentRound = link.getSupplyReport().weight() == 0
+                || round.equals(boundary.getLink().getSupplySignal().round());
         return link.isIdle()
                 && link.hasReceived()
                 && !link.isPeerRecovering()
                 && !round.open()
-                && round.equals(boundary.getLink().getSupplySignal().round())
+                && hasCurrentRound
                 && IntStream.range(0, horizon.getRowCount()).noneMatch(rebuild::isRebuilding);
     }
 
@@ -108,7 +111,7 @@ public final class ChildTransfer {
                         + sign * supply.transferredWh().get(firstEpochSlot + slot));
         link.setSupplySignal(new SupplySignal(
                 signal.share() + sign * supply.share(),
-                signal.round(),
+                supply.round(),
                 SlotValues.copyOf(firstEpochSlot, transferredWh),
                 signal.cutOff()));
     }
