@@ -36,8 +36,10 @@ public final class MarketViewCodec {
     public static ViewProto.MarketOverview encode(MarketOverview market) {
         ViewProto.MarketOverview.Builder message = ViewProto.MarketOverview.newBuilder();
         Optional.ofNullable(market.openSwitch()).ifPresent(open -> message.setOpenSwitch(encodeSwitch(open)));
-        return message
-                .setNode(NetworkCodec.encode(market.node()))
+        if (market.measurement() != null) {
+            message.setMeasurement(LimitViewCodec.encodeMeasurement(market.measurement()));
+        }
+        return message.setNode(NetworkCodec.encode(market.node()))
                 .setQuoting(market.quoting())
                 .setDeviceCount(market.deviceCount())
                 .setLiveOrderCount(market.liveOrderCount())
@@ -105,6 +107,7 @@ public final class MarketViewCodec {
                 market.getForecastRemainingMillis(),
                 market.getAssumedSlotCount(),
                 market.getCurrentSlotOpen(),
+                market.hasMeasurement() ? LimitViewCodec.decodeMeasurement(market.getMeasurement()) : null,
                 market.getRetired(),
                 market.hasOpenSwitch() ? decodeSwitch(market.getOpenSwitch()) : null);
     }

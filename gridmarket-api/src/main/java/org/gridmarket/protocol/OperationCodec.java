@@ -74,6 +74,10 @@ public final class OperationCodec {
             message.getConfirmSwitchBuilder().setFromMillis(confirmation.fromMillis());
         } else if (operation instanceof Operation.AbandonSwitch) {
             message.setAbandonSwitch(OperationProto.AbandonSwitch.getDefaultInstance());
+        } else if (operation instanceof Operation.ReportMeasurement measurement) {
+            message.getReportMeasurementBuilder()
+                    .setTimeMillis(measurement.timeMillis())
+                    .setWatts(measurement.watts());
         } else if (operation instanceof Operation.SetMargin margin) {
             message.getSetMarginBuilder().setMarginWatts(margin.marginWatts());
         } else {
@@ -118,6 +122,11 @@ public final class OperationCodec {
             case CONFIRM_SWITCH ->
                 new Operation.ConfirmSwitch(marketId, message.getConfirmSwitch().getFromMillis());
             case ABANDON_SWITCH -> new Operation.AbandonSwitch(marketId);
+            case REPORT_MEASUREMENT ->
+                new Operation.ReportMeasurement(
+                        marketId,
+                        message.getReportMeasurement().getTimeMillis(),
+                        message.getReportMeasurement().getWatts());
             case KIND_NOT_SET -> throw new InvalidInputException("operation kind is missing or unknown");
         };
     }

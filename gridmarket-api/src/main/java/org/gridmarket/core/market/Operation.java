@@ -441,6 +441,14 @@ public sealed interface Operation {
         }
     }
 
+    /** Reports the total flow through a node at a market time. Negative is export. The market keeps the latest one. */
+    record ReportMeasurement(String marketId, long timeMillis, long watts) implements OnMarket {
+        public ReportMeasurement {
+            Limits.checkTime("time", timeMillis);
+            Limits.checkPower("power", watts, -Limits.MAX_NODE_WATTS, Limits.MAX_NODE_WATTS);
+        }
+    }
+
     /** A step of a {@link FeederSwitch}. The ancestors that it involves must be on the feeder's shard. */
     sealed interface SwitchStep extends NetworkChange {}
 

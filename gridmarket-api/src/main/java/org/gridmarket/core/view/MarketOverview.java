@@ -2,6 +2,7 @@ package org.gridmarket.core.view;
 
 import org.jspecify.annotations.Nullable;
 import org.gridmarket.core.network.NetworkNode;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The headline figures of a market, cheap enough to list for all markets every second. Figures cover the subtree.
@@ -34,5 +35,17 @@ public record MarketOverview(
         long forecastRemainingMillis,
         int assumedSlotCount,
         boolean currentSlotOpen,
+        @Nullable MeasuredFlow measurement,
         boolean retired,
-        @Nullable FeederSwitch openSwitch) {}
+ @Nullable FeederSwitch openSwitch) {
+    public boolean hasStaleMeasurement() {
+        return measurement != null && measurement.stale();
+    }
+
+    /** Returns whether the latest measurement is fresh, and beyond a limit of the current slot. */
+    public boolean hasMeasuredOverload() {
+        return measurement != null
+                && !measurement.stale()
+                && (measurement.watts() > importLimitWatts || -measurement.watts() > exportLimitWatts);
+    }
+}
