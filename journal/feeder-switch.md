@@ -38,9 +38,23 @@ The transfer is an operation that the shard's leader proposes, and not part of a
 - **Another supply point.** The fills were bought from the old supplier, on its curve. They would have to be sold back there and bought again, and somebody must bear the difference. The switch is refused.
 - **Another depth.** The ledger has one rent account for each depth, and a signal names the binding market by depth. The switch is refused.
 - **A derating of the old path** cannot reach the transferred feeder. It stays pending, as it does for a child that is cut off.
-- **A forced recovery** that loses a transfer, but keeps a later move of one of its markets, leaves a feeder and a parent that disagree. Nothing repairs that yet.
+- **A forced recovery** can lose a transfer and keep a later move of one of its markets. The parent that the feeder names always counts it: a parent remembers the version of each departed child's last summary,
+  and a later one makes it adopt the child and recover. The other parent may keep the feeder too, as an unreachable child with its last allowance, and nothing removes that.
 
 ## Tests
 
 The mixed simulation's feature `SWITCHES` begins, confirms and abandons switches under all its faults. Its ledger and the audit count the feeder on the old path until the confirmation and on the new path from then on,
 and check both at that instant.
+
+## What the simulation found
+
+| Seed | Failure | Cause and fix |
+|---|---|---|
+| 1425 | The supplier got less than the cost | On paths of two levels, a parent divided its new share by the old weights, which moved share between shards and back. The weights now go up before the signals go down |
+| 1498 | Rent on the wrong market | A relief round ran inside the transfer, before the history had the new path. It now waits for the next tick |
+| 2393 | A recovery never ended | A delayed summary made the feeder a child of its recovering former parent again |
+| 2910, 3900 | Never reserved | The feeder's fill relied on a sibling's, which relied on the feeder's base load. After the transfer neither could go. The old ancestors now stop relying on that base load in the first phase |
+| 2832 | The feeder never returned | The return waited for a recovery, which waited for an excess that only the return could end |
+| 7240 | Never transferred | A new, empty substation on an idle network had seen no supply round |
+
+Later changes of the workload give these seeds other inputs. The wrong guess was that the old path needs nothing before the transfer, because it only loses load.

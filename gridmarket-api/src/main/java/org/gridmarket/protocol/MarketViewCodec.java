@@ -1,11 +1,11 @@
 package org.gridmarket.protocol;
 
-import org.gridmarket.core.view.FeederSwitch;
-import java.util.Optional;
 import java.math.BigInteger;
 import java.util.List;
+import java.util.Optional;
 import org.gridmarket.core.settlement.Money;
 import org.gridmarket.core.settlement.SettlementRow;
+import org.gridmarket.core.view.FeederSwitch;
 import org.gridmarket.core.view.MarketDetail;
 import org.gridmarket.core.view.MarketOverview;
 import org.gridmarket.core.view.Quote;

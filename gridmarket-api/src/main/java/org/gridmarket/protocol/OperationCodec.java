@@ -118,7 +118,8 @@ public final class OperationCodec {
             case BEGIN_SWITCH ->
                 new Operation.BeginSwitch(marketId, message.getBeginSwitch().getAncestorIdsList());
             case TRANSFER_FEEDER ->
-                new Operation.TransferFeeder(marketId, message.getTransferFeeder().getAncestorIdsList());
+                new Operation.TransferFeeder(
+                        marketId, message.getTransferFeeder().getAncestorIdsList());
             case CONFIRM_SWITCH ->
                 new Operation.ConfirmSwitch(marketId, message.getConfirmSwitch().getFromMillis());
             case ABANDON_SWITCH -> new Operation.AbandonSwitch(marketId);

@@ -149,7 +149,9 @@ public final class MembershipChanges {
                             && copies.size() == 1) {
                         MarketAssignment.Builder corrected = assigned.toBuilder();
                         // A feeder's own shard decides its switches.
-                        corrected.getMarketBuilder().setParentId(copies.get(0).getMarket().getParentId());
+                        corrected
+                                .getMarketBuilder()
+                                .setParentId(copies.get(0).getMarket().getParentId());
                         if (copies.get(0).getShardId() != assigned.getShardId()) {
                             setShard(corrected, copies.get(0).getShardId());
                         }

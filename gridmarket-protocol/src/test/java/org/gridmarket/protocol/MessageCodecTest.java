@@ -1,6 +1,5 @@
 package org.gridmarket.protocol;
 
-import org.gridmarket.core.view.FeederSwitch;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -36,6 +35,7 @@ import org.gridmarket.core.settlement.SettlementRow;
 import org.gridmarket.core.view.ChangeStatus;
 import org.gridmarket.core.view.DeviceDetail;
 import org.gridmarket.core.view.Explanation;
+import org.gridmarket.core.view.FeederSwitch;
 import org.gridmarket.core.view.MarketDetail;
 import org.gridmarket.core.view.MarketOverview;
 import org.gridmarket.core.view.MeasuredFlow;
@@ -132,7 +132,12 @@ class MessageCodecTest {
                 12,
                 true,
                 new MeasuredFlow(13, -14, 15, 16, true),
-                true, new FeederSwitch(FeederSwitch.Phase.TRANSFERRED, List.of("g", "s"), List.of("g", "t"), Map.of("s", 1L, "t", 2L)));
+                true,
+                new FeederSwitch(
+                        FeederSwitch.Phase.TRANSFERRED,
+                        List.of("g", "s"),
+                        List.of("g", "t"),
+                        Map.of("s", 1L, "t", 2L)));
         MarketDetail.Flow importFlow = new MarketDetail.Flow(1, -2, -3, -4, -5, -6, 7, List.of(-8, 9));
         MarketDetail.Flow exportFlow = new MarketDetail.Flow(7, 6, 5, 4, 3, 2, 1, List.of());
         MarketDetail market = new MarketDetail(

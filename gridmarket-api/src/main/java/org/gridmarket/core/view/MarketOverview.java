@@ -1,6 +1,5 @@
 package org.gridmarket.core.view;
 
-import org.jspecify.annotations.Nullable;
 import org.gridmarket.core.network.NetworkNode;
 import org.jspecify.annotations.Nullable;
 
@@ -37,7 +36,7 @@ public record MarketOverview(
         boolean currentSlotOpen,
         @Nullable MeasuredFlow measurement,
         boolean retired,
- @Nullable FeederSwitch openSwitch) {
+        @Nullable FeederSwitch openSwitch) {
     public boolean hasStaleMeasurement() {
         return measurement != null && measurement.stale();
     }

@@ -1,10 +1,10 @@
 package org.gridmarket.cli.operator;
 
-import picocli.CommandLine.ArgGroup;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -86,7 +86,9 @@ public final class NetworkCommands {
         }
     }
 
-    @Command(name = "switch", description = "Begins, confirms, abandons or prints the switch of a feeder to another parent.")
+    @Command(
+            name = "switch",
+            description = "Begins, confirms, abandons or prints the switch of a feeder to another parent.")
     public static final class SwitchFeeder extends CapacityCommand {
         @Parameters(paramLabel = "FEEDER", description = "The feeder's id.")
         private String feederId;
@@ -95,7 +97,10 @@ public final class NetworkCommands {
         private Step step = new Step();
 
         private static final class Step {
-            @Option(names = "--to", paramLabel = "MARKET", description = "Reserves the feeder's flow below this parent.")
+            @Option(
+                    names = "--to",
+                    paramLabel = "MARKET",
+                    description = "Reserves the feeder's flow below this parent.")
             private @Nullable String parentId;
 
             @Option(names = "--confirm", description = "Declares that the feeder is connected to the new parent only.")

@@ -170,7 +170,7 @@ public final class Capacity {
     }
 
     private int subtractLoads(int row, long limitWatts) {
-        return clampCapacity(switches.restrictCapacity(row, limitWatts - marginWatts - getBaseWatts(row)));
+        return clampCapacity(switches.restrictCapacity(row, limitWatts - marginWatts - getInflexibleWatts(row)));
     }
 
     private int computeWatts(int row, int maxOutageWatts) {

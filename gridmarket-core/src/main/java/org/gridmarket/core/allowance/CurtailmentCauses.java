@@ -53,6 +53,15 @@ public final class CurtailmentCauses {
         }
     }
 
+    /** Makes a switched feeder the cause in each row that has no excess yet. */
+    public void recordAddedFlow(Capacity capacity, Allocator allocator) {
+        for (int row = 0; row < kinds.length; row++) {
+            if (allocator.getPosition(row) <= Math.max(0, capacity.getWatts(row))) {
+                kinds[row] = (byte) CauseKind.UNRESERVED_FLOW.ordinal();
+            }
+        }
+    }
+
     /** Returns the cause from the market's own capacity or from an ancestor's order, whichever is lower, or {@link #NONE}. */
     public int findCause(Boundary boundary, int row, boolean exceedsCapacity) {
         Capacity capacity = boundary.getCapacity();

@@ -6,10 +6,10 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import org.gridmarket.core.state.Codec;
 import org.gridmarket.core.time.Horizon;
 import org.gridmarket.core.view.FeederSwitch;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One market's part in the open {@linkplain FeederSwitch switches} of feeders. Until the operator confirms a switch, its feeder may be
@@ -38,8 +38,8 @@ public final class SwitchState {
     private final Horizon horizon;
     private List<Reservation> reservations = List.of();
 
-    /** The feeders that have ever left this parent. A delayed summary must not make one its child again. */
-    private List<String> formerChildIds = List.of();
+    /** The last summary of each feeder that has ever left this parent. */
+    private final Map<String, Long> lastVersionsByFormerChildId = new TreeMap<>();
 
     // Only a feeder has these.
     private @Nullable FeederSwitch ownSwitch;
@@ -67,14 +67,17 @@ public final class SwitchState {
         return ownSwitch != null && ownSwitch.phase() != FeederSwitch.Phase.PREPARING;
     }
 
-    public void addFormerChild(String feederId) {
-        formerChildIds = Stream.concat(formerChildIds.stream(), Stream.of(feederId))
-                .distinct()
-                .toList();
+    public void addFormerChild(Link link) {
+        lastVersionsByFormerChildId.put(link.getPeerId(), link.getReceivedVersion());
     }
 
     public boolean isFormerChild(String marketId) {
-        return formerChildIds.contains(marketId);
+        return lastVersionsByFormerChildId.containsKey(marketId);
+    }
+
+    /** Returns whether a former child has sent {@code update} after it left, which it does only if a recovery has lost its transfer. */
+    public boolean followsDeparture(String childId, Update update) {
+        return update.version > lastVersionsByFormerChildId.getOrDefault(childId, Long.MAX_VALUE);
     }
 
     public List<String> listReservedFeederIds() {
@@ -94,17 +97,22 @@ public final class SwitchState {
 
     /** Returns the part of {@code capacityWatts} that the switches leave in {@code row}. */
     long restrictCapacity(int row, long capacityWatts) {
-        long watts = capacityWatts;
+        long watts = capacityWatts - sumReservedWatts(row);
+        return isTransferred() ? Math.min(watts, getFlexibleWatts(ownFlow, row)) : watts;
+    }
+
+    /** Returns by how much the flow in {@code row} may exceed that of the market's subtree, depending on where the feeders are connected. */
+    public long sumReservedWatts(int row) {
+        long watts = 0;
         for (int index = 0; index < reservations.size(); index++) {
             Reservation reservation = reservations.get(index);
-            // An ancestor that counts the feeder as a descendant must not rely on its opposite base load.
-            watts -= Math.max(
+            watts += Math.max(
                     0,
                     reservation.isDetached
                             ? sumFlowWatts(reservation.flow, row)
                             : -getBaseWatts(reservation.flow, row));
         }
-        return isTransferred() ? Math.min(watts, getFlexibleWatts(ownFlow, row)) : watts;
+        return watts;
     }
 
     /** Returns whether {@code row} has reserved fills that would not fit its {@code capacity} even without any other fill. */
@@ -129,7 +137,7 @@ public final class SwitchState {
     }
 
     void transfer(Codec codec) {
-        formerChildIds = codec.transferList(formerChildIds, "", codec::transfer);
+        lastVersionsByFormerChildId.putAll(transferVersions(codec, lastVersionsByFormerChildId));
         reservations = codec.transferList(
                 reservations,
                 new Reservation("", FeederFlow.NONE, false),
@@ -140,18 +148,20 @@ public final class SwitchState {
         if (codec.transfer(ownSwitch != null)) {
             FeederSwitch stored = Objects.requireNonNullElse(
                     ownSwitch, new FeederSwitch(FeederSwitch.Phase.PREPARING, List.of(), List.of(), Map.of()));
-            Map<String, Long> versionsByMarketId = new TreeMap<>();
-            for (String marketId :
-                    codec.transferList(List.copyOf(stored.versionsByMarketId().keySet()), "", codec::transfer)) {
-                versionsByMarketId.put(
-                        marketId, codec.transfer((long) stored.versionsByMarketId().getOrDefault(marketId, 0L)));
-            }
             ownSwitch = new FeederSwitch(
                     FeederSwitch.Phase.valueOf(codec.transfer(stored.phase().name())),
                     codec.transferList(stored.oldAncestorIds(), "", codec::transfer),
                     codec.transferList(stored.newAncestorIds(), "", codec::transfer),
-                    versionsByMarketId);
+                    transferVersions(codec, stored.versionsByMarketId()));
             ownFlow = ownFlow.transfer(codec);
         }
+    }
+
+    private static Map<String, Long> transferVersions(Codec codec, Map<String, Long> versionsByMarketId) {
+        Map<String, Long> result = new TreeMap<>();
+        for (String marketId : codec.transferList(List.copyOf(versionsByMarketId.keySet()), "", codec::transfer)) {
+            result.put(marketId, codec.transfer((long) versionsByMarketId.getOrDefault(marketId, 0L)));
+        }
+        return result;
     }
 }

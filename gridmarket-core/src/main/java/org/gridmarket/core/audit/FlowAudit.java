@@ -1,6 +1,5 @@
 package org.gridmarket.core.audit;
 
-import java.util.Objects;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
@@ -10,6 +9,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import org.gridmarket.core.config.MarketParameters;
 import org.gridmarket.core.market.Operation;
@@ -38,6 +38,7 @@ public final class FlowAudit {
         final String id;
         final NodeCapacity capacity;
         final Long2ObjectMap<SlotFlow> flowsBySlot = new Long2ObjectOpenHashMap<>();
+
         @Nullable
         Node parent;
 

@@ -106,8 +106,7 @@ final class Child {
             link.stampOutgoing(row, Signal.STOP_VERSION);
         }
         // In a gross row, no claim elsewhere can use what the child's opposite fills free.
-        boolean hasOnlyOwnHeadroom =
-                isGross(row) && getTarget(row) <= 0 && link.getIncoming(row, Summary.FLOOR) < 0;
+        boolean hasOnlyOwnHeadroom = isGross(row) && getTarget(row) <= 0 && link.getIncoming(row, Summary.FLOOR) < 0;
         link.setOutgoing(
                 row, Signal.TERMS, hasOnlyOwnHeadroom ? terms & ~(Signal.GOLD_ONLY | Signal.NO_BRONZE) : terms);
     }

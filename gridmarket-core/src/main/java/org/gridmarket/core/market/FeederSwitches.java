@@ -1,16 +1,16 @@
 package org.gridmarket.core.market;
 
-import org.gridmarket.core.allowance.SwitchState;
-import java.util.TreeMap;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import org.jspecify.annotations.Nullable;
+import java.util.TreeMap;
 import org.gridmarket.core.InvalidInputException;
+import org.gridmarket.core.allowance.SwitchState;
 import org.gridmarket.core.clearing.Clearing;
 import org.gridmarket.core.view.FeederSwitch;
 import org.gridmarket.core.view.FeederSwitch.Phase;
+import org.jspecify.annotations.Nullable;
 
 /** Checks and applies the steps of a {@link FeederSwitch}. Each is one input, of a shard that has all the markets involved. */
 final class FeederSwitches {
@@ -84,7 +84,8 @@ final class FeederSwitches {
         NetworkChanges.requireActive(parent);
         if (parent.isFeeder()
                 || !parent.getAncestorIds()
-                        .equals(begin.ancestorIds().subList(0, begin.ancestorIds().size() - 1))) {
+                        .equals(begin.ancestorIds()
+                                .subList(0, begin.ancestorIds().size() - 1))) {
             throw new InvalidInputException("ancestors " + begin.ancestorIds() + " are not a path to a substation");
         }
         if (markets.get(opened.getOldParentId()).findLink(begin.marketId()) == null) {
@@ -93,10 +94,11 @@ final class FeederSwitches {
         // The old ancestors stop relying on the feeder's base load while they can still curtail its fills.
         SwitchState.FeederFlow baseLoad =
                 new SwitchState.FeederFlow(feeder.getBoundary().getCapacity().getSubtreeForecast(), new TreeMap<>());
-        for (String marketId : opened.oldAncestorIds()) {
+        for (String marketId : opened.listInvolvedIds()) {
+            markets.get(marketId).prepareForChange();
+            FeederTransfer.recordCause(markets.get(marketId));
             if (!opened.newAncestorIds().contains(marketId)) {
                 Market market = markets.get(marketId);
-                market.prepareForChange();
                 market.getSwitches().addReservation(begin.marketId(), baseLoad, /* isDetached= */ false);
                 market.getBoundary().getCapacity().requestVersion();
                 market.review();

@@ -13,6 +13,7 @@ import org.gridmarket.core.allowance.SupplySignal;
 import org.gridmarket.core.allowance.SwitchState;
 import org.gridmarket.core.clearing.ChildTransfer;
 import org.gridmarket.core.clearing.Clearing;
+import org.gridmarket.core.order.CauseKind;
 import org.gridmarket.core.time.Horizon;
 import org.gridmarket.core.view.FeederSwitch;
 
@@ -99,8 +100,8 @@ final class FeederTransfer {
                 row -> allowances[row] > Math.max(0, child.getBoundary().getAllowance(row));
         return IntStream.range(0, allowances.length)
                 .filter(needsPledge)
-                .allMatch(row ->
-                        getTransfer(parent).acceptsPledge(row) && !needsPledge.test(Horizon.toOppositeRow(row)));
+                .allMatch(
+                        row -> getTransfer(parent).acceptsPledge(row) && !needsPledge.test(Horizon.toOppositeRow(row)));
     }
 
     /** Returns the version of each ancestor on one path only that is effective once it fits. */
@@ -113,8 +114,11 @@ final class FeederTransfer {
             boundary.releaseDownTo(row, allowances[row]);
         }
         feeder.flushLink(boundary.getLink());
+        getLast(source)
+                .getSwitches()
+                .addFormerChild(Objects.requireNonNull(getLast(source).findLink(feederId)));
+        destination.stream().skip(1).forEach(FeederTransfer::recordCause);
         getTransfer(getLast(destination)).takeChild(getTransfer(getLast(source)), feederId);
-        getLast(source).getSwitches().addFormerChild(feederId);
         feeder.setAncestorIds(destinationIds);
         markets.updateLinks(feeder);
         getTransfer(getLast(destination)).setSwitching(feederId, true);
@@ -124,7 +128,9 @@ final class FeederTransfer {
         shiftPath(source, -1);
         // The common ancestor must get both new summaries in this input, since a move may follow it.
         for (List<Market> path : List.of(source, destination)) {
-            path.get(0).flushLink(Objects.requireNonNull(path.get(0).findLink(path.get(1).getNode().id())));
+            path.get(0)
+                    .flushLink(Objects.requireNonNull(
+                            path.get(0).findLink(path.get(1).getNode().id())));
             for (int index = path.size() - 1; index > 0; index--) {
                 path.get(index).report();
             }
@@ -148,11 +154,13 @@ final class FeederTransfer {
                 if (!isReturn) {
                     market.getSwitches().addReservation(feederId, flow, source.contains(market));
                     versionsByMarketId.put(
-                            market.getNode().id(), market.getBoundary().getCapacity().requestVersion());
+                            market.getNode().id(),
+                            market.getBoundary().getCapacity().requestVersion());
                 }
             }
         }
         if (!isReturn) {
+            recordCause(feeder);
             FeederSwitch open = Objects.requireNonNull(feeder.getSwitches().getOwnSwitch());
             feeder.getSwitches().setOwnSwitch(open.withPhase(FeederSwitch.Phase.TRANSFERRED, versionsByMarketId));
             feeder.getSwitches().setOwnFlow(flow);
@@ -172,10 +180,16 @@ final class FeederTransfer {
                 boundary.releaseDownTo(row, boundary.getAllowance(row) - allowances[row]);
             }
             ((Clearing) market.getAllocator()).refreshTotals();
-            market.applyForecastChange();
+            market.applyForecastChange(CauseKind.UNRESERVED_FLOW);
             market.getAllocator().review();
             market.flushLink(boundary.getLink());
         }
+    }
+
+    /** The feeder's flow can cause an excess in a row whose capacity does not fall. */
+    static void recordCause(Market market) {
+        Capacity capacity = market.getBoundary().getCapacity();
+        capacity.getCauses().recordAddedFlow(capacity, market.getAllocator());
     }
 
     private static ChildTransfer getTransfer(Market parent) {

@@ -1,11 +1,11 @@
 package org.gridmarket.core.market;
 
-import org.gridmarket.core.allowance.Capacity;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.gridmarket.core.allowance.Boundary;
+import org.gridmarket.core.allowance.Capacity;
 import org.gridmarket.core.allowance.Link;
 import org.gridmarket.core.allowance.RecoveryPhase;
 import org.gridmarket.core.time.Horizon;

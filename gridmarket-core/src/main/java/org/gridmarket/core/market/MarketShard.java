@@ -10,6 +10,7 @@ import java.util.function.Consumer;
 import java.util.stream.StreamSupport;
 import org.gridmarket.core.InvalidInputException;
 import org.gridmarket.core.allowance.Link;
+import org.gridmarket.core.allowance.SwitchState;
 import org.gridmarket.core.allowance.Update;
 import org.gridmarket.core.book.CommandPrefetcher;
 import org.gridmarket.core.book.Feeder;
@@ -203,20 +204,30 @@ public final class MarketShard {
     public void deliver(List<MarketMessage> messages) {
         for (MarketMessage message : messages) {
             Market market = markets.find(message.recipientId());
-            if (market != null
-                    && market.isRecovering()
-                    && !market.isFeeder()
-                    && !market.getSwitches().isFormerChild(message.senderId())
-                    && market.findLink(message.senderId()) == null) {
-                // Only a child sends to a market that does not know it.
-                apply(new Operation.AddChild(message.recipientId(), message.senderId()));
+            if (market == null) {
+                continue;
             }
-            Link link = market == null ? null : market.findLink(message.senderId());
-            if (market != null && link != null) {
-                market.receive(link, Update.decode(message.payload()));
+            Update update = Update.decode(message.payload());
+            if (!market.isFeeder() && market.findLink(message.senderId()) == null) {
+                adoptChild(market, message.senderId(), update);
+            }
+            Link link = market.findLink(message.senderId());
+            if (link != null) {
+                market.receive(link, update);
             }
         }
         context.runScheduledRelief();
+    }
+
+    /** Only a child sends to a market that does not know it. Either this market has lost its addition, or the child its switch. */
+    private void adoptChild(Market market, String childId, Update update) {
+        SwitchState switches = market.getSwitches();
+        if (switches.isFormerChild(childId) ? switches.followsDeparture(childId, update) : market.isRecovering()) {
+            apply(new Operation.AddChild(market.getNode().id(), childId));
+            if (!market.isRecovering()) {
+                MarketRecovery.beginRecovery(market);
+            }
+        }
     }
 
     /**

@@ -1,11 +1,10 @@
 package org.gridmarket.core.market;
 
-import org.gridmarket.core.view.FeederSwitch;
-import java.util.Objects;
 import java.util.EnumMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -21,6 +20,7 @@ import org.gridmarket.core.network.LimitEdit;
 import org.gridmarket.core.network.NetworkNode;
 import org.gridmarket.core.network.ScheduledLimit;
 import org.gridmarket.core.pricing.SlotSupply;
+import org.gridmarket.core.view.FeederSwitch;
 import org.jspecify.annotations.Nullable;
 
 /** Read access to the values that operators have set in one market, on the shard's thread. */
@@ -102,7 +102,8 @@ public final class SettingQueries {
 
     /** A retirement or an open switch counts as a later issue of the base load, so that a file for the whole network still loads. */
     private boolean isOutdated(Operation.Publication publication, long startMillis) {
-        boolean hasFixedBaseLoad = market.getBoundary().isRetired() || market.getSwitches().isTransferred();
+        boolean hasFixedBaseLoad =
+                market.getBoundary().isRetired() || market.getSwitches().isTransferred();
         return (publication instanceof Operation.SetBaseLoad && hasFixedBaseLoad)
                 || market.getOperatorState().hasLaterIssue(publication, startMillis);
     }

@@ -1,10 +1,9 @@
 package org.gridmarket.core.settlement;
 
-import org.gridmarket.core.Limits;
-import java.util.ArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
@@ -15,6 +14,7 @@ import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.function.LongPredicate;
 import org.gridmarket.core.IntegerMath;
+import org.gridmarket.core.Limits;
 import org.gridmarket.core.allowance.Link;
 import org.gridmarket.core.allowance.Summary;
 import org.gridmarket.core.config.Parameter;
@@ -279,7 +279,7 @@ public final class Ledger {
             }
         }
         return (!carriesBySlot.isEmpty() && carriesBySlot.containsKey(horizon.getStartSecond(slot)))
- || !formerRents.listParts(horizon.getStartSecond(slot)).isEmpty();
+                || !formerRents.listParts(horizon.getStartSecond(slot)).isEmpty();
     }
 
     /** Reads copied slots in the order of time. It uses none of the ledger's mutable state. */
@@ -317,7 +317,12 @@ public final class Ledger {
     }
 
     private void emitRows(
-            long startMillis, long[] accounts, Map<Long, long[]> carriesBySecond, List<String> marketIds, FormerRents rents, Consumer<SettlementRow> consumer) {
+            long startMillis,
+            long[] accounts,
+            Map<Long, long[]> carriesBySecond,
+            List<String> marketIds,
+            FormerRents rents,
+            Consumer<SettlementRow> consumer) {
         long[] carries = carriesBySecond.getOrDefault(startMillis / 1000, new long[accountCount]);
         IntFunction<BigInteger> balances = account ->
                 BigInteger.valueOf(carries[account]).shiftLeft(Long.SIZE).add(BigInteger.valueOf(accounts[account]));
@@ -334,9 +339,10 @@ public final class Ledger {
                     unfundedAccount);
             for (FormerRents.Part part : rents.listParts(startMillis / 1000)) {
                 if (part.depth() == depth) {
-                    consumer.accept(
-                            new SettlementRow(startMillis, part.marketId(), toRent(part.rent(), part.unfundedPremium())));
-                    money = money.plus(toRent(part.rent().negate(), part.unfundedPremium().negate()));
+                    consumer.accept(new SettlementRow(
+                            startMillis, part.marketId(), toRent(part.rent(), part.unfundedPremium())));
+                    money = money.plus(
+                            toRent(part.rent().negate(), part.unfundedPremium().negate()));
                 }
             }
             if (!money.equals(Money.ZERO)) {

@@ -1,25 +1,28 @@
 package org.gridmarket.core.market;
 
-import org.gridmarket.core.fixture.ExpectedFailure;
-import org.gridmarket.core.fixture.TestShard;
-import org.gridmarket.core.fixture.Snapshots;
-import java.nio.ByteBuffer;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.gridmarket.core.fixture.TestGrid.toSlotMillis;
 import static org.gridmarket.core.fixture.TestOrder.buy;
 import static org.gridmarket.core.fixture.TestOrder.sell;
+
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.stream.Stream;
 import org.gridmarket.core.Limits;
 import org.gridmarket.core.config.Parameter;
+import org.gridmarket.core.fixture.ExpectedFailure;
 import org.gridmarket.core.fixture.GridBuilder;
+import org.gridmarket.core.fixture.Snapshots;
 import org.gridmarket.core.fixture.TestGrid;
 import org.gridmarket.core.fixture.TestOrder;
+import org.gridmarket.core.fixture.TestShard;
 import org.gridmarket.core.network.BaseLoad;
 import org.gridmarket.core.order.ServiceLevel;
 import org.gridmarket.core.settlement.SettlementRow;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** "moving" has the devices "a" and "b" and starts below "old", beside "staying" with "c". Below "new" is "host" with "d". */
 class FeederSwitchTest {
@@ -187,29 +190,57 @@ class FeederSwitchTest {
         grid.finishAudit();
     }
 
-    @Test
-    @ExpectedFailure("no recovery repairs a feeder whose parent has moved away with the result of a lost switch")
-    void feederResumesAfterARecoveryLosesItsSwitchButKeepsALaterMove() {
-        TestGrid grid = describeNetwork(100_000, 50_000, 50_000).build();
+    /** The feeder's shard loses the switch. The departure of {@code movedId} survives, with the state that followed the switch. */
+    private static TestGrid loseSwitchBeforeAMove(String movedId) {
+        TestGrid grid = describeNetwork(25_000, 15_000, 50_000).build();
+        placeOrder(grid, "a", buy(5000));
         TestShard shard = grid.getShard("moving");
         List<ByteBuffer> snapshot = Snapshots.takeSnapshot(shard.getEngine());
         reserveSwitch(grid, NEW_PATH);
         confirmSwitch(grid);
-        grid.moveMarket("old", grid.getShard("staying"));
+        grid.moveMarket(movedId, grid.getShard("staying"));
 
         shard.rollBack(snapshot);
         shard.changeLeader(0);
         grid.applyInput(shard, engine -> {
-            engine.removeMarket("old");
+            engine.removeMarket(movedId);
             engine.beginRecovery(1);
         });
-        shard.getEngine().getQueries().listUnconfirmedParentIds().forEach(id -> grid.apply(new Operation.OpenMarket(id)));
-        grid.applyInput(shard, engine -> engine.confirmRecovery(engine.getQueries().getUnconfirmedEpochs()));
+        for (int round = 0; round < 3; round++) {
+            grid.runPriceRounds();
+            grid.getShards().stream()
+                    .flatMap(other -> other.getEngine().getQueries().listUnconfirmedParentIds().stream())
+                    .toList()
+                    .forEach(id -> grid.apply(new Operation.OpenMarket(id)));
+        }
+        grid.applyInput(
+                shard, engine -> engine.confirmRecovery(engine.getQueries().getUnconfirmedEpochs()));
         grid.runPriceRounds();
-        placeOrder(grid, "d", buy(5000));
-        placeOrder(grid, "a", buy(5000));
+        return grid;
+    }
 
-        assertThat(listEnergyWh(grid)).containsExactly(5000L, 0L, 0L, 5000L);
+    @ParameterizedTest
+    @ValueSource(strings = {"old", "new", "gsp", "moving"})
+    void flowIsCountedAfterARecoveryLosesTheSwitchButKeepsALaterMove(String movedId) {
+        TestGrid grid = loseSwitchBeforeAMove(movedId);
+
+        placeOrder(grid, "c", buy(5000));
+        placeOrder(grid, "d", buy(10_000).withPower(20_000));
+
+        String parentId = grid.getMarket("moving").overview().node().parentId();
+        assertThat(grid.getMarket(parentId).childIds()).contains("moving");
+        assertThat(grid.sumEnergyWh("a")).isEqualTo(5000);
+        assertThat(grid.sumEnergyWh("c") + grid.sumEnergyWh("d")).isLessThanOrEqualTo(7500);
+        assertThat(grid.sumEnergyWh("c")).isLessThanOrEqualTo(parentId.equals("old") ? 2500 : 5000);
+    }
+
+    @Test
+    @ExpectedFailure(
+            "after a recovery loses a switch but keeps a later move, both parents can keep the feeder as a child")
+    void formerParentForgetsTheFeederAfterSuchARecovery() {
+        TestGrid grid = loseSwitchBeforeAMove("moving");
+
+        assertThat(grid.getChangeStatus("old").unreachableChildIds()).isEmpty();
     }
 
     @Test

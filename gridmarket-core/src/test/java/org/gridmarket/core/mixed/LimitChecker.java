@@ -85,16 +85,18 @@ final class LimitChecker {
     private boolean isPlausibleCause(RecordedEvent event) {
         EventCause cause = event.cause();
         NodeLedger node = ledger.getNode(Objects.requireNonNullElse(cause.bindingMarketId(), event.feederId()));
-        return ledger.getNode(event.feederId()).path.contains(node)
+        NodeLedger feeder = ledger.getNode(event.feederId());
+        return (feeder.path.contains(node) || (feeder.isInSwitch && node.isInSwitch))
                 && switch (cause.kind()) {
                     case LIMIT, OUTAGE -> node.changeKinds.contains(CauseKind.LIMIT);
                     case MARGIN, BASE_LOAD -> node.changeKinds.contains(cause.kind());
                     case BASE_LOAD_BELOW ->
-                        ledger.nodes.stream()
-                                .anyMatch(other -> other.path.indexOf(node) > 0
-                                        && other.changeKinds.contains(CauseKind.BASE_LOAD));
+                        node.wasInSwitch
+                                || ledger.nodes.stream()
+                                        .anyMatch(other -> other.path.indexOf(node) > 0
+                                                && other.changeKinds.contains(CauseKind.BASE_LOAD));
                     case MEASUREMENT -> node.measurement != null;
-                    case UNRESERVED_FLOW -> ledger.hasRecovery;
+                    case UNRESERVED_FLOW -> ledger.hasRecovery || node.wasInSwitch;
                     case LOST_OFFSET, MINIMUM_POWER -> true;
                     default -> false;
                 };

@@ -88,7 +88,10 @@ class MixedSimulationTest {
 
     private static void assertCheckHolds(Check check, long... seeds) {
         for (long seed : seeds) {
-            assertThat(new MixedSimulation(seed, Set.of(Feature.MEASUREMENTS, Feature.NETWORK_CHANGES, Feature.SWITCHES), false)
+            assertThat(new MixedSimulation(
+                                    seed,
+                                    Set.of(Feature.MEASUREMENTS, Feature.NETWORK_CHANGES, Feature.SWITCHES),
+                                    false)
                             .runPhases()
                             .getViolationsByKind())
                     .as("seed %d", seed)

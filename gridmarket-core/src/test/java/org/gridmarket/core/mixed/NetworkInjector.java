@@ -115,7 +115,9 @@ final class NetworkInjector {
     }
 
     private void retireMarket(NodeLedger node) {
-        if (node.isInSwitch || node.path.size() == 1 || !node.children.stream().allMatch(child -> child.isRetired && !child.isPending())) {
+        if (node.isInSwitch
+                || node.path.size() == 1
+                || !node.children.stream().allMatch(child -> child.isRetired && !child.isPending())) {
             return;
         }
         findings.trace(() -> "RETIRE " + node);

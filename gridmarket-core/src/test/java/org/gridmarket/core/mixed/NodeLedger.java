@@ -66,6 +66,8 @@ final class NodeLedger {
     /** Whether the node is on either path of an open switch, or is its feeder. */
     boolean isInSwitch;
 
+    boolean wasInSwitch;
+
     /** The effective version first, and the latest last. */
     private final List<Version> versions = new ArrayList<>();
 

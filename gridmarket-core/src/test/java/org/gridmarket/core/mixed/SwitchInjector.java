@@ -1,11 +1,11 @@
 package org.gridmarket.core.mixed;
 
-import java.util.stream.LongStream;
 import java.util.List;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
-import org.gridmarket.core.simulation.RandomChoices;
 import org.gridmarket.core.fixture.TestGrid;
 import org.gridmarket.core.market.Operation;
+import org.gridmarket.core.simulation.RandomChoices;
 import org.gridmarket.core.view.FeederSwitch;
 
 /** Switches one feeder at a time. The ledger counts it on its old path until the confirmation, and from then on its new path. */
@@ -23,8 +23,7 @@ final class SwitchInjector {
 
     private NodeLedger newParent;
 
-    SwitchInjector(
-            RandomChoices random, TestGrid grid, CheckedGrid checkedGrid, GridLedger ledger, Findings findings) {
+    SwitchInjector(RandomChoices random, TestGrid grid, CheckedGrid checkedGrid, GridLedger ledger, Findings findings) {
         this.random = random;
         this.grid = grid;
         this.checkedGrid = checkedGrid;
@@ -65,7 +64,8 @@ final class SwitchInjector {
         newParent = random.chooseElement(parents);
         findings.trace(() -> "SWITCH " + feeder.path + " to " + newParent.path);
         moveAncestors(FeederSwitch.create(feeder.id, feeder.path.get(1).listPathIds(), newParent.listPathIds()));
-        Stream.concat(feeder.path.stream(), newParent.path.stream()).forEach(other -> other.isInSwitch = true);
+        Stream.concat(feeder.path.stream(), newParent.path.stream())
+                .forEach(other -> other.wasInSwitch = other.isInSwitch = true);
         markDerated();
         grid.apply(new Operation.BeginSwitch(feeder.id, newParent.listPathIds()));
     }
@@ -135,7 +135,8 @@ final class SwitchInjector {
     void finishSwitch(Runnable runTick) {
         runUntilEnded(runTick);
         if (feeder != null && readSwitch().phase() != FeederSwitch.Phase.RETURNING) {
-            // The old path cannot curtail a transferred feeder, so a later derating there waits for the end of the switch.
+            // The old path cannot curtail a transferred feeder, so a later derating there waits for the end of the
+            // switch.
             boolean isOldPathPending = readSwitch().phase() == FeederSwitch.Phase.TRANSFERRED
                     && feeder.path.stream().anyMatch(NodeLedger::isPending);
             if (!isOldPathPending) {
@@ -167,7 +168,8 @@ final class SwitchInjector {
         return (isReturning ? newParent.path : oldPath)
                 .stream()
                         .filter(ancestor -> !oldPath.contains(ancestor) || !newParent.path.contains(ancestor))
-                        .anyMatch(ancestor -> LongStream.range(checkedGrid.getNowMillis() / 1000, Slots.END_MILLIS / 1000)
+                        .anyMatch(ancestor -> LongStream.range(
+                                        checkedGrid.getNowMillis() / 1000, Slots.END_MILLIS / 1000)
                                 .anyMatch(second -> {
                                     long watts = feeder.netImport.getWatts(second * 1000);
                                     long otherWatts =

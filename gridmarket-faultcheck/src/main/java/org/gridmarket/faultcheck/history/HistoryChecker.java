@@ -1,6 +1,5 @@
 package org.gridmarket.faultcheck.history;
 
-import org.gridmarket.core.network.NodeKind;
 import com.google.common.collect.Table;
 import com.google.common.collect.TreeBasedTable;
 import java.time.Duration;
@@ -10,6 +9,7 @@ import java.util.Map;
 import java.util.function.Consumer;
 import org.gridmarket.client.MarketClock;
 import org.gridmarket.core.network.Network;
+import org.gridmarket.core.network.NodeKind;
 import org.gridmarket.core.order.EventType;
 
 /** Passes each observation to every check. Not thread-safe. */

@@ -106,6 +106,8 @@ final class LossyRecovery {
     private NetworkNode selectSubstation() {
         List<String> substationIds = new ArrayList<>(target.observer()
                 .listMarketIds(NodeKind.SUBSTATION, List.of(target.getLeader().getId())));
+        // The workload keeps changing the substations that it has added.
+        substationIds.removeIf(id -> id.startsWith("added"));
         Collections.shuffle(substationIds, target.random());
         return Futures.await(client.getQueries().getMarket(substationIds.get(0)))
                 .overview()

@@ -39,7 +39,8 @@ final class FeederTraffic {
     void addFeeder(Consumer<Device> enrolmentListener)
             throws InterruptedException, ExecutionException, TimeoutException {
         if (feederCount < MAX_FEEDER_COUNT) {
-            String parentId = substations.get(random.nextInt(substations.size())).id();
+            String parentId =
+                    substations.get(random.nextInt(substations.size())).id();
             addFeeder(parentId + "-added" + feederCount++, parentId, enrolmentListener);
         }
     }
@@ -84,14 +85,15 @@ final class FeederTraffic {
         // The cluster refuses a step that the switch's present state does not allow.
         sender.applyChange(
                 switch (random.nextInt(5)) {
-                    case 0, 1 -> Change.callMarket("POST", SUBTREE_FEEDER_ID, "/switch", Map.of("parentId", substationId));
+                    case 0, 1 ->
+                        Change.callMarket("POST", SUBTREE_FEEDER_ID, "/switch", Map.of("parentId", substationId));
                     case 2, 3 -> Change.callMarket("POST", SUBTREE_FEEDER_ID, "/switch/confirm", Map.of());
                     default -> Change.callMarket("DELETE", SUBTREE_FEEDER_ID, "/switch", Map.of());
                 },
                 random);
         if (networkChangeCount == RETIREMENT_CHANGE_NUMBER) {
-            addMarket("retired", SUBTREE_ID, NodeKind.SUBSTATION);
-            sender.applyChange(Change.callMarket("DELETE", "retired", "", Map.of()), random);
+            addMarket("added-retired", SUBTREE_ID, NodeKind.SUBSTATION);
+            sender.applyChange(Change.callMarket("DELETE", "added-retired", "", Map.of()), random);
         }
     }
 }

@@ -9,7 +9,6 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import org.eclipse.jetty.http.HttpMethod;
 import org.eclipse.jetty.http.HttpStatus;
-import org.jspecify.annotations.Nullable;
 import org.gridmarket.client.GridClient;
 import org.gridmarket.client.RoutingTable;
 import org.gridmarket.core.InvalidInputException;
@@ -27,6 +26,7 @@ import org.gridmarket.gateway.http.Response;
 import org.gridmarket.protocol.control.GetMoveRequest;
 import org.gridmarket.protocol.control.RebalancingGrpc;
 import org.gridmarket.protocol.control.StartMoveRequest;
+import org.jspecify.annotations.Nullable;
 
 /** Switches a feeder to another parent. Each step first moves the ancestors that it involves to the feeder's shard. */
 final class SwitchRoutes {
@@ -50,7 +50,10 @@ final class SwitchRoutes {
      * @param ancestors the markets on one path only, once the feeder is transferred
      */
     private record SwitchJson(
-            Status status, @Nullable String parentId, @Nullable String newParentId, List<AncestorJson> ancestors) {}
+            Status status,
+            @Nullable String parentId,
+            @Nullable String newParentId,
+            List<AncestorJson> ancestors) {}
 
     private record AncestorJson(String marketId, boolean reserved, ChangeStatusJson change) {}
 
@@ -69,8 +72,8 @@ final class SwitchRoutes {
                         .thenCompose(parent -> client.getQueries()
                                 .getRoutingTable()
                                 .thenApply(table -> planSwitch(feeder, parent, table))))
-                .thenCompose(plan ->
-                        applyStep(client, plan, new Operation.BeginSwitch(feederId, plan.newAncestorIds())))
+                .thenCompose(
+                        plan -> applyStep(client, plan, new Operation.BeginSwitch(feederId, plan.newAncestorIds())))
                 .thenCompose(applied -> describeSwitch(request, client));
     }
 
@@ -179,7 +182,8 @@ final class SwitchRoutes {
                             marketId, change.effectiveVersion() >= version, ChangeStatusJson.of(change)))));
             return CompletableFuture.allOf(ancestors.toArray(CompletableFuture[]::new))
                     .thenApply(read -> createResponse(
-                            feeder, ancestors.stream().map(CompletableFuture::join).toList()));
+                            feeder,
+                            ancestors.stream().map(CompletableFuture::join).toList()));
         });
     }
 
@@ -193,9 +197,10 @@ final class SwitchRoutes {
                         ancestors.stream().allMatch(AncestorJson::reserved) ? Status.RESERVED : Status.PENDING;
                     case RETURNING -> Status.RETURNING;
                 };
-        SwitchJson json =
-                new SwitchJson(status, feeder.node().parentId(), open == null ? null : open.getNewParentId(), ancestors);
-        return ChangeConditions.addVersion(Response.json(json), feeder.changeStatus().requestedVersion());
+        SwitchJson json = new SwitchJson(
+                status, feeder.node().parentId(), open == null ? null : open.getNewParentId(), ancestors);
+        return ChangeConditions.addVersion(
+                Response.json(json), feeder.changeStatus().requestedVersion());
     }
 
     private static CompletableFuture<MarketOverview> readMarket(GridClient client, String marketId) {

@@ -237,7 +237,8 @@ public final class RecoveryCensus implements AutoCloseable {
             if (!census.hasLostMarket()) {
                 confirmChildren(leader, parentIds, census.listMarkets());
             }
-        } else if (holdsUnassignedMarket(leader, proposer.getCachedView()) || holdsSwitchedFeeder(leader, proposer.getCachedView())) {
+        } else if (holdsUnassignedMarket(leader, proposer.getCachedView())
+                || holdsSwitchedFeeder(leader, proposer.getCachedView())) {
             collectMarkets();
         }
     }
@@ -272,7 +273,9 @@ public final class RecoveryCensus implements AutoCloseable {
                     MarketAssignment market = view.findMarket(node.id());
                     return market != null
                             && !market.getMove().getRunning()
-                            && !market.getMarket().getParentId().equals(Objects.requireNonNullElse(node.parentId(), ""));
+                            && !market.getMarket()
+                                    .getParentId()
+                                    .equals(Objects.requireNonNullElse(node.parentId(), ""));
                 });
     }
 

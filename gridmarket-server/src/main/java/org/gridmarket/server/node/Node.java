@@ -1,6 +1,5 @@
 package org.gridmarket.server.node;
 
-import org.gridmarket.server.maintenance.SwitchDriver;
 import io.grpc.ServerServiceDefinition;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
@@ -55,6 +54,7 @@ import org.gridmarket.server.grpc.ShardServices;
 import org.gridmarket.server.maintenance.MaintenanceService;
 import org.gridmarket.server.maintenance.NodeRequests;
 import org.gridmarket.server.maintenance.RecoveryCensus;
+import org.gridmarket.server.maintenance.SwitchDriver;
 import org.gridmarket.server.monitoring.CertificateMetrics;
 import org.gridmarket.server.monitoring.CurtailmentCounter;
 import org.gridmarket.server.monitoring.MarketMetrics;

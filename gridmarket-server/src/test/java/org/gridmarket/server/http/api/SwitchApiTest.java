@@ -2,24 +2,25 @@ package org.gridmarket.server.http.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.InputStream;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
-import org.gridmarket.client.ClusterFile;
-import org.gridmarket.server.launcher.InProcessCluster;
-import org.gridmarket.server.launcher.LocalCluster;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.api.io.TempDir;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import org.gridmarket.client.ClusterFile;
 import org.gridmarket.client.GridClient;
 import org.gridmarket.control.rebalancing.MarketMover;
+import org.gridmarket.server.launcher.InProcessCluster;
+import org.gridmarket.server.launcher.LocalCluster;
 import org.gridmarket.server.launcher.TestClusters;
 import org.gridmarket.shard.audit.Audit;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
 
 /** Switches a feeder with 42 kW booked to a substation of 10 kW on another shard, and back. */
 @Timeout(180)
@@ -107,11 +108,8 @@ class SwitchApiTest {
         JsonNode confirmed = api.post(SWITCH + "/confirm?reason=closed", "");
 
         assertThat(confirmed.get("parentId").asText()).isEqualTo(parentId);
-        await().until(() -> client.getQueries()
-                .getRoutingTable()
-                .join()
-                .listPathIds("big")
-                .contains(parentId));
+        await().until(() ->
+                client.getQueries().getRoutingTable().join().listPathIds("big").contains(parentId));
     }
 
     private int getShardId() {
