@@ -293,7 +293,7 @@ final class Market {
             capacity.getMeter()
                     .recordExpectedFlow(
                             Horizon.toDirection(row),
-                            capacity.getBaseWatts(row) + allocator.getPosition(row),
+                            capacity.getBaseWatts(row) + allocator.getPosition(row) + getSwitches().sumReservedWatts(row),
                             context.clock.getMarketMillis());
         }
     }
