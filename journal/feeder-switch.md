@@ -38,8 +38,8 @@ The transfer is an operation that the shard's leader proposes, and not part of a
 - **Another supply point.** The fills were bought from the old supplier, on its curve. They would have to be sold back there and bought again, and somebody must bear the difference. The switch is refused.
 - **Another depth.** The ledger has one rent account for each depth, and a signal names the binding market by depth. The switch is refused.
 - **A derating of the old path** cannot reach the transferred feeder. It stays pending, as it does for a child that is cut off.
-- **A forced recovery** can lose a transfer and keep a later move of one of its markets. The parent that the feeder names always counts it: a parent remembers the version of each departed child's last summary,
-  and a later one makes it adopt the child and recover. The other parent may keep the feeder too, as an unreachable child with its last allowance, and nothing removes that.
+- **A forced recovery** can lose a transfer and keep a later move of one of its markets. The parent that the feeder names always counts it: a parent remembers the recovery epoch in which each child left,
+  and a summary of a later epoch makes it adopt the child and recover. The other parent may keep the feeder too, as an unreachable child with its last allowance, and nothing removes that.
 
 ## Tests
 

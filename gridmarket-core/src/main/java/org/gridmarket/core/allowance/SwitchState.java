@@ -38,7 +38,7 @@ public final class SwitchState {
     private final Horizon horizon;
     private List<Reservation> reservations = List.of();
 
-    /** The last summary of each feeder that has ever left this parent. */
+    /** For each feeder that has ever left this parent, a bound on the versions of the summaries that it had sent by then. */
     private final Map<String, Long> lastVersionsByFormerChildId = new TreeMap<>();
 
     // Only a feeder has these.
@@ -67,8 +67,8 @@ public final class SwitchState {
         return ownSwitch != null && ownSwitch.phase() != FeederSwitch.Phase.PREPARING;
     }
 
-    public void addFormerChild(Link link) {
-        lastVersionsByFormerChildId.put(link.getPeerId(), link.getReceivedVersion());
+    public void addFormerChild(String feederId) {
+        lastVersionsByFormerChildId.put(feederId, horizon.getClock().computeNextEpochVersion() - 1);
     }
 
     public boolean isFormerChild(String marketId) {

@@ -114,9 +114,7 @@ final class FeederTransfer {
             boundary.releaseDownTo(row, allowances[row]);
         }
         feeder.flushLink(boundary.getLink());
-        getLast(source)
-                .getSwitches()
-                .addFormerChild(Objects.requireNonNull(getLast(source).findLink(feederId)));
+        getLast(source).getSwitches().addFormerChild(feederId);
         destination.stream().skip(1).forEach(FeederTransfer::recordCause);
         getTransfer(getLast(destination)).takeChild(getTransfer(getLast(source)), feederId);
         feeder.setAncestorIds(destinationIds);

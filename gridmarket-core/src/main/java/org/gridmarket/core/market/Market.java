@@ -298,7 +298,9 @@ final class Market {
             capacity.getMeter()
                     .recordExpectedFlow(
                             Horizon.toDirection(row),
-                            capacity.getBaseWatts(row) + allocator.getPosition(row) + getSwitches().sumReservedWatts(row),
+                            capacity.getBaseWatts(row)
+                                    + allocator.getPosition(row)
+                                    + getSwitches().sumReservedWatts(row),
                             context.clock.getMarketMillis());
         }
     }

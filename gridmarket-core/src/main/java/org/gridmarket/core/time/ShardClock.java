@@ -79,6 +79,11 @@ public final class ShardClock {
         return Math.max(version + MIN_SKIPPED_VERSIONS, FIRST_RECOVERY_VERSION + recoveryEpoch * VERSIONS_PER_EPOCH);
     }
 
+    /** Returns the least value of {@link #computeRecoveryVersion} in any later recovery. No such counter has reached it yet. */
+    public long computeNextEpochVersion() {
+        return FIRST_RECOVERY_VERSION + (recoveryEpoch + 1L) * VERSIONS_PER_EPOCH;
+    }
+
     public void issueQuoteVersion() {
         quoteVersion++;
 
