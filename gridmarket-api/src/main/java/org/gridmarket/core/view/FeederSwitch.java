@@ -15,7 +15,6 @@ import org.gridmarket.core.InvalidInputException;
  */
 public record FeederSwitch(
         Phase phase, List<String> oldAncestorIds, List<String> newAncestorIds, Map<String, Long> versionsByMarketId) {
-    /** The ordinal is stored. */
     public enum Phase {
         /** The feeder trades below its old parent, which stops relying on its opposite flow. */
         PREPARING,

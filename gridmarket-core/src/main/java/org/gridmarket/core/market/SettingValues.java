@@ -22,7 +22,7 @@ public sealed interface SettingValues {
 
     record NodeValue(NetworkNode node) implements SettingValues {}
 
-    /** @param newParentId the destination of the open switch, if any */
+    /** The confirmed parent, and the destination of the open switch, if any. */
     record ParentValue(String parentId, @Nullable String newParentId) implements SettingValues {}
 
     record MarginValue(long watts) implements SettingValues {}
