@@ -33,7 +33,9 @@ enum Feature {
     /** New, rerated and retired markets. */
     NETWORK_CHANGES(25),
     /** Switches of feeders to another parent. */
-    SWITCHES(30);
+    SWITCHES(30),
+    /** New ratings, minimum powers and owners. */
+    DEVICE_CHANGES(25);
 
     final int percent;
 

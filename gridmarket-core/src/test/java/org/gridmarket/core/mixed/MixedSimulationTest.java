@@ -90,7 +90,11 @@ class MixedSimulationTest {
         for (long seed : seeds) {
             assertThat(new MixedSimulation(
                                     seed,
-                                    Set.of(Feature.MEASUREMENTS, Feature.NETWORK_CHANGES, Feature.SWITCHES),
+                                    Set.of(
+                                            Feature.MEASUREMENTS,
+                                            Feature.NETWORK_CHANGES,
+                                            Feature.DEVICE_CHANGES,
+                                            Feature.SWITCHES),
                                     false)
                             .runPhases()
                             .getViolationsByKind())

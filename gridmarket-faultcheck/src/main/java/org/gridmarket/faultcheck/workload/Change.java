@@ -121,6 +121,10 @@ record Change(String method, String path, String versionPath, Map<String, ?> bod
                 "/v1/devices/", formatVersionPath(device.feederId()), new Setting(Kind.ENROLMENT, device.id()));
     }
 
+    static Change changeDevice(Device device, Map<String, ?> body) {
+        return new Change("PATCH", "/v1/devices/" + device.id(), formatVersionPath(device.feederId()), body, Map.of());
+    }
+
     /** The history has no values for the changes of the network. The audit of the logs checks them. */
     static Change setImportRating(String marketId, long watts) {
         return callMarket("PATCH", marketId, "", Map.of("importLimitKw", toKilowatts(watts)));
