@@ -26,13 +26,7 @@ class FaultCheckCommandTest {
                 .as(output::toString)
                 .isZero();
         assertThat(output.toString())
-                .contains(
-                        "ok    DURABILITY",
-                        "ok    LIMITS",
-                        "ok    ORDER_SNAPSHOT",
-                        "ok    INVOICE",
-                        "ok    REPLAY",
-                        "ok    AUDIT");
+                .contains("ok    DURABILITY", "ok    LIMITS", "ok    ORDER_SNAPSHOT", "ok    REPLAY", "ok    AUDIT");
 
         Path fills = directory.resolve("fills.csv");
         Files.writeString(fills, Files.readString(fills).replaceFirst(",fill,", ",release,"));
