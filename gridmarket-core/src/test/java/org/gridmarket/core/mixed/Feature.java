@@ -31,7 +31,9 @@ enum Feature {
     RECOVERIES(20),
     MEASUREMENTS(25),
     /** New, rerated and retired markets. */
-    NETWORK_CHANGES(25);
+    NETWORK_CHANGES(25),
+    /** New ratings, minimum powers and owners. */
+    DEVICE_CHANGES(25);
 
     final int percent;
 
