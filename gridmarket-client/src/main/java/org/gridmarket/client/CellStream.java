@@ -70,9 +70,16 @@ final class CellStream {
         return call;
     }
 
-    /** Replaces a silent node, and closes a stream without calls. */
+    /** Leaves a node that is cut off from a leader. If it is isolated, it goes on accepting calls for its own shard for over a second. */
+    synchronized void reportCutOff(long nowNanos) {
+        if (connection != null && nowNanos - connection.startNanos > Target.SILENCE_NANOS) {
+            connection.isCutOff = true;
+        }
+    }
+
+    /** Replaces a silent or cut-off node, and closes a stream without calls. */
     void maintain(long nowNanos) {
-        Connection silent = null;
+        Connection failed = null;
         synchronized (this) {
             if (connection == null) {
                 return;
@@ -82,13 +89,13 @@ final class CellStream {
             }
             if (nowNanos - connection.usedNanos > MAX_IDLE_NANOS) {
                 close();
-            } else if (!connection.delivering && nowNanos - connection.deadlineNanos > 0) {
-                silent = connection;
+            } else if (connection.isCutOff || (!connection.delivering && nowNanos - connection.deadlineNanos > 0)) {
+                failed = connection;
             }
         }
-        if (silent != null) {
-            connections.abandonConnection(silent.address);
-            handleClose(silent, Status.UNAVAILABLE);
+        if (failed != null) {
+            connections.abandonConnection(failed.address);
+            handleClose(failed, Status.UNAVAILABLE);
         }
     }
 
@@ -196,6 +203,7 @@ final class CellStream {
         long usedNanos = startNanos;
         boolean delivering;
         boolean hasBatch;
+        boolean isCutOff;
 
         Connection(String address) {
             this.address = address;

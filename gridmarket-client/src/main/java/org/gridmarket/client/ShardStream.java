@@ -4,6 +4,7 @@ import io.grpc.Status;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
@@ -147,6 +148,7 @@ final class ShardStream {
             searchLeader();
             if (fallback.recordSearch(leader.hasClaimAfter(unansweredSinceNanos), nowNanos)) {
                 disconnect();
+                Optional.ofNullable(group.findCell(shardId)).ifPresent(cell -> cell.reportCutOff(nowNanos));
             }
         }
     }

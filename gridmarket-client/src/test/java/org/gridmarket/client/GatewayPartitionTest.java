@@ -36,7 +36,7 @@ class GatewayPartitionTest {
             assertThat(sendCommand(client, 1).join()).isInstanceOf(CommandResult.Decided.class);
             waitUntil(client::usesGateway);
             cluster.setLeader(NO_LEADER_INDEX, 1);
-            cluster.areRelaysCutOff = true;
+            cluster.cutOffShardIds.add(ScriptedCluster.SHARD_ID);
 
             CompletableFuture<CommandResult> result = sendCommand(client, 2);
             for (int count = 0; count < 50; count++) {
@@ -47,6 +47,21 @@ class GatewayPartitionTest {
             waitUntil(result::isDone);
 
             assertThat(result.join()).isInstanceOf(CommandResult.Decided.class);
+        }
+    }
+
+    @Test
+    void otherShardsLeaveARelayThatIsCutOffFromOne() throws InterruptedException {
+        cluster.addedShardIds.add(2);
+        cluster.cutOffShardIds.add(2);
+        try (GridClient client = GridClient.create(cluster.createOptions())) {
+            client.subscribeEvents(EventSelection.FROM_NOW, (shardId, event) -> {})
+                    .awaitStart()
+                    .join();
+
+            waitUntil(() -> cluster.relayStreamCount.get() == 2);
+
+            assertThat(cluster.directCallCount).hasValue(1);
         }
     }
 
@@ -72,7 +87,7 @@ class GatewayPartitionTest {
             waitUntil(() -> sequences.size() == 1);
             assertThat(cluster.directCallCount).hasValue(0);
 
-            cluster.areRelaysCutOff = true;
+            cluster.cutOffShardIds.add(ScriptedCluster.SHARD_ID);
             sendCommand(client, 2).join();
             waitUntil(() -> sequences.size() >= 2);
 

@@ -109,8 +109,8 @@ final class ScriptedCluster implements AutoCloseable {
     /** Whether each batch that holds anything but cancels is refused, as on a nearly full disk. */
     volatile boolean admitsOnlyCancels;
 
-    /** Whether the relays reach no leader. */
-    volatile boolean areRelaysCutOff;
+    /** The shards whose leader no relay reaches. */
+    final Set<Integer> cutOffShardIds = ConcurrentHashMap.newKeySet();
 
     final AtomicInteger relayStreamCount = new AtomicInteger();
 
@@ -307,6 +307,7 @@ final class ScriptedCluster implements AutoCloseable {
         private final int nodeIndex;
         private final StreamObserver<RelayResponse> observer;
         private final Map<Long, TradeStream> streamsByCallId = new HashMap<>();
+        private final Map<Long, Integer> shardIdsByCallId = new HashMap<>();
 
         Relay(int nodeIndex, StreamObserver<RelayResponse> observer) {
             this.nodeIndex = nodeIndex;
@@ -316,7 +317,9 @@ final class ScriptedCluster implements AutoCloseable {
         void runRound() {
             RelayResponse.Builder response = RelayResponse.newBuilder();
             for (long callId : List.copyOf(streamsByCallId.keySet())) {
-                if (areRelaysCutOff || leaderIndex < 0 || streamsByCallId.get(callId).nodeIndex != leaderIndex) {
+                if (cutOffShardIds.contains(shardIdsByCallId.get(callId))
+                        || leaderIndex < 0
+                        || streamsByCallId.get(callId).nodeIndex != leaderIndex) {
                     streamsByCallId.remove(callId);
                     response.addMessagesBuilder()
                             .setCallId(callId)
@@ -348,10 +351,13 @@ final class ScriptedCluster implements AutoCloseable {
                     .addMessages(CallMessage.newBuilder().setCallId(callId).setPayload(response.toByteString())));
             TradeStream stream = streamsByCallId.get(callId);
             if (message.hasStartShardId()) {
+                shardIdsByCallId.put(callId, message.getStartShardId());
                 streamsByCallId.put(callId, new TradeStream(leaderIndex, sender));
             } else if (message.hasEnd()) {
                 streamsByCallId.remove(callId);
-            } else if (stream != null && !areRelaysCutOff && stream.nodeIndex >= 0) {
+            } else if (stream != null
+                    && !cutOffShardIds.contains(shardIdsByCallId.get(callId))
+                    && stream.nodeIndex >= 0) {
                 TradeRequest request = assertDoesNotThrow(() -> TradeRequest.parseFrom(message.getPayload()));
                 if (request.hasOpen()) {
                     sender.accept(TradeResponse.getDefaultInstance());

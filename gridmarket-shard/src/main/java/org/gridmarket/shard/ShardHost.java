@@ -208,10 +208,6 @@ public final class ShardHost implements AutoCloseable {
         long nowNanos = System.nanoTime();
         node.cpu().takeSample(nowNanos);
         node.standbyPolicy().takeSample(node.cpu().getUtilization(), nowNanos);
-        // Short rounds would add entries to a backlog.
-        boolean hasBacklog = listReplicas().stream().anyMatch(ShardReplica::isLaggingSuccessor);
-        node.roundClock()
-                .setSpareUtilization(hasBacklog ? 0 : node.standbyPolicy().getSpareUtilization());
         long commonMillis = (long) (node.clock().findMarketMillis().orElse(0) / clockSpeed);
         node.roundClock()
                 .update(node.cpu().getUtilization(), commonMillis, node.time().getMonotonicNanos());

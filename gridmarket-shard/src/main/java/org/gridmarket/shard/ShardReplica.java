@@ -269,7 +269,7 @@ public final class ShardReplica {
     }
 
     /** Returns whether this replica needs more than its node's spare CPU to stay ready for a failover. */
-    boolean isLaggingSuccessor() {
+    private boolean isLaggingSuccessor() {
         return log.isDone() && getLog().getBacklog().needsPriority() && !isStandby();
     }
 
@@ -374,9 +374,6 @@ public final class ShardReplica {
             recordLoad(index, outcome, System.nanoTime() - startNanos);
             long cpuNanos = BackgroundRunner.getThreadCpuNanos() - startCpuNanos;
             node.standbyPolicy().recordApply(isStandby(), cpuNanos);
-            if (currentLeader != null) {
-                node.standbyPolicy().recordLeaderShare(cpuNanos);
-            }
         }
 
         /**

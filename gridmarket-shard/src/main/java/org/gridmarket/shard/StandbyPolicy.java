@@ -23,8 +23,6 @@ final class StandbyPolicy {
     private final double maxUtilization;
     private final LongAdder standbyNanos = new LongAdder();
     private final LongAdder otherApplyNanos = new LongAdder();
-    private final LongAdder leaderNanos = new LongAdder();
-    private final CpuMeter leaderCpu;
     private final CpuMeter standbyCpu;
     private final CpuMeter otherApplyCpu;
     private long restoreTimeNanos;
@@ -35,7 +33,6 @@ final class StandbyPolicy {
         this.maxUtilization = maxCpuPercent / 100.0;
         this.standbyCpu = new CpuMeter(standbyNanos::sum, coreCount, nowNanos);
         this.otherApplyCpu = new CpuMeter(otherApplyNanos::sum, coreCount, nowNanos);
-        this.leaderCpu = new CpuMeter(leaderNanos::sum, coreCount, nowNanos);
         this.restoreTimeNanos = nowNanos;
     }
 
@@ -48,23 +45,7 @@ final class StandbyPolicy {
         (isStandby ? standbyNanos : otherApplyNanos).add(cpuNanos);
     }
 
-    /** Records that {@code cpuNanos} of those given to {@link #recordApply} were a leader's. */
-    void recordLeaderShare(long cpuNanos) {
-        leaderNanos.add(cpuNanos);
-    }
-
-    /**
-     * Returns the share of the cores that standbys and catching up take. A follower needs about as much as a leader to keep up. That
-     * estimate fails on a node that leads little, so the result is at most the leaders' share.
-     */
-    double getSpareUtilization() {
-        double leaderUtilization = leaderCpu.getUtilization();
-        double followerUtilization = standbyCpu.getUtilization() + otherApplyCpu.getUtilization() - leaderUtilization;
-        return Math.min(leaderUtilization, followerUtilization - leaderUtilization);
-    }
-
     void takeSample(double processUtilization, long nowNanos) {
-        leaderCpu.takeSample(nowNanos);
         standbyCpu.takeSample(nowNanos);
         otherApplyCpu.takeSample(nowNanos);
         double utilization = processUtilization - standbyCpu.getUtilization();

@@ -1,11 +1,8 @@
 package org.gridmarket.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.within;
 
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 
 class StandbyPolicyTest {
     private static final long SECOND_NANOS = 1_000_000_000;
@@ -40,18 +37,6 @@ class StandbyPolicyTest {
 
         runLoad(1, 0.3, 0.2, 0);
         assertThat(policy.shouldDefer(true)).isFalse();
-    }
-
-    @ParameterizedTest
-    @CsvSource({"0.25, 0.45, 0, 0.2", "0.2, 0.2, 0.2, 0.2", "0.4, 0.4, 0, 0", "0, 0.3, 0.3, 0"})
-    void spareCpuIsWhatFollowersTakeBeyondALeadersShare(
-            double leaderShare, double followerShare, double standbyShare, double expectedShare) {
-        for (int second = 0; second < 10; second++) {
-            policy.recordLeaderShare((long) (leaderShare * SECOND_NANOS));
-            runLoad(1, 1, leaderShare + followerShare, standbyShare);
-        }
-
-        assertThat(policy.getSpareUtilization()).isCloseTo(expectedShare, within(0.01));
     }
 
     private void runLoad(int seconds, double processShare, double otherApplyShare, double standbyShare) {
