@@ -236,7 +236,6 @@ class SequencerTest {
 
     private void assertNormalLatencyDuringCatchUp(long collectionMillis) {
         log.cpuUtilization = 1;
-        log.roundClock.setSpareUtilization(0.2);
         log.tickCostMillis = 15;
         runLoad(2000, 4);
         maxLatencyMillis.clear();
