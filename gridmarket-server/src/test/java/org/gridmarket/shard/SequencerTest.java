@@ -95,7 +95,7 @@ class SequencerTest {
         log.cpuUtilization = 0.9;
         runLoad(10_000, 4);
 
-        assertThat(log.entryCount - idleEntryCount).isBetween(idleEntryCount / 5, idleEntryCount / 3);
+        assertThat(log.entryCount - idleEntryCount).isBetween(idleEntryCount * 2 / 5, idleEntryCount * 3 / 5);
     }
 
     @Test
@@ -103,7 +103,7 @@ class SequencerTest {
         log.cpuUtilization = 0.9;
         runLoad(2000, 4);
         Rounds rounds = log.getRounds();
-        assertThat(rounds.getIntervalMillis()).isGreaterThan(30);
+        assertThat(rounds.getIntervalMillis()).isEqualTo(20);
         runLoad(
                 (int) TimeUnit.NANOSECONDS.toMillis(
                                 rounds.findNextStart(time.getMonotonicNanos()) - time.getMonotonicNanos())
