@@ -34,6 +34,7 @@ import org.gridmarket.core.state.Codec;
 import org.gridmarket.core.supply.ClosingCorrections;
 import org.gridmarket.core.supply.FeederSupply;
 import org.gridmarket.core.time.Horizon;
+import org.gridmarket.core.view.Quote;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -53,6 +54,7 @@ final class Market {
     private final @Nullable FeederSupply feederSupply;
     private final ReliefCoordinator relief;
     private final BiConsumer<String, Update> network;
+    private final Boundary.PriceListener priceListener = this::applyPriceChange;
 
     private boolean open;
 
@@ -192,6 +194,10 @@ final class Market {
         saveForSnapshot();
         nextHeartbeatMillis = 0;
         for (int count = 0; count < horizon.getSlotCount() && horizon.hasCurrentSlotEnded(); count++) {
+            Quote.SlotPrice price = boundary.isRoot() ? quotes.findLatestPrice(0) : null;
+            if (price != null) {
+                context.output.onFinalPrice(getNode().id(), price.startMillis(), price.energyPrice());
+            }
             allocator.closeSlot();
             corrections.closeSlot();
             boundary.closeSlot();
@@ -280,7 +286,7 @@ final class Market {
     }
 
     private void updateSupply() {
-        boolean curvesChanged = supply.updateBoundary(allocator, this::applyPriceChange);
+        boolean curvesChanged = supply.updateBoundary(allocator, priceListener);
         if (boundary.isRoot() && !isFeeder()) {
             corrections.updatePeriods(curvesChanged);
         }
@@ -290,7 +296,7 @@ final class Market {
     void refreshPrices() {
         if (feederSupply != null && feederSupply.isOutdated()) {
             saveForSnapshot();
-            if (feederSupply.refresh(this::applyPriceChange)) {
+            if (feederSupply.refresh(priceListener)) {
                 wake();
             }
         }
@@ -340,7 +346,7 @@ final class Market {
             return;
         }
         BitSet changedRows = boundary.receive(update);
-        allocator.applySupply(this::applyPriceChange);
+        allocator.applySupply(priceListener);
         allocator.invalidateAll(changedRows);
         if (open && allocator instanceof Clearing) {
             allocator.allocate();

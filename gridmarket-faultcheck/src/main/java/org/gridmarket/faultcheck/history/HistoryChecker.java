@@ -40,6 +40,7 @@ public final class HistoryChecker implements Consumer<Observation> {
                 new MeasurementCheck(findings),
                 new ClockCheck(findings, initialClock),
                 new MoneyCheck(findings),
+                new InvoiceCheck(findings),
                 termsCheck,
                 changeCheck,
                 capacities,
