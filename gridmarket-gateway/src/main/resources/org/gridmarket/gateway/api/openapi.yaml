@@ -93,12 +93,56 @@ paths:
             application/json: {schema: {$ref: "#/components/schemas/EventPage"}}
             text/event-stream: {schema: {type: string}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/devices:
+    post:
+      operationId: enrolDevicesInBulk
+      summary: Enrols devices on any feeders, after checking all of them. An aggregator's token needs a deviceQuota.
+      parameters:
+        - {name: reason, in: query, schema: {type: string}, description: "As in the body."}
+        - {$ref: "#/components/parameters/IdempotencyKey"}
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [devices]
+              properties:
+                devices: {type: array, items: {$ref: "#/components/schemas/Device"}}
+                reason: {type: string, maxLength: 512}
+      responses:
+        "200":
+          description: Success.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [newDeviceCount]
+                properties:
+                  newDeviceCount: {type: integer, format: int64, description: "The devices whose ids were not known before."}
+        default: {$ref: "#/components/responses/Error"}
   /v1/devices/{deviceId}:
     parameters:
       - {name: deviceId, in: path, required: true, schema: {type: string}}
     get:
       operationId: getDevice
       summary: Returns the device with its live orders and next sequence.
+      responses:
+        "200":
+          description: Success.
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/DeviceDetail"}}
+        default: {$ref: "#/components/responses/Error"}
+    patch:
+      operationId: changeDevice
+      summary: Changes the device's rating, minimum power or owner. Fills that it cannot follow are released, and a new owner cancels its orders.
+      parameters:
+        - {name: reason, in: query, schema: {type: string}, description: "As in the body."}
+        - {$ref: "#/components/parameters/IdempotencyKey"}
+        - {$ref: "#/components/parameters/IfMatch"}
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/DeviceChange"}}}
       responses:
         "200":
           description: Success.
@@ -861,6 +905,15 @@ components:
         maxImportKw: {type: number}
         maxExportKw: {type: number}
         minPowerKw: {type: number, description: "The lowest power of a fill. By default 1.38 for a vehicle, and otherwise 0."}
+        aggregatorId: {type: string, description: "The owner. Without one, the device belongs to the tokens with a prefix of its id."}
+    DeviceChange:
+      type: object
+      properties:
+        maxImportKw: {type: number}
+        maxExportKw: {type: number}
+        minPowerKw: {type: number}
+        aggregatorId: {type: string, description: "Empty returns the device to the tokens with a prefix of its id."}
+        reason: {type: string, maxLength: 512}
     Device:
       type: object
       allOf: [{$ref: "#/components/schemas/NewDevice"}]
@@ -876,6 +929,17 @@ components:
         nextSequence: {type: integer, format: int64}
         lastEventSequence: {type: integer, format: int64}
         orders: {type: array, items: {$ref: "#/components/schemas/Order"}}
+        pendingAggregatorId: {type: string, description: "The owner that takes over once the cancelled orders have ended. Not shown to aggregators."}
+        transfers:
+          type: array
+          description: The earlier owners, oldest first. Not shown to aggregators.
+          items:
+            type: object
+            required: [time, fromAggregatorId, lastEventSequence]
+            properties:
+              time: {type: string, format: date-time}
+              fromAggregatorId: {type: string}
+              lastEventSequence: {type: integer, format: int64, description: "The last event that belongs to that owner."}
     Enrolment:
       type: object
       required: [devices]
@@ -1223,7 +1287,7 @@ components:
         changes: {type: array, items: {$ref: "#/components/schemas/Change"}}
     ChangeAction:
       type: string
-      enum: [add_limit, remove_limit, set_margin, set_base_load, publish_supply, enrol_devices, remove_devices, add_market,
+      enum: [add_limit, remove_limit, set_margin, set_base_load, publish_supply, enrol_devices, remove_devices, change_device, add_market,
              set_parameters, create_token, revoke_token, set_rating, retire_market, set_replacement_delay, confirm_recovery]
     Change:
       type: object
@@ -1235,6 +1299,7 @@ components:
         action: {$ref: "#/components/schemas/ChangeAction"}
         marketId: {type: string}
         limitId: {type: string}
+        deviceId: {type: string}
         tokenName: {type: string}
         version: {type: integer, format: int64}
         issuedAt: {type: string, format: date-time}
@@ -1326,7 +1391,15 @@ components:
       properties:
         name: {type: string}
         role: {type: string, enum: [operator, read_only, aggregator]}
-        deviceIdPrefixes: {type: array, items: {type: string}, description: "An aggregator's devices."}
+        deviceIdPrefixes: {type: array, items: {type: string}, description: "An aggregator owns the devices with these prefixes and no aggregatorId."}
+        aggregatorId: {type: string, description: "In place of prefixes: the token owns the devices with this aggregatorId."}
+        serviceLevels: {type: array, items: {type: string, enum: [gold, silver, bronze]}, description: "What an aggregator may order. The default is all."}
+        deviceQuota: {type: integer, format: int64, description: "With an aggregatorId, the token may enrol devices up to this count, and remove them."}
+        permissions:
+          type: array
+          description: An operator's rights beyond reading. The default is all.
+          items: {type: string, enum: [limits, forecasts, billing, administration, trading]}
+        expiresAt: {type: string, format: date-time, description: "The real time from which the token is refused."}
         reason: {type: string, maxLength: 512}
     TokenList:
       type: object
