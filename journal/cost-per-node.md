@@ -38,3 +38,18 @@ These were read from the code, and not counted:
 
 The trading path is the only part that grows at the rate of rounds. [cell-relay.md](cell-relay.md) removes it. The others cost a message for each node
 every few seconds: at 1,000 nodes, 200 requests a second on the control shard's nodes.
+
+## Counts with the cell relay
+
+| For one node | 6 nodes | 12 nodes | Law |
+|---|---|---|---|
+| Trading streams that it opens | 0 | 0 | |
+| Trading streams that its leader serves | 31 to 32 | 31 to 32 | One for each client |
+| Client streams that it relays | 9 to 11 | 7 to 16 | A third of the clients |
+| gRPC connections between nodes, or to itself | 2 | 2 to 3 | Constant |
+| Peer connections | 10 | 15 to 22 | Those of the clock, of control changes and of status calls, which stay open |
+| Client connections, except on the first seed | 10 to 13 | 8 to 21 | |
+| Segments/s on peer connections, median | 387 | 381 | Constant |
+| The same on the node that leads the supply point | 423 | 485 | 10 for each node |
+
+Every client still asks its first seed for the routing table, so that node has a connection from each.
