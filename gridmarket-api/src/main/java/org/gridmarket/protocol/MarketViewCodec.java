@@ -2,8 +2,10 @@ package org.gridmarket.protocol;
 
 import java.math.BigInteger;
 import java.util.List;
+import java.util.Optional;
 import org.gridmarket.core.settlement.Money;
 import org.gridmarket.core.settlement.SettlementRow;
+import org.gridmarket.core.view.FeederSwitch;
 import org.gridmarket.core.view.MarketDetail;
 import org.gridmarket.core.view.MarketOverview;
 import org.gridmarket.core.view.Quote;
@@ -33,6 +35,7 @@ public final class MarketViewCodec {
 
     public static ViewProto.MarketOverview encode(MarketOverview market) {
         ViewProto.MarketOverview.Builder message = ViewProto.MarketOverview.newBuilder();
+        Optional.ofNullable(market.openSwitch()).ifPresent(open -> message.setOpenSwitch(encodeSwitch(open)));
         if (market.measurement() != null) {
             message.setMeasurement(LimitViewCodec.encodeMeasurement(market.measurement()));
         }
@@ -105,7 +108,8 @@ public final class MarketViewCodec {
                 market.getAssumedSlotCount(),
                 market.getCurrentSlotOpen(),
                 market.hasMeasurement() ? LimitViewCodec.decodeMeasurement(market.getMeasurement()) : null,
-                market.getRetired());
+                market.getRetired(),
+                market.hasOpenSwitch() ? decodeSwitch(market.getOpenSwitch()) : null);
     }
 
     public static MarketDetail decode(ViewProto.MarketDetail market) {
@@ -208,5 +212,22 @@ public final class MarketViewCodec {
                 flow.getExposureWatts(),
                 flow.getQueuedWatts(),
                 List.copyOf(flow.getCurveWattsList()));
+    }
+
+    private static ViewProto.FeederSwitch encodeSwitch(FeederSwitch open) {
+        return ViewProto.FeederSwitch.newBuilder()
+                .setPhase(ViewProto.FeederSwitch.Phase.valueOf(open.phase().name()))
+                .addAllOldAncestorIds(open.oldAncestorIds())
+                .addAllNewAncestorIds(open.newAncestorIds())
+                .putAllVersionsByMarketId(open.versionsByMarketId())
+                .build();
+    }
+
+    private static FeederSwitch decodeSwitch(ViewProto.FeederSwitch open) {
+        return new FeederSwitch(
+                FeederSwitch.Phase.valueOf(open.getPhase().name()),
+                open.getOldAncestorIdsList(),
+                open.getNewAncestorIdsList(),
+                open.getVersionsByMarketIdMap());
     }
 }

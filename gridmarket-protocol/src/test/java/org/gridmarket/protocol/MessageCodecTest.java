@@ -36,6 +36,7 @@ import org.gridmarket.core.settlement.SettlementRow;
 import org.gridmarket.core.view.ChangeStatus;
 import org.gridmarket.core.view.DeviceDetail;
 import org.gridmarket.core.view.Explanation;
+import org.gridmarket.core.view.FeederSwitch;
 import org.gridmarket.core.view.MarketDetail;
 import org.gridmarket.core.view.MarketOverview;
 import org.gridmarket.core.view.Quote;
@@ -90,6 +91,10 @@ class MessageCodecTest {
                 new Operation.SetRating("f", 0, ScheduledLimit.UNCHANGED),
                 new Operation.SetRating("f", ScheduledLimit.UNCHANGED, 5),
                 new Operation.RetireMarket("f", true),
+                new Operation.BeginSwitch("f", List.of("g", "s")),
+                new Operation.TransferFeeder("f", List.of("g", "s")),
+                new Operation.ConfirmSwitch("f", 5),
+                new Operation.AbandonSwitch("f"),
                 new Operation.ReportMeasurement("f", 5, -6),
                 new Operation.SetMargin("f", 0),
                 new Operation.SetMargin("f", 5));
@@ -127,7 +132,12 @@ class MessageCodecTest {
                 12,
                 true,
                 new MeasuredFlow(13, -14, 15, 16, true),
-                true);
+                true,
+                new FeederSwitch(
+                        FeederSwitch.Phase.TRANSFERRED,
+                        List.of("g", "s"),
+                        List.of("g", "t"),
+                        Map.of("s", 1L, "t", 2L)));
         MarketDetail.Flow importFlow = new MarketDetail.Flow(1, -2, -3, -4, -5, -6, 7, List.of(-8, 9));
         MarketDetail.Flow exportFlow = new MarketDetail.Flow(7, 6, 5, 4, 3, 2, 1, List.of());
         MarketDetail market = new MarketDetail(

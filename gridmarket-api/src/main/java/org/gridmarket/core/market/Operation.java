@@ -19,6 +19,7 @@ import org.gridmarket.core.network.Network;
 import org.gridmarket.core.network.NetworkNode;
 import org.gridmarket.core.network.ScheduledLimit;
 import org.gridmarket.core.pricing.SlotSupply;
+import org.gridmarket.core.view.FeederSwitch;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -452,4 +453,28 @@ public sealed interface Operation {
             Limits.checkPower("power", watts, -Limits.MAX_NODE_WATTS, Limits.MAX_NODE_WATTS);
         }
     }
+
+    /** A step of a {@link FeederSwitch}. The ancestors that it involves must be on the feeder's shard. */
+    sealed interface SwitchStep extends NetworkChange {}
+
+    /** Opens a switch of a feeder. {@code ancestorIds} runs from the root to the new parent. */
+    record BeginSwitch(String marketId, List<String> ancestorIds) implements SwitchStep {
+        public BeginSwitch {
+            ancestorIds = List.copyOf(ancestorIds);
+            Limits.checkRange("ancestor count", ancestorIds.size(), 1, Limits.MAX_NETWORK_DEPTH - 1);
+        }
+    }
+
+    /** Moves a feeder and its allowance below {@code ancestorIds}, after its switch has begun or is abandoned. The shard's leader sends it. */
+    record TransferFeeder(String marketId, List<String> ancestorIds) implements SwitchStep {
+        public TransferFeeder {
+            ancestorIds = List.copyOf(ancestorIds);
+        }
+    }
+
+    /** Declares that the new parent carries the feeder's flow from {@code fromMillis}. A cluster replaces that by the present. */
+    record ConfirmSwitch(String marketId, long fromMillis) implements SwitchStep {}
+
+    /** Declares that the feeder stays below its old parent. */
+    record AbandonSwitch(String marketId) implements SwitchStep {}
 }

@@ -36,7 +36,8 @@ public record MarketOverview(
         int assumedSlotCount,
         boolean currentSlotOpen,
         @Nullable MeasuredFlow measurement,
-        boolean retired) {
+        boolean retired,
+        @Nullable FeederSwitch openSwitch) {
     public boolean hasStaleMeasurement() {
         return measurement != null && measurement.stale();
     }

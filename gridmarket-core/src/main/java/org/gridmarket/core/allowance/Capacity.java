@@ -42,6 +42,7 @@ public final class Capacity {
     private NetworkNode node;
     private final Horizon horizon;
     private final LimitSchedule limits;
+    private final SwitchState switches;
     private final Table rows;
     private final CurtailmentCauses causes;
 
@@ -79,11 +80,21 @@ public final class Capacity {
         this.horizon = horizon;
         causes = new CurtailmentCauses(horizon.getRowCount());
         limits = new LimitSchedule(node);
+        switches = new SwitchState(horizon);
     }
 
     /** Returns the node with its present ratings. */
     public NetworkNode getNode() {
         return node;
+    }
+
+    void setParentId(String parentId) {
+        node = node.withParentId(parentId);
+    }
+
+    /** A caller that changes it must {@link #recompute}. */
+    public SwitchState getSwitches() {
+        return switches;
     }
 
     /** Returns the capacity of {@code row}, which is negative where base load alone exceeds the limit. */
@@ -136,7 +147,7 @@ public final class Capacity {
         while (millis < endMillis) {
             long nextMillis = Math.min(endMillis, limits.findNextStepMillis(millis));
             long limitWatts = limits.getMinimumWatts(millis, nextMillis, Horizon.toDirection(row));
-            int watts = clampCapacity(limitWatts - marginWatts - getInflexibleWatts(row));
+            int watts = subtractLoads(row, limitWatts);
             // Fills have whole seconds, so a period covers each second that it touches.
             periods.add(new PartSlotLimit(
                     startSecond,
@@ -158,8 +169,12 @@ public final class Capacity {
         return true;
     }
 
+    private int subtractLoads(int row, long limitWatts) {
+        return clampCapacity(switches.restrictCapacity(row, limitWatts - marginWatts - getInflexibleWatts(row)));
+    }
+
     private int computeWatts(int row, int maxOutageWatts) {
-        int watts = clampCapacity(getLimitWatts(row) - marginWatts - getInflexibleWatts(row));
+        int watts = subtractLoads(row, getLimitWatts(row));
         watts = publishedLoads.isUnknown() ? Math.min(0, watts) : watts;
         return isOutage(row) ? Math.min(watts, maxOutageWatts) : watts;
     }
@@ -255,6 +270,12 @@ public final class Capacity {
         boolean isEffective = effectiveVersion == requestedVersion;
         requestedVersion = Math.max(requestedVersion, version);
         effectiveVersion = isEffective ? requestedVersion : effectiveVersion;
+    }
+
+    /** Starts a version that is effective once every row fits. */
+    public long requestVersion() {
+        requestCheck();
+        return ++requestedVersion;
     }
 
     public void setMargin(long newMarginWatts) {
@@ -479,6 +500,7 @@ public final class Capacity {
         excessSinceMillis = codec.transfer(excessSinceMillis);
         checkDue = codec.transfer(checkDue);
         if (codec.getVersion() > 3) {
+            switches.transfer(codec);
             meter.transfer(codec);
             causes.transfer(codec);
             codec.transferMap(

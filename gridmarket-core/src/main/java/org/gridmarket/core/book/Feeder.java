@@ -15,6 +15,7 @@ import org.gridmarket.core.order.DeviceTable;
 import org.gridmarket.core.policy.AllocationPolicy;
 import org.gridmarket.core.pricing.QuoteHistory;
 import org.gridmarket.core.relief.ReliefExecutor;
+import org.gridmarket.core.settlement.Ledger;
 import org.gridmarket.core.state.Codec;
 import org.gridmarket.core.supply.FeederSupply;
 import org.gridmarket.core.time.Horizon;
@@ -98,6 +99,10 @@ public final class Feeder implements Allocator {
 
     public DeviceTable getDevices() {
         return book.devices;
+    }
+
+    public Ledger getLedger() {
+        return book.ledger;
     }
 
     public FeederSupply getSupply() {

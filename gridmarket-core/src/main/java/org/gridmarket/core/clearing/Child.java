@@ -27,6 +27,9 @@ final class Child {
 
     private boolean grantsDeferred;
 
+    /** Whether the child is a feeder with an open switch, on whose opposite flow nobody may rely. */
+    boolean isSwitching;
+
     /** @param grossRows the rows in which the parent accepts no {@linkplain Pledges pledge} */
     Child(String id, Horizon horizon, BitSet grossRows) {
         this.horizon = horizon;
@@ -39,14 +42,18 @@ final class Child {
         return link;
     }
 
+    private boolean isGross(int row) {
+        return isSwitching || grossRows.get(row);
+    }
+
     /** In a gross row, the headroom that opposite fills free is the child's alone, so its curve starts at 0 or above. */
     long getSummary(int row, int column) {
-        return grossRows.get(row) ? getGrossSummary(row, column) : summaries.get(row, column);
+        return isGross(row) ? getGrossSummary(row, column) : summaries.get(row, column);
     }
 
     /** Adds the row's first {@code sums.length} columns, times {@code sign}, to {@code sums}. */
     void addSummaryTo(long[] sums, int row, int sign) {
-        boolean isGross = grossRows.get(row);
+        boolean isGross = isGross(row);
         for (int column = 0; column < sums.length; column++) {
             sums[column] += sign * (isGross ? getGrossSummary(row, column) : summaries.get(row, column));
         }
@@ -111,8 +118,7 @@ final class Child {
             link.stampOutgoing(row, Signal.STOP_VERSION);
         }
         // In a gross row, no claim elsewhere can use what the child's opposite fills free.
-        boolean hasOnlyOwnHeadroom =
-                grossRows.get(row) && getTarget(row) <= 0 && link.getIncoming(row, Summary.FLOOR) < 0;
+        boolean hasOnlyOwnHeadroom = isGross(row) && getTarget(row) <= 0 && link.getIncoming(row, Summary.FLOOR) < 0;
         link.setOutgoing(
                 row, Signal.TERMS, hasOnlyOwnHeadroom ? terms & ~(Signal.GOLD_ONLY | Signal.NO_BRONZE) : terms);
     }
@@ -128,7 +134,7 @@ final class Child {
     /** Signals the floor at which the child has freed {@code missingWatts}. In a gross row, a floor below 0 frees nothing. */
     void setGoldFloor(int row, long missingWatts) {
         long floor = getSummary(row, Summary.FLOOR) - missingWatts;
-        boolean isUnreachable = missingWatts >= Integer.MAX_VALUE || (floor < 0 && grossRows.get(row));
+        boolean isUnreachable = missingWatts >= Integer.MAX_VALUE || (floor < 0 && isGross(row));
         link.setOutgoing(row, Signal.GOLD_FLOOR, isUnreachable ? Integer.MIN_VALUE : IntegerMath.saturate(floor));
     }
 
@@ -255,5 +261,6 @@ final class Child {
         forecastVersion = codec.transfer(forecastVersion);
         coveringVersion = codec.transfer(coveringVersion);
         grantsDeferred = codec.transfer(grantsDeferred);
+        isSwitching = codec.getVersion() > 3 && codec.transfer(isSwitching);
     }
 }

@@ -92,6 +92,32 @@ public final class Clearing implements Allocator {
         }
     }
 
+    /** Returns the operations that move a child of this market to another parent. */
+    public ChildTransfer getChildTransfer() {
+        return new ChildTransfer(this, boundary, relief, rebuild, reservations);
+    }
+
+    /** Removes a child, and returns it with its link. */
+    Child removeChild(String childId) {
+        Child child = Objects.requireNonNull(childrenById.remove(childId));
+        addChildren(List.of());
+        return child;
+    }
+
+    /** Puts the children's present forecasts and supply weights into the capacity and the summary. */
+    public void refreshTotals() {
+        updateForecasts();
+        balancer.refreshReport();
+    }
+
+    /** Must follow a change of the children or their links that no summary has caused. */
+    void rebuildSums() {
+        for (int row = 0; row < horizon.getRowCount(); row++) {
+            sums.rebuildRow(children, row);
+        }
+        review();
+    }
+
     private void linkChildren(List<String> childIds) {
         childIds.forEach(childId -> childrenById.computeIfAbsent(childId, id -> new Child(id, horizon, grossRows)));
         children = childrenById.values().toArray(Child[]::new);

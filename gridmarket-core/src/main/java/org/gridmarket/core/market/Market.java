@@ -13,6 +13,7 @@ import org.gridmarket.core.allowance.Link;
 import org.gridmarket.core.allowance.RecoveryPhase;
 import org.gridmarket.core.allowance.Signal;
 import org.gridmarket.core.allowance.Summary;
+import org.gridmarket.core.allowance.SwitchState;
 import org.gridmarket.core.allowance.Update;
 import org.gridmarket.core.book.Feeder;
 import org.gridmarket.core.clearing.Clearing;
@@ -34,6 +35,7 @@ import org.gridmarket.core.state.Codec;
 import org.gridmarket.core.supply.ClosingCorrections;
 import org.gridmarket.core.supply.FeederSupply;
 import org.gridmarket.core.time.Horizon;
+import org.gridmarket.core.view.FeederSwitch;
 import org.gridmarket.core.view.Quote;
 import org.jspecify.annotations.Nullable;
 
@@ -42,7 +44,7 @@ import org.jspecify.annotations.Nullable;
  * root, from supply. Its {@link Allocator} hands that on, to orders or to children.
  */
 final class Market {
-    private final List<String> ancestorIds;
+    private List<String> ancestorIds;
     private final ShardContext context;
     private final Horizon horizon;
     private final Boundary boundary;
@@ -104,8 +106,38 @@ final class Market {
         return boundary.getCapacity().getNode();
     }
 
+    /** Returns the node with the parent that the operator has last confirmed. */
+    NetworkNode getConnectedNode() {
+        FeederSwitch open = getSwitches().getOwnSwitch();
+        return open == null ? getNode() : getNode().withParentId(open.getOldParentId());
+    }
+
     List<String> getAncestorIds() {
         return ancestorIds;
+    }
+
+    /** Places a feeder below other ancestors of the same root and number. */
+    void setAncestorIds(List<String> newAncestorIds) {
+        for (int depth = 0; depth < ancestorIds.size(); depth++) {
+            if (!ancestorIds.get(depth).equals(newAncestorIds.get(depth))) {
+                ((Feeder) allocator).getLedger().replaceAncestor(depth, newAncestorIds.get(depth));
+            }
+        }
+        ancestorIds = newAncestorIds;
+        boundary.setParentId(ancestorIds.get(ancestorIds.size() - 1));
+    }
+
+    SwitchState getSwitches() {
+        return boundary.getCapacity().getSwitches();
+    }
+
+    boolean isInReliefRound() {
+        return relief.isInRound();
+    }
+
+    /** Sends the changes of {@code link}, which is one of this market's, without waiting for a tick. */
+    void flushLink(Link link) {
+        link.flush(network);
     }
 
     Boundary getBoundary() {
@@ -269,7 +301,9 @@ final class Market {
             capacity.getMeter()
                     .recordExpectedFlow(
                             Horizon.toDirection(row),
-                            capacity.getBaseWatts(row) + allocator.getPosition(row),
+                            capacity.getBaseWatts(row)
+                                    + allocator.getPosition(row)
+                                    + getSwitches().sumReservedWatts(row),
                             context.clock.getMarketMillis());
         }
     }

@@ -67,7 +67,7 @@ final class MarketDescriber {
         int importRow = Horizon.toRow(0, Direction.IMPORT);
         Quote.SlotPrice price = market.getQuotes().findLatestPrice(0);
         return new MarketOverview(
-                market.getNode(),
+                market.getConnectedNode(),
                 price != null || !describeQuote().slots().isEmpty(),
                 link.getOutgoingHeader(Summary.Header.DEVICE_COUNT),
                 link.getOutgoingHeader(Summary.Header.LIVE_ORDER_COUNT),
@@ -85,7 +85,8 @@ final class MarketDescriber {
                 countAssumedSlots(),
                 price != null,
                 capacity.getMeter().describeMeasurement(horizon.getClock().getMarketMillis()),
-                boundary.isRetired());
+                boundary.isRetired(),
+                market.getSwitches().getOwnSwitch());
     }
 
     private long computeForecastRemainingMillis() {

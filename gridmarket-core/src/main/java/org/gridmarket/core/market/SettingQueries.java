@@ -4,6 +4,7 @@ import java.util.EnumMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -19,6 +20,7 @@ import org.gridmarket.core.network.LimitEdit;
 import org.gridmarket.core.network.NetworkNode;
 import org.gridmarket.core.network.ScheduledLimit;
 import org.gridmarket.core.pricing.SlotSupply;
+import org.gridmarket.core.view.FeederSwitch;
 import org.jspecify.annotations.Nullable;
 
 /** Read access to the values that operators have set in one market, on the shard's thread. */
@@ -76,6 +78,10 @@ public final class SettingQueries {
     /** Returns the part of {@code operation} that no later issue or row has outdated and no limit repeats, or null if there is none. */
     public Operation.@Nullable OnMarket removeOutdatedValues(Operation.OnMarket operation) {
         OperatorState state = market.getOperatorState();
+        if (operation instanceof Operation.ConfirmSwitch) {
+            return new Operation.ConfirmSwitch(
+                    operation.marketId(), market.getBoundary().getHorizon().getTradingSecond() * 1000);
+        }
         if (operation instanceof Operation.RetireMarket && market.getBoundary().isRetired()) {
             return null;
         }
@@ -94,10 +100,11 @@ public final class SettingQueries {
                 : operation;
     }
 
-    /** A retirement counts as the last issue of the base load, so that a file for the whole network still loads. */
+    /** A retirement or an open switch counts as a later issue of the base load, so that a file for the whole network still loads. */
     private boolean isOutdated(Operation.Publication publication, long startMillis) {
-        return (publication instanceof Operation.SetBaseLoad
-                        && market.getBoundary().isRetired())
+        boolean hasFixedBaseLoad =
+                market.getBoundary().isRetired() || market.getSwitches().isTransferred();
+        return (publication instanceof Operation.SetBaseLoad && hasFixedBaseLoad)
                 || market.getOperatorState().hasLaterIssue(publication, startMillis);
     }
 
@@ -137,6 +144,13 @@ public final class SettingQueries {
     public Supplier<SettingValues> createValueReader(Operation.OnMarket operation) {
         if (operation instanceof Operation.LimitChange change) {
             return createLimitReader(change);
+        } else if (operation instanceof Operation.SwitchStep) {
+            return () -> {
+                FeederSwitch open = market.getSwitches().getOwnSwitch();
+                return new SettingValues.ParentValue(
+                        Objects.requireNonNullElse(market.getConnectedNode().parentId(), ""),
+                        open == null || open.phase() == FeederSwitch.Phase.RETURNING ? null : open.getNewParentId());
+            };
         } else if (operation instanceof Operation.NetworkChange) {
             return () -> new SettingValues.NodeValue(getNode());
         } else if (operation instanceof Operation.SetMargin) {

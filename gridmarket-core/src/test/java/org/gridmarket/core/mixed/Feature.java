@@ -32,6 +32,8 @@ enum Feature {
     MEASUREMENTS(25),
     /** New, rerated and retired markets. */
     NETWORK_CHANGES(25),
+    /** Switches of feeders to another parent. */
+    SWITCHES(30),
     /** New ratings, minimum powers and owners. */
     DEVICE_CHANGES(25);
 

@@ -65,6 +65,7 @@ final class MixedSimulation {
     private CheckedGrid checkedGrid;
     private RecoveryInjector recoveries;
     private NetworkInjector networkChanges;
+    private SwitchInjector switches;
     private int readEventCount;
 
     MixedSimulation(long seed, Set<Feature> disabledFeatures, boolean tracing) {
@@ -84,7 +85,7 @@ final class MixedSimulation {
         return switch (feature) {
             case RECOVERIES -> recoveryRandom;
             case MEASUREMENTS -> measurementRandom;
-            case NETWORK_CHANGES -> networkRandom;
+            case NETWORK_CHANGES, SWITCHES -> networkRandom;
             case DEVICE_CHANGES -> deviceRandom;
             default -> random;
         };
@@ -155,6 +156,7 @@ final class MixedSimulation {
         checkedGrid = new CheckedGrid(
                 grid, ledger, findings, features.contains(Feature.RELIEF) ? MixedWorkload.MAX_PREMIUM : 0);
         recoveries = new RecoveryInjector(recoveryRandom, grid, ledger, findings);
+        switches = new SwitchInjector(networkRandom, grid, checkedGrid, ledger, findings);
         networkChanges = new NetworkInjector(networkRandom, grid, workload, ledger, findings);
         for (int slot = 0; slot < Slots.COUNT; slot++) {
             checkedGrid.publishSupply(slot, workload.drawTranches(slot), /* isIdle= */ true);
@@ -194,6 +196,9 @@ final class MixedSimulation {
             if (features.contains(Feature.NETWORK_CHANGES) && networkChanges.runStep()) {
                 recoveries.discardSnapshots();
             }
+            if (features.contains(Feature.SWITCHES) && switches.runStep()) {
+                recoveries.discardSnapshots();
+            }
             if (features.contains(Feature.MEASUREMENTS) && measurementRandom.drawChance(15)) {
                 new MeasurementInjector(measurementRandom, grid, ledger, findings).reportMeasurement();
                 recoveries.discardSnapshots();
@@ -207,6 +212,7 @@ final class MixedSimulation {
         recoveries.discardSnapshots();
         recoveries.confirmRecoveries();
         injector.healFaults();
+        switches.finishSwitch(() -> runUnevenTicks(MarketShard.TICK_MILLIS));
         // Market time now stands still. Inside a second, a trimmed fill would keep its headroom for ever.
         grid.advanceClocks(checkedGrid.getNowMillis() - grid.getMarketMillis(), 0);
         awaitIdleNetwork();
@@ -240,6 +246,9 @@ final class MixedSimulation {
                 }
             }
             withdrawBidsAfterSales();
+            if (switches.commitDueTransfer()) {
+                recoveries.discardSnapshots();
+            }
         }
     }
 

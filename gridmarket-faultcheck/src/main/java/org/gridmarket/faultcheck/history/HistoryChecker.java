@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.function.Consumer;
 import org.gridmarket.client.MarketClock;
 import org.gridmarket.core.network.Network;
+import org.gridmarket.core.network.NodeKind;
 import org.gridmarket.core.order.EventType;
 
 /** Passes each observation to every check. Not thread-safe. */
@@ -58,7 +59,8 @@ public final class HistoryChecker implements Consumer<Observation> {
                     .map(Setting::kind)
                     .distinct()
                     .forEach(kind -> changeCounts.row(kind).merge(end.outcome(), 1L, Long::sum));
-        } else if (observation instanceof Observation.FeederRequested) {
+        } else if (observation instanceof Observation.FeederRequested request
+                && request.node().kind() == NodeKind.FEEDER) {
             addedFeederCount++;
         } else if (observation instanceof Observation.MoveEnded move
                 && move.error().isEmpty()) {

@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
@@ -16,6 +17,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.gridmarket.client.ChargeStream;
 import org.gridmarket.client.ClientOptions;
@@ -72,7 +74,7 @@ public final class Workload implements AutoCloseable {
         this.recorder = recorder;
         pages = new PageTraffic(client, recorder);
         settings = new SettingReader(client, recorder);
-        allDevices = new ArrayList<>(scenario.getDevices());
+        allDevices = new CopyOnWriteArrayList<>(scenario.getDevices());
         if (options.extraWorkloads().contains(ExtraWorkload.TRANSFERS)) {
             allDevices.add(TransferTraffic.DEVICE);
         }
@@ -174,13 +176,15 @@ public final class Workload implements AutoCloseable {
                 operators.get()::changeParameter,
                 operators.get()::changeToken);
         steps.forEach(step -> startLoop(Duration.ofSeconds(2), step));
-        FeederTraffic feeders = new FeederTraffic(sender, recorder, scenario, new Random(seeds.nextLong()));
-        startLoop(
-                Duration.ofSeconds(20),
-                () -> feeders.addFeeder(device -> {
-                    allDevices.add(device);
-                    commands.addDevice(device);
-                }));
+        long feederSeed = seeds.nextLong();
+        FeederTraffic feeders = new FeederTraffic(sender, recorder, scenario, new Random(feederSeed));
+        Consumer<Device> enrolmentListener = device -> {
+            allDevices.add(device);
+            commands.addDevice(device);
+        };
+        startLoop(Duration.ofSeconds(20), () -> feeders.addFeeder(enrolmentListener));
+        FeederTraffic subtree = new FeederTraffic(sender, recorder, scenario, new Random(feederSeed + 1));
+        startLoop(Duration.ofSeconds(3), () -> subtree.changeNetwork(enrolmentListener));
     }
 
     private void startSettingReaders(CheckScenario scenario) {

@@ -42,12 +42,16 @@ public record LiftGuard(Supplier<CompletableFuture<?>> callerConfirmer) {
                 || operation.hasSetLimit()
                 || operation.hasSetRating()
                 || operation.hasRetireMarket()
+                || operation.hasConfirmSwitch()
+                || operation.hasAbandonSwitch()
                 || operation.hasSetMargin();
     }
 
     private static boolean liftsRestriction(OperationProto.Operation message, ShardQueries queries) {
         if (message.hasRemoveLimit()
                 || message.hasRetireMarket()
+                || message.hasConfirmSwitch()
+                || message.hasAbandonSwitch()
                 || message.getAddLimit().getReplace()) {
             return true;
         }

@@ -55,6 +55,7 @@ import org.gridmarket.server.grpc.ShardServices;
 import org.gridmarket.server.maintenance.MaintenanceService;
 import org.gridmarket.server.maintenance.NodeRequests;
 import org.gridmarket.server.maintenance.RecoveryCensus;
+import org.gridmarket.server.maintenance.SwitchDriver;
 import org.gridmarket.server.monitoring.CertificateMetrics;
 import org.gridmarket.server.monitoring.CurtailmentCounter;
 import org.gridmarket.server.monitoring.MarketMetrics;
@@ -136,6 +137,7 @@ public final class Node {
         NodeRequests nodeRequests = addComponent(new NodeRequests(transport, control, shards));
         control.start();
         addComponent(new RecoveryCensus(control.createProposer(), shards, nodeRequests));
+        addComponent(new SwitchDriver(shards));
         addComponent(new MoveSupervisor(cache, control, transport, shards));
 
         GridClient client = addComponent(createClient());

@@ -1,0 +1,167 @@
+package org.gridmarket.core.allowance;
+
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.gridmarket.core.state.Codec;
+import org.gridmarket.core.time.Horizon;
+import org.gridmarket.core.view.FeederSwitch;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One market's part in the open {@linkplain FeederSwitch switches} of feeders. Until the operator confirms a switch, its feeder may be
+ * connected to either parent, so every ancestor on one path only must fit both with and without it.
+ */
+public final class SwitchState {
+    /**
+     * A transferred feeder's bounds, which cannot rise until its switch ends.
+     *
+     * @param wattsByRowId the net flexible flow, at least 0, of each row that has fills
+     */
+    public record FeederFlow(Forecast baseLoad, NavigableMap<Long, Long> wattsByRowId) {
+        private static final FeederFlow NONE = new FeederFlow(Forecast.EMPTY, new TreeMap<>());
+
+        private FeederFlow transfer(Codec codec) {
+            FeederFlow flow =
+                    new FeederFlow(baseLoad.transfer(codec), codec.isReading() ? new TreeMap<>() : wattsByRowId);
+            codec.transferMap(flow.wattsByRowId, 0L, watts -> codec.transfer((long) watts));
+            return flow;
+        }
+    }
+
+    /** @param isDetached whether the feeder has left this market's subtree, as it does on the old path */
+    private record Reservation(String feederId, FeederFlow flow, boolean isDetached) {}
+
+    private final Horizon horizon;
+    private List<Reservation> reservations = List.of();
+
+    /** For each feeder that has ever left this parent, a bound on the versions of the summaries that it had sent by then. */
+    private final Map<String, Long> lastVersionsByFormerChildId = new TreeMap<>();
+
+    // Only a feeder has these.
+    private @Nullable FeederSwitch ownSwitch;
+    private FeederFlow ownFlow = FeederFlow.NONE;
+
+    SwitchState(Horizon horizon) {
+        this.horizon = horizon;
+    }
+
+    public @Nullable FeederSwitch getOwnSwitch() {
+        return ownSwitch;
+    }
+
+    public void setOwnSwitch(@Nullable FeederSwitch newSwitch) {
+        ownSwitch = newSwitch;
+        ownFlow = isTransferred() ? ownFlow : FeederFlow.NONE;
+    }
+
+    public void setOwnFlow(FeederFlow flow) {
+        ownFlow = flow;
+    }
+
+    /** Returns whether this market is a feeder whose old ancestors reserve its flow. */
+    public boolean isTransferred() {
+        return ownSwitch != null && ownSwitch.phase() != FeederSwitch.Phase.PREPARING;
+    }
+
+    public void addFormerChild(String feederId) {
+        lastVersionsByFormerChildId.put(feederId, horizon.getClock().computeNextEpochVersion() - 1);
+    }
+
+    public boolean isFormerChild(String marketId) {
+        return lastVersionsByFormerChildId.containsKey(marketId);
+    }
+
+    /** Returns whether a former child has sent {@code update} after it left, which it does only if a recovery has lost its transfer. */
+    public boolean followsDeparture(String childId, Update update) {
+        return update.version > lastVersionsByFormerChildId.getOrDefault(childId, Long.MAX_VALUE);
+    }
+
+    public List<String> listReservedFeederIds() {
+        return reservations.stream().map(Reservation::feederId).toList();
+    }
+
+    public void addReservation(String feederId, FeederFlow flow, boolean isDetached) {
+        reservations = Stream.concat(reservations.stream(), Stream.of(new Reservation(feederId, flow, isDetached)))
+                .toList();
+    }
+
+    public void removeReservation(String feederId) {
+        reservations = reservations.stream()
+                .filter(reservation -> !reservation.feederId.equals(feederId))
+                .toList();
+    }
+
+    /** Returns the part of {@code capacityWatts} that the switches leave in {@code row}. */
+    long restrictCapacity(int row, long capacityWatts) {
+        long watts = capacityWatts - sumReservedWatts(row);
+        return isTransferred() ? Math.min(watts, getFlexibleWatts(ownFlow, row)) : watts;
+    }
+
+    /** Returns by how much the flow in {@code row} may exceed that of the market's subtree, depending on where the feeders are connected. */
+    public long sumReservedWatts(int row) {
+        long watts = 0;
+        for (int index = 0; index < reservations.size(); index++) {
+            Reservation reservation = reservations.get(index);
+            watts += Math.max(
+                    0,
+                    reservation.isDetached
+                            ? sumFlowWatts(reservation.flow, row)
+                            : -getBaseWatts(reservation.flow, row));
+        }
+        return watts;
+    }
+
+    /** Returns whether {@code row} has reserved fills that would not fit its {@code capacity} even without any other fill. */
+    public boolean hasExcessFills(int row, Capacity capacity) {
+        return reservations.stream()
+                .anyMatch(reservation -> reservation.isDetached
+                        && reservation.flow.wattsByRowId.containsKey(horizon.toRowId(row))
+                        && (capacity.isOutage(row)
+                                || capacity.getWatts(row) < Math.min(0, sumFlowWatts(reservation.flow, row))));
+    }
+
+    private long sumFlowWatts(FeederFlow flow, int row) {
+        return getBaseWatts(flow, row) + getFlexibleWatts(flow, row);
+    }
+
+    private long getBaseWatts(FeederFlow flow, int row) {
+        return flow.baseLoad.getFlowWatts(horizon.getStartMillis(Horizon.toSlot(row)), Horizon.toDirection(row));
+    }
+
+    private long getFlexibleWatts(FeederFlow flow, int row) {
+        return flow.wattsByRowId.getOrDefault(horizon.toRowId(row), 0L);
+    }
+
+    void transfer(Codec codec) {
+        lastVersionsByFormerChildId.putAll(transferVersions(codec, lastVersionsByFormerChildId));
+        reservations = codec.transferList(
+                reservations,
+                new Reservation("", FeederFlow.NONE, false),
+                reservation -> new Reservation(
+                        codec.transfer(reservation.feederId),
+                        reservation.flow.transfer(codec),
+                        codec.transfer(reservation.isDetached)));
+        if (codec.transfer(ownSwitch != null)) {
+            FeederSwitch stored = Objects.requireNonNullElse(
+                    ownSwitch, new FeederSwitch(FeederSwitch.Phase.PREPARING, List.of(), List.of(), Map.of()));
+            ownSwitch = new FeederSwitch(
+                    FeederSwitch.Phase.valueOf(codec.transfer(stored.phase().name())),
+                    codec.transferList(stored.oldAncestorIds(), "", codec::transfer),
+                    codec.transferList(stored.newAncestorIds(), "", codec::transfer),
+                    transferVersions(codec, stored.versionsByMarketId()));
+            ownFlow = ownFlow.transfer(codec);
+        }
+    }
+
+    private static Map<String, Long> transferVersions(Codec codec, Map<String, Long> versionsByMarketId) {
+        Map<String, Long> result = new TreeMap<>();
+        for (String marketId : codec.transferList(List.copyOf(versionsByMarketId.keySet()), "", codec::transfer)) {
+            result.put(marketId, codec.transfer((long) versionsByMarketId.getOrDefault(marketId, 0L)));
+        }
+        return result;
+    }
+}
