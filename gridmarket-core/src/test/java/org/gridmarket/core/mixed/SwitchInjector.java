@@ -133,22 +133,21 @@ final class SwitchInjector {
 
     /** Ends the open switch on a healed network. {@code runTick} must commit the due transfers. */
     void finishSwitch(Runnable runTick) {
+        if (feeder == null) {
+            return;
+        }
         runUntilEnded(runTick);
         if (feeder != null && readSwitch().phase() != FeederSwitch.Phase.RETURNING) {
             // The old path cannot curtail a transferred feeder, so a later derating there waits for the end of the
             // switch.
             boolean isOldPathPending = readSwitch().phase() == FeederSwitch.Phase.TRANSFERRED
                     && feeder.path.stream().anyMatch(NodeLedger::isPending);
-            if (!isOldPathPending) {
-                throw new AssertionError(Check.SWITCH + ": the switch stays open: " + readSwitch());
-            }
+            findings.require(Check.SWITCH, isOldPathPending, () -> "the switch stays open: " + readSwitch());
             findings.addCount("switches that a derating of the old path blocked");
             abandonSwitch();
             runUntilEnded(runTick);
         }
-        if (feeder != null) {
-            throw new AssertionError(Check.SWITCH + ": the feeder does not return: " + readSwitch());
-        }
+        findings.require(Check.SWITCH, feeder == null, () -> "the feeder does not return: " + readSwitch());
     }
 
     /** A transfer can wait for the netting direction of the market above. The manual's remedy is a limit on the feeder. */
