@@ -87,8 +87,10 @@ final class MarketAdministration {
         try {
             Futures.await(client.getOperations().apply(addition));
             mayHaveChanged = true;
-            // With the earliest issue time, a repeated call overwrites no later forecast.
-            Futures.await(client.getOperations().apply(new Operation.SetBaseLoad(feeder.id(), baseLoads, 0)));
+            if (!baseLoads.isEmpty()) {
+                // With the earliest issue time, a repeated call overwrites no later forecast.
+                Futures.await(client.getOperations().apply(new Operation.SetBaseLoad(feeder.id(), baseLoads, 0)));
+            }
             openMarket(feeder, ancestorIds, !baseLoads.isEmpty());
         } catch (InvalidInputException | ClientException exception) {
             if (exception instanceof InvalidInputException && !mayHaveChanged) {

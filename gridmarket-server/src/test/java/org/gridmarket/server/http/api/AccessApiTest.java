@@ -174,6 +174,18 @@ class AccessApiTest {
         caller.get("/v1/markets/south");
     }
 
+    @Test
+    void addingAMarketNeedsTheForecastsPermissionOnlyWithABaseLoad() {
+        ApiCaller caller = createToken("planner", "operator", "'permissions': ['administration']");
+        String market = "{'marketId': 'planned', 'parentId': 'north', 'importLimitKw': 5, 'exportLimitKw': 5";
+
+        caller.call(403, "POST", "/v1/markets", market + ", 'baseLoad': [{'start': '" + SLOT + "', 'loadKw': 1}]}");
+        assertThat(caller.getStatus("/v1/markets/planned")).isEqualTo(404);
+
+        caller.post("/v1/markets", market + "}");
+        caller.get("/v1/markets/planned");
+    }
+
     @ParameterizedTest
     @CsvSource(
             delimiter = '|',
