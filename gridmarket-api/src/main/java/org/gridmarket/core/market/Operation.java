@@ -12,6 +12,7 @@ import org.gridmarket.core.config.MarketParameters;
 import org.gridmarket.core.network.BaseLoad;
 import org.gridmarket.core.network.Device;
 import org.gridmarket.core.network.Direction;
+import org.gridmarket.core.network.FeederSwitch;
 import org.gridmarket.core.network.FileRow;
 import org.gridmarket.core.network.LimitEdit;
 import org.gridmarket.core.network.LimitSource;
@@ -19,7 +20,6 @@ import org.gridmarket.core.network.Network;
 import org.gridmarket.core.network.NetworkNode;
 import org.gridmarket.core.network.ScheduledLimit;
 import org.gridmarket.core.pricing.SlotSupply;
-import org.gridmarket.core.view.FeederSwitch;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,5 +1,6 @@
 package org.gridmarket.core.view;
 
+import org.gridmarket.core.network.FeederSwitch;
 import org.gridmarket.core.network.MeasuredFlow;
 import org.gridmarket.core.network.NetworkNode;
 import org.jspecify.annotations.Nullable;

@@ -6,9 +6,9 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.Stream;
+import org.gridmarket.core.network.FeederSwitch;
 import org.gridmarket.core.state.Codec;
 import org.gridmarket.core.time.Horizon;
-import org.gridmarket.core.view.FeederSwitch;
 import org.jspecify.annotations.Nullable;
 
 /**

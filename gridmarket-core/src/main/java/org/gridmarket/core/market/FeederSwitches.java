@@ -8,8 +8,8 @@ import java.util.TreeMap;
 import org.gridmarket.core.InvalidInputException;
 import org.gridmarket.core.allowance.SwitchState;
 import org.gridmarket.core.clearing.Clearing;
-import org.gridmarket.core.view.FeederSwitch;
-import org.gridmarket.core.view.FeederSwitch.Phase;
+import org.gridmarket.core.network.FeederSwitch;
+import org.gridmarket.core.network.FeederSwitch.Phase;
 import org.jspecify.annotations.Nullable;
 
 /** Checks and applies the steps of a {@link FeederSwitch}. Each is one input, of a shard that has all the markets involved. */

@@ -13,9 +13,9 @@ import org.gridmarket.core.allowance.SupplySignal;
 import org.gridmarket.core.allowance.SwitchState;
 import org.gridmarket.core.clearing.ChildTransfer;
 import org.gridmarket.core.clearing.Clearing;
+import org.gridmarket.core.network.FeederSwitch;
 import org.gridmarket.core.order.CauseKind;
 import org.gridmarket.core.time.Horizon;
-import org.gridmarket.core.view.FeederSwitch;
 
 /**
  * Moves a feeder from one path to the other, with its link, its allowance, its base load and its part of the supply curve. The common

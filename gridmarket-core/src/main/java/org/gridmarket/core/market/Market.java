@@ -20,6 +20,7 @@ import org.gridmarket.core.clearing.Clearing;
 import org.gridmarket.core.config.Parameter;
 import org.gridmarket.core.network.BaseLoad;
 import org.gridmarket.core.network.Direction;
+import org.gridmarket.core.network.FeederSwitch;
 import org.gridmarket.core.network.NetworkNode;
 import org.gridmarket.core.network.NodeKind;
 import org.gridmarket.core.order.CauseKind;
@@ -35,7 +36,6 @@ import org.gridmarket.core.state.Codec;
 import org.gridmarket.core.supply.ClosingCorrections;
 import org.gridmarket.core.supply.FeederSupply;
 import org.gridmarket.core.time.Horizon;
-import org.gridmarket.core.view.FeederSwitch;
 import org.gridmarket.core.view.Quote;
 import org.jspecify.annotations.Nullable;
 

@@ -16,11 +16,11 @@ import org.gridmarket.core.change.ChangeLog;
 import org.gridmarket.core.network.BaseLoad;
 import org.gridmarket.core.network.Device;
 import org.gridmarket.core.network.Direction;
+import org.gridmarket.core.network.FeederSwitch;
 import org.gridmarket.core.network.LimitEdit;
 import org.gridmarket.core.network.NetworkNode;
 import org.gridmarket.core.network.ScheduledLimit;
 import org.gridmarket.core.pricing.SlotSupply;
-import org.gridmarket.core.view.FeederSwitch;
 import org.jspecify.annotations.Nullable;
 
 /** Read access to the values that operators have set in one market, on the shard's thread. */

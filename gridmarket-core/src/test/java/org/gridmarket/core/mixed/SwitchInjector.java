@@ -5,8 +5,8 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.gridmarket.core.fixture.TestGrid;
 import org.gridmarket.core.market.Operation;
+import org.gridmarket.core.network.FeederSwitch;
 import org.gridmarket.core.simulation.RandomChoices;
-import org.gridmarket.core.view.FeederSwitch;
 
 /** Switches one feeder at a time. The ledger counts it on its old path until the confirmation, and from then on its new path. */
 final class SwitchInjector {

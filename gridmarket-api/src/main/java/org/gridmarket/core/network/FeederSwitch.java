@@ -1,4 +1,4 @@
-package org.gridmarket.core.view;
+package org.gridmarket.core.network;
 
 import java.util.Collections;
 import java.util.List;
