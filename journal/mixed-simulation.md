@@ -38,6 +38,16 @@ The target for order and progress was 10 in 100,000, and is missed by a factor o
 Seed 182 failed solvency after relief between shards, and has passed since grants were rewritten, which changed its timing.
 Seeds 103,337, 104,511, 244,831 and 259,588 failed for money or a derating. They have since been fixed, and `MixedSimulationTest` runs them.
 
+With measurements, switches and changes of the network and of devices, 8 of seeds 900,001 to 944,000 failed on e0c588ca. None failed for limits, level order or progress.
+A [second reading](review-of-operator-checks.md) lists what the checks excuse for these features.
+
+| Kind | Seeds | Finding |
+|---|---|---|
+| `SOLVENCY` | 920,106 | Open. On two shards, the supplier's account and the spread are 1.2 pence short on an idle network. The deficit begins 3 s after a new substation and a feeder's move, under message faults, with unchanged supply |
+| `SWITCH` | 940,163 | Open, and not traced. A transferred switch is not reserved after 60 s on a healed network |
+| `MEASUREMENT` | 900,601, 910,097, 910,471, 913,875 | The check is wrong. It ignores the shard's clock skew of -40 s, by which a measurement of 100 s ago is 60 s old and still fresh |
+| `EXCEPTION` | 905,205, 912,952 | A transfer that was due is refused just after a slot boundary. The server's driver repeats a refused transfer, and the simulation does not |
+
 Planted faults, with the failing seeds of 300. `PlantedFaultTest` keeps the first three.
 
 | Fault | Check | Seeds |
