@@ -37,3 +37,21 @@ at a p99 of 100 ms, are **not met**. Each figure is a step of 75 s on one machin
 | 2 | 50,000 | Overloaded | |
 
 Ticks, queue scans and messages between markets cost more than the commands themselves. [The journal](gateways.md) has the profile.
+
+## With the relay, 20 ms rounds and the cheaper engine
+
+The command of [Performance](../docs/performance.md#capacity-per-core), in three alternating runs each on an idle machine. No run had a violation, and all served 50.2%.
+The comparison with 0.2.0 used an earlier form of that command: `--rate 10000,21000 --warm-up-seconds 25 --duration-seconds 40 --seed 7402`.
+
+| Measure | `e5812dbf` | `e0c588ca` |
+|---|---|---|
+| p50 at 3,333/s per core, ms | 43; 38; 37 | 36; 27; 26 |
+| p99 at 3,333/s | 101; 86; 89 | 111; 67; 59 |
+| p99 at 10,000/s | 105; 104; 111 | 172; 87; 84 |
+| p99 at 15,000/s | 150; 319; 111 | 1,851; 138; 379 |
+| p99 at 20,000/s | 5,538; 7,799; 2,867 | 12,648; 130; 134 |
+| Node CPU per command, µs | 76; 75; 73 | 86; 72; 71 |
+| Filling the book, s | 38; 33; 29 | 22; 20; 19 |
+
+The first run of each build was its slowest, the new build's by far more. The cause is unknown. At 15,000/s the new median p99 is worse, and that was not traced to a commit.
+The suspect is the [cap on rounds](cell-relay.md), which raised the network's CPU time and leaves the nodes at 92 to 100% there.
