@@ -6,6 +6,7 @@ import io.grpc.Status;
 import io.netty.util.concurrent.EventExecutor;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import org.gridmarket.protocol.v1.CallMessage;
@@ -155,10 +156,15 @@ final class LeaderLink extends Link {
                 sendOnLoop(message);
             } else {
                 queuedCount.incrementAndGet();
-                loop.execute(() -> {
+                try {
+                    loop.execute(() -> {
+                        queuedCount.decrementAndGet();
+                        sendOnLoop(message);
+                    });
+                } catch (RejectedExecutionException exception) {
+                    // The node has shut down, so the relay ends the call when it loses the link.
                     queuedCount.decrementAndGet();
-                    sendOnLoop(message);
-                });
+                }
             }
         }
 
