@@ -27,6 +27,24 @@ The lowest flow counts from the last rise only, or orders that were placed in th
 | Sampling the committed flow | At ticks, scans and readings | In each command it would read two more rows. A fill that is made and cancelled between two samples is missed, which can reduce the capacity by its power until the next readings |
 | The forecast in the window | Part of the sampled flow | With the present forecast alone, a lagging meter curtails at each slot boundary where the forecast falls |
 
+## A new forecast
+
+The first version kept each earlier forecast in the window, as if it had been a real flow. A forecast lowered from 13 to 1 kW beside a steady 13 kW then
+freed 12 kW at once, and no reading could show the excess for 60 s: 26 kW on a 14 kW feeder. A forecast raised to the measured load counted it twice, and curtailed firm fills.
+A raised one also freed export that the meter contradicted. The cause was that a revision, which moves no power, was treated like a fill, which does.
+
+| Option | Verdict |
+|---|---|
+| Clear the window at a revision | The headroom is sold before the next reading, and the committed flow loses its history |
+| Shift the window and the last deviation by the revision | Chosen. The result does not depend on whether the reading or the forecast came first. The deviation keeps its sign, so a forecast that falls to a lower measured load frees the difference |
+| Start each deviation from the reduction, and so from 0 | After a cancel the reading is ambiguous, and a correct lower forecast would curtail the next slot |
+| Shift a deviation of any age | With a dead meter, each lower forecast would add to the reduction for ever. Only a reading that was fresh in the running half hour contradicts its forecast |
+
+A switched feeder changes its ancestors' forecasts by a real load, so it shifts nothing. One cost remains: a lower forecast for the running slot alone also reduces the next slot, as a reading would.
+
+The mixed simulation missed this, because it took each reduction from the market. Its `REDUCTION` check now bounds it from the reading, the latest forecast and the highest fills,
+and a revision follows 60% of the readings in seeds with forecasts. The old rule fails 46 of the first 60 such seeds.
+
 ## Cost
 
 `evening-peak` at scale 0.05 (468 markets, 200,000 devices, 110,000 live orders, 81,000 of them queued), three nodes on three cores of a busy machine, no commands.

@@ -298,7 +298,7 @@ public final class Capacity {
     private void requestLoads(PublishedLoads loads, boolean trading) {
         publishedLoads = loads;
         LoadRange requestedForecast = computeRequestedRange();
-        ownForecast = trading ? ownForecast.widenTo(requestedForecast) : new Forecast(requestedForecast);
+        setOwnForecast(trading ? ownForecast.widenTo(requestedForecast) : new Forecast(requestedForecast));
         ownForecastVersion = ++forecastVersion;
         requestedVersion++;
     }
@@ -327,7 +327,7 @@ public final class Capacity {
     public boolean assumeMissingLoads(int formatVersion) {
         boolean hasAny = formatVersion == 1 ? !publishedLoads.isEmpty() : formatVersion < 4 && publishedLoads.hasGap();
         if (hasAny) {
-            ownForecast = ownForecast.widenTo(computeRequestedRange());
+            setOwnForecast(ownForecast.widenTo(computeRequestedRange()));
         }
         return hasAny;
     }
@@ -349,8 +349,33 @@ public final class Capacity {
         return publishedLoads.isMissing(horizon.getStartMillis(slot));
     }
 
+    private void setOwnForecast(Forecast forecast) {
+        reviseMeter(ownForecast, forecast);
+        ownForecast = forecast;
+    }
+
     public void setChildrenForecast(Forecast forecast) {
+        reviseMeter(childrenForecast, forecast);
         childrenForecast = forecast;
+    }
+
+    /**
+     * Tells the meter that the children's forecast has changed by a real load, and not by a revision.
+     *
+     * @param sign 1 if the feeder with {@code feederForecast} has joined the subtree, and -1 if it has left
+     */
+    public void exemptSwitchedLoad(Forecast feederForecast, int sign) {
+        reviseMeter(sign > 0 ? feederForecast : Forecast.EMPTY, sign > 0 ? Forecast.EMPTY : feederForecast);
+    }
+
+    private void reviseMeter(Forecast oldForecast, Forecast newForecast) {
+        long millis = horizon.getStartMillis(0);
+        for (Direction direction : Direction.BOTH) {
+            meter.reviseForecast(
+                    direction,
+                    newForecast.getFlowWatts(millis, direction) - oldForecast.getFlowWatts(millis, direction),
+                    millis - millis % BaseLoad.PERIOD_MILLIS);
+        }
     }
 
     /** Returns the forecast version that covers a child's new forecast. */
@@ -457,7 +482,7 @@ public final class Capacity {
             return hasNewReservation;
         }
         effectiveVersion = requestedVersion;
-        ownForecast = new Forecast(computeRequestedRange());
+        setOwnForecast(new Forecast(computeRequestedRange()));
         return true;
     }
 

@@ -22,6 +22,12 @@ final class SlidingMaximum {
         value = newValue;
     }
 
+    /** Adds {@code addend} to the present value and all earlier ones. */
+    void shiftValues(long addend) {
+        valuesByEndSecond.replaceAll((second, earlier) -> earlier + addend);
+        value += addend;
+    }
+
     long findMaximum(long fromSecond) {
         return valuesByEndSecond.tailMap(fromSecond).values().stream().reduce(value, Math::max);
     }

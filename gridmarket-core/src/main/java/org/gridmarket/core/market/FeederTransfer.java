@@ -178,6 +178,8 @@ final class FeederTransfer {
                 boundary.releaseDownTo(row, boundary.getAllowance(row) - allowances[row]);
             }
             ((Clearing) market.getAllocator()).refreshTotals();
+            boundary.getCapacity()
+                    .exemptSwitchedLoad(feeder.getBoundary().getCapacity().getSubtreeForecast(), sign);
             market.applyForecastChange(CauseKind.UNRESERVED_FLOW);
             market.getAllocator().review();
             market.flushLink(boundary.getLink());

@@ -10,6 +10,7 @@ import java.util.List;
 import org.gridmarket.core.fixture.GridBuilder;
 import org.gridmarket.core.fixture.RecordedEvent;
 import org.gridmarket.core.fixture.TestGrid;
+import org.gridmarket.core.network.BaseLoad;
 import org.gridmarket.core.network.Device;
 import org.gridmarket.core.network.DeviceKind;
 import org.gridmarket.core.network.Ownership;
@@ -137,6 +138,48 @@ class DeviceChangeTest {
         assertThat(grid.submit("seller", Action.PLACE, "next", sell(1000), Command.NO_QUOTE)
                         .type())
                 .isEqualTo(EventType.ACCEPTED);
+        grid.finishAudit();
+    }
+
+    /** The 8 kW of "seller" offset a base load of 15 kW through a limit of 10 kW at {@code nodeId}, and "a" buys the other 3 kW. */
+    private static TestGrid createOverload(String nodeId, int shardCount) {
+        TestGrid grid = GridBuilder.describeTree(100_000, 100_000, 100_000)
+                .addDevices("left", "seller")
+                .addSetup(new Operation.SetBaseLoad("left", List.of(new BaseLoad(toSlotMillis(1), 15_000))))
+                .assignShards(shardCount)
+                .build();
+        grid.setLimits(nodeId, 10_000, 100_000);
+        grid.place("seller", sell(4000));
+        grid.runTicks(60);
+        grid.place("a", buy(4000));
+        grid.runTicks(60);
+        assertThat(List.of(sumWatts(grid, "seller", 1), sumWatts(grid, "a", 1))).containsExactly(-8000L, 3000L);
+        return grid;
+    }
+
+    @ParameterizedTest
+    @CsvSource({"left, 1, 2000", "left, 4, 0", "substation, 1, 2000", "substation, 4, 0", "gsp, 4, 2000"})
+    void lowerRatingReleasesAFillThatOffsetsBaseLoad(String nodeId, int shardCount, long ratingWatts) {
+        TestGrid grid = createOverload(nodeId, shardCount);
+
+        changeDevice(grid, "seller", ratingWatts, null, null);
+        grid.runTicks(120);
+
+        assertThat(List.of(sumWatts(grid, "seller", 1), sumWatts(grid, "a", 1))).containsExactly(-ratingWatts, 0L);
+        assertThat(grid.getChangeStatus(nodeId).overload()).isNotNull();
+        grid.finishAudit();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"left, 1", "substation, 1", "substation, 4", "gsp, 4"})
+    void transferReleasesAFillThatOffsetsBaseLoad(String nodeId, int shardCount) {
+        TestGrid grid = createOverload(nodeId, shardCount);
+
+        changeDevice(grid, "seller", null, null, "new");
+        grid.runTicks(120);
+
+        assertThat(List.of(sumWatts(grid, "seller", 1), sumWatts(grid, "a", 1))).containsOnly(0L);
+        assertThat(grid.getDevice("seller").device().aggregatorId()).isEqualTo("new");
         grid.finishAudit();
     }
 

@@ -135,6 +135,134 @@ class MeasurementTest {
         assertThat(getMeasurement(grid, "substation").importReductionWatts()).isEqualTo(2000);
     }
 
+    /** Sets the base flow of "left" in the first three slots. */
+    private static void setForecast(TestGrid grid, long watts) {
+        grid.apply(new Operation.SetBaseLoad(
+                "left",
+                IntStream.range(0, 3)
+                        .mapToObj(slot -> new BaseLoad(toSlotMillis(slot), watts))
+                        .toList()));
+        grid.runPriceRounds();
+    }
+
+    /** Returns a tree in the running slot 1 with 14 kW limits at {@code nodeId}, and an order for 13 kW on "left". */
+    private static TestGrid createTreeWithQueue(String nodeId, Direction direction, long forecastWatts) {
+        TestGrid grid = GridBuilder.describeTree(100_000, 50_000, 50_000)
+                .set(Parameter.CURTAILMENT_DELAY_MILLIS, 750)
+                .assignShards(4)
+                .build();
+        grid.setLimits(nodeId, 14_000, 14_000);
+        setForecast(grid, direction.getSign() * forecastWatts);
+        grid.place("a", (direction == Direction.IMPORT ? buy(6500) : sell(6500)).withPower(13_000));
+        grid.advanceTo(toSlotMillis(1));
+        advanceSeconds(grid, 120);
+        return grid;
+    }
+
+    @ParameterizedTest
+    @CsvSource({"left, IMPORT", "left, EXPORT", "substation, IMPORT", "gsp, EXPORT"})
+    void loweredForecastFreesNothingUntilTheMeasuredFlowFalls(String nodeId, Direction direction) {
+        TestGrid grid = createTreeWithQueue(nodeId, direction, 13_000);
+        int sign = direction.getSign();
+        reportFlow(grid, nodeId, 0, sign * 14_000L);
+
+        setForecast(grid, sign * 1000L);
+        for (int index = 0; index < 8; index++) {
+            advanceSeconds(grid, 10);
+            assertThat(getFlowWatts(grid)).as("before reading %d", index).isEqualTo(sign * 1000L);
+            reportFlow(grid, nodeId, 0, sign * 14_000L);
+        }
+
+        reportFlow(grid, nodeId, 0, sign * 2000L);
+        advanceSeconds(grid, 1);
+        assertThat(getFlowWatts(grid)).isEqualTo(sign * 13_000L);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"left, 9000, 5000", "substation, 9000, 5000", "left, 2000, 12000"})
+    void loweredForecastFreesWhatTheMeasurementConfirms(String nodeId, long loadWatts, long expectedWatts) {
+        TestGrid grid = createTreeWithQueue(nodeId, Direction.IMPORT, 13_000);
+        reportFlow(grid, nodeId, 0, loadWatts + 1000);
+
+        setForecast(grid, 1000);
+        advanceSeconds(grid, 1);
+
+        assertThat(getFlowWatts(grid)).isEqualTo(expectedWatts);
+    }
+
+    @Test
+    void firstMeasurementIsComparedWithTheLatestForecast() {
+        TestGrid grid = GridBuilder.describeTree(100_000, 30_000, 14_000).build();
+        setForecast(grid, 13_000);
+        advanceSeconds(grid, 120);
+        setForecast(grid, 1000);
+
+        reportFlow(grid, "left", 0, 13_000);
+
+        assertThat(listCapacities(grid, "left")).containsExactly(1000L, 1000L, 13_000L);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"left, IMPORT", "left, EXPORT", "substation, IMPORT"})
+    void forecastThatIsRaisedToTheMeasuredLoadCurtailsNothing(String nodeId, Direction direction) {
+        TestGrid grid = createTreeWithQueue(nodeId, direction, 1000);
+        int sign = direction.getSign();
+        reportFlow(grid, nodeId, 0, sign * 20_000L);
+        advanceSeconds(grid, 10);
+        assertThat(getFlowWatts(grid)).isEqualTo(sign * 7000L);
+
+        setForecast(grid, sign * 7000L);
+        advanceSeconds(grid, 10);
+
+        assertThat(getFlowWatts(grid)).isEqualTo(sign * 7000L);
+    }
+
+    @Test
+    void raisedForecastFreesNoExportThatTheMeasurementContradicts() {
+        TestGrid grid = GridBuilder.describeTree(100_000, 30_000, 14_000).build();
+        setForecast(grid, 1000);
+        advanceSeconds(grid, 120);
+        reportFlow(grid, "left", 0, 1000);
+
+        setForecast(grid, 13_000);
+
+        assertThat(grid.getMarket("left").slots().get(0).exportFlow().capacityWatts())
+                .isEqualTo(15_000);
+    }
+
+    @Test
+    void measurementOfAnEarlierHalfHourContradictsNoForecast() {
+        TestGrid grid = GridBuilder.describeTree(100_000, 30_000, 14_000).build();
+        setForecast(grid, 13_000);
+        reportFlow(grid, "left", 0, 13_500);
+        grid.advanceTo(toSlotMillis(1));
+
+        setForecast(grid, 1000);
+
+        assertThat(getMeasurement(grid, "left").importReductionWatts()).isEqualTo(500);
+    }
+
+    @Test
+    void switchedBaseLoadChangesNoReduction() {
+        TestGrid grid = GridBuilder.describeTree(100_000, 30_000, 20_000)
+                .addNode("new", "gsp", 30_000)
+                .addNode("host", "new", 30_000)
+                .build();
+        setForecast(grid, 5000);
+        advanceSeconds(grid, 120);
+        List<String> nodeIds = List.of("substation", "new", "gsp");
+        nodeIds.forEach(nodeId -> reportFlow(grid, nodeId, 0, 7000));
+
+        grid.apply(new Operation.BeginSwitch("left", List.of("gsp", "new")));
+        grid.runTicks(60);
+        grid.apply(grid.getQueries("left").listDueTransfers().get(0));
+        grid.runPriceRounds();
+
+        assertThat(nodeIds)
+                .map(nodeId -> getMeasurement(grid, nodeId).importReductionWatts())
+                .containsExactly(2000L, 7000L, 2000L);
+    }
+
     @Test
     void reductionFollowsTheRunningSlotWhileTheMeterIsSilent() {
         TestGrid grid = createFullTree(1, "left", Direction.IMPORT);

@@ -51,6 +51,8 @@ enum Check {
     OVERLOAD,
     /** A market keeps its latest measurement, and only a fresh one that is not older changes its capacity. On an idle network a feeder's flow fits that. */
     MEASUREMENT,
+    /** On an idle network, a reduction is the load that the last fresh measurement has shown above the latest forecast. */
+    REDUCTION,
 
     /** On an idle network, no fill that is not being released is below its minimum power. */
     MINIMUM_POWER,

@@ -10,6 +10,7 @@ import org.gridmarket.core.fixture.RecordedEvent;
 import org.gridmarket.core.fixture.TestGrid;
 import org.gridmarket.core.fixture.TestShard;
 import org.gridmarket.core.market.Operation;
+import org.gridmarket.core.market.ShardQueries;
 import org.gridmarket.core.network.Device;
 import org.gridmarket.core.network.Direction;
 import org.gridmarket.core.order.Action;
@@ -18,6 +19,7 @@ import org.gridmarket.core.order.Command;
 import org.gridmarket.core.order.EventType;
 import org.gridmarket.core.order.OrderTerms;
 import org.gridmarket.core.pricing.Tranche;
+import org.gridmarket.core.time.Horizon;
 import org.gridmarket.core.view.ChangeStatus;
 import org.gridmarket.core.view.Quote;
 
@@ -206,8 +208,7 @@ final class CheckedGrid {
         boolean hasNewSettings = false;
         for (NodeLedger node : ledger.nodes) {
             if (shard.getEngine().getQueries().hasMarket(node.id)) {
-                node.reducedUntilMillis =
-                        toSlotMillis(Slots.toSlot(shard.getEngine().getQueries().getMarketMillis()) + 2);
+                updateReductions(node, shard.getEngine().getQueries());
             }
             // During a move the grid still names the source, which no longer has the market.
             if (node.isPending()
@@ -236,6 +237,24 @@ final class CheckedGrid {
                                 .getUnconfirmedEpochs()
                                 .isEmpty())) {
             ledger.slots.forEach(SlotAccounts::excuseOpenReliefSales);
+        }
+    }
+
+    /** A reduction permits curtailments only in a slot where it rises, which includes the slot that it moves on to. */
+    private void updateReductions(NodeLedger node, ShardQueries queries) {
+        if (!node.isMetered) {
+            return;
+        }
+        long[] oldWatts = node.listReductionsWatts();
+        node.measurement = queries.getOverview(node.id).measurement();
+        node.reducedUntilMillis = toSlotMillis(Slots.toSlot(queries.getMarketMillis()) + 2);
+        long[] newWatts = node.listReductionsWatts();
+        for (int row = 0; row < newWatts.length; row++) {
+            if (newWatts[row] > oldWatts[row]) {
+                findings.trace(() -> "  " + node + " has " + node.measurement);
+                node.changeKinds.add(CauseKind.MEASUREMENT);
+                ledger.slots.get(Horizon.toSlot(row)).markDerated(true);
+            }
         }
     }
 

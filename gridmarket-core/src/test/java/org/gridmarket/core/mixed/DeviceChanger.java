@@ -22,17 +22,26 @@ record DeviceChanger(RandomChoices random, TestGrid grid, GridLedger ledger, Fin
         ledger.devicesById.put(device.id(), changed);
         for (OrderLedger order : ledger.ordersById.values()) {
             if (order.device.equals(device)) {
-                order.device = changed;
-                order.changed = true;
-                order.cancelled |=
-                        order.getRatingWatts() == 0 || !changed.aggregatorId().equals(device.aggregatorId());
-                for (int slot = 0; slot < Slots.COUNT; slot++) {
-                    ledger.slots.get(slot).markDerated(order.hasFilled[slot]);
-                }
+                changeOrder(order, changed);
             }
         }
         grid.apply(change);
         findings.addCount("changes of a device");
+    }
+
+    /** Only a change that restricts the order permits its release, and curtailments in the slots in which it has a fill. */
+    private void changeOrder(OrderLedger order, Device changed) {
+        long oldRatingWatts = order.getRatingWatts();
+        long oldMinWatts = order.getMinWatts();
+        boolean hasNewOwner = !changed.aggregatorId().equals(order.device.aggregatorId());
+        order.device = changed;
+        order.cancelled |= order.getRatingWatts() == 0 || hasNewOwner;
+        if (hasNewOwner || order.getRatingWatts() < oldRatingWatts || order.getMinWatts() > oldMinWatts) {
+            order.changed = true;
+            for (int slot = 0; slot < Slots.COUNT; slot++) {
+                ledger.slots.get(slot).markDerated(order.summarizePower(slot, 0).getMax() > 0);
+            }
+        }
     }
 
     private Long drawWatts(int... choices) {

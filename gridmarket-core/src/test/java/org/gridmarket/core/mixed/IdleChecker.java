@@ -53,6 +53,7 @@ final class IdleChecker {
     List<Result> listResults() {
         ledger.nodes.forEach(node ->
                 results.add(new Result(Check.DERATING, !node.isPending(), () -> node + " has a pending change")));
+        ledger.nodes.forEach(this::checkReductions);
         for (int slot = Slots.toSlot(nowMillis); slot < Slots.COUNT; slot++) {
             for (OrderLedger order : ledger.ordersById.values()) {
                 if (order.hasFilled[slot]) {
@@ -69,13 +70,25 @@ final class IdleChecker {
         return results;
     }
 
+    private void checkReductions(NodeLedger node) {
+        if (node.measuredLoad != null
+                && node.measuredLoad.slot() == Slots.toSlot(nowMillis)
+                && !node.isRetired
+                && !node.wasInSwitch) {
+            results.add(new Result(
+                    Check.REDUCTION,
+                    Direction.BOTH.stream().allMatch(node::hasPlausibleReduction),
+                    () -> "%s has %s for %s and a forecast of %d W"
+                            .formatted(
+                                    node,
+                                    node.measurement,
+                                    node.measuredLoad,
+                                    node.sumBaseWatts(node.measuredLoad.slot()))));
+        }
+    }
+
     private void checkFill(OrderLedger order, int slot) {
         long watts = order.summarizePower(slot, nowMillis).getMax();
-        // A fill that relieves the base load has no other fill to curtail, and stays firm like a cancelled one.
-        boolean relievesBaseLoad = order.feeder.path.stream()
-                .anyMatch(node -> node.computeLowestCapacityWatts(
-                                slot, order.getDirection().getOpposite())
-                        < 0);
         long lastMillis = toSlotMillis(slot + 1) - 1;
         long deviceWatts = ledger.ordersById.values().stream()
                 .filter(other -> other.device.equals(order.device) && other.getDirection() == order.getDirection())
@@ -83,11 +96,10 @@ final class IdleChecker {
                 .sum();
         results.add(new Result(
                 Check.RATING,
-                relievesBaseLoad || Math.max(watts, lastMillis < nowMillis ? 0 : deviceWatts) <= order.getRatingWatts(),
+                Math.max(watts, lastMillis < nowMillis ? 0 : deviceWatts) <= order.getRatingWatts(),
                 () -> order + " exceeds the rating of " + order.device));
         if (ledger.removedDeviceIds.contains(order.device.id())) {
-            results.add(
-                    new Result(Check.REMOVAL, watts == 0 || relievesBaseLoad, () -> "a removed device keeps " + order));
+            results.add(new Result(Check.REMOVAL, watts == 0, () -> "a removed device keeps " + order));
         } else if (watts > 0 && order.getMinWatts() > 0 && order.pendingReleaseWh == 0) {
             results.add(new Result(Check.MINIMUM_POWER, watts >= order.getMinWatts(), order::toString));
         }

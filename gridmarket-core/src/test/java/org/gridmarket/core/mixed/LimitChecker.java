@@ -89,13 +89,12 @@ final class LimitChecker {
         return (feeder.path.contains(node) || (feeder.isInSwitch && node.isInSwitch))
                 && switch (cause.kind()) {
                     case LIMIT, OUTAGE -> node.changeKinds.contains(CauseKind.LIMIT);
-                    case MARGIN, BASE_LOAD -> node.changeKinds.contains(cause.kind());
+                    case MARGIN, BASE_LOAD, MEASUREMENT -> node.changeKinds.contains(cause.kind());
                     case BASE_LOAD_BELOW ->
                         node.wasInSwitch
                                 || ledger.nodes.stream()
                                         .anyMatch(other -> other.path.indexOf(node) > 0
                                                 && other.changeKinds.contains(CauseKind.BASE_LOAD));
-                    case MEASUREMENT -> node.measurement != null;
                     case UNRESERVED_FLOW -> ledger.hasRecovery || node.wasInSwitch;
                     case LOST_OFFSET, MINIMUM_POWER -> true;
                     default -> false;

@@ -1,13 +1,21 @@
 package org.gridmarket.core.mixed;
 
+import static org.gridmarket.core.fixture.TestGrid.toSlotMillis;
+
 import org.gridmarket.core.fixture.TestGrid;
 import org.gridmarket.core.market.Operation;
+import org.gridmarket.core.network.Direction;
 import org.gridmarket.core.network.MeasuredFlow;
 import org.gridmarket.core.simulation.RandomChoices;
 
-/** Reports flows near the committed ones, some of them late or stale. The ledger takes the size of a reduction from the market. */
-record MeasurementInjector(RandomChoices random, TestGrid grid, GridLedger ledger, Findings findings) {
-    void reportMeasurement() {
+/** Reports flows near the committed ones, some of them late or stale, and bounds the load that each shows. */
+record MeasurementInjector(
+        RandomChoices random, TestGrid grid, CheckedGrid checkedGrid, GridLedger ledger, Findings findings) {
+    /** For this long, a measurement may show the forecast and the fills of the previous slot. */
+    private static final long SLOT_OVERLAP_MILLIS = 2 * MeasuredFlow.MAX_AGE_MILLIS + 1000;
+
+    /** @param mayReviseForecast whether a new forecast of the running slot may follow, at or below the metered node */
+    void reportMeasurement(boolean mayReviseForecast) {
         NodeLedger node = random.chooseElement(ledger.nodes);
         if (node.isRetired) {
             return;
@@ -19,22 +27,49 @@ record MeasurementInjector(RandomChoices random, TestGrid grid, GridLedger ledge
                 + node.netImport.getWatts(nowMillis + 1000)
                 + (long) random.chooseInt(0, 1, 1, -1) * random.drawInt(0, 12_000);
         findings.trace(() -> "MEASUREMENT of %s, %d ms old: %d W".formatted(node, ageMillis, watts));
-        ledger.slots.forEach(accounts -> accounts.markDerated(true));
+        MeasuredFlow old = node.measurement == null ? new MeasuredFlow(0, 0, 0, 0, true) : node.measurement;
+        node.isMetered = true;
 
         grid.apply(new Operation.ReportMeasurement(node.id, timeMillis, watts));
 
-        MeasuredFlow old = node.measurement == null ? new MeasuredFlow(0, 0, 0, 0, true) : node.measurement;
-        MeasuredFlow stored = grid.getMarket(node.id).overview().measurement();
-        node.measurement = stored;
-        findings.trace(() -> "  " + stored);
+        MeasuredFlow stored = node.measurement;
+        long shardMillis = grid.getQueries(node.id).getMarketMillis();
         boolean isOutdated = timeMillis < old.timeMillis();
+        boolean isIgnored = isOutdated || MeasuredFlow.isStale(timeMillis, shardMillis);
         boolean keepsReductions = stored.importReductionWatts() == old.importReductionWatts()
                 && stored.exportReductionWatts() == old.exportReductionWatts();
         findings.require(
                 Check.MEASUREMENT,
                 stored.timeMillis() == Math.max(timeMillis, old.timeMillis())
                         && stored.watts() == (isOutdated ? old.watts() : watts)
-                        && (keepsReductions || !(isOutdated || MeasuredFlow.isStale(timeMillis, nowMillis))),
+                        && (keepsReductions || !isIgnored),
                 () -> node + " had " + old + ", and has " + stored);
+        node.measuredLoad = isIgnored ? node.measuredLoad : boundLoad(node, watts, shardMillis);
+        if (mayReviseForecast && random.drawChance(60)) {
+            NodeLedger revised = random.chooseElement(ledger.nodes.stream()
+                    .filter(other -> other.path.contains(node))
+                    .toList());
+            checkedGrid.setBaseLoad(revised, Slots.toSlot(nowMillis), 2L * random.drawInt(-3000, 3000));
+        }
+    }
+
+    /** Returns the base import that a measurement of {@code watts} shows, whichever fills the devices follow, or null if it is unknown. */
+    private NodeLedger.MeasuredLoad boundLoad(NodeLedger node, long watts, long shardMillis) {
+        int slot = Slots.toSlot(shardMillis);
+        if (slot > 0 && shardMillis < toSlotMillis(slot) + SLOT_OVERLAP_MILLIS) {
+            return null;
+        }
+        return new NodeLedger.MeasuredLoad(
+                slot,
+                watts - sumPeakWatts(node, slot, Direction.IMPORT),
+                watts + sumPeakWatts(node, slot, Direction.EXPORT),
+                Math.abs(watts) * MixedWorkload.DEADBAND_PERCENT / 100);
+    }
+
+    private long sumPeakWatts(NodeLedger node, int slot, Direction direction) {
+        return ledger.ordersById.values().stream()
+                .filter(order -> order.getDirection() == direction && order.feeder.path.contains(node))
+                .mapToLong(order -> order.peakWatts[slot])
+                .sum();
     }
 }

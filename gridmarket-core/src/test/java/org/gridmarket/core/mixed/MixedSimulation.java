@@ -200,7 +200,8 @@ final class MixedSimulation {
                 recoveries.discardSnapshots();
             }
             if (features.contains(Feature.MEASUREMENTS) && measurementRandom.drawChance(15)) {
-                new MeasurementInjector(measurementRandom, grid, ledger, findings).reportMeasurement();
+                new MeasurementInjector(measurementRandom, grid, checkedGrid, ledger, findings)
+                        .reportMeasurement(features.contains(Feature.FORECASTS));
                 recoveries.discardSnapshots();
             }
             if (features.contains(Feature.RECOVERIES)) {

@@ -13,6 +13,7 @@ import org.gridmarket.core.fixture.PowerProfile;
 import org.gridmarket.core.network.Direction;
 import org.gridmarket.core.network.MeasuredFlow;
 import org.gridmarket.core.order.CauseKind;
+import org.gridmarket.core.time.Horizon;
 
 /** One node: the flow summed from events, and each version of its settings that may still be the effective one. */
 final class NodeLedger {
@@ -38,6 +39,9 @@ final class NodeLedger {
         }
     }
 
+    /** The range of the base import that a measurement has shown in {@code slot}, and the fall that a reduction may ignore. */
+    record MeasuredLoad(int slot, long lowestWatts, long highestWatts, long deadbandWatts) {}
+
     private record Version(long number, Settings settings) {}
 
     final String id;
@@ -56,10 +60,15 @@ final class NodeLedger {
 
     final Set<CauseKind> changeKinds = EnumSet.noneOf(CauseKind.class);
 
+    boolean isMetered;
+
     /** The latest measurement, or null. Its reductions end at {@link #reducedUntilMillis}, which follows the node's shard. */
     MeasuredFlow measurement;
 
     long reducedUntilMillis;
+
+    /** What the last fresh measurement has shown, or null. */
+    MeasuredLoad measuredLoad;
 
     boolean isRetired;
 
@@ -183,6 +192,23 @@ final class NodeLedger {
             return 0;
         }
         return direction == Direction.IMPORT ? measurement.importReductionWatts() : measurement.exportReductionWatts();
+    }
+
+    /** Returns the reductions by row, from slot 0. */
+    long[] listReductionsWatts() {
+        return IntStream.range(0, Slots.COUNT * Horizon.ROWS_PER_SLOT)
+                .mapToLong(row -> getReductionWatts(toSlotMillis(Horizon.toSlot(row)), Horizon.toDirection(row)))
+                .toArray();
+    }
+
+    /** Returns whether the reduction is the part of {@link #measuredLoad} that the latest forecast lacks. */
+    boolean hasPlausibleReduction(Direction direction) {
+        boolean isImport = direction == Direction.IMPORT;
+        long baseWatts = direction.getSign() * sumBaseWatts(measuredLoad.slot);
+        long lowestWatts = (isImport ? measuredLoad.lowestWatts : -measuredLoad.highestWatts) - baseWatts;
+        long highestWatts = (isImport ? measuredLoad.highestWatts : -measuredLoad.lowestWatts) - baseWatts;
+        long watts = getReductionWatts(toSlotMillis(measuredLoad.slot), direction);
+        return watts >= lowestWatts && watts <= Math.max(0, highestWatts) + measuredLoad.deadbandWatts;
     }
 
     long computeLowestCapacityWatts(int slot, Direction direction) {

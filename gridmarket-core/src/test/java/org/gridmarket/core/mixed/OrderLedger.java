@@ -23,6 +23,9 @@ final class OrderLedger {
     final long[] amounts = new long[Slots.COUNT];
     final boolean[] hasFilled = new boolean[Slots.COUNT];
 
+    /** The highest power that it has ever held. */
+    final long[] peakWatts = new long[Slots.COUNT];
+
     /** Whether any of its windows has covered the slot's end. */
     final boolean[] hasWindow = new boolean[Slots.COUNT];
 
@@ -70,6 +73,7 @@ final class OrderLedger {
             hasPartSlotChange[slot] |= change.startMillis() > Math.max(toSlotMillis(slot), feederMillis)
                     || change.endMillis() < toSlotMillis(slot + 1);
             hasPartSlotChange[slot] &= summarizePower(slot, 0).getMax() > 0;
+            peakWatts[slot] = Math.max(peakWatts[slot], summarizePower(slot, 0).getMax());
             hasFilled[slot] |= change.kind() == FillKind.FILL;
             changed |= change.kind() == FillKind.RELEASE;
             for (NodeLedger node : feeder.path) {

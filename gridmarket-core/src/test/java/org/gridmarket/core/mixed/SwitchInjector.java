@@ -85,8 +85,12 @@ final class SwitchInjector {
 
     /** Does the work of a shard's leader, and returns whether there was any. */
     boolean commitDueTransfer() {
-        List<Operation.TransferFeeder> transfers =
-                feeder == null ? List.of() : grid.getQueries(feeder.id).listDueTransfers();
+        if (feeder == null || grid.getQueries(feeder.id).listDueTransfers().isEmpty()) {
+            return false;
+        }
+        // The input's clock may close a slot, after which the transfer is due again only later.
+        grid.applyInput(grid.getShard(feeder.id), engine -> {});
+        List<Operation.TransferFeeder> transfers = grid.getQueries(feeder.id).listDueTransfers();
         for (Operation.TransferFeeder transfer : transfers) {
             findings.trace(transfer::toString);
             markDerated();
