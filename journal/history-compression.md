@@ -94,3 +94,15 @@ processes, side by side on a busy machine. In a profile of a shorter segment, pa
 Compressing once for a cell and copying the file was not built. A block restores its records' checksums by computing them, so a fault during compression gives a file that passes
 every check. Today that damages one replica. A copied file would replace all three raw segments, so a second replica must first decode it and compare. That leaves one compression and one
 decoding of today's three compressions, or of two while the standby copies snapshots. The gain is 4 to 7 ms/s on a node at 10,000 commands/s, if decoding costs as much as compressing, and nothing under overload.
+
+A second attempt used a segment of 809,825 events from `bench --devices 1000000 --seed 9101`, with a node's compiler options. Two old and two new processes ran side by side on a busy
+machine, and the figures are their last four repeats. The files are identical.
+
+| Option | Thread CPU for each event, µs | Archive, µs for each command |
+|---|---|---|
+| As it was | 1.03 to 1.20 | 0.63 to 0.69 |
+| The same with the JVM's default inlining, one process | 0.69 to 0.99 | 0.38 to 0.41 |
+| **Varint paths short enough to inline, parsing by tag, an open map of feeders, and the JDK's CRC-32C**, measured only together | 0.82 to 1.01 | 0.45 to 0.62 |
+
+**What stands in the way:** the profile is still flat. Zstandard takes 30%, parsing 24% and the transfer to columns 32%, so this format cannot fall below about 0.3 µs even with free columns.
+The only option that is several times cheaper is plain Zstandard, which stores 46 bytes for 20. On a saturated cell the archive took 0.7% of a core, and compression under 0.1%, because it waits.

@@ -9,21 +9,35 @@ final class ByteCursor {
     byte[] bytes = new byte[64];
     int offset;
 
+    /** The common case is short enough for the compiler to inline under a node's limits. */
     void writeVarint(long value) {
+        if (value >>> 7 == 0 && offset < bytes.length) {
+            bytes[offset++] = (byte) value;
+        } else {
+            writeLongVarint(value);
+        }
+    }
+
+    private void writeLongVarint(long value) {
         reserve(MAX_VARINT_BYTES);
+        int index = offset;
         long rest = value;
         for (; (rest & ~0x7FL) != 0; rest >>>= 7) {
-            bytes[offset++] = (byte) (rest | 0x80);
+            bytes[index++] = (byte) (rest | 0x80);
         }
-        bytes[offset++] = (byte) rest;
+        bytes[index] = (byte) rest;
+        offset = index + 1;
     }
 
     long readVarint() {
-        long value = 0;
-        for (int shift = 0, next = -1; next < 0; shift += 7) {
-            next = bytes[offset++];
+        int index = offset;
+        int next = bytes[index++];
+        long value = next & 0x7F;
+        for (int shift = 7; next < 0; shift += 7) {
+            next = bytes[index++];
             value |= (next & 0x7FL) << shift;
         }
+        offset = index;
         return value;
     }
 
@@ -49,7 +63,11 @@ final class ByteCursor {
 
     void reserve(int length) {
         if (length > bytes.length - offset) {
-            bytes = Arrays.copyOf(bytes, Math.max(2 * bytes.length, offset + length));
+            grow(length);
         }
+    }
+
+    private void grow(int length) {
+        bytes = Arrays.copyOf(bytes, Math.max(2 * bytes.length, offset + length));
     }
 }

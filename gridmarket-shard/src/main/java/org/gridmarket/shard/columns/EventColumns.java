@@ -15,10 +15,10 @@ import static org.gridmarket.protocol.v1.OrderProto.DeviceEvent.TIME_MILLIS_FIEL
 import static org.gridmarket.protocol.v1.OrderProto.DeviceEvent.TYPE_FIELD_NUMBER;
 import static org.gridmarket.protocol.v1.OrderProto.OrderStatus.ORDER_STATUS_FILLED_VALUE;
 
-import java.nio.ByteBuffer;
+import it.unimi.dsi.fastutil.bytes.ByteArrays;
+import it.unimi.dsi.fastutil.objects.Object2ObjectOpenCustomHashMap;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
@@ -29,6 +29,7 @@ import java.util.Map;
  * only the size depends on that: any values come back unchanged.
  */
 public final class EventColumns {
+    private static final int EXPECTED_FEEDER_COUNT = 1024;
     private static final int COMMAND_HAS_QUOTE = 1 << 8;
     private static final int CHANGE_HAS_START = 1 << 2;
     private static final int CHANGE_HAS_DURATION = 1 << 3;
@@ -43,7 +44,8 @@ public final class EventColumns {
 
     private final ShapeDictionary shapes = new ShapeDictionary();
     private final List<Feeder> feeders = new ArrayList<>();
-    private final Map<ByteBuffer, Feeder> feedersById = new HashMap<>();
+    private final Map<byte[], Feeder> feedersById =
+            new Object2ObjectOpenCustomHashMap<>(EXPECTED_FEEDER_COUNT, ByteArrays.HASH_STRATEGY);
     private byte[] previousFeederId = MessageRow.NO_BYTES;
     private byte[] previousOrderId = MessageRow.NO_BYTES;
 
@@ -146,7 +148,7 @@ public final class EventColumns {
     }
 
     private Feeder transferFeeder(byte[] id) {
-        Feeder known = block.isReading() ? null : feedersById.get(ByteBuffer.wrap(id));
+        Feeder known = block.isReading() ? null : feedersById.get(id);
         int number = (int) block.transferUnsigned(Column.FEEDER, known == null ? 0 : known.number);
         if (number > 0) {
             return feeders.get(number - 1);
@@ -154,7 +156,7 @@ public final class EventColumns {
         previousFeederId = block.transferEdit(Column.FEEDER_ID, Column.FEEDER_ID_TEXT, id, previousFeederId);
         Feeder feeder = new Feeder(feeders.size() + 1, previousFeederId);
         feeders.add(feeder);
-        feedersById.put(ByteBuffer.wrap(feeder.id), feeder);
+        feedersById.put(feeder.id, feeder);
         return feeder;
     }
 

@@ -38,9 +38,12 @@ final class MessageRow {
     private final ByteCursor input = new ByteCursor();
 
     private final int textFieldMask;
+    /** By field number. */
+    private final int[] tags = new int[CHANGES_FIELD_NUMBER + 1];
 
     MessageRow(int textFieldMask) {
         this.textFieldMask = textFieldMask;
+        Arrays.setAll(tags, this::computeTag);
     }
 
     static MessageRow createForEvent() {
@@ -66,12 +69,15 @@ final class MessageRow {
         input.bytes = bytes;
         input.offset = offset;
         int endOffset = Objects.checkFromIndexSize(offset, length, bytes.length) + length;
-        for (int field = 1; field <= CHANGES_FIELD_NUMBER && input.offset < endOffset; field++) {
-            if (bytes[input.offset] == getTag(field)) {
-                input.offset++;
-                fieldMask |= 1 << field;
-                parseField(field, input.readVarint());
+        for (int previousField = 0; input.offset < endOffset; ) {
+            int field = bytes[input.offset] >> 3;
+            if (field <= previousField || field > CHANGES_FIELD_NUMBER || bytes[input.offset] != tags[field]) {
+                break;
             }
+            input.offset++;
+            fieldMask |= 1 << field;
+            parseField(field, input.readVarint());
+            previousField = field;
         }
         if (input.offset < endOffset) {
             fieldMask |= 1 << TAIL_BIT;
@@ -94,11 +100,10 @@ final class MessageRow {
     }
 
     void serialize(ByteCursor output) {
-        for (int field = 1; field <= CHANGES_FIELD_NUMBER; field++) {
-            if (hasField(field)) {
-                output.writeByte(getTag(field));
-                serializeField(field, output);
-            }
+        for (int mask = fieldMask & ~(1 << TAIL_BIT); mask != 0; mask &= mask - 1) {
+            int field = Integer.numberOfTrailingZeros(mask);
+            output.writeByte(tags[field]);
+            serializeField(field, output);
         }
         output.writeBytes(tail, 0, tail.length);
     }
@@ -126,7 +131,7 @@ final class MessageRow {
         return (textFieldMask & (1 << field)) != 0;
     }
 
-    private int getTag(int field) {
+    private int computeTag(int field) {
         boolean isNumber = !isText(field) && field < COMMAND_FIELD_NUMBER;
         return field << 3 | (isNumber ? WireFormat.WIRETYPE_VARINT : WireFormat.WIRETYPE_LENGTH_DELIMITED);
     }

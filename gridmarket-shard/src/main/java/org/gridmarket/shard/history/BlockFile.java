@@ -1,6 +1,5 @@
 package org.gridmarket.shard.history;
 
-import com.google.common.hash.Hashing;
 import java.io.Closeable;
 import java.io.DataOutputStream;
 import java.io.IOException;
@@ -8,6 +7,7 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.zip.CRC32C;
 import org.gridmarket.protocol.v1.log.BlockIndex;
 import org.gridmarket.replication.storage.DirectFiles;
 
@@ -85,7 +85,9 @@ record BlockFile(Path path, BlockIndex index) {
     }
 
     static int computeChecksum(byte[] bytes) {
-        return Hashing.crc32c().hashBytes(bytes).asInt();
+        CRC32C checksum = new CRC32C();
+        checksum.update(bytes);
+        return (int) checksum.getValue();
     }
 
     private static byte[] verifyChecksum(Path path, byte[] bytes, int expectedChecksum) throws IOException {
