@@ -278,17 +278,21 @@ final class StateMachineDriver<C> {
         SnapshotTask task = stateMachine.captureSnapshot();
         runningSnapshot = task;
         context.workers().execute(() -> {
-            boolean saved = context.runOrFail(() -> runWithPriority(isUrgent, () -> {
-                long startNanos = BackgroundRunner.getThreadCpuNanos();
-                task.writeTo(new BuilderSink(builder));
-                // The commit archives the log, which costs the same at any snapshot interval.
-                snapshotTrigger.recordSnapshot(BackgroundRunner.getThreadCpuNanos() - startNanos);
-                waitUntilDurable(position);
-                builder.commitSnapshot();
-            }));
+            boolean saved = context.runOrFail(() -> writeSnapshot(task, builder, position, isUrgent));
             runningSnapshot = NO_SNAPSHOT;
             done.run(saved ? Status.OK() : RaftStatuses.createStoppedStatus());
         });
+    }
+
+    private void writeSnapshot(SnapshotTask task, SnapshotBuilder builder, LogPosition position, boolean isUrgent)
+            throws IOException {
+        long startNanos = BackgroundRunner.getThreadCpuNanos();
+        task.prepareState();
+        runWithPriority(isUrgent, () -> task.writeTo(new BuilderSink(builder)));
+        // The commit archives the log, which costs the same at any snapshot interval.
+        snapshotTrigger.recordSnapshot(BackgroundRunner.getThreadCpuNanos() - startNanos);
+        waitUntilDurable(position);
+        runWithPriority(isUrgent, builder::commitSnapshot);
     }
 
     /** An entry can commit on the other replicas, and be applied here, before this replica has written it. */

@@ -2,11 +2,10 @@ package org.gridmarket.shard;
 
 import java.io.DataOutputStream;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.Queue;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.gridmarket.protocol.v1.log.SnapshotHeader;
@@ -20,21 +19,22 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * One snapshot. A follower's is copy-on-write: a background thread encodes one market at a time between log entries. A market that an
- * entry is about to change is encoded first, on the apply thread, into the same queue.
+ * One snapshot, which is copy-on-write: a background thread encodes one market at a time between log entries. A market that an entry is
+ * about to change is encoded first, on the apply thread.
  */
 final class SnapshotWriter implements SnapshotTask {
     private static final Logger LOGGER = LoggerFactory.getLogger(SnapshotWriter.class);
 
     private final ShardState state;
     private final Consumer<String> corruptionHandler;
-    private final Queue<ByteBuffer> chunks = new ConcurrentLinkedQueue<>();
+    private final boolean isLeader;
     private final SnapshotHeader header;
     private final long statementsFromMillis;
 
     // Guarded by the state's lock until the markets are complete.
-    private @Nullable DataOutputStream directOutput;
-    private @Nullable IOException directFailure;
+    private final SnapshotBuffer buffer = new SnapshotBuffer();
+    private DataOutputStream chunkOutput = new DataOutputStream(buffer);
+    private @Nullable IOException writeFailure;
 
     private boolean complete;
 
@@ -46,12 +46,13 @@ final class SnapshotWriter implements SnapshotTask {
     /**
      * Captures the present state.
      *
-     * @param isLeader whether to encode all markets now, onto the heap. Under load the next entries would do nearly all of that, and
-     *     a low-priority thread that holds the state's lock on a busy core would stall them for far longer
+     * @param isLeader whether to encode onto the heap, at normal priority. Clients would otherwise wait for the disk, or for a
+     *     low-priority thread that holds the state's lock on a busy core
      */
     SnapshotWriter(
             ShardState state, boolean isLeader, Duration statementRetention, Consumer<String> corruptionHandler) {
         this.state = state;
+        this.isLeader = isLeader;
         this.corruptionHandler = corruptionHandler;
         this.statementsFromMillis =
                 state.query(view -> view.queries().getMarketMillis()) - statementRetention.toMillis();
@@ -59,6 +60,10 @@ final class SnapshotWriter implements SnapshotTask {
         this.header = state.callLocked(applier -> applier.startSnapshot(this::acceptChunk).toBuilder()
                 .setDecisionIndex(state.getDecisionIndex().captureState())
                 .build());
+    }
+
+    @Override
+    public void prepareState() {
         while (isLeader && !complete) {
             encodeNextMarket();
         }
@@ -70,9 +75,8 @@ final class SnapshotWriter implements SnapshotTask {
             writeChunks(output);
         } finally {
             // After a write error the markets must still finish this snapshot, or they could not start the next.
-            while (!complete) {
-                encodeNextMarket();
-                chunks.clear();
+            if (!complete) {
+                writeMarkets(new DataOutputStream(OutputStream.nullOutputStream()));
             }
         }
         try {
@@ -143,24 +147,30 @@ final class SnapshotWriter implements SnapshotTask {
 
     private void writeChunks(DataOutputStream output) throws IOException {
         if (complete) {
-            for (ByteBuffer chunk = chunks.poll(); chunk != null; chunk = chunks.poll()) {
-                SnapshotFile.writeChunk(output, chunk);
-            }
+            buffer.drainTo(output);
         } else {
-            state.callLocked(applier -> {
-                directOutput = output;
-                chunks.forEach(this::storeChunk);
-                chunks.clear();
-                return output;
-            });
+            writeMarkets(output);
         }
+        if (writeFailure != null) {
+            throw writeFailure;
+        }
+        SnapshotFile.writeChunk(output, ByteBuffer.allocate(0));
+    }
+
+    /** Writes the buffered chunks to {@code output}, and the remaining markets directly. */
+    private void writeMarkets(DataOutputStream output) {
+        state.callLocked(applier -> {
+            chunkOutput = output;
+            try {
+                buffer.drainTo(output);
+            } catch (IOException exception) {
+                writeFailure = exception;
+            }
+            return output;
+        });
         while (!complete) {
             encodeNextMarket();
         }
-        if (directFailure != null) {
-            throw directFailure;
-        }
-        SnapshotFile.writeChunk(output, ByteBuffer.allocate(0));
     }
 
     private void encodeNextMarket() {
@@ -181,15 +191,11 @@ final class SnapshotWriter implements SnapshotTask {
 
     /** Throws nothing, because an exception inside the markets would be taken for a failure of the present input. */
     private void storeChunk(ByteBuffer chunk) {
-        if (directOutput == null) {
-            chunks.add(ByteBuffer.allocate(chunk.remaining())
-                    .put(chunk.duplicate())
-                    .flip());
-        } else if (directFailure == null) {
+        if (writeFailure == null) {
             try {
-                SnapshotFile.writeChunk(directOutput, chunk);
+                SnapshotFile.writeChunk(chunkOutput, chunk);
             } catch (IOException exception) {
-                directFailure = exception;
+                writeFailure = exception;
             }
         }
     }

@@ -46,6 +46,21 @@ class PackedTableTest {
     }
 
     @Test
+    void encodingFollowsEachKindOfChange() {
+        PackedTable table = new PackedTable(ROW_COUNT, COLUMN_COUNT, 2);
+        PackedTable expected = new PackedTable(ROW_COUNT, COLUMN_COUNT, 2);
+        table.set(0, 0, 1);
+        encodeRows(table);
+
+        table.shiftRows(2);
+        assertThat(encodeRows(table)).isEqualTo(encodeRows(expected));
+
+        table.set(0, 0, 1);
+        table.set(0, 0, 0);
+        assertThat(encodeRows(table)).isEqualTo(encodeRows(expected));
+    }
+
+    @Test
     void repeatedRowsTakeOneOffsetEach() {
         PackedTable table = new PackedTable(1000, COLUMN_COUNT, 2);
         for (int row = 0; row < 1000; row++) {

@@ -1,0 +1,69 @@
+package org.gridmarket.shard;
+
+import java.io.IOException;
+import java.io.OutputStream;
+import java.lang.ref.WeakReference;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedDeque;
+
+/**
+ * Holds a snapshot's bytes until its file takes them. It is not thread-safe.
+ *
+ * <p>The bytes can be as large as the markets, and often outlive a young collection. A promoted block stays in the old generation until
+ * a full collection anyway, so later snapshots reuse it; the references are weak, so that collection still frees it.
+ */
+final class SnapshotBuffer extends OutputStream {
+    private static final int BLOCK_BYTES = 256 << 10;
+
+    /** For the whole process. */
+    private static final Deque<WeakReference<ByteBuffer>> FREE_BLOCKS = new ConcurrentLinkedDeque<>();
+
+    private final Queue<ByteBuffer> blocks = new ArrayDeque<>();
+    private ByteBuffer lastBlock = ByteBuffer.allocate(0);
+
+    @Override
+    public void write(int value) {
+        getWritableBlock().put((byte) value);
+    }
+
+    @Override
+    public void write(byte[] bytes, int offset, int length) {
+        for (int copiedBytes = 0; copiedBytes < length; ) {
+            ByteBuffer block = getWritableBlock();
+            int byteCount = Math.min(length - copiedBytes, block.remaining());
+            block.put(bytes, offset + copiedBytes, byteCount);
+            copiedBytes += byteCount;
+        }
+    }
+
+    private ByteBuffer getWritableBlock() {
+        if (!lastBlock.hasRemaining()) {
+            lastBlock = acquireBlock();
+            blocks.add(lastBlock);
+        }
+        return lastBlock;
+    }
+
+    private static ByteBuffer acquireBlock() {
+        for (WeakReference<ByteBuffer> free = FREE_BLOCKS.poll(); free != null; free = FREE_BLOCKS.poll()) {
+            ByteBuffer block = free.get();
+            if (block != null) {
+                return block.clear();
+            }
+        }
+        return ByteBuffer.allocate(BLOCK_BYTES);
+    }
+
+    /** Moves the bytes to {@code output}. */
+    @SuppressWarnings("ByteBufferBackingArray") // A block starts at offset 0 of its array.
+    void drainTo(OutputStream output) throws IOException {
+        lastBlock = ByteBuffer.allocate(0);
+        for (ByteBuffer block = blocks.poll(); block != null; block = blocks.poll()) {
+            output.write(block.array(), 0, block.position());
+            FREE_BLOCKS.push(new WeakReference<>(block));
+        }
+    }
+}
