@@ -53,6 +53,13 @@ The order's terms are applied again, which releases as an amendment does. That l
 `RatingChanges` gives the first to the latest order. The second becomes a remainder of the `Curtailer`, priced as a release. Cancelling such an order would have been shorter, but would also
 have cancelled an ordinary order whenever the change arrived while the quote was invalid.
 
+Two later findings:
+
+- **A known issue that was none.** The README said that a fill which offsets overloaded base load stays firm above a lowered rating, and delays a transfer. That came from an exemption in the mixed
+  simulation's `RATING` and `REMOVAL` checks, and from no failure. A row without fills may unwind to 0 whatever its capacity, so the release completes. The exemption is gone, and `DeviceChangeTest` has the cases.
+- **Wrong money.** While one release was blocked, every cut of that device was priced as a release. A battery whose export rating fell thus lost the refund of the purchase that relied on its sale.
+  The test is now for each fill. `OrderChecker` found it in 5 of 200 seeds, once a change excused only the orders that it restricts.
+
 ## Enrolment within a quota
 
 The quota spans shards. The reservation that keeps an id from being enrolled on two shards now also reserves the aggregator, and each other shard answers with its count. Parallel requests of one

@@ -108,7 +108,7 @@ public final class FlowMeter {
         return changed;
     }
 
-    long getReductionWatts(Direction direction) {
+    public long getReductionWatts(Direction direction) {
         return states[direction.getIndex()].reductionWatts;
     }
 

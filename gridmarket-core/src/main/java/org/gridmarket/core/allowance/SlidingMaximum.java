@@ -1,13 +1,12 @@
 package org.gridmarket.core.allowance;
 
-import java.util.NavigableMap;
-import java.util.TreeMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import org.gridmarket.core.state.Codec;
 
 /** The maximum of a step function from any recent second until now. */
 final class SlidingMaximum {
-    /** The earlier values that exceed all later ones, by the second in which they were replaced. */
-    private final NavigableMap<Long, Long> valuesByEndSecond = new TreeMap<>();
+    /** The earlier values that exceed all later ones, oldest first. Each follows the second in which it was replaced. */
+    private LongArrayList steps = new LongArrayList(0);
 
     private long value;
 
@@ -16,28 +15,48 @@ final class SlidingMaximum {
         if (newValue == value) {
             return;
         }
-        valuesByEndSecond.putIfAbsent(second, value);
-        valuesByEndSecond.values().removeIf(earlier -> earlier <= newValue);
-        valuesByEndSecond.headMap(oldestSecond).clear();
+        int size = steps.size();
+        while (size > 0 && steps.getLong(size - 1) <= newValue) {
+            size -= 2;
+        }
+        steps.size(size);
+        if (value > newValue && (size == 0 || steps.getLong(size - 2) < second)) {
+            steps.add(second);
+            steps.add(value);
+        }
+        steps.removeElements(0, findStep(oldestSecond));
         value = newValue;
+    }
+
+    /** Returns the index of the first step that ended in or after {@code second}. */
+    private int findStep(long second) {
+        int index = 0;
+        while (index < steps.size() && steps.getLong(index) < second) {
+            index += 2;
+        }
+        return index;
     }
 
     /** Adds {@code addend} to the present value and all earlier ones. */
     void shiftValues(long addend) {
-        valuesByEndSecond.replaceAll((second, earlier) -> earlier + addend);
+        for (int index = 1; index < steps.size(); index += 2) {
+            steps.set(index, steps.getLong(index) + addend);
+        }
         value += addend;
     }
 
     long findMaximum(long fromSecond) {
-        return valuesByEndSecond.tailMap(fromSecond).values().stream().reduce(value, Math::max);
+        int index = findStep(fromSecond);
+        return index < steps.size() ? steps.getLong(index + 1) : value;
     }
 
     void discardHistory() {
-        valuesByEndSecond.clear();
+        steps.clear();
     }
 
     void transfer(Codec codec) {
-        codec.transferMap(valuesByEndSecond, 0L, earlier -> codec.transfer((long) earlier));
+        long[] stored = codec.transfer(steps.toLongArray());
+        steps = codec.isReading() ? LongArrayList.wrap(stored) : steps;
         value = codec.transfer(value);
     }
 }

@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import org.gridmarket.core.config.MarketParameters;
+import org.gridmarket.core.market.MeasuredReduction;
 import org.gridmarket.core.market.Operation;
 import org.gridmarket.core.order.DeviceEvent;
 import org.gridmarket.core.order.FillKind;
@@ -189,10 +190,25 @@ public final class FlowAudit {
         if (!getNode(nodeId).open) {
             return;
         }
-        // A curtailment starts on the next whole second.
-        long fromMillis = (marketMillis / MILLIS_PER_SECOND + 1) * MILLIS_PER_SECOND;
-        getNode(nodeId).capacity.markEffective(fromMillis);
+        getNode(nodeId).capacity.markEffective(toCurtailmentStartMillis(marketMillis));
         markPathUnchecked(getNode(nodeId));
+    }
+
+    /** Holds a market to the reduction that it reports at {@code marketMillis}. Only {@link #checkCommit} applies it. */
+    public void acceptReduction(MeasuredReduction reduction, long marketMillis) {
+        Node node = getNode(reduction.marketId());
+        node.capacity.setReduction(reduction, toCurtailmentStartMillis(marketMillis));
+        for (long millis = reduction.startMillis(); millis < reduction.endMillis(); millis += slotMillis) {
+            SlotFlow flow = node.flowsBySlot.get(millis);
+            if (flow != null) {
+                markUnchecked(flow);
+            }
+        }
+    }
+
+    /** A curtailment starts on the next whole second. */
+    private static long toCurtailmentStartMillis(long marketMillis) {
+        return (marketMillis / MILLIS_PER_SECOND + 1) * MILLIS_PER_SECOND;
     }
 
     public void accept(DeviceEvent event) {
@@ -248,9 +264,11 @@ public final class FlowAudit {
     public void checkCommit() {
         for (SlotFlow flow : uncheckedFlows) {
             flow.unchecked = false;
+            long instantMillis = flow.startMillis + slotMillis - 1;
             checkInstant(
                     flow.node,
-                    flow.startMillis + slotMillis - 1,
+                    instantMillis,
+                    flow.node.capacity.computeReducedBounds(instantMillis),
                     flow.lastInstantWatts,
                     flow.lastInstantBoughtWatts,
                     "after a commit");
@@ -296,15 +314,21 @@ public final class FlowAudit {
                                 + ", but the final schedule below it buys " + boughtWatts + " W and sells " + soldWatts
                                 + " W");
             } else {
-                checkInstant(flow.node, instants[index], watts, boughtWatts, "in the final schedule");
+                checkInstant(
+                        flow.node,
+                        instants[index],
+                        flow.node.capacity.computeBounds(instants[index]),
+                        watts,
+                        boughtWatts,
+                        "in the final schedule");
             }
             watts -= flow.stepWatts.get(instants[index]);
             boughtWatts -= flow.stepBoughtWatts.get(instants[index]);
         }
     }
 
-    private void checkInstant(Node node, long instantMillis, long watts, long boughtWatts, String occasion) {
-        NodeCapacity.Bounds bounds = node.capacity.computeBounds(instantMillis);
+    private void checkInstant(
+            Node node, long instantMillis, NodeCapacity.Bounds bounds, long watts, long boughtWatts, String occasion) {
         long soldWatts = boughtWatts - watts;
         long minimumWatts = soldWatts > 0 ? bounds.minimumWatts() : Math.min(0, bounds.minimumWatts());
         long maximumWatts = boughtWatts > 0 ? bounds.maximumWatts() : Math.max(0, bounds.maximumWatts());

@@ -9,6 +9,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.LongConsumer;
+import org.gridmarket.core.market.MeasuredReduction;
 import org.gridmarket.core.market.Operation;
 import org.gridmarket.core.network.BaseLoad;
 import org.gridmarket.core.network.Direction;
@@ -34,6 +35,9 @@ final class NodeCapacity {
     private @Nullable NodeCapacity parent;
     private long importLimitWatts;
     private long exportLimitWatts;
+
+    /** The part of the node's measured reduction that it has claimed to fit. */
+    private MeasuredReduction reduction = new MeasuredReduction("", 0, 0, 0, 0, true);
 
     /** The permitted range of net flexible import. It excludes zero where base load alone exceeds a limit. */
     record Bounds(long minimumWatts, long maximumWatts) {}
@@ -146,6 +150,28 @@ final class NodeCapacity {
         return new Bounds(
                 marginWatts - exportWatts - load.subtreeHighestWatts,
                 importWatts - marginWatts - load.subtreeLowestWatts);
+    }
+
+    /** A fall of the measured reduction applies at once, and a rise from {@code fromMillis} if it is effective. */
+    void setReduction(MeasuredReduction reported, long fromMillis) {
+        MeasuredReduction bound = reported.isEffective() ? reported : reduction;
+        reduction = new MeasuredReduction(
+                reported.marketId(),
+                Math.max(bound.startMillis(), fromMillis),
+                bound.endMillis(),
+                Math.min(bound.importWatts(), reported.importWatts()),
+                Math.min(bound.exportWatts(), reported.exportWatts()),
+                true);
+    }
+
+    /** As {@link #computeBounds}, less the present measured reduction. */
+    Bounds computeReducedBounds(long instantMillis) {
+        Bounds bounds = computeBounds(instantMillis);
+        return instantMillis >= reduction.startMillis() && instantMillis < reduction.endMillis()
+                ? new Bounds(
+                        bounds.minimumWatts() + reduction.exportWatts(),
+                        bounds.maximumWatts() - reduction.importWatts())
+                : bounds;
     }
 
     /** Returns whether both limits are 0 at {@code instantMillis}, with and without the pending changes. */

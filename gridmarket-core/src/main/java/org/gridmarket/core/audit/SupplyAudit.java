@@ -23,11 +23,15 @@ import org.gridmarket.core.audit.SlotHistory.BaseLoadChange;
 import org.gridmarket.core.audit.SlotHistory.Transition;
 import org.gridmarket.core.config.MarketParameters;
 import org.gridmarket.core.config.Parameter;
+import org.gridmarket.core.market.MeasuredReduction;
 import org.gridmarket.core.market.Operation;
 import org.gridmarket.core.market.ShardQueries;
 import org.gridmarket.core.network.BaseLoad;
+import org.gridmarket.core.network.Direction;
 import org.gridmarket.core.network.NetworkNode;
+import org.gridmarket.core.network.ScheduledLimit;
 import org.gridmarket.core.order.DeviceEvent;
+import org.gridmarket.core.order.FillKind;
 import org.gridmarket.core.settlement.Money;
 import org.gridmarket.core.settlement.Posting;
 import org.gridmarket.core.settlement.SettlementRow;
@@ -47,6 +51,10 @@ public final class SupplyAudit {
     private final Map<String, Tree> treesByMarketId = new HashMap<>();
     private final Set<String> unopenedMarketIds = new HashSet<>();
     private final Map<String, BaseLoadHistory> baseLoadsByMarketId = new HashMap<>();
+
+    /** The markets with known ratings, which a market that has arrived from another shard lacks. */
+    private final Map<String, NetworkNode> nodesByMarketId = new HashMap<>();
+
     private final PropagationLog propagationLog = new PropagationLog();
     private final List<PropagationLog> propagationLogs = new ArrayList<>(List.of(propagationLog));
 
@@ -68,7 +76,16 @@ public final class SupplyAudit {
 
         final Set<Long> removalsMillis = new HashSet<>();
 
-        boolean hasOpenEndedChange;
+        final Set<DeviceChange> deviceChanges = new HashSet<>();
+
+        /** The market time of each device's last release that no command of its own has carried. */
+        final Map<String, Long> releaseMillisByDeviceId = new HashMap<>();
+
+        /** The starts of the slots that have had a measured reduction. */
+        final Set<Long> reducedSlotsMillis = new HashSet<>();
+
+        /** The market time of the first change that may take capacity from all later slots. */
+        long openEndedChangeMillis = Long.MAX_VALUE;
 
         /** The root has corrected the supplier's payment in the slots that start before this time. */
         long finalBeforeMillis = Long.MAX_VALUE;
@@ -77,6 +94,8 @@ public final class SupplyAudit {
             return slots.computeIfAbsent(startMillis, key -> new Slot());
         }
     }
+
+    private record DeviceChange(String deviceId, long marketMillis) {}
 
     private static final class Slot {
         final SlotHistory history = new SlotHistory();
@@ -93,9 +112,7 @@ public final class SupplyAudit {
     /** Receives an operation that a shard accepted at {@code marketMillis}. */
     public void apply(Operation operation, long marketMillis) {
         if (operation instanceof Operation.LimitChange
-                || operation instanceof Operation.NetworkChange
                 || operation instanceof Operation.SetMargin
-                || operation instanceof Operation.ReportMeasurement
                 || operation instanceof Operation.SetBaseLoad) {
             propagationLog.addCapacityChange();
         }
@@ -105,6 +122,7 @@ public final class SupplyAudit {
             addPath(Stream.concat(market.ancestorIds().stream(), Stream.of(market.marketId()))
                     .toList());
             unopenedMarketIds.add(market.marketId());
+            nodesByMarketId.putIfAbsent(market.marketId(), market.node());
         } else if (operation instanceof Operation.OpenMarket market) {
             unopenedMarketIds.remove(market.marketId());
         } else if (operation instanceof Operation.AddChild child) {
@@ -118,20 +136,57 @@ public final class SupplyAudit {
         } else if (operation instanceof Operation.NewLimit limit) {
             getTree(limit.marketId()).limitChanges.add(limit);
         } else if (operation instanceof Operation.SetMargin margin) {
-            getTree(margin.marketId()).hasOpenEndedChange |= !unopenedMarketIds.contains(margin.marketId());
+            if (!unopenedMarketIds.contains(margin.marketId())) {
+                addOpenEndedChange(margin.marketId(), marketMillis);
+            }
         } else if (operation instanceof Operation.NetworkChange change) {
-            getTree(change.marketId()).hasOpenEndedChange = true;
+            if (!(change instanceof Operation.SetRating rating) || applyRating(rating)) {
+                propagationLog.addCapacityChange();
+                addOpenEndedChange(change.marketId(), marketMillis);
+            }
             if (change instanceof Operation.RetireMarket) {
                 getTree(change.marketId()).removalsMillis.add(marketMillis);
                 getBaseLoads(change.marketId()).addRetirement(marketMillis);
             }
-        } else if (operation instanceof Operation.ReportMeasurement measurement) {
-            getTree(measurement.marketId()).hasOpenEndedChange = true;
-        } else if (operation instanceof Operation.RemoveDevices || operation instanceof Operation.ChangeDevice) {
-            getTree(((Operation.OnMarket) operation).marketId()).removalsMillis.add(marketMillis);
+        } else if (operation instanceof Operation.RemoveDevices removal) {
+            getTree(removal.marketId()).removalsMillis.add(marketMillis);
+        } else if (operation instanceof Operation.ChangeDevice change) {
+            getTree(change.marketId()).deviceChanges.add(new DeviceChange(change.deviceId(), marketMillis));
         } else if (operation instanceof Operation.SetBaseLoad baseLoad) {
             getBaseLoads(baseLoad.marketId())
                     .addUpdate(baseLoad.loads(), marketMillis, unopenedMarketIds.contains(baseLoad.marketId()));
+        }
+    }
+
+    private void addOpenEndedChange(String marketId, long marketMillis) {
+        Tree tree = getTree(marketId);
+        tree.openEndedChangeMillis = Math.min(tree.openEndedChangeMillis, marketMillis);
+    }
+
+    /** Returns whether {@code rating} may be lower than the previous one. */
+    private boolean applyRating(Operation.SetRating rating) {
+        NetworkNode node = nodesByMarketId.get(rating.marketId());
+        if (node == null) {
+            return true;
+        }
+        boolean isLower = false;
+        for (Direction direction : Direction.BOTH) {
+            if (rating.getWatts(direction) != ScheduledLimit.UNCHANGED) {
+                isLower |= rating.getWatts(direction) < node.getRatingWatts(direction);
+                node = node.withRating(direction, rating.getWatts(direction));
+            }
+        }
+        nodesByMarketId.put(rating.marketId(), node);
+        return isLower;
+    }
+
+    /** Receives each change from the shard's {@link ReductionLog}. */
+    public void acceptReduction(MeasuredReduction reduction) {
+        if (!reduction.isZero()) {
+            propagationLog.addCapacityChange();
+            for (long millis = reduction.startMillis(); millis < reduction.endMillis(); millis += slotMillis) {
+                getTree(reduction.marketId()).reducedSlotsMillis.add(millis);
+            }
         }
     }
 
@@ -153,6 +208,7 @@ public final class SupplyAudit {
     /** Receives the ids from the root to a market that has moved to the shard. */
     public void acceptMove(List<String> pathIds) {
         addPath(pathIds);
+        nodesByMarketId.remove(pathIds.get(pathIds.size() - 1));
         getTree(pathIds.get(0)).regroupingsMillis.add(lastTickMillis);
     }
 
@@ -185,12 +241,19 @@ public final class SupplyAudit {
         reliefPostings.forEach(posting -> addRelief(posting, event.getTimeMillis()));
         reliefPostings.clear();
         for (int index = 0; index < event.getChangeCount(); index++) {
+            if (event.getChangeKind(index) == FillKind.RELEASE && event.getCommand() == null) {
+                addRelease(event.getFeederId(), event.getDeviceId(), event.getTimeMillis());
+            }
             addImport(
                     event.getFeederId(),
                     event.getChangeStartMillis(index),
                     event.getChangeEnergyWh(index),
                     event.getTimeMillis());
         }
+    }
+
+    void addRelease(String feederId, String deviceId, long marketMillis) {
+        getTree(feederId).releaseMillisByDeviceId.merge(deviceId, marketMillis, Math::max);
     }
 
     void addImport(String feederId, long startMillis, long importWh, long tradeMillis) {
@@ -228,7 +291,11 @@ public final class SupplyAudit {
             tree.regroupingsMillis.addAll(otherTree.regroupingsMillis);
             tree.removalsMillis.addAll(otherTree.removalsMillis);
             tree.finalBeforeMillis = Math.min(tree.finalBeforeMillis, otherTree.finalBeforeMillis);
-            tree.hasOpenEndedChange |= otherTree.hasOpenEndedChange;
+            tree.deviceChanges.addAll(otherTree.deviceChanges);
+            otherTree.releaseMillisByDeviceId.forEach(
+                    (deviceId, millis) -> tree.releaseMillisByDeviceId.merge(deviceId, millis, Math::max));
+            tree.reducedSlotsMillis.addAll(otherTree.reducedSlotsMillis);
+            tree.openEndedChangeMillis = Math.min(tree.openEndedChangeMillis, otherTree.openEndedChangeMillis);
             otherTree.slots.forEach(
                     (startMillis, slot) -> tree.getSlot(startMillis).add(slot));
         });
@@ -366,7 +433,7 @@ public final class SupplyAudit {
                         comparison.startMillis + slotMillis,
                         priceRange,
                         hasCapacityChange(tree, comparison.startMillis),
-                        tree.removalsMillis.stream().map(this::findTransition).toList(),
+                        listRemovals(tree),
                         propagationLogs));
         if (paid.add(tolerance).compareTo(comparison.cost.lowest()) < 0) {
             violations.add(
@@ -377,9 +444,21 @@ public final class SupplyAudit {
         }
     }
 
+    /** A change of a device takes capacity like a removal only if a release follows it. */
+    private List<Transition> listRemovals(Tree tree) {
+        return Stream.concat(
+                        tree.removalsMillis.stream().map(this::findTransition),
+                        tree.deviceChanges.stream()
+                                .filter(change -> tree.releaseMillisByDeviceId.getOrDefault(change.deviceId, -1L)
+                                        >= findTransition(change.marketMillis).startMillis())
+                                .map(change -> findTransition(change.marketMillis)))
+                .toList();
+    }
+
     private boolean hasCapacityChange(Tree tree, long startMillis) {
         long periodMillis = startMillis - startMillis % BaseLoad.PERIOD_MILLIS;
-        return tree.hasOpenEndedChange
+        return tree.openEndedChangeMillis < startMillis + slotMillis
+                || tree.reducedSlotsMillis.contains(startMillis)
                 || tree.limitChanges.stream()
                         .anyMatch(limit ->
                                 limit.startMillis() < startMillis + slotMillis && limit.endMillis() > startMillis)

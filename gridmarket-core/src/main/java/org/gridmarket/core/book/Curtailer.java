@@ -200,8 +200,7 @@ final class Curtailer {
     /** A fill below the minimum that an amendment has raised is only a pending release, which curtails no one else. */
     private boolean isRemainder(int order, int fill) {
         return schedule.givesRelief(fill)
-                && (book.isOfRemovedDevice(order)
-                        || book.ratingChanges.isBlockedExcess(order, fill)
+                && (book.ratingChanges.isForcedRelease(order, fill)
                         || (orders.isBelowMinimum(order, schedule.getWatts(fill))
                                 && (!orders.isReleasePending(order) || remainderRows.get(getRow(order, fill)))));
     }
@@ -356,11 +355,14 @@ final class Curtailer {
         book.partSlotLimits.storeSchedule(order);
         int fillCount = schedule.size();
         int cause = CurtailmentCauses.NONE;
+        boolean isRelease = true;
         for (int fill = fillCount - 1; fill >= 0; fill--) {
             int row = getRow(order, fill);
             int heldWatts = schedule.getWatts(fill);
+            boolean isForcedRelease = book.ratingChanges.isForcedRelease(order, fill);
             long cutWatts = curtailFill.applyAsLong(fill);
             if (cutWatts > 0) {
+                isRelease &= isForcedRelease;
                 cause = book.causes.findCurtailmentCause(order, row, heldWatts);
 
                 if (orders.isBelowMinimum(order, heldWatts - cutWatts)) {
@@ -373,7 +375,7 @@ final class Curtailer {
         if (curtailed) {
             book.workspace.event.setCause(book.causes.describeCurtailment(order, cause));
         }
-        trader.commitAndEmitChanges(order, book.hasForcedRelease(order) ? EventType.RELEASED : EventType.CURTAILED);
+        trader.commitAndEmitChanges(order, isRelease ? EventType.RELEASED : EventType.CURTAILED);
         if (curtailed) {
             book.workspace.curtailmentBudget.consume(1 + fillCount);
             orders.setDeferred(order, false);

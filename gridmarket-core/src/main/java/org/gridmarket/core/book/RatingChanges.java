@@ -21,8 +21,10 @@ final class RatingChanges {
         return blockedDevices.get(device);
     }
 
-    boolean isBlockedExcess(int order, int fill) {
-        return isBlocked(book.orders.getDevice(order)) && computeExcessWatts(order, fill) > 0;
+    /** Returns whether the device cannot follow a fill of the workspace's schedule that others rely on. Its other fills stay firm. */
+    boolean isForcedRelease(int order, int fill) {
+        return book.isOfRemovedDevice(order)
+                || (isBlocked(book.orders.getDevice(order)) && computeExcessWatts(order, fill) > 0);
     }
 
     /** Returns the power of a fill in the workspace's schedule that its device cannot follow. The device's earlier orders keep theirs. */
@@ -35,7 +37,9 @@ final class RatingChanges {
             return 0;
         }
         long watts = schedule.getPeakWatts(startSecond, endSecond);
-        if (orders.isBelowMinimum(order, schedule.givesRelief(fill) ? schedule.getWatts(fill) : watts)) {
+        // Without a pending release, a curtailment has left the fill below its minimum, and refunds the rest too.
+        if (orders.isReleasePending(order)
+                && orders.isBelowMinimum(order, schedule.givesRelief(fill) ? schedule.getWatts(fill) : watts)) {
             return schedule.getWatts(fill);
         }
         for (int other = orders.getFirstSibling(order);

@@ -236,7 +236,7 @@ final class Trader {
 
     /** The fills that a device cannot follow are released, even where they must make way as in a curtailment. */
     private void change(int order, int slot, int fill, int newWatts, FillKind kind, boolean crossed) {
-        boolean isRelease = kind == FillKind.CURTAILMENT && book.hasForcedRelease(order);
+        boolean isRelease = kind == FillKind.CURTAILMENT && book.ratingChanges.isForcedRelease(order, fill);
         change(order, slot, fill, newWatts, isRelease ? FillKind.RELEASE : kind, crossed, 0);
     }
 

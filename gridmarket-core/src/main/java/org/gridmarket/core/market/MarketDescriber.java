@@ -89,6 +89,18 @@ final class MarketDescriber {
                 market.getSwitches().getOwnSwitch());
     }
 
+    MeasuredReduction describeReduction() {
+        return new MeasuredReduction(
+                market.getNode().id(),
+                horizon.getStartMillis(0),
+                horizon.getStartMillis(Horizon.toSlot(Capacity.MEASURED_ROW_COUNT)),
+                capacity.getMeter().getReductionWatts(Direction.IMPORT),
+                capacity.getMeter().getReductionWatts(Direction.EXPORT),
+                capacity.computeExcessWatts(market::computeExcessWatts) == 0
+                        && !market.isRecovering()
+                        && !(allocator instanceof Clearing clearing && clearing.hasUnreportedFlow()));
+    }
+
     private long computeForecastRemainingMillis() {
         int slot = 0;
         while (slot < horizon.getSlotCount() && !capacity.isForecastMissing(slot)) {

@@ -173,6 +173,14 @@ public final class ShardQueries {
                 .toList();
     }
 
+    /** Returns the measured reductions that are not zero. */
+    public List<MeasuredReduction> listReductions() {
+        return Arrays.stream(markets.listParentsFirst())
+                .filter(market -> market.getBoundary().getCapacity().getMeter().hasReduction())
+                .map(market -> new MarketDescriber(market).describeReduction())
+                .toList();
+    }
+
     /** Returns the overview of a market of this shard. */
     public MarketOverview getOverview(String marketId) {
         return new MarketDescriber(markets.get(marketId)).describeOverview();

@@ -3,6 +3,7 @@ package org.gridmarket.core.audit;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import org.gridmarket.core.market.MeasuredReduction;
 import org.gridmarket.core.market.Operation;
 import org.gridmarket.core.network.BaseLoad;
 import org.gridmarket.core.network.Network;
@@ -224,6 +225,37 @@ class FlowAuditTest {
         audit.finish();
 
         assertThat(violations.listExamples()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, -1})
+    void appliesAMeasuredReductionFromWhenItIsEffectiveUntilItFalls(long sign) {
+        audit.addChange("a", START_MILLIS, END_MILLIS, sign * 80);
+        audit.addChange("a", END_MILLIS, END_MILLIS + 1_800_000, sign * 80);
+        reportReduction(sign * 30, false);
+        reportReduction(sign * 20, true);
+        reportReduction(sign * 10, false);
+        audit.addChange("b", START_MILLIS, END_MILLIS, sign * 10);
+        audit.checkCommit();
+        assertThat(violations.listExamples()).isEmpty();
+
+        reportReduction(sign * 11, true);
+
+        assertThat(violations.listExamples()).singleElement().asString().contains("'root'", sign * 90 + " W");
+    }
+
+    /** A negative {@code importWatts} reduces the export. */
+    private void reportReduction(long importWatts, boolean isEffective) {
+        audit.acceptReduction(
+                new MeasuredReduction(
+                        "root",
+                        START_MILLIS,
+                        END_MILLIS,
+                        Math.max(0, importWatts),
+                        Math.max(0, -importWatts),
+                        isEffective),
+                START_MILLIS);
+        audit.checkCommit();
     }
 
     private void setEffectiveBaseLoad(String nodeId, long watts) {

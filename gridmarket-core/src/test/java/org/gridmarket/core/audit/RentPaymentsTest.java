@@ -9,7 +9,10 @@ import org.gridmarket.core.fixture.GridBuilder;
 import org.gridmarket.core.fixture.TestGrid;
 import org.gridmarket.core.fixture.TestOrder;
 import org.gridmarket.core.market.MarketShard;
+import org.gridmarket.core.market.MeasuredReduction;
 import org.gridmarket.core.market.Operation;
+import org.gridmarket.core.network.NetworkNode;
+import org.gridmarket.core.network.NodeKind;
 import org.gridmarket.core.pricing.SlotSupply;
 import org.gridmarket.core.pricing.Tranche;
 import org.gridmarket.core.settlement.Money;
@@ -61,6 +64,42 @@ class RentPaymentsTest {
             sampleOneMinute();
         }
         audit.apply(new Operation.RemoveDevices("left", List.of("a")), grid.getMarketMillis());
+        sampleOneMinute();
+
+        assertThat(countViolations()).isEqualTo(expectedViolationCount);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"a, 0", "b, 1"})
+    void changeOfADeviceExplainsTheDeficitOnlyWithItsRelease(String releasingDeviceId, int expectedViolationCount) {
+        audit.apply(new Operation.ChangeDevice("left", "a", 1000L, null, null, null), START_MILLIS);
+        audit.addRelease("left", releasingDeviceId, START_MILLIS);
+        sampleOneMinute();
+
+        assertThat(countViolations()).isEqualTo(expectedViolationCount);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, 1000, 0", "0, 1000, 1", "1, 0, 1"})
+    void measurementExplainsTheDeficitOnlyInASlotThatItReduces(int slot, long watts, int expectedViolationCount) {
+        audit.apply(new Operation.ReportMeasurement("left", START_MILLIS, watts), START_MILLIS);
+        audit.acceptReduction(
+                new MeasuredReduction("left", toSlotMillis(slot), toSlotMillis(slot + 2), watts, 0, true));
+        sampleOneMinute();
+
+        assertThat(countViolations()).isEqualTo(expectedViolationCount);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"999, 0, 0", "1001, 0, 1", "999, 3, 1"})
+    void ratingExplainsTheDeficitOnlyIfItFallsBeforeTheSlotEnds(long watts, int slot, int expectedViolationCount) {
+        audit.apply(
+                new Operation.AddMarket(
+                        new NetworkNode("left", "substation", NodeKind.FEEDER, 1000, 1000),
+                        List.of("gsp", "substation"),
+                        List.of()),
+                0);
+        audit.apply(new Operation.SetRating("left", watts, watts), toSlotMillis(slot));
         sampleOneMinute();
 
         assertThat(countViolations()).isEqualTo(expectedViolationCount);

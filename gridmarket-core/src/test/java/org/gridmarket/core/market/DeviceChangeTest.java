@@ -141,6 +141,32 @@ class DeviceChangeTest {
         grid.finishAudit();
     }
 
+    @Test
+    void fillOfTheSameDeviceThatReliesOnTheExcessIsCurtailedAndRefunded() {
+        TestGrid grid = GridBuilder.describeFeeder(2000).build();
+        grid.submit("a", Action.PLACE, "sale", sell(4000), Command.NO_QUOTE);
+        grid.submit("a", Action.PLACE, "purchase", buy(4000), Command.NO_QUOTE);
+        grid.runTicks(60);
+        grid.setPrice("feeder", 1, TestGrid.ENERGY_PRICE / 2);
+
+        grid.apply(new Operation.ChangeDevice("feeder", "a", null, 0L, null, null));
+        grid.runTicks(60);
+
+        List<RecordedEvent> events = grid.listEvents("a").stream()
+                .filter(event -> event.orderId().equals("purchase"))
+                .toList();
+        assertThat(events)
+                .map(RecordedEvent::type)
+                .contains(EventType.CURTAILED)
+                .doesNotContain(EventType.RELEASED);
+        assertThat(events.stream()
+                        .flatMap(event -> event.changes().stream())
+                        .mapToLong(RecordedEvent.Change::amount)
+                        .sum())
+                .isEqualTo(1000L * TestGrid.ENERGY_PRICE);
+        grid.finishAudit();
+    }
+
     /** The 8 kW of "seller" offset a base load of 15 kW through a limit of 10 kW at {@code nodeId}, and "a" buys the other 3 kW. */
     private static TestGrid createOverload(String nodeId, int shardCount) {
         TestGrid grid = GridBuilder.describeTree(100_000, 100_000, 100_000)

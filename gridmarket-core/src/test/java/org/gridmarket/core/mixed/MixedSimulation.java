@@ -175,6 +175,7 @@ final class MixedSimulation {
             grid.getNetwork().setPolicy(injector);
         }
         readEventCount = grid.getEvents().size();
+        int oldMoveCount = grid.getMoveCount();
         int maxGapMillis = random.chooseInt(100, 600, 600, 1500);
         for (int count = random.drawInt(15, 70); count > 0; count--) {
             int percentile = random.drawInt(0, 99);
@@ -210,6 +211,9 @@ final class MixedSimulation {
             runUnevenTicks(random.drawInt(0, maxGapMillis));
         }
         findings.trace(() -> "FAULTS END");
+        if (grid.getMoveCount() > oldMoveCount) {
+            findings.addCount("phases with a completed move");
+        }
         recoveries.discardSnapshots();
         recoveries.confirmRecoveries();
         injector.healFaults();

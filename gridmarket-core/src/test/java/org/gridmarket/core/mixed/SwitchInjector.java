@@ -78,7 +78,7 @@ final class SwitchInjector {
         for (String marketId : open.listInvolvedIds()) {
             if (!grid.getShard(marketId).equals(grid.getShard(feeder.id))) {
                 findings.trace(() -> "MOVE " + marketId + " to " + feeder);
-                grid.moveMarket(marketId, grid.getShard(feeder.id));
+                grid.tryMoveMarket(marketId, grid.getShard(feeder.id));
             }
         }
     }

@@ -33,7 +33,6 @@ class SupplyCostPropertiesTest {
 
     private final List<Tranche> tranches = new ArrayList<>();
     private final List<Command> placements = new ArrayList<>();
-    private int moveCount;
     private Random random;
     private TestGrid grid;
 
@@ -57,7 +56,7 @@ class SupplyCostPropertiesTest {
                 runStep();
                 assertThat(computeSurplus())
                         .as("epoch %d, step %d", epoch, step)
-                        .isGreaterThanOrEqualTo(minSurplus - moveCount * priceRange);
+                        .isGreaterThanOrEqualTo(minSurplus - grid.getMoveCount() * priceRange);
             }
             grid.getNetwork().clearFaults();
             runUntilTradingEnds();
@@ -141,10 +140,7 @@ class SupplyCostPropertiesTest {
         switch (stepKind) {
             case 3, 4 -> placeHerd();
             case 5, 6 -> cancelOrder();
-            case 7 -> {
-                moveCount++;
-                grid.moveMarket(chooseElement(grid.listMarketIds()), chooseElement(grid.getShards()));
-            }
+            case 7 -> grid.tryMoveMarket(chooseElement(grid.listMarketIds()), chooseElement(grid.getShards()));
             default -> runFaultOrTick(stepKind);
         }
     }

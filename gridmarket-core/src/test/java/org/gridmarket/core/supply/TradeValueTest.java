@@ -421,14 +421,15 @@ class TradeValueTest {
             grid.place(
                     "b", TestOrder.of(oppositeSide, earlyWh).withPower(40_000).withLimitPrice(price));
             grid.getNetwork().setPolicy(message -> List.of());
-            boolean moved = grid.moveMarket("right", grid.getShard("gsp"));
+            boolean moved = grid.tryMoveMarket("right", grid.getShard("gsp"));
             deferredMoveCount += moved ? 0 : 1;
             grid.place("e", reversal);
             grid.place("f", reversal);
             grid.runTicks(4);
             grid.getNetwork().clearFaults();
             grid.runTicks(60);
-            assertThat(moved || grid.moveMarket("right", grid.getShard("gsp"))).isTrue();
+            assertThat(moved || grid.tryMoveMarket("right", grid.getShard("gsp")))
+                    .isTrue();
             maxReversedWh = Math.max(
                     maxReversedWh, Math.abs(grid.sumEnergyWh("b") + grid.sumEnergyWh("e") + grid.sumEnergyWh("f")));
         }

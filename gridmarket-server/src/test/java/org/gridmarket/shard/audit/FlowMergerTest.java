@@ -42,7 +42,8 @@ class FlowMergerTest {
         FlowMerger merger = new FlowMerger(List.of(ROOT_SHARD), violations);
         for (int index = 0; index <= PendingAudit.MAX_SAMPLE_COUNT; index++) {
             FlowStep step = new FlowStep();
-            step.pendingSample = new PendingAudit.Sample(0, true, Map.of("near", new ChangeStatus(2, 1, 0, List.of())));
+            step.pendingSample =
+                    new PendingAudit.Sample(0, true, Map.of("near", new ChangeStatus(2, 1, 0, List.of())), List.of());
             merger.getInput(ROOT_SHARD).add(step);
         }
         merger.getInput(ROOT_SHARD).end();

@@ -13,6 +13,7 @@ import java.util.concurrent.CancellationException;
 import org.gridmarket.core.audit.Check;
 import org.gridmarket.core.audit.FlowAudit;
 import org.gridmarket.core.audit.Violations;
+import org.gridmarket.core.market.MeasuredReduction;
 import org.gridmarket.core.network.BaseLoad;
 
 /**
@@ -111,6 +112,9 @@ final class FlowMerger {
             latestMillis = Math.max(latestMillis, step.marketMillis);
             for (String marketId : step.effectiveMarketIds) {
                 flows.markEffective(marketId, latestMillis);
+            }
+            for (MeasuredReduction reduction : step.reductions) {
+                flows.acceptReduction(reduction, latestMillis);
             }
             if (step.marketMillis >= fromMillis) {
                 flows.checkCommit();

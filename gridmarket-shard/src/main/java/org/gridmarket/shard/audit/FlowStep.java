@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.gridmarket.core.audit.FlowAudit;
+import org.gridmarket.core.market.MeasuredReduction;
 import org.gridmarket.core.market.Operation;
 import org.gridmarket.core.order.DeviceEvent;
 import org.gridmarket.core.order.FillKind;
@@ -20,6 +21,7 @@ final class FlowStep {
 
     final List<Operation> operations = new ArrayList<>();
     final List<String> effectiveMarketIds = new ArrayList<>();
+    final List<MeasuredReduction> reductions = new ArrayList<>();
     final List<MoveAudit.Step> moves = new ArrayList<>();
 
     /** The moves that arrive in this step from another shard, whose departures must be merged first. */

@@ -9,6 +9,7 @@ import java.util.stream.Collectors;
 import org.gridmarket.core.audit.Check;
 import org.gridmarket.core.audit.Violations;
 import org.gridmarket.core.market.MarketShard;
+import org.gridmarket.core.market.MeasuredReduction;
 import org.gridmarket.core.market.ShardQueries;
 import org.gridmarket.core.network.NetworkNode;
 import org.gridmarket.core.view.ChangeStatus;
@@ -25,7 +26,11 @@ final class PendingAudit {
     static final int MAX_SAMPLE_COUNT = MAX_PENDING_SECONDS * 1000 / MarketShard.TICK_MILLIS / TICKS_PER_SAMPLE;
 
     /** The state of one shard's open markets. */
-    record Sample(long marketMillis, boolean isConnected, Map<String, ChangeStatus> pendingByMarketId) {
+    record Sample(
+            long marketMillis,
+            boolean isConnected,
+            Map<String, ChangeStatus> pendingByMarketId,
+            List<MeasuredReduction> pendingReductions) {
         static Sample take(ShardQueries queries) {
             Set<String> openIds =
                     queries.listOpenNodes().stream().map(NetworkNode::id).collect(Collectors.toSet());
@@ -42,7 +47,10 @@ final class PendingAudit {
                                                     .isEmpty()),
                     markets.stream()
                             .filter(market -> market.changeStatus().isPending())
-                            .collect(Collectors.toMap(market -> market.node().id(), MarketOverview::changeStatus)));
+                            .collect(Collectors.toMap(market -> market.node().id(), MarketOverview::changeStatus)),
+                    queries.listReductions().stream()
+                            .filter(reduction -> !reduction.isEffective())
+                            .toList());
         }
     }
 
@@ -52,6 +60,9 @@ final class PendingAudit {
     private final Violations violations;
     private final Map<Integer, Map<String, Wait>> waitsByShardId = new HashMap<>();
 
+    /** For how many consecutive samples each reduction has been pending without a change. */
+    private final Map<Integer, Map<MeasuredReduction, Integer>> reductionSampleCountsByShardId = new HashMap<>();
+
     PendingAudit(Violations violations) {
         this.violations = violations;
     }
@@ -60,8 +71,10 @@ final class PendingAudit {
     void acceptSample(int shardId, Sample sample) {
         if (!sample.isConnected()) {
             waitsByShardId.clear();
+            reductionSampleCountsByShardId.clear();
             return;
         }
+        checkReductions(shardId, sample);
         Map<String, Wait> previousWaits = waitsByShardId.getOrDefault(shardId, Map.of());
         Map<String, Wait> waits = new HashMap<>();
         sample.pendingByMarketId().forEach((marketId, status) -> {
@@ -79,5 +92,23 @@ final class PendingAudit {
             }
         });
         waitsByShardId.put(shardId, waits);
+    }
+
+    private void checkReductions(int shardId, Sample sample) {
+        Map<MeasuredReduction, Integer> previousCounts = reductionSampleCountsByShardId.getOrDefault(shardId, Map.of());
+        Map<MeasuredReduction, Integer> sampleCounts = new HashMap<>();
+        for (MeasuredReduction reduction : sample.pendingReductions()) {
+            int sampleCount = previousCounts.getOrDefault(reduction, -1) + 1;
+            sampleCounts.put(reduction, sampleCount);
+            if (sampleCount == MAX_SAMPLE_COUNT) {
+                violations.add(
+                        Check.PENDING_CHANGES,
+                        "at " + Instant.ofEpochMilli(sample.marketMillis()) + ", node '" + reduction.marketId()
+                                + "' has exceeded its capacity for " + MAX_PENDING_SECONDS
+                                + " s of real time, after measured reductions of " + reduction.importWatts()
+                                + " W of import and " + reduction.exportWatts() + " W of export");
+            }
+        }
+        reductionSampleCountsByShardId.put(shardId, sampleCounts);
     }
 }

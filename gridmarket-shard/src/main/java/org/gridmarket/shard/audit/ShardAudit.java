@@ -11,6 +11,7 @@ import java.util.concurrent.TimeUnit;
 import org.gridmarket.core.audit.Check;
 import org.gridmarket.core.audit.EventAudit;
 import org.gridmarket.core.audit.MoneyAudit;
+import org.gridmarket.core.audit.ReductionLog;
 import org.gridmarket.core.audit.SupplyAudit;
 import org.gridmarket.core.audit.Violations;
 import org.gridmarket.core.config.MarketParameters;
@@ -45,6 +46,7 @@ final class ShardAudit implements StoredShard.Visitor {
     private final MoneyAudit money;
     private final SupplyAudit supply;
     private final StampAudit stamps;
+    private final ReductionLog reductions = new ReductionLog();
     private final List<HistoryComparison> histories;
     private final Set<String> changedMarketIds = new HashSet<>();
     private final NavigableMap<Long, StateHash> hashesByIndex = new TreeMap<>();
@@ -241,6 +243,8 @@ final class ShardAudit implements StoredShard.Visitor {
         entry.getMessageBatchesList()
                 .forEach(batch ->
                         step.sourceIndexesByShardId.merge(batch.getSourceShardId(), batch.getSourceIndex(), Math::max));
+        step.reductions.addAll(reductions.pollChanges(view.queries()));
+        step.reductions.forEach(supply::acceptReduction);
         if (entry.getTick()) {
             supply.acceptTick(view.queries());
         }

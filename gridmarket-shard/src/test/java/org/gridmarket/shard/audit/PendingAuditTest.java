@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import org.gridmarket.core.audit.Check;
 import org.gridmarket.core.audit.Violations;
+import org.gridmarket.core.market.MeasuredReduction;
 import org.gridmarket.core.view.ChangeStatus;
 import org.junit.jupiter.api.Test;
 
@@ -28,7 +29,7 @@ class PendingAuditTest {
     @Test
     void unreachableMarketOnAnotherShardRestartsTheCount() {
         addPendingSamples(PendingAudit.MAX_SAMPLE_COUNT, 1);
-        audit.acceptSample(2, new PendingAudit.Sample(0, false, Map.of()));
+        audit.acceptSample(2, new PendingAudit.Sample(0, false, Map.of(), List.of()));
         addPendingSamples(PendingAudit.MAX_SAMPLE_COUNT, 1);
 
         assertThat(violations.getTotalCount()).isZero();
@@ -42,12 +43,33 @@ class PendingAuditTest {
         assertThat(violations.getTotalCount()).isZero();
     }
 
+    @Test
+    void reportsAMeasuredReductionThatStaysPendingWithoutAChange() {
+        for (int watts : List.of(3000, 4000)) {
+            for (int index = 0; index < PendingAudit.MAX_SAMPLE_COUNT; index++) {
+                addPendingReduction(watts);
+            }
+        }
+        assertThat(violations.getTotalCount()).isZero();
+
+        addPendingReduction(4000);
+        assertThat(violations.listExamples(Check.PENDING_CHANGES))
+                .singleElement()
+                .asString()
+                .contains("'north'", "4000 W");
+    }
+
+    private void addPendingReduction(long watts) {
+        MeasuredReduction reduction = new MeasuredReduction("north", 0, 3_600_000, watts, 0, false);
+        audit.acceptSample(1, new PendingAudit.Sample(0, true, Map.of(), List.of(reduction)));
+    }
+
     /** Further requests keep arriving, and another shard is connected and idle. */
     private void addPendingSamples(int count, long effectiveVersion) {
         for (int index = 1; index <= count; index++) {
             ChangeStatus status = new ChangeStatus(effectiveVersion + index, effectiveVersion, 4000, List.of());
-            audit.acceptSample(1, new PendingAudit.Sample(0, true, Map.of("north", status)));
-            audit.acceptSample(2, new PendingAudit.Sample(0, true, Map.of()));
+            audit.acceptSample(1, new PendingAudit.Sample(0, true, Map.of("north", status), List.of()));
+            audit.acceptSample(2, new PendingAudit.Sample(0, true, Map.of(), List.of()));
         }
     }
 }
