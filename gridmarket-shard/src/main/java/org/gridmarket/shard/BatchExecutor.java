@@ -1,7 +1,9 @@
 package org.gridmarket.shard;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.gridmarket.core.Hashing;
 import org.gridmarket.core.InvalidInputException;
 import org.gridmarket.core.market.CommandOutcome;
@@ -14,16 +16,23 @@ import org.gridmarket.protocol.v1.UndecidedCommand;
 import org.gridmarket.protocol.v1.log.ScopedCommandBatch;
 import org.gridmarket.shard.handoff.ShardHandoff;
 import org.gridmarket.shard.history.RecordBuffer;
-import org.jspecify.annotations.Nullable;
 
-/** Decodes, authorizes and executes the commands of a batch. This is the only place where a server decodes them. */
+/** Decodes, authorizes and executes the commands of a log entry. This is the only place where a server decodes them. */
 final class BatchExecutor {
+    /** {@code errorsByIndex} has the messages of the malformed commands, which {@code count} includes. */
+    private record DecodedBatch(CommandRights rights, int count, Map<Integer, String> errorsByIndex) {}
+
     private final MarketShard markets;
     private final ShardHandoff handoff;
     private final InputGuard guard;
     private final RecordBuffer records;
     private final ShardObserver observer;
-    private final List<Command> window = new ArrayList<>();
+
+    /** The entry's well-formed commands, in order. */
+    private final List<Command> commands = new ArrayList<>();
+
+    private int nextCommandIndex;
+
     private final List<UndecidedCommand> rejections = new ArrayList<>();
     private final List<BatchOutcome.Repeat> repeats = new ArrayList<>();
 
@@ -36,44 +45,62 @@ final class BatchExecutor {
         this.observer = observer;
     }
 
-    BatchOutcome execute(ScopedCommandBatch batch) {
-        rejections.clear();
-        repeats.clear();
-        long startPosition = records.getEndPosition();
+    /** A batch often has only a few commands, so the prefetch windows span the batches. */
+    List<BatchOutcome> execute(List<ScopedCommandBatch> batches) {
+        List<DecodedBatch> decodedBatches = new ArrayList<>(batches.size());
+        for (ScopedCommandBatch batch : batches) {
+            decodedBatches.add(decodeBatch(batch));
+        }
+        List<BatchOutcome> outcomes = new ArrayList<>(batches.size());
+        for (DecodedBatch batch : decodedBatches) {
+            outcomes.add(executeBatch(batch));
+        }
+        commands.clear();
+        nextCommandIndex = 0;
+        return outcomes;
+    }
+
+    private DecodedBatch decodeBatch(ScopedCommandBatch batch) {
         CommandRights rights = new CommandRights(
                 new DeviceScope(batch.getDeviceIdPrefixesList(), batch.getAggregatorId()), batch.getForbiddenLevels());
         String requiredOwner = rights.scope().findRequiredOwner();
         CommandBatchReader reader = new CommandBatchReader(batch.getCommands());
-        for (int index = 0; index < reader.getCount(); ) {
-            InvalidInputException failure = readWindow(reader, reader.getCount() - index, requiredOwner);
-            markets.prefetch(window);
-            for (Command command : window) {
-                admitCommand(index++, command, rights);
+        Map<Integer, String> errorsByIndex = new HashMap<>();
+        for (int index = 0; index < reader.getCount(); index++) {
+            try {
+                commands.add(reader.readNext(requiredOwner));
+            } catch (InvalidInputException exception) {
+                errorsByIndex.put(index, String.valueOf(exception.getMessage()));
             }
-            if (failure != null) {
-                reject(index++, UndecidedCommand.newBuilder().setMalformed(String.valueOf(failure.getMessage())));
+        }
+        return new DecodedBatch(rights, reader.getCount(), errorsByIndex);
+    }
+
+    private BatchOutcome executeBatch(DecodedBatch batch) {
+        rejections.clear();
+        repeats.clear();
+        long startPosition = records.getEndPosition();
+        for (int index = 0; index < batch.count(); index++) {
+            String error = batch.errorsByIndex().isEmpty()
+                    ? null
+                    : batch.errorsByIndex().get(index);
+            if (error == null) {
+                admitCommand(index, pollCommand(), batch.rights());
+            } else {
+                reject(index, UndecidedCommand.newBuilder().setMalformed(error));
             }
         }
         return new BatchOutcome(
-                reader.getCount(),
-                startPosition,
-                records.getEndPosition(),
-                List.copyOf(rejections),
-                List.copyOf(repeats));
+                batch.count(), startPosition, records.getEndPosition(), List.copyOf(rejections), List.copyOf(repeats));
     }
 
-    /** Refills the window, and returns the error of a malformed command that ends it early. */
-    private @Nullable InvalidInputException readWindow(
-            CommandBatchReader reader, int remainingCount, @Nullable String requiredOwner) {
-        window.clear();
-        try {
-            while (window.size() < Math.min(remainingCount, MarketShard.PREFETCH_WINDOW_SIZE)) {
-                window.add(reader.readNext(requiredOwner));
-            }
-            return null;
-        } catch (InvalidInputException exception) {
-            return exception;
+    /** Returns the next command, and prefetches a window if it is the first of one. */
+    private Command pollCommand() {
+        if (nextCommandIndex % MarketShard.PREFETCH_WINDOW_SIZE == 0) {
+            markets.prefetch(commands.subList(
+                    nextCommandIndex, Math.min(commands.size(), nextCommandIndex + MarketShard.PREFETCH_WINDOW_SIZE)));
         }
+        return commands.get(nextCommandIndex++);
     }
 
     private void admitCommand(int index, Command command, CommandRights rights) {

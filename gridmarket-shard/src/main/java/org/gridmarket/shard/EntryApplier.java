@@ -175,8 +175,7 @@ public final class EntryApplier {
         }
         long commandStartNanos = System.nanoTime();
         markets.setDiskFull(entry.getDiskFull());
-        List<BatchOutcome> batchOutcomes = new ArrayList<>();
-        entry.getCommandBatchesList().forEach(batch -> batchOutcomes.add(batchExecutor.execute(batch)));
+        List<BatchOutcome> batchOutcomes = batchExecutor.execute(entry.getCommandBatchesList());
         long commandNanos = System.nanoTime() - commandStartNanos;
         if (!batchOutcomes.isEmpty() && guard.admitNext()) {
             markets.advancePriceRound();
