@@ -203,7 +203,7 @@ final class Book {
         return isMemoryScarce() && !horizon.hasReachedGate(slot) && countFreeFills(order) <= 0;
     }
 
-    private boolean isMemoryScarce() {
+    boolean isMemoryScarce() {
         return horizon.getRules().getMemoryPressure() != MemoryPressure.NONE;
     }
 

@@ -1,9 +1,6 @@
 package org.gridmarket.core.book;
 
-import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
-import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
-import it.unimi.dsi.fastutil.longs.Long2LongAVLTreeMap;
-import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 import org.gridmarket.core.order.Schedule;
 
@@ -18,20 +15,21 @@ final class DeviceLoad {
     /** By slot, the sum of each order's highest other fill. */
     private final long[] partSlotWatts;
 
-    /** By slot and second, the change in the total power of those other fills. */
-    private final Int2ObjectMap<Long2LongAVLTreeMap> stepsBySlot = new Int2ObjectOpenHashMap<>(0);
+    /** By slot, pairs of a second and the change in the total power of those other fills, in order. It is stale while the slot has none. */
+    private final LongArrayList[] stepsBySlot;
 
     private long queuedWattSeconds;
 
     DeviceLoad(int slotCount) {
         reliefWatts = new long[slotCount];
         partSlotWatts = new long[slotCount];
+        stepsBySlot = new LongArrayList[slotCount];
     }
 
     void clear(int slotCount) {
         Arrays.fill(reliefWatts, 0, slotCount, 0);
         Arrays.fill(partSlotWatts, 0, slotCount, 0);
-        stepsBySlot.clear();
+
         queuedWattSeconds = 0;
     }
 
@@ -45,6 +43,9 @@ final class DeviceLoad {
             if (slot >= 0 && schedule.givesRelief(fill)) {
                 reliefWatts[slot] += watts;
             } else if (slot >= 0) {
+                if (sign > 0 && partSlotWatts[slot] == 0) {
+                    clearSteps(slot);
+                }
                 int oldPeakWatts = slot == peakSlot ? peakWatts : 0;
                 peakSlot = slot;
                 peakWatts = Math.max(oldPeakWatts, schedule.getWatts(fill));
@@ -65,23 +66,50 @@ final class DeviceLoad {
         return queuedWattSeconds;
     }
 
-    private void addStep(int slot, long second, long watts) {
-        Long2LongAVLTreeMap steps = stepsBySlot.computeIfAbsent(slot, unused -> new Long2LongAVLTreeMap());
-        if (steps.addTo(second, watts) == -watts) {
-            steps.remove(second);
+    private void clearSteps(int slot) {
+        if (stepsBySlot[slot] == null) {
+            stepsBySlot[slot] = new LongArrayList();
         }
+        stepsBySlot[slot].clear();
+    }
+
+    private void addStep(int slot, long second, long watts) {
+        LongArrayList steps = stepsBySlot[slot];
+        int index = 2 * countStepsBefore(steps, second);
+        if (index == steps.size() || steps.getLong(index) != second) {
+            steps.add(index, second);
+            steps.add(index + 1, watts);
+        } else if (steps.getLong(index + 1) == -watts) {
+            steps.removeElements(index, index + 2);
+        } else {
+            steps.set(index + 1, steps.getLong(index + 1) + watts);
+        }
+    }
+
+    private static int countStepsBefore(LongArrayList steps, long second) {
+        int low = 0;
+        for (int high = steps.size() / 2; low < high; ) {
+            int middle = (low + high) >>> 1;
+            if (steps.getLong(2 * middle) < second) {
+                low = middle + 1;
+            } else {
+                high = middle;
+            }
+        }
+        return low;
     }
 
     /** Returns the highest total power in the part of {@code slot} that lies in {@code [startSecond, endSecond)}. */
     long computePeakWatts(int slot, long startSecond, long endSecond) {
-        if (partSlotWatts[slot] == 0 || stepsBySlot.get(slot).size() > MAX_STEP_COUNT) {
+        LongArrayList steps = stepsBySlot[slot];
+        if (partSlotWatts[slot] == 0 || steps.size() > 2 * MAX_STEP_COUNT) {
             return reliefWatts[slot] + partSlotWatts[slot];
         }
         long watts = 0;
         long peakWatts = 0;
-        for (Long2LongMap.Entry step : stepsBySlot.get(slot).headMap(endSecond).long2LongEntrySet()) {
-            watts += step.getLongValue();
-            peakWatts = step.getLongKey() <= startSecond ? watts : Math.max(peakWatts, watts);
+        for (int index = 0; index < steps.size() && steps.getLong(index) < endSecond; index += 2) {
+            watts += steps.getLong(index + 1);
+            peakWatts = steps.getLong(index) <= startSecond ? watts : Math.max(peakWatts, watts);
         }
         return reliefWatts[slot] + peakWatts;
     }

@@ -245,10 +245,14 @@ final class Matcher {
         if (slots.isEmpty()) {
             return NOT_RESERVED;
         }
+        int row = getSegmentRow(order);
+        long trancheWh = book.energy.findTrancheEndWh(row, 0);
+        if (computeAvailableWh(0, orders.getUsableWatts(order), maxWh) <= trancheWh) {
+            return NOT_RESERVED;
+        }
         // The segments of one slot share its headroom, so only the first is certain.
         long availableWh = computeAvailableWh(0, computeMaxWatts(order, 0), maxWh);
-        int row = getSegmentRow(order);
-        if (availableWh <= 0 || availableWh <= book.energy.findTrancheEndWh(row, 0)) {
+        if (availableWh <= trancheWh) {
             return NOT_RESERVED;
         }
         long energyWh = limitByCost(order, availableWh);

@@ -70,6 +70,9 @@ final class Offers {
 
     private final BitSet crossingSlots = new BitSet();
 
+    /** The second result of {@link #countOpenLevels}: the headroom of the lowest open level. */
+    private long lowestLevelHeadroom;
+
     Offers(
             Boundary boundary,
             MarketMaker maker,
@@ -170,14 +173,13 @@ final class Offers {
 
     /** Returns the first slot of {@code [firstSlot, endSlot)} that such an order can book, or a later one if none. */
     int findOpenSlot(int firstSlot, int endSlot, Direction direction, int level, boolean deferred) {
-        int slot = firstSlot;
-        for (; slot < endSlot; slot++) {
-            int row = Horizon.toRow(slot, direction);
-            if (!(deferred && isLimitedByAdvanceShare(row)) && isOpenTo(row, level)) {
-                break;
-            }
+        int closingBits = deferred ? ADVANCE_LIMITED : 0;
+        int endRow = Horizon.toRow(endSlot, direction);
+        int row = Horizon.toRow(firstSlot, direction);
+        while (row < endRow && ((states[row] & OPEN_LEVEL_COUNT) <= level || (states[row] & closingBits) != 0)) {
+            row += Horizon.ROWS_PER_SLOT;
         }
-        return slot;
+        return Horizon.toSlot(row);
     }
 
     void setShortageExpected(int row, boolean expected) {
@@ -190,8 +192,11 @@ final class Offers {
 
     /** Returns the power that {@code level} may still book in {@code row}. */
     long getHeadroom(int row, int level) {
-        long limit = policy.applyHoldback(boundary.getTradingLimit(row), Horizon.toSlot(row), level);
-        long floor = positions.getFloor(row);
+        return computeHeadroom(row, level, boundary.getTradingLimit(row), positions.getFloor(row));
+    }
+
+    private long computeHeadroom(int row, int level, long tradingLimit, long floor) {
+        long limit = policy.applyHoldback(tradingLimit, Horizon.toSlot(row), level);
         if (boundary.isClaimedAbove(row, level, floor)) {
             // What an opposite fill on this feeder offsets takes no headroom from a claim, unless it is pledged.
             boolean isPledged = Math.min(boundary.getAllowance(row), boundary.getTarget(row)) < 0;
@@ -215,13 +220,9 @@ final class Offers {
 
                 quoteRent(importRow, importRent);
             }
-            refreshRow(importRow, price);
-            refreshRow(exportRow, maker.computeCost(exportRow, 0));
+            long freeWatts = refreshRow(importRow, price) + refreshRow(exportRow, maker.computeCost(exportRow, 0));
             // After clock skew the import row can open first.
-            crossingSlots.set(
-                    slot,
-                    boundary.isOpen(exportRow)
-                            && getFreeWatts(importRow) + getFreeWatts(exportRow) < MAX_CROSSING_HEADROOM_WATTS);
+            crossingSlots.set(slot, freeWatts < MAX_CROSSING_HEADROOM_WATTS && boundary.isOpen(exportRow));
         }
     }
 
@@ -230,8 +231,7 @@ final class Offers {
         costs[row] += change;
         int openLevelCount = states[row] & OPEN_LEVEL_COUNT;
         if (change < 0 && openLevelCount > 0 && isAwaited(row)) {
-            improvedRows.set(row);
-            queueTimer.request(computePriority(row, openLevelCount, openLevelCount));
+            markRowImproved(row, openLevelCount, openLevelCount);
         }
     }
 
@@ -254,35 +254,43 @@ final class Offers {
         return crossingSlots.nextSetBit(slot);
     }
 
-    private void refreshRow(int row, int cost) {
-        int openLevelCount = countOpenLevels(row);
-        int oldOpenLevelCount = states[row] & OPEN_LEVEL_COUNT;
+    /** Returns the row's {@linkplain #getFreeWatts free power}. */
+    private long refreshRow(int row, int cost) {
+        long tradingLimit = boundary.getTradingLimit(row);
+        long floor = positions.getFloor(row);
+        int openLevelCount = countOpenLevels(row, tradingLimit, floor);
+        int state = states[row];
+        int oldOpenLevelCount = state & OPEN_LEVEL_COUNT;
         boolean waiting = isAwaited(row);
         // A row stays open with headroom that is too small for a whole Wh or a minimum power, so a rise must wake the
         // queue.
-        int maxSmallWatts = (states[row] & WATCHED) == 0 ? MAX_SMALL_HEADROOM_WATTS : Integer.MAX_VALUE;
-        int smallWatts = openLevelCount == 0 ? 0 : (int) Math.min(getHeadroom(row, openLevelCount - 1), maxSmallWatts);
+        int maxSmallWatts = (state & WATCHED) == 0 ? MAX_SMALL_HEADROOM_WATTS : Integer.MAX_VALUE;
+        int smallWatts = openLevelCount == 0 ? 0 : (int) Math.min(lowestLevelHeadroom, maxSmallWatts);
         int oldSmallWatts = rows.get(row, Row.SMALL_HEADROOM_WATTS);
         // A fill that lifts the floor above the gold floor ends a claim, so the headroom that is left may be new.
-        boolean better = cost < getCost(row)
+        boolean better = cost < costs[row]
                 || smallWatts > oldSmallWatts
                 || (smallWatts != oldSmallWatts && boundary.getGoldFloor(row) != Integer.MIN_VALUE);
         rows.set(row, Row.SMALL_HEADROOM_WATTS, smallWatts);
-        if (waiting && (openLevelCount > oldOpenLevelCount || (openLevelCount > 0 && better))) {
-            improvedRows.set(row);
-            queueTimer.request(computePriority(row, openLevelCount, oldOpenLevelCount));
-        }
-
-        if ((states[row] & MINIMUM_AWAITED) != 0 && openLevelCount > 0 && getFreeWatts(row) >= awaitedWatts[row]) {
-            setState(row, MINIMUM_AWAITED, 0);
-            reachedRows.set(row);
-            improvedRows.set(row);
-            queueTimer.request(computePriority(row, openLevelCount, 0));
-        }
-
         costs[row] = cost;
-        setState(row, SMALL_HEADROOM, smallWatts < MAX_SMALL_HEADROOM_WATTS ? SMALL_HEADROOM : 0);
-        setState(row, OPEN_LEVEL_COUNT, waiting ? Math.min(openLevelCount, oldOpenLevelCount) : openLevelCount);
+        if (waiting && (openLevelCount > oldOpenLevelCount || (openLevelCount > 0 && better))) {
+            markRowImproved(row, openLevelCount, oldOpenLevelCount);
+        }
+        long freeWatts = Math.max(0, tradingLimit - floor);
+        if ((state & MINIMUM_AWAITED) != 0 && openLevelCount > 0 && freeWatts >= awaitedWatts[row]) {
+            state &= ~MINIMUM_AWAITED;
+            reachedRows.set(row);
+            markRowImproved(row, openLevelCount, 0);
+        }
+        states[row] = (byte) ((state & ~(SMALL_HEADROOM | OPEN_LEVEL_COUNT))
+                | (smallWatts < MAX_SMALL_HEADROOM_WATTS ? SMALL_HEADROOM : 0)
+                | (waiting ? Math.min(openLevelCount, oldOpenLevelCount) : openLevelCount));
+        return freeWatts;
+    }
+
+    private void markRowImproved(int row, int openLevelCount, int oldOpenLevelCount) {
+        improvedRows.set(row);
+        queueTimer.request(computePriority(row, openLevelCount, oldOpenLevelCount));
     }
 
     /**
@@ -319,10 +327,21 @@ final class Offers {
     }
 
     private int countOpenLevels(int row) {
+        return countOpenLevels(row, boundary.getTradingLimit(row), positions.getFloor(row));
+    }
+
+    /** Sets {@link #lowestLevelHeadroom} if the result is positive. */
+    private int countOpenLevels(int row, long tradingLimit, long floor) {
         int minWatts = getMinOpenWatts(Horizon.toSlot(row));
-        int count = boundary.isOpen(row) && !boundary.isHeld() ? boundary.getOpenLevelCount(row) : 0;
-        while (count > 0 && getHeadroom(row, count - 1) < minWatts) {
-            count--;
+        if (tradingLimit - floor < minWatts || !boundary.isOpen(row) || boundary.isHeld()) {
+            return 0;
+        }
+        int count = boundary.getOpenLevelCount(row);
+        for (; count > 0; count--) {
+            lowestLevelHeadroom = computeHeadroom(row, count - 1, tradingLimit, floor);
+            if (lowestLevelHeadroom >= minWatts) {
+                break;
+            }
         }
         return count;
     }

@@ -11,31 +11,18 @@ final class ReleasePlan {
 
     /** Plans for the order's undelivered {@code schedule}, and returns whether anything is to be released. */
     boolean compute(OrderTable orders, int order, Schedule schedule) {
-        boolean releasing = false;
         long excessWh = (long) orders.getFilledWh(order) - orders.getEnergyWh(order);
-        int reliefFill = -1;
-        for (int fill = 0; fill < schedule.size(); fill++) {
-            boolean fits = !orders.isCancelled(order)
-                    && schedule.getStart(fill) >= orders.getEarliestStart(order)
-                    && schedule.getEnd(fill) <= orders.getDeadline(order);
-            boolean overlaps = reliefFill >= 0 && schedule.getStart(fill) < schedule.getEnd(reliefFill);
-            int maxWatts = orders.getUsableWatts(order) - (overlaps ? keptWatts[reliefFill] : 0);
-            reliefFill = schedule.givesRelief(fill) ? fill : reliefFill;
-            int watts = Math.min(schedule.getWatts(fill), maxWatts);
-            keptWatts[fill] = fits && !orders.isBelowMinimum(order, watts) ? watts : 0;
-            keptSeconds[fill] = schedule.getSeconds(fill);
-        }
-        // A fill can be shortened only once the fills on top of it are planned.
-        for (int fill = schedule.size() - 1; fill >= 0; fill--) {
-            long acceptableWh = schedule.getPrices().computeAcceptableWh(fill, orders.getMaxCost(order));
-            if (acceptableWh < getKeptWh(fill)) {
-                keepEnergy(schedule, fill, acceptableWh, orders.getMinWatts(order), keptWatts[fill]);
-                // Under another fill, the minimum power would hold energy beyond the limit price.
-                keptWatts[fill] = getKeptWh(fill) > acceptableWh ? 0 : keptWatts[fill];
-            }
-            if (getReleasedWatts(schedule, fill) > 0) {
-                releasing = true;
-                excessWh -= getReleasedWh(schedule, fill);
+        boolean releasing = false;
+        if (keepFittingPower(orders, order, schedule) || orders.hasLimitPrice(order)) {
+            // A fill can be shortened only once the fills on top of it are planned.
+            for (int fill = schedule.size() - 1; fill >= 0; fill--) {
+                if (orders.hasLimitPrice(order)) {
+                    keepAcceptableEnergy(schedule, fill, orders.getMaxCost(order), orders.getMinWatts(order));
+                }
+                if (getReleasedWatts(schedule, fill) > 0) {
+                    releasing = true;
+                    excessWh -= getReleasedWh(schedule, fill);
+                }
             }
         }
         while (excessWh > 0) {
@@ -49,6 +36,41 @@ final class ReleasePlan {
             releasing = true;
         }
         return releasing;
+    }
+
+    /** Keeps the power that fits the order's window and power range, and returns whether any fill has more. */
+    private boolean keepFittingPower(OrderTable orders, int order, Schedule schedule) {
+        long earliestStart = orders.isCancelled(order) ? Long.MAX_VALUE : orders.getEarliestStart(order);
+        long deadline = orders.getDeadline(order);
+        int usableWatts = orders.getUsableWatts(order);
+        int minWatts = orders.getMinWatts(order);
+        long reliefEnd = 0;
+        int reliefWatts = 0;
+        boolean exceeds = false;
+        for (int fill = 0; fill < schedule.size(); fill++) {
+            long start = schedule.getStart(fill);
+            int seconds = schedule.getSeconds(fill);
+            int heldWatts = schedule.getWatts(fill);
+            int watts = Math.min(heldWatts, start < reliefEnd ? usableWatts - reliefWatts : usableWatts);
+            watts = start >= earliestStart && start + seconds <= deadline && watts >= minWatts ? watts : 0;
+            if (schedule.givesRelief(fill)) {
+                reliefEnd = start + seconds;
+                reliefWatts = watts;
+            }
+            exceeds |= watts != heldWatts;
+            keptWatts[fill] = watts;
+            keptSeconds[fill] = seconds;
+        }
+        return exceeds;
+    }
+
+    private void keepAcceptableEnergy(Schedule schedule, int fill, int maxCost, int minWatts) {
+        long acceptableWh = schedule.getPrices().computeAcceptableWh(fill, maxCost);
+        if (acceptableWh < getKeptWh(fill)) {
+            keepEnergy(schedule, fill, acceptableWh, minWatts, keptWatts[fill]);
+            // Under another fill, the minimum power would hold energy beyond the limit price.
+            keptWatts[fill] = getKeptWh(fill) > acceptableWh ? 0 : keptWatts[fill];
+        }
     }
 
     static boolean exceedsLimitPrice(OrderTable orders, int order, Schedule schedule, int fill) {

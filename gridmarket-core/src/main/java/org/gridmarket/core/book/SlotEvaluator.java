@@ -20,10 +20,16 @@ final class SlotEvaluator {
     private int order;
     private Direction direction = Direction.IMPORT;
     private int level;
+    private int minWatts;
+    private int maxCost;
     private int firstSlot;
     private int lastSlot;
     private long quoteVersion;
     private boolean othersWait;
+
+    /** Whether a commitment, a fill below the minimum power or scarce memory may exclude a slot. All three are rare. */
+    private boolean mayConflict;
+
     private boolean hasFillBelowMinimum;
     private int cost;
 
@@ -48,10 +54,10 @@ final class SlotEvaluator {
         firstSlot = book.horizon.getSlot(book.getWindowStart(order));
         lastSlot = book.getEndSlot(order) - 1;
         homeBookings.load(book, order);
-        hasFillBelowMinimum = false;
-        for (int fill = 0; fill < book.workspace.schedule.size(); fill++) {
-            hasFillBelowMinimum |= orders.isBelowMinimum(order, book.workspace.schedule.getWatts(fill));
-        }
+        minWatts = orders.getMinWatts(order);
+        maxCost = orders.getMaxCost(order);
+        hasFillBelowMinimum = book.workspace.schedule.hasFillBelow(minWatts);
+        mayConflict = hasFillBelowMinimum || book.reliefReservations.hasCommitments() || book.isMemoryScarce();
     }
 
     /**
@@ -70,7 +76,7 @@ final class SlotEvaluator {
     /** Returns what would keep the order from booking {@code slot} if the row had enough headroom. */
     Constraint evaluateWithHeadroom(int slot, boolean deferred) {
         int row = Horizon.toRow(slot, direction);
-        if (book.reliefReservations.conflictsWithCommitment(order, slot) || holdsRemainder(slot)) {
+        if (mayConflict && (book.reliefReservations.conflictsWithCommitment(order, slot) || holdsRemainder(slot))) {
             return Constraint.NO_HEADROOM;
         }
         cost = computeCost(slot);
@@ -104,7 +110,7 @@ final class SlotEvaluator {
 
     /** The check of a named quote has counted the order's fills. */
     boolean lacksFillMemory(int slot) {
-        return !namesQuote() && book.lacksFillMemory(order, slot);
+        return mayConflict && !namesQuote() && book.lacksFillMemory(order, slot);
     }
 
     /** Other fills are being cut so that a fill below the minimum power can go, and a refill would waste those cuts. */
@@ -119,14 +125,14 @@ final class SlotEvaluator {
     }
 
     boolean cannotReachMinimum(int slot, int row) {
-        return offers.lacksHeadroom(row, level, orders.getMinWatts(order)) && getHeldWatts(slot) == 0;
+        return offers.lacksHeadroom(row, level, minWatts) && getHeldWatts(slot) == 0;
     }
 
     private Constraint findHeadroomConstraint(int row) {
         if (!book.boundary.isOpen(row)) {
             return Constraint.NOT_OPEN;
         }
-        return offers.getFreeWatts(row) < Math.max(1, orders.getMinWatts(order))
+        return offers.getFreeWatts(row) < Math.max(1, minWatts)
                         || offers.getHeadroom(row, level) == offers.getFreeWatts(row)
                         || book.boundary.isClaimedAbove(row, level, book.positions.getFloor(row))
                 ? Constraint.NO_HEADROOM
@@ -145,11 +151,9 @@ final class SlotEvaluator {
     /** Returns the highest cost that the order's limit price and its named quote allow in {@code slot}. */
     int getMaxCost(int slot) {
         if (quoteVersion == Command.NO_QUOTE) {
-            return orders.getMaxCost(order);
+            return maxCost;
         }
         int price = book.quotes.getPrice(quoteVersion, slot);
-        return price == Boundary.NO_PRICE
-                ? Integer.MIN_VALUE
-                : Math.min(orders.getMaxCost(order), direction.getSign() * price);
+        return price == Boundary.NO_PRICE ? Integer.MIN_VALUE : Math.min(maxCost, direction.getSign() * price);
     }
 }

@@ -12,7 +12,6 @@ import org.gridmarket.core.order.OrderStatus;
 import org.gridmarket.core.order.OrderTable;
 import org.gridmarket.core.order.Schedule;
 import org.gridmarket.core.time.Horizon;
-import org.gridmarket.core.view.DeviceDetail;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -89,11 +88,10 @@ final class Trader {
             long energyWh = Units.computeEnergyWh(schedule.getWatts(fill), endSecond - schedule.getStart(fill));
             book.trimmedFills.addFill(
                     orders.getDevice(order),
-                    new DeviceDetail.Fill(
-                            schedule.getStart(fill) * 1000,
-                            endSecond * 1000,
-                            orders.getDirection(order).getSign() * schedule.getWatts(fill),
-                            schedule.prorateAmount(fill, energyWh)),
+                    schedule.getStart(fill) * 1000,
+                    endSecond * 1000,
+                    orders.getDirection(order).getSign() * schedule.getWatts(fill),
+                    schedule.prorateAmount(fill, energyWh),
                     horizon.getClock().getMarketMillis());
         }
     }

@@ -1,5 +1,6 @@
 package org.gridmarket.core.book;
 
+import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.ArrayList;
 import java.util.List;
 import org.gridmarket.core.state.Codec;
@@ -10,50 +11,75 @@ final class TrimmedFills {
     /** Covers the skew between a reader's clock and the shard's. */
     private static final long RETENTION_MILLIS = 1000;
 
-    private record Entry(int device, DeviceDetail.Fill fill) {
-        boolean isRetained(long nowMillis) {
-            return fill.endMillis() + RETENTION_MILLIS > nowMillis;
-        }
+    private static final int DEVICE = 0;
+    private static final int START_MILLIS = 1;
+    private static final int END_MILLIS = 2;
+    private static final int POWER_WATTS = 3;
+    private static final int AMOUNT = 4;
+    private static final int STRIDE = 5;
 
-        Entry transfer(Codec codec) {
-            return new Entry(
-                    codec.transfer(device),
-                    new DeviceDetail.Fill(
-                            codec.transfer(fill.startMillis()),
-                            codec.transfer(fill.endMillis()),
-                            codec.transfer(fill.powerWatts()),
-                            codec.transfer(fill.amount())));
+    private long[] cells = LongArrays.EMPTY_ARRAY;
+    private int cellCount;
+
+    /** A copy of the first entry's end, so that most calls read no entry. */
+    private long firstEndMillis;
+
+    void addFill(int device, long startMillis, long endMillis, int powerWatts, long amount, long nowMillis) {
+        removeExpired(nowMillis);
+        if (isRetained(endMillis, nowMillis)) {
+            cells = LongArrays.grow(cells, cellCount + STRIDE);
+            cells[cellCount + DEVICE] = device;
+            cells[cellCount + START_MILLIS] = startMillis;
+            cells[cellCount + END_MILLIS] = endMillis;
+            cells[cellCount + POWER_WATTS] = powerWatts;
+            cells[cellCount + AMOUNT] = amount;
+            firstEndMillis = cellCount == 0 ? endMillis : firstEndMillis;
+            cellCount += STRIDE;
         }
     }
 
-    private List<Entry> entries = new ArrayList<>();
-
-    void addFill(int device, DeviceDetail.Fill fill, long nowMillis) {
-        removeExpired(nowMillis);
-        Entry entry = new Entry(device, fill);
-        if (entry.isRetained(nowMillis)) {
-            entries.add(entry);
-        }
+    private static boolean isRetained(long endMillis, long nowMillis) {
+        return endMillis + RETENTION_MILLIS > nowMillis;
     }
 
     /** Reads all entries only once the oldest has expired, so at most once in a second. */
     void removeExpired(long nowMillis) {
-        if (!entries.isEmpty() && !entries.get(0).isRetained(nowMillis)) {
-            entries.removeIf(entry -> !entry.isRetained(nowMillis));
+        if (cellCount == 0 || isRetained(firstEndMillis, nowMillis)) {
+            return;
         }
+        int keptCount = 0;
+        for (int offset = 0; offset < cellCount; offset += STRIDE) {
+            if (isRetained(cells[offset + END_MILLIS], nowMillis)) {
+                System.arraycopy(cells, offset, cells, keptCount, STRIDE);
+                keptCount += STRIDE;
+            }
+        }
+        cellCount = keptCount;
+        firstEndMillis = cells[END_MILLIS];
     }
 
     List<DeviceDetail.Fill> listFills(int device, long nowMillis) {
-        return entries.stream()
-                .filter(entry -> entry.device() == device && entry.isRetained(nowMillis))
-                .map(Entry::fill)
-                .toList();
+        List<DeviceDetail.Fill> fills = new ArrayList<>();
+        for (int offset = 0; offset < cellCount; offset += STRIDE) {
+            if (cells[offset + DEVICE] == device && isRetained(cells[offset + END_MILLIS], nowMillis)) {
+                fills.add(new DeviceDetail.Fill(
+                        cells[offset + START_MILLIS],
+                        cells[offset + END_MILLIS],
+                        (int) cells[offset + POWER_WATTS],
+                        cells[offset + AMOUNT]));
+            }
+        }
+        return fills;
     }
 
     void transfer(Codec codec) {
         if (codec.getVersion() > 2) {
-            Entry blank = new Entry(0, new DeviceDetail.Fill(0, 0, 0, 0));
-            entries = new ArrayList<>(codec.transferList(entries, blank, entry -> entry.transfer(codec)));
+            cellCount = codec.transfer(cellCount / STRIDE) * STRIDE;
+            cells = LongArrays.ensureCapacity(cells, cellCount);
+            for (int index = 0; index < cellCount; index++) {
+                cells[index] = codec.transfer(cells[index]);
+            }
+            firstEndMillis = cellCount == 0 ? 0 : cells[END_MILLIS];
         }
     }
 }

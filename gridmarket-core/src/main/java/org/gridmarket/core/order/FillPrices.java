@@ -34,12 +34,15 @@ public final class FillPrices {
 
     /** Returns the energy of the fill that cost at most {@code maxCost}. */
     public long computeAcceptableWh(int fill, int maxCost) {
-        int start = findStart(fill);
-        int end = findEnd(start);
         long energyWh = schedule.getEnergyWh(fill);
-        if (start == end) {
+        if (maxCost == Integer.MAX_VALUE) {
+            return energyWh;
+        }
+        int start = findStart(fill);
+        if (start == cells.size()) {
             return schedule.getAmount(fill) > maxCost * energyWh ? 0 : energyWh;
         }
+        int end = findEnd(start);
         int part = end - STRIDE;
         while (part >= start && cells.getInt(part + COST) > maxCost) {
             part -= STRIDE;

@@ -95,6 +95,15 @@ public final class Schedule {
         return fill;
     }
 
+    public boolean hasFillBelow(int watts) {
+        for (int fill = 0; fill < size; fill++) {
+            if (getWatts(fill) < watts) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     /** Returns the power of the fill that gives relief at {@code second}, or 0. */
     public int getReliefWatts(long second) {
         int fill = findFirstEndingAfter(second);

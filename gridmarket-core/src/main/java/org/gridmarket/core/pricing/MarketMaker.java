@@ -6,6 +6,7 @@ import org.gridmarket.core.Units;
 import org.gridmarket.core.allowance.Boundary;
 import org.gridmarket.core.allowance.Row;
 import org.gridmarket.core.allowance.Summary;
+import org.gridmarket.core.config.Parameter;
 import org.gridmarket.core.network.Direction;
 import org.gridmarket.core.settlement.Ledger;
 import org.gridmarket.core.state.Codec;
@@ -54,9 +55,17 @@ public final class MarketMaker {
 
     /** Returns the rent of {@code row} as quoted, which is for the next Wh bought. */
     public int getQuotedRent(int row) {
+        if (!chargesRent()) {
+            return 0;
+        }
         return Horizon.toDirection(row) == Direction.IMPORT
                 ? computeRent(row, getRentLevel(row))
                 : computeReceivedRent(row, 0);
+    }
+
+    /** Without a curve rent every level costs nothing, so no price needs the level. */
+    private boolean chargesRent() {
+        return horizon.getRules().get(Parameter.MAX_CURVE_RENT) != 0;
     }
 
     /** Returns the rent of {@code row} that one Wh in the opposite direction receives after {@code tradedWh} more. */
@@ -83,9 +92,12 @@ public final class MarketMaker {
      * its negated price for a sell. Lower is better on both sides.
      */
     public int computeCost(int row, long tradedWh) {
-        long netWh = rows.get(row, Row.NET_WH) + tradedWh;
-        return Horizon.toDirection(row).getSign() * energy.computePrice(row, tradedWh)
-                + computeRent(row, findLevel(row, netWh))
+        int cost = Horizon.toDirection(row).getSign() * energy.computePrice(row, tradedWh);
+        return chargesRent() ? cost + computeNetRent(row, tradedWh) : cost;
+    }
+
+    private int computeNetRent(int row, long tradedWh) {
+        return computeRent(row, findLevel(row, rows.get(row, Row.NET_WH) + tradedWh))
                 - computeReceivedRent(Horizon.toOppositeRow(row), tradedWh);
     }
 
@@ -149,6 +161,10 @@ public final class MarketMaker {
      * sum. A trade that is {@code crossed} with its opposite pays no rent to the feeder's own curve.
      */
     public long trade(int slot, int importWh, boolean crossed) {
+        return (chargesRent() ? postRents(slot, importWh, crossed) : 0) + energy.trade(slot, importWh, crossed);
+    }
+
+    private long postRents(int slot, int importWh, boolean crossed) {
         int payingRow = Horizon.toRow(slot, importWh < 0 ? Direction.IMPORT : Direction.EXPORT);
         long receivedRent = chargeRent(payingRow, -Math.abs(importWh), crossed);
         long rent = receivedRent + chargeRent(Horizon.toOppositeRow(payingRow), Math.abs(importWh), crossed);
@@ -161,7 +177,7 @@ public final class MarketMaker {
             rent += unfundedRent;
             rentBalances.addRent(slot, rent);
         }
-        return rent + energy.trade(slot, importWh, crossed);
+        return rent;
     }
 
     public void collectHotObjects(List<Object> objects) {

@@ -10,6 +10,9 @@ import java.util.Arrays;
 public final class TextColumn {
     private static final int PREFETCH_WORD_COUNT = 5;
 
+    /** No UTF-8 text has this word. */
+    private static final int NOT_ASCII = -1;
+
     private final Table table;
     private final int firstColumn;
     private final int inlineWordCount;
@@ -49,26 +52,34 @@ public final class TextColumn {
 
     /** Returns whether {@code row} holds {@code text}. It allocates nothing for ASCII text. */
     public boolean matches(int row, String text) {
+        for (int index = 0; index < inlineWordCount; index++) {
+            if (packWord(text, index) != table.get(row, firstColumn + index)) {
+                return packWord(text, index) == NOT_ASCII && get(row).equals(text);
+            }
+        }
         int wordCount = getWordCount(row);
-        if (text.length() > wordCount * Integer.BYTES) {
-            return false;
-        }
-        for (int index = 0; index < wordCount; index++) {
-            int word = 0;
-            for (int offset = Math.min(text.length(), (index + 1) * Integer.BYTES) - 1;
-                    offset >= index * Integer.BYTES;
-                    offset--) {
-                char character = text.charAt(offset);
-                if (character > Byte.MAX_VALUE) {
-                    return get(row).equals(text);
-                }
-                word = (word << Byte.SIZE) | character;
-            }
-            if (word != getWord(row, index)) {
-                return false;
+        for (int index = inlineWordCount; index < wordCount; index++) {
+            if (packWord(text, index) != overflow.getElement(row, index - inlineWordCount)) {
+                return packWord(text, index) == NOT_ASCII && get(row).equals(text);
             }
         }
-        return true;
+        return text.length() <= wordCount * Integer.BYTES;
+    }
+
+    /** Returns the word at {@code index} of the encoding of {@code text}, or {@link #NOT_ASCII}. */
+    private static int packWord(String text, int index) {
+        int offset = index * Integer.BYTES;
+        int first = getCharacter(text, offset);
+        int second = getCharacter(text, offset + 1);
+        int third = getCharacter(text, offset + 2);
+        int fourth = getCharacter(text, offset + 3);
+        return (first | second | third | fourth) > Byte.MAX_VALUE
+                ? NOT_ASCII
+                : first | second << 8 | third << 16 | fourth << 24;
+    }
+
+    private static int getCharacter(String text, int index) {
+        return index < text.length() ? text.charAt(index) : 0;
     }
 
     private int getWordCount(int row) {

@@ -34,6 +34,7 @@ public final class Horizon {
     /** Slots that start at or before this time have reached their gate. */
     private long gateSecond;
 
+    private int lastGateSlot;
     private long notBeforeSecond;
 
     public Horizon(Rules rules, ShardClock clock) {
@@ -111,8 +112,9 @@ public final class Horizon {
     /** Returns the slot that contains {@code second}, which may lie outside the window. */
     public int getSlot(long second) {
         long offsetSeconds = second - startSecond;
-        // Most calls ask for the present, and need no division.
-        return offsetSeconds >= 0 && offsetSeconds < slotSeconds ? 0 : (int) Math.floorDiv(offsetSeconds, slotSeconds);
+        return offsetSeconds >= 0 && offsetSeconds <= Integer.MAX_VALUE
+                ? (int) offsetSeconds / slotSeconds
+                : (int) Math.floorDiv(offsetSeconds, slotSeconds);
     }
 
     /** Returns how many slots of the window start before {@code second}. */
@@ -147,7 +149,7 @@ public final class Horizon {
     }
 
     public boolean hasReachedGate(int slot) {
-        return getStartSecond(slot) <= gateSecond;
+        return slot <= lastGateSlot;
     }
 
     /**
@@ -177,27 +179,29 @@ public final class Horizon {
     }
 
     public void closeSlot() {
-        setStartSecond(startSecond + slotSeconds);
+        setWindow(startSecond + slotSeconds, gateSecond);
     }
 
-    private void setStartSecond(long second) {
-        startSecond = second;
-        firstEpochSlot = second / slotSeconds;
+    private void setWindow(long newStartSecond, long newGateSecond) {
+        startSecond = newStartSecond;
+        gateSecond = newGateSecond;
+        firstEpochSlot = startSecond / slotSeconds;
+        lastGateSlot = getSlot(gateSecond);
     }
 
     /** Aligns the window and the gate with the clock. */
     public void review() {
         long second = clock.getMarketMillis() / 1000;
-        setStartSecond(second / slotSeconds * slotSeconds);
-        gateSecond = (second + rules.get(Parameter.GATE_SECONDS)) / REVIEW_SECONDS * REVIEW_SECONDS;
+        setWindow(
+                second / slotSeconds * slotSeconds,
+                (second + rules.get(Parameter.GATE_SECONDS)) / REVIEW_SECONDS * REVIEW_SECONDS);
     }
 
     public void transfer(Codec codec) {
         if (codec.transfer(slotSeconds) != slotSeconds || codec.transfer(slotCount) != slotCount) {
             throw new InvalidInputException("the market's slot_minutes or horizon_hours differs from this shard's");
         }
-        setStartSecond(codec.transfer(startSecond));
-        gateSecond = codec.transfer(gateSecond);
+        setWindow(codec.transfer(startSecond), codec.transfer(gateSecond));
         notBeforeSecond = codec.transfer(notBeforeSecond);
     }
 }
