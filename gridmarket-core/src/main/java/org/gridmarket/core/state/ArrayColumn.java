@@ -62,7 +62,7 @@ public final class ArrayColumn {
 
     /** Moves the values into the order of their rows, with no gaps. */
     public void compact() {
-        int[] source = ScratchArray.copyOf(arena, usedLength);
+        int[] source = Arrays.copyOf(arena, usedLength);
         usedLength = 1;
         for (int row = 0; row < table.getRowCount(); row++) {
             int address = table.get(row, column);

@@ -62,11 +62,11 @@ public final class Table implements RowStore {
 
     /** Replaces the contents with {@code rows}, in that order. */
     public void selectRows(int[] rows) {
-        int[] source = ScratchArray.copyOf(cells, rowCount * columnCount);
+        int[] source = Arrays.copyOf(cells, rowCount * columnCount);
         for (int row = 0; row < rows.length; row++) {
             copyRowFrom(row, source, rows[row] * columnCount);
         }
-        Arrays.fill(cells, rows.length * columnCount, rowCount * columnCount, 0);
+        Arrays.fill(cells, rows.length * columnCount, source.length, 0);
         rowCount = rows.length;
     }
 
