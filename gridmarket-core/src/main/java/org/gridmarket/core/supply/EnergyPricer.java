@@ -90,15 +90,15 @@ public final class EnergyPricer {
     }
 
     /**
-     * Posts one side of a relief trade at {@code energyPrice}, and returns its amount. If the other side can be on another shard, it does
-     * not move the load: nobody would have paid for the cheap energy that the seller's shard gains.
+     * Posts one side of a relief trade at {@code energyPrice}, and returns its amount. It does not move the load, even on a
+     * shard with all feeders: a trade between the two sides would get cheap energy that nobody has paid for.
      *
      * @param movesLoad whether it moves the load regardless, because the other side does
      */
     public long tradeRelief(int slot, int importWh, int energyPrice, boolean movesLoad) {
         long amount = (long) importWh * energyPrice;
         ledger.postSupply(slot, amount);
-        supply.addTrade(slot, importWh, movesLoad || supply.getPosition().isWhole() ? importWh : 0);
+        supply.addTrade(slot, importWh, movesLoad ? importWh : 0);
         return amount;
     }
 
