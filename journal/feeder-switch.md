@@ -33,13 +33,29 @@ are static, so the markets may separate again between steps.
 
 The transfer is an operation that the shard's leader proposes, and not part of a tick, so that the history and the audit see where the rent accounts change.
 
+## A reservation that blocks a curtailment
+
+The old ancestors reserve the feeder's flow at the transfer. If that flow fits only beside a sibling's opposite fill, the sibling cannot be curtailed. In mixed seed 940,163 the new path waited for such a curtailment, through
+netting at the common ancestor, and so the confirmation that would have ended the reservation never became possible. The feeder's own fill had long been curtailed. The retirement and the new substation in that seed played no part.
+
+| Option | Verdict |
+|---|---|
+| Before the transfer, curtail the feeder until it relies on no sibling | It costs firm fills in every such switch, and a later derating of the old path that netting satisfies leads to the same state |
+| Let the old path curtail the feeder for any excess | An outage that is planned for the old parent would take fills that are about to leave it |
+| In rows where the reservation makes the capacity negative, let it follow the feeder's fills down, and lower the feeder's bound by what a curtailment below waits for | Chosen. It runs in a tick, since it changes no rent account |
+
+## A switch that a recovery loses
+
+A forced recovery can lose a transfer and keep a later move of one of its markets, so that both parents, or neither, have the feeder. The feeder's own record decides. The parent that it names adopts it:
+a parent remembers the recovery epoch in which each child left, and a summary of a later epoch makes it adopt the child and recover. The other parent used to keep an unreachable child for good, and the tree's slots never became final.
+The feeder now answers that parent's signal with a *rejection*, once its own parent has answered it, and the other parent drops the child and recovers. A rejection names the versions of both ends, so a delayed one cannot detach a feeder that has returned.
+The control shard could have removed the child instead, but it learns each parent from the feeder anyway, and its view can be older than a switch.
+
 ## Not solved
 
 - **Another supply point.** The fills were bought from the old supplier, on its curve. They would have to be sold back there and bought again, and somebody must bear the difference. The switch is refused.
 - **Another depth.** The ledger has one rent account for each depth, and a signal names the binding market by depth. The switch is refused.
-- **A derating of the old path** cannot reach the transferred feeder. It stays pending, as it does for a child that is cut off.
-- **A forced recovery** can lose a transfer and keep a later move of one of its markets. The parent that the feeder names always counts it: a parent remembers the recovery epoch in which each child left,
-  and a summary of a later epoch makes it adopt the child and recover. The other parent may keep the feeder too, as an unreachable child with its last allowance, and nothing removes that.
+- **A derating of the old path** cannot reach the transferred feeder. It stays pending, as it does for a child that is cut off, unless it must curtail a fill on which the feeder relies.
 
 ## Tests
 
@@ -56,5 +72,8 @@ and check both at that instant.
 | 2910, 3900 | Never reserved | The feeder's fill relied on a sibling's, which relied on the feeder's base load. After the transfer neither could go. The old ancestors now stop relying on that base load in the first phase |
 | 2832 | The feeder never returned | The return waited for a recovery, which waited for an excess that only the return could end |
 | 7240 | Never transferred | A new, empty substation on an idle network had seen no supply round |
+
+Three more seeds had been left undiagnosed. On 8600fdf6, 4764 passes. 2841 fails only the check of measurements, which ignored clock skew. In 4822 a limit order on a shard with a small share
+[converges](supply-position.md#a-level-that-was-one-round-old) by 3% in a round, and outlasts the 300 s, long after the last switch has ended.
 
 Later changes of the workload give these seeds other inputs. The wrong guess was that the old path needs nothing before the transfer, because it only loses load.

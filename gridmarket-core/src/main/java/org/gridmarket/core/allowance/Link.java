@@ -515,6 +515,21 @@ public final class Link {
         recovery.peerPhase = RecoveryPhase.RECONCILING;
     }
 
+    /** Returns a child's response to {@code signal}, which has come from another market than its parent. */
+    public Update createRejection(Update signal) {
+        Update rejection = new Update();
+        rejection.version = sentVersion;
+        rejection.acknowledgedVersion = signal.version;
+        return rejection;
+    }
+
+    /** Returns whether the child sent {@code rejection} after all its summaries and its last return, and after any entries that this end has lost. */
+    public boolean isCurrentRejection(Update rejection) {
+        return rejection.version >= receivedVersion
+                && rejection.acknowledgedVersion > acknowledgedVersion
+                && rejection.acknowledgedVersion >= recovery.firstVersion;
+    }
+
     /** Returns whether both ends hold the current totals. */
     public boolean isSynchronized() {
         return recovery.phase != RecoveryPhase.SYNCHRONIZING && recovery.peerPhase != RecoveryPhase.SYNCHRONIZING;

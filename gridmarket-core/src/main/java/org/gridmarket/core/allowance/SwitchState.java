@@ -58,6 +58,10 @@ public final class SwitchState {
         ownFlow = isTransferred() ? ownFlow : FeederFlow.NONE;
     }
 
+    public FeederFlow getOwnFlow() {
+        return ownFlow;
+    }
+
     public void setOwnFlow(FeederFlow flow) {
         ownFlow = flow;
     }
@@ -71,6 +75,11 @@ public final class SwitchState {
         lastVersionsByFormerChildId.put(feederId, horizon.getClock().computeNextEpochVersion() - 1);
     }
 
+    /** Records a child that has left in lost entries, or whose arrival it has lost itself. */
+    public void addFormerChild(String feederId, Update rejection) {
+        lastVersionsByFormerChildId.put(feederId, rejection.version);
+    }
+
     public boolean isFormerChild(String marketId) {
         return lastVersionsByFormerChildId.containsKey(marketId);
     }
@@ -82,6 +91,24 @@ public final class SwitchState {
 
     public List<String> listReservedFeederIds() {
         return reservations.stream().map(Reservation::feederId).toList();
+    }
+
+    /** Returns the transferred feeders that have left this market's subtree. */
+    public List<String> listDetachedFeederIds() {
+        return reservations.isEmpty()
+                ? List.of()
+                : reservations.stream()
+                        .filter(Reservation::isDetached)
+                        .map(Reservation::feederId)
+                        .toList();
+    }
+
+    public FeederFlow getReservedFlow(String feederId) {
+        return reservations.stream()
+                .filter(reservation -> reservation.isDetached && reservation.feederId.equals(feederId))
+                .findAny()
+                .orElseThrow()
+                .flow;
     }
 
     public void addReservation(String feederId, FeederFlow flow, boolean isDetached) {

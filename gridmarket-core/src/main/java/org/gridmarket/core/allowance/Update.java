@@ -69,6 +69,11 @@ public final class Update {
         return writer.drainToArray();
     }
 
+    /** Returns whether a feeder has sent this to a market that is not its parent. Such an update has only its two versions. */
+    public boolean isRejection() {
+        return header.length == 0;
+    }
+
     public boolean hasSupplyReport() {
         return supplyReport != null;
     }

@@ -10,6 +10,7 @@ import org.gridmarket.core.allowance.Link;
 import org.gridmarket.core.allowance.ReliefMessage;
 import org.gridmarket.core.allowance.Signal;
 import org.gridmarket.core.allowance.SlotValues;
+import org.gridmarket.core.allowance.Summary;
 import org.gridmarket.core.allowance.SupplySignal;
 import org.gridmarket.core.state.Codec;
 import org.gridmarket.core.time.Horizon;
@@ -67,11 +68,31 @@ public final class ChildTransfer {
         return clearing.getPledges().canNet(row);
     }
 
+    /** Returns the headroom that curtailments below this market wait for in {@code row}, and that only a negative capacity denies them. */
+    public long computeBlockedWatts(int row) {
+        long floorWatts = 0;
+        long requiredWatts = 0;
+        for (Child child : clearing.getChildren()) {
+            floorWatts += child.getSummary(row, Summary.FLOOR);
+            requiredWatts += child.getSummary(row, Summary.REQUIRED);
+        }
+        return IntegerMath.clamp(
+                Math.min(0, floorWatts) - boundary.getCapacity().getWatts(row), 0, requiredWatts);
+    }
+
+    /** Removes a child that has another parent, with its allowance and its base load. */
+    public void dropChild(String childId) {
+        clearing.removeChild(childId);
+        relief.removeChild(childId);
+        clearing.rebuildSums();
+        clearing.updateForecasts();
+    }
+
     /** Makes a child of {@code source} a child of this market. Its link keeps its totals and versions. */
     public void takeChild(ChildTransfer source, String childId) {
         Codec writer = Codec.createWriter();
         source.clearing.removeChild(childId).getLink().transfer(writer);
-        source.relief.getQuotes().removeChild(childId);
+        source.relief.removeChild(childId);
         source.clearing.rebuildSums();
 
         List<Long> announcedRowIds = relief.getAnnouncedRowIds();

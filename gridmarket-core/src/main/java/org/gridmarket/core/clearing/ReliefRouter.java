@@ -73,6 +73,11 @@ final class ReliefRouter implements ReliefExecutor {
                 && boundary.allowsRelief(row, clearing);
     }
 
+    void removeChild(String childId) {
+        quotes.removeChild(childId);
+        participantsById.remove(childId);
+    }
+
     boolean hasParticipants() {
         return !participantsById.isEmpty();
     }

@@ -9,9 +9,6 @@ import java.util.Map;
 import java.util.function.Consumer;
 import java.util.stream.StreamSupport;
 import org.gridmarket.core.InvalidInputException;
-import org.gridmarket.core.allowance.Link;
-import org.gridmarket.core.allowance.SwitchState;
-import org.gridmarket.core.allowance.Update;
 import org.gridmarket.core.book.CommandPrefetcher;
 import org.gridmarket.core.book.Feeder;
 import org.gridmarket.core.change.Change;
@@ -43,6 +40,7 @@ public final class MarketShard {
     private final MarketRegistry markets = new MarketRegistry();
     private final DeviceIndex deviceIndex = markets.getDeviceIndex();
     private final OperationHandler operationHandler;
+    private final MessageReceiver messageReceiver;
     private final ShardQueries queries;
     private final Deque<Market> snapshotQueue = new ArrayDeque<>();
 
@@ -51,6 +49,7 @@ public final class MarketShard {
         priceRound = new PriceRound(context, markets);
         prefetcher = new CommandPrefetcher(context.workspace);
         operationHandler = new OperationHandler(context, markets);
+        messageReceiver = new MessageReceiver(context, markets);
         queries = new ShardQueries(context, markets);
     }
 
@@ -126,6 +125,7 @@ public final class MarketShard {
     public void tick() {
 
         priceRound.runTick();
+        SwitchReservations.lowerReservations(markets);
         context.runScheduledRelief();
     }
 
@@ -202,32 +202,8 @@ public final class MarketShard {
 
     /** Receives messages from other shards and passes signals down. A message for an absent market is dropped. */
     public void deliver(List<MarketMessage> messages) {
-        for (MarketMessage message : messages) {
-            Market market = markets.find(message.recipientId());
-            if (market == null) {
-                continue;
-            }
-            Update update = Update.decode(message.payload());
-            if (!market.isFeeder() && market.findLink(message.senderId()) == null) {
-                adoptChild(market, message.senderId(), update);
-            }
-            Link link = market.findLink(message.senderId());
-            if (link != null) {
-                market.receive(link, update);
-            }
-        }
+        messages.forEach(messageReceiver::receiveMessage);
         context.runScheduledRelief();
-    }
-
-    /** Only a child sends to a market that does not know it. Either this market has lost its addition, or the child its switch. */
-    private void adoptChild(Market market, String childId, Update update) {
-        SwitchState switches = market.getSwitches();
-        if (switches.isFormerChild(childId) ? switches.followsDeparture(childId, update) : market.isRecovering()) {
-            apply(new Operation.AddChild(market.getNode().id(), childId));
-            if (!market.isRecovering()) {
-                MarketRecovery.beginRecovery(market);
-            }
-        }
     }
 
     /**

@@ -7,11 +7,11 @@ import static org.gridmarket.core.fixture.TestOrder.buy;
 import static org.gridmarket.core.fixture.TestOrder.sell;
 
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.gridmarket.core.Limits;
 import org.gridmarket.core.config.Parameter;
-import org.gridmarket.core.fixture.ExpectedFailure;
 import org.gridmarket.core.fixture.GridBuilder;
 import org.gridmarket.core.fixture.Snapshots;
 import org.gridmarket.core.fixture.TestGrid;
@@ -169,6 +169,46 @@ class FeederSwitchTest {
         assertThat(grid.sumEnergyWh("a")).isEqualTo(5000);
     }
 
+    /** Below "old", the sell of "a" relies on the buy of "c". Below "gsp", that relies on the sell of "d", which "new" must curtail. */
+    @ParameterizedTest
+    @ValueSource(longs = {3000, 10_000})
+    void newParentCurtailsAFillOnWhichTheReservedFlowRelies(long newWatts) {
+        TestGrid grid = describeNetwork(100_000, 100_000, 100_000).build();
+        grid.setLimits("old", 100_000, 4000);
+        placeOrder(grid, "d", sell(2500).withLevel(ServiceLevel.BRONZE));
+        placeOrder(grid, "c", buy(3000));
+        placeOrder(grid, "a", sell(5000).withLevel(ServiceLevel.GOLD));
+        reserveSwitch(grid, NEW_PATH);
+        grid.setLimits("gsp", 1000, 100_000);
+        grid.runPriceRounds();
+        assertThat(listEnergyWh(grid)).containsExactly(-5000L, 0L, 3000L, -2500L);
+
+        grid.setLimits("new", 100_000, newWatts);
+        grid.runTicks(60);
+
+        assertThat(grid.getChangeStatus("new").isPending()).isFalse();
+        confirmSwitch(grid);
+        finishAudit(grid);
+    }
+
+    @Test
+    void deratingOfASiblingCurtailsTheReservedFlowThatReliesOnIt() {
+        TestGrid grid = describeNetwork(100_000, 100_000, 100_000).build();
+        grid.setLimits("old", 100_000, 4000);
+        placeOrder(grid, "c", buy(3000));
+        placeOrder(grid, "a", sell(5000));
+        reserveSwitch(grid, NEW_PATH);
+        assertThat(listEnergyWh(grid)).containsExactly(-5000L, 0L, 3000L, 0L);
+
+        grid.setLimits("staying", 2000, 2000);
+        grid.runPriceRounds();
+
+        assertThat(grid.getChangeStatus("staying").isPending()).isFalse();
+        assertThat(listEnergyWh(grid)).containsExactly(-3000L, 0L, 1000L, 0L);
+        confirmSwitch(grid);
+        finishAudit(grid);
+    }
+
     @Test
     void rentStaysWithTheMarketThatEarnedIt() {
         TestGrid grid = describeNetwork(100_000, 12_000, 100_000)
@@ -234,13 +274,54 @@ class FeederSwitchTest {
         assertThat(grid.sumEnergyWh("c")).isLessThanOrEqualTo(parentId.equals("old") ? 2500 : 5000);
     }
 
-    @Test
-    @ExpectedFailure(
-            "after a recovery loses a switch but keeps a later move, both parents can keep the feeder as a child")
-    void formerParentForgetsTheFeederAfterSuchARecovery() {
-        TestGrid grid = loseSwitchBeforeAMove("moving");
+    @ParameterizedTest
+    @ValueSource(strings = {"old", "new", "gsp", "moving"})
+    void otherParentDropsTheFeederAfterSuchARecovery(String movedId) {
+        TestGrid grid = loseSwitchBeforeAMove(movedId);
 
-        assertThat(grid.getChangeStatus("old").unreachableChildIds()).isEmpty();
+        String parentId = grid.getMarket("moving").overview().node().parentId();
+        assertThat(grid.getMarket(parentId.equals("old") ? "new" : "old").childIds())
+                .doesNotContain("moving");
+        placeOrder(grid, "c", buy(1000));
+        placeOrder(grid, "d", buy(10_000).withPower(20_000));
+        assertThat(listEnergyWh(grid)).containsExactly(5000L, 0L, 1000L, 6500L);
+        grid.advanceThroughGates(2);
+        assertThat(grid.getMarket("gsp").finalBeforeMillis()).isEqualTo(toSlotMillis(2));
+    }
+
+    /** A signal from before the switch arrives after it, and its rejection arrives after the switch back. */
+    @Test
+    void delayedRejectionDoesNotDetachAFeederThatHasReturned() {
+        TestGrid grid = describeNetwork(100_000, 50_000, 50_000).build();
+        TestShard shard = grid.getShard("moving");
+        grid.moveMarket("old", grid.getShard("staying"));
+        List<MarketMessage> signals = recordMessages(grid, "old", "moving", grid::runPriceRounds);
+        grid.moveMarket("old", shard);
+        reserveSwitch(grid, NEW_PATH);
+        confirmSwitch(grid);
+        List<MarketMessage> rejections =
+                recordMessages(grid, "moving", "old", () -> grid.applyInput(shard, engine -> engine.deliver(signals)));
+        reserveSwitch(grid, List.of("gsp", "old"));
+        confirmSwitch(grid);
+
+        grid.applyInput(shard, engine -> engine.deliver(rejections));
+
+        assertThat(rejections).isNotEmpty();
+        assertThat(grid.getMarket("old").childIds()).contains("moving");
+    }
+
+    private static List<MarketMessage> recordMessages(
+            TestGrid grid, String senderId, String recipientId, Runnable inputs) {
+        List<MarketMessage> messages = new ArrayList<>();
+        grid.getNetwork().setPolicy(message -> {
+            if (message.senderId().equals(senderId) && message.recipientId().equals(recipientId)) {
+                messages.add(message);
+            }
+            return List.of(0);
+        });
+        inputs.run();
+        grid.getNetwork().clearFaults();
+        return messages;
     }
 
     @Test
