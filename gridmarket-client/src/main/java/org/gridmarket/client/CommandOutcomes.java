@@ -65,7 +65,7 @@ public final class CommandOutcomes {
         return results;
     }
 
-    private static CommandResult decodeUndecided(UndecidedCommand undecided) {
+    public static CommandResult decodeUndecided(UndecidedCommand undecided) {
         return switch (undecided.getKindCase()) {
             case REPEATED_DECISION ->
                 new CommandResult.Decided(DecodedEvent.decode(undecided.getRepeatedDecision()), true);

@@ -23,6 +23,7 @@ public final class HistoryChecker implements Consumer<Observation> {
     private long latestMillis;
     private long moveCount;
     private long addedFeederCount;
+    private long switchCount;
 
     public HistoryChecker(
             Findings findings, Network network, MarketClock initialClock, Duration retention, int maxSupplyPrice) {
@@ -59,6 +60,10 @@ public final class HistoryChecker implements Consumer<Observation> {
                     .map(Setting::kind)
                     .distinct()
                     .forEach(kind -> changeCounts.row(kind).merge(end.outcome(), 1L, Long::sum));
+            if (end.outcome() == Observation.Outcome.ACKNOWLEDGED
+                    && end.call().path().endsWith("/switch/confirm")) {
+                switchCount++;
+            }
         } else if (observation instanceof Observation.FeederRequested request
                 && request.node().kind() == NodeKind.FEEDER) {
             addedFeederCount++;
@@ -74,7 +79,8 @@ public final class HistoryChecker implements Consumer<Observation> {
         return List.of(
                 "Events: " + eventCounts,
                 "Operator calls: " + changeCounts,
-                "Market moves: " + moveCount + ", added feeders: " + addedFeederCount + ", hours of market time: "
+                "Market moves: " + moveCount + ", added feeders: " + addedFeederCount + ", confirmed switches: "
+                        + switchCount + ", hours of market time: "
                         + Duration.ofMillis(latestMillis - startMillis).toHours(),
                 termsCheck.formatCoverage(),
                 "Checked slots of nodes with a negative capacity: " + limitCheck.getOverloadedSlotCount(),

@@ -8,8 +8,10 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.gridmarket.client.CommandRequest;
+import org.gridmarket.client.CommandResult;
 import org.gridmarket.core.network.Device;
 import org.gridmarket.core.order.Command;
 import org.gridmarket.core.view.Quote;
@@ -21,9 +23,13 @@ final class CommandTraffic {
     /** About three seconds of quotes, so that some named ones have expired. */
     private static final int RETAINED_QUOTE_COUNT = 12;
 
+    /** Of this many commands of the aggregator, one takes the gateway stream, three take a relay, and the others go directly. */
+    private static final int PATH_COUNT = 8;
+
     private static final long GAP_LENGTH = 1_000_000_000;
 
     private final TradingClients clients;
+    private final GatewayStream gatewayStream;
     private final Recorder recorder;
     private final Random random;
     private final Set<ExtraWorkload> extraWorkloads;
@@ -33,8 +39,14 @@ final class CommandTraffic {
     private long nextSendNanos = System.nanoTime();
 
     CommandTraffic(
-            TradingClients clients, Recorder recorder, List<Device> devices, WorkloadOptions options, Random random) {
+            TradingClients clients,
+            GatewayStream gatewayStream,
+            Recorder recorder,
+            List<Device> devices,
+            WorkloadOptions options,
+            Random random) {
         this.clients = clients;
+        this.gatewayStream = gatewayStream;
         this.recorder = recorder;
         this.random = random;
         extraWorkloads = options.extraWorkloads();
@@ -93,14 +105,19 @@ final class CommandTraffic {
         Observation.CommandSent request =
                 new Observation.CommandSent(intent, script.getFeederId(), command, nextSendNanos);
         recorder.addObservation(request);
-        // One client keeps a device's new commands in order. A repeat may take either path.
-        boolean prefersGateway =
-                intent == Observation.Intent.NEW ? command.deviceId().hashCode() % 2 == 0 : random.nextBoolean();
-        clients.selectClient(command.deviceId(), prefersGateway).send(command, script.getFeederId(), result -> {
+        // One client keeps a device's new commands in order. A repeat may take any path.
+        int pathIndex = Math.floorMod(
+                intent == Observation.Intent.NEW ? command.deviceId().hashCode() : random.nextInt(), PATH_COUNT);
+        Consumer<CommandResult> callback = result -> {
             recorder.addObservation(new Observation.CommandAnswered(request, result, System.nanoTime()));
             if (intent == Observation.Intent.NEW) {
                 script.handleResult(command, result);
             }
-        });
+        };
+        if (pathIndex == 0 && TradingClients.isAggregatorDevice(command.deviceId())) {
+            gatewayStream.sendCommand(command, script.getFeederId(), callback);
+        } else {
+            clients.selectClient(command.deviceId(), pathIndex % 2 == 0).send(command, script.getFeederId(), callback);
+        }
     }
 }

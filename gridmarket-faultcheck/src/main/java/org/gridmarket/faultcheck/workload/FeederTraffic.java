@@ -6,9 +6,12 @@ import java.util.Random;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
+import org.gridmarket.client.GridClient;
 import org.gridmarket.core.network.Device;
+import org.gridmarket.core.network.FeederSwitch;
 import org.gridmarket.core.network.NetworkNode;
 import org.gridmarket.core.network.NodeKind;
+import org.gridmarket.core.view.MarketOverview;
 import org.gridmarket.faultcheck.history.Observation;
 import org.gridmarket.faultcheck.history.Recorder;
 
@@ -21,6 +24,10 @@ final class FeederTraffic {
     private static final List<String> SUBTREE_SUBSTATION_IDS = List.of("added-s0", "added-s1");
     private static final String SUBTREE_FEEDER_ID = "added-f";
     private static final int RETIREMENT_CHANGE_NUMBER = 3;
+    private static final long POLL_INTERVAL_MILLIS = 250;
+    private static final Change CONFIRMATION =
+            Change.callMarket("POST", SUBTREE_FEEDER_ID, "/switch/confirm", Map.of());
+    private static final Change ABANDONMENT = Change.callMarket("DELETE", SUBTREE_FEEDER_ID, "/switch", Map.of());
 
     private final ChangeSender sender;
     private final Recorder recorder;
@@ -85,15 +92,50 @@ final class FeederTraffic {
         // The cluster refuses a step that the switch's present state does not allow.
         sender.applyChange(
                 switch (random.nextInt(5)) {
-                    case 0, 1 ->
-                        Change.callMarket("POST", SUBTREE_FEEDER_ID, "/switch", Map.of("parentId", substationId));
-                    case 2, 3 -> Change.callMarket("POST", SUBTREE_FEEDER_ID, "/switch/confirm", Map.of());
-                    default -> Change.callMarket("DELETE", SUBTREE_FEEDER_ID, "/switch", Map.of());
+                    case 0, 1 -> createSwitch(substationId);
+                    case 2, 3 -> CONFIRMATION;
+                    default -> ABANDONMENT;
                 },
                 random);
         if (networkChangeCount == RETIREMENT_CHANGE_NUMBER) {
             addMarket("added-retired", SUBTREE_ID, NodeKind.SUBSTATION);
             sender.applyChange(Change.callMarket("DELETE", "added-retired", "", Map.of()), random);
         }
+    }
+
+    private static Change createSwitch(String parentId) {
+        return Change.callMarket("POST", SUBTREE_FEEDER_ID, "/switch", Map.of("parentId", parentId));
+    }
+
+    /**
+     * Switches the feeder on the healed cluster, from whatever state the faults have left. Throws unless its confirmed parent changes within
+     * {@link Workload#CLIENT_TIMEOUT}.
+     */
+    void completeSwitch(GridClient client) throws InterruptedException, ExecutionException, TimeoutException {
+        long deadlineNanos = System.nanoTime() + Workload.CLIENT_TIMEOUT.toNanos();
+        MarketOverview feeder = readFeeder(client);
+        String newParentId = SUBTREE_SUBSTATION_IDS.get(
+                1 - SUBTREE_SUBSTATION_IDS.indexOf(feeder.node().parentId()));
+        while (!newParentId.equals(feeder.node().parentId())) {
+            FeederSwitch open = feeder.openSwitch();
+            if (System.nanoTime() - deadlineNanos > 0) {
+                throw new TimeoutException("feeder '" + SUBTREE_FEEDER_ID + "' did not switch to '" + newParentId
+                        + "' in " + Workload.CLIENT_TIMEOUT.toSeconds() + " s; its open switch is " + open);
+            }
+            // A repeated step moves the markets together again.
+            sender.applyChange(
+                    switch (open == null ? FeederSwitch.Phase.PREPARING : open.phase()) {
+                        case PREPARING -> createSwitch(newParentId);
+                        case TRANSFERRED -> CONFIRMATION;
+                        case RETURNING -> ABANDONMENT;
+                    },
+                    random);
+            Thread.sleep(POLL_INTERVAL_MILLIS);
+            feeder = readFeeder(client);
+        }
+    }
+
+    private static MarketOverview readFeeder(GridClient client) throws InterruptedException, ExecutionException {
+        return client.getQueries().getMarket(SUBTREE_FEEDER_ID).get().overview();
     }
 }

@@ -42,11 +42,13 @@ final class TradingClients implements AutoCloseable {
         return aggregatorClient;
     }
 
+    static boolean isAggregatorDevice(String deviceId) {
+        return AGGREGATOR_PREFIXES.stream().anyMatch(deviceId::startsWith);
+    }
+
     /** Only the aggregator's devices can use the gateway. */
     GridClient selectClient(String deviceId, boolean prefersGateway) {
-        return prefersGateway && AGGREGATOR_PREFIXES.stream().anyMatch(deviceId::startsWith)
-                ? aggregatorClient
-                : directClient;
+        return prefersGateway && isAggregatorDevice(deviceId) ? aggregatorClient : directClient;
     }
 
     void awaitIdle() throws InterruptedException {

@@ -54,7 +54,8 @@ public final class Workload implements AutoCloseable {
     private final boolean expiresEvents;
     private final EventSubscription events;
     private final EventSubscription relayedEvents;
-    private final GatewayFeed gatewayFeed;
+    private final GatewayStream gatewayStream;
+    private final FeederTraffic subtree;
     private final QuoteSubscription quotes;
     private final QuoteSubscription relayedQuotes;
     private final ExecutorService threads = Executors.newCachedThreadPool();
@@ -89,7 +90,7 @@ public final class Workload implements AutoCloseable {
                 EventSelection.FROM_START,
                 (shardId, event) -> recorder.addObservation(new Observation.EventRelayed(event)));
         recorder.addObservation(new Observation.StreamOpened());
-        gatewayFeed = new GatewayFeed(
+        gatewayStream = new GatewayStream(
                 cluster,
                 tradingClients.getAggregatorToken(),
                 event -> recorder.addObservation(new Observation.EventStreamed(event)));
@@ -102,11 +103,11 @@ public final class Workload implements AutoCloseable {
                         EventSelection.FROM_START,
                         (shardId, event) -> recorder.addObservation(new Observation.EventDelivered(shardId, event)));
         CommandTraffic commands = new CommandTraffic(
-                tradingClients, recorder, scenario.getDevices(), options, new Random(seeds.nextLong()));
+                tradingClients, gatewayStream, recorder, scenario.getDevices(), options, new Random(seeds.nextLong()));
         quotes = tradingClients.getDirectClient().subscribeQuotes(scenario.listFeederIds(), commands::handleQuote);
         Random supplyRandom = new Random(seeds.nextLong());
 
-        startLoop(Duration.ofMillis(100), gatewayFeed::maintain);
+        startLoop(Duration.ofMillis(20), gatewayStream::maintain);
         startLoop(Duration.ofMillis(5), () -> commands.sendDueCommands(clock.getMarketMillis()));
         startLoop(
                 Duration.ofSeconds(2), () -> publishSupply(scenario.drawSupply(clock.getMarketMillis(), supplyRandom)));
@@ -129,7 +130,7 @@ public final class Workload implements AutoCloseable {
                     new MoveTraffic(client, recorder, new Random(seeds.nextLong()))::moveMarket);
         }
         ChangeSender sender = new ChangeSender(cluster, recorder);
-        startOperators(sender, scenario, commands, seeds);
+        subtree = startOperators(sender, scenario, commands, seeds);
         startSettingReaders(scenario);
         startLoop(
                 Duration.ofMillis(500),
@@ -163,7 +164,9 @@ public final class Workload implements AutoCloseable {
                 sender, settings, scenario, () -> clock.getMarketMillis(), new Random(seeds.nextLong()));
     }
 
-    private void startOperators(ChangeSender sender, CheckScenario scenario, CommandTraffic commands, Random seeds) {
+    /** Returns the operator that switches a feeder. */
+    private FeederTraffic startOperators(
+            ChangeSender sender, CheckScenario scenario, CommandTraffic commands, Random seeds) {
         Supplier<OperatorTraffic> operators = () -> createOperator(sender, scenario, seeds);
         List<Step> steps = List.of(
                 operators.get()::changeLimits,
@@ -183,8 +186,9 @@ public final class Workload implements AutoCloseable {
             commands.addDevice(device);
         };
         startLoop(Duration.ofSeconds(20), () -> feeders.addFeeder(enrolmentListener));
-        FeederTraffic subtree = new FeederTraffic(sender, recorder, scenario, new Random(feederSeed + 1));
-        startLoop(Duration.ofSeconds(3), () -> subtree.changeNetwork(enrolmentListener));
+        FeederTraffic switches = new FeederTraffic(sender, recorder, scenario, new Random(feederSeed + 1));
+        startLoop(Duration.ofSeconds(3), () -> switches.changeNetwork(enrolmentListener));
+        return switches;
     }
 
     private void startSettingReaders(CheckScenario scenario) {
@@ -245,7 +249,9 @@ public final class Workload implements AutoCloseable {
         for (Future<?> loop : loops) {
             loop.get();
         }
+        subtree.completeSwitch(client);
         tradingClients.awaitIdle();
+        gatewayStream.awaitIdle();
         long marketMillis = client.getQueries().listShards().get().values().stream()
                 .mapToLong(ShardState::marketMillis)
                 .min()
@@ -259,7 +265,7 @@ public final class Workload implements AutoCloseable {
         for (EventSubscription feed : ownerFeeds) {
             awaitDelivery(feed, settlement.positionsByShardId());
         }
-        gatewayFeed.awaitPositions(settlement.positionsByShardId(), CLIENT_TIMEOUT.toNanos());
+        gatewayStream.awaitPositions(settlement.positionsByShardId());
         rereadHistory(settlement.positionsByShardId());
         readInvoices(Slots.getStartMillis(marketMillis));
         recorder.addObservation(new Observation.RunEnded(marketMillis));
@@ -304,7 +310,7 @@ public final class Workload implements AutoCloseable {
         events.close();
         relayedEvents.close();
         ownerFeeds.forEach(EventSubscription::close);
-        gatewayFeed.close();
+        gatewayStream.close();
         quotes.close();
         relayedQuotes.close();
         tradingClients.close();

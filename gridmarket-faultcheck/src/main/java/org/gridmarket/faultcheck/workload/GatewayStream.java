@@ -14,11 +14,16 @@ import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.gridmarket.client.ClusterFile;
+import org.gridmarket.client.CommandResult;
+import org.gridmarket.core.order.Command;
 import org.gridmarket.protocol.DecodedEvent;
 import org.gridmarket.protocol.access.Tokens;
 import org.gridmarket.protocol.v1.GatewayRequest;
@@ -27,8 +32,8 @@ import org.gridmarket.protocol.v1.GatewayServiceGrpc;
 import org.gridmarket.protocol.v1.ShardEvents;
 import org.jspecify.annotations.Nullable;
 
-/** Reads a token's events from the gateway stream, as docs/grpc-api.md tells a client in another language to. It is thread-safe. */
-final class GatewayFeed implements AutoCloseable {
+/** Sends commands and reads a token's events on the gateway stream, as docs/grpc-api.md tells a client in another language to. It is thread-safe. */
+final class GatewayStream implements AutoCloseable {
     private static final long MAX_SILENCE_NANOS = TimeUnit.SECONDS.toNanos(2);
     private static final Set<Status.Code> FINAL_CODES = Set.of(
             Status.Code.INVALID_ARGUMENT,
@@ -40,45 +45,66 @@ final class GatewayFeed implements AutoCloseable {
     private final String token;
     private final Consumer<DecodedEvent> listener;
     private final Map<Integer, Long> positionsByShardId = new HashMap<>();
+    private final StreamedCommands commands = new StreamedCommands();
     private String cursor = "start";
+    private @Nullable StreamObserver<GatewayRequest> requests;
     private @Nullable ManagedChannel channel;
     private @Nullable Status failure;
     private long deadlineNanos = System.nanoTime();
     private int nodeIndex;
 
-    GatewayFeed(ClusterFile cluster, String token, Consumer<DecodedEvent> listener) {
+    GatewayStream(ClusterFile cluster, String token, Consumer<DecodedEvent> listener) {
         this.cluster = cluster;
         this.token = token;
         this.listener = listener;
     }
 
-    /** Moves to the next node if the stream has ended, is silent or lacks a shard. Throws if no node would serve it. */
+    /** Queues {@code command} for the next call of {@link #maintain}. */
+    synchronized void sendCommand(Command command, String feederId, Consumer<CommandResult> callback) {
+        commands.addCommand(command, feederId, callback);
+    }
+
+    /** Moves to the next node if the stream has ended, is silent or lacks a shard, and sends the due commands. Throws if no node would serve it. */
     synchronized void maintain() {
         if (failure != null) {
             throw failure.asRuntimeException();
         }
-        if (System.nanoTime() - deadlineNanos < 0) {
-            return;
+        if (System.nanoTime() - deadlineNanos >= 0) {
+            openNextStream();
         }
+        commands.sendDueCommands(Objects.requireNonNull(requests)::onNext);
+    }
+
+    private void openNextStream() {
         close();
+        commands.resetStream();
         deadlineNanos = System.nanoTime() + MAX_SILENCE_NANOS;
         String address =
                 cluster.nodes().get(nodeIndex++ % cluster.nodes().size()).grpcAddress();
         channel = Grpc.newChannelBuilder(address, createCredentials())
                 .intercept(MetadataUtils.newAttachHeadersInterceptor(Tokens.createHeaders(token)))
                 .build();
-        GatewayServiceGrpc.newStub(channel)
-                .trade(new Receiver(channel))
-                .onNext(GatewayRequest.newBuilder().setEventCursor(cursor).build());
+        requests = GatewayServiceGrpc.newStub(channel).trade(new Receiver(channel));
+        requests.onNext(GatewayRequest.newBuilder().setEventCursor(cursor).build());
     }
 
-    synchronized void awaitPositions(Map<Integer, Long> positions, long timeoutNanos)
+    void awaitIdle() throws InterruptedException, TimeoutException {
+        waitUntil(commands::isEmpty, () -> "the gateway stream has unanswered commands");
+    }
+
+    void awaitPositions(Map<Integer, Long> positions) throws InterruptedException, TimeoutException {
+        waitUntil(
+                () -> positions.entrySet().stream()
+                        .allMatch(entry -> positionsByShardId.getOrDefault(entry.getKey(), -1L) >= entry.getValue()),
+                () -> "the gateway stream is at " + positionsByShardId + ", not at " + positions);
+    }
+
+    private synchronized void waitUntil(BooleanSupplier condition, Supplier<String> timeoutMessage)
             throws InterruptedException, TimeoutException {
         long startNanos = System.nanoTime();
-        while (positions.entrySet().stream()
-                .anyMatch(entry -> positionsByShardId.getOrDefault(entry.getKey(), -1L) < entry.getValue())) {
-            if (System.nanoTime() - startNanos > timeoutNanos) {
-                throw new TimeoutException("the gateway stream is at " + positionsByShardId + ", not at " + positions);
+        while (!condition.getAsBoolean()) {
+            if (System.nanoTime() - startNanos > Workload.CLIENT_TIMEOUT.toNanos()) {
+                throw new TimeoutException(timeoutMessage.get());
             }
             maintain();
             wait(100);
@@ -110,6 +136,12 @@ final class GatewayFeed implements AutoCloseable {
         if (source != channel) {
             return;
         }
+        try {
+            commands.handleResponse(response);
+        } catch (RuntimeException exception) {
+            // gRPC would only cancel the stream, and the next node would hide the error.
+            failure = Status.INTERNAL.withCause(exception);
+        }
         for (ShardEvents events : response.getEventsList()) {
             DecodedEvent.decodeBatch(events.getBatch()).forEach(listener);
             positionsByShardId.put(events.getShardId(), events.getBatch().getWatermark());
@@ -125,7 +157,7 @@ final class GatewayFeed implements AutoCloseable {
     private synchronized void handleEnd(ManagedChannel source, Status status) {
         if (source == channel) {
             deadlineNanos = System.nanoTime();
-            failure = FINAL_CODES.contains(status.getCode()) ? status : null;
+            failure = FINAL_CODES.contains(status.getCode()) ? status : failure;
         }
     }
 
