@@ -43,8 +43,8 @@ A [second reading](review-of-operator-checks.md) lists what the checks excuse fo
 
 | Kind | Seeds | Finding |
 |---|---|---|
-| `SOLVENCY` | 920,106 | Open. On two shards, the supplier's account and the spread are 1.2 pence short on an idle network. The deficit begins 3 s after a new substation and a feeder's move, under message faults, with unchanged supply |
-| `SWITCH` | 940,163 | Open, and not traced. A transferred switch is not reserved after 60 s on a healed network |
+| `SOLVENCY` | 920,106 | Fixed. [Relief moved the load](supply-position.md#failures) of a shard with all feeders. The new substation and the move, which first had the blame, played no part |
+| `SWITCH` | 940,163 | Fixed. [A reservation blocked a curtailment](feeder-switch.md#a-reservation-that-blocks-a-curtailment) |
 | `MEASUREMENT` | 900,601, 910,097, 910,471, 913,875 | The check is wrong. It ignores the shard's clock skew of -40 s, by which a measurement of 100 s ago is 60 s old and still fresh |
 | `EXCEPTION` | 905,205, 912,952 | A transfer that was due is refused just after a slot boundary. The server's driver repeats a refused transfer, and the simulation does not |
 

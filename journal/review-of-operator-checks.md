@@ -29,10 +29,10 @@ case is [not impossible to fix](supply-position.md#a-tranche-that-is-sold-twice)
 |---|---|
 | `GatewayQueueTest`, 8 tests | Deleted with its class. `CommandQueue` now serves both paths, and `GridClientTest` covers order, overload and timeouts. No unit test replaces the one for a pause after the refused command has expired, or the one for a second result after expiry |
 | `GridClientTest`, `MoveDuringStartTest`, `FullDiskCancelTest` | Their assertions stand, but the scripted relay now answers, so the default path no longer ends on direct streams. Run them on both paths |
-| `GatewayFailoverTest` | As strict, but it now stops a relay. For `GatewayService`, `GatewayStreamTest` keeps resumption of the feed, and the fault check adds a feed. Its commands lose this test |
+| `GatewayFailoverTest` | As strict, but it now stops a relay. For `GatewayService`, `GatewayStreamTest` keeps resumption of the feed, and the fault check adds a feed. Its commands lost this test, and the fault check now sends an eighth of the aggregator's on that stream |
 | `SequencerTest.proposesFewerEntriesWhileTheNodeIsShortOfCpu` | Weaker, in line with 20 ms rounds: 40% to 60% of the idle count, and formerly 20% to 33%. The interval is now asserted exactly |
 | `LossyRecovery` | It skips the substations that the workload adds, and keeps all former candidates. So this fault never selects the parents of a switch |
-| Fault check, network changes | New coverage, which asserts little by itself: the history has no ratings or switches, so only the audit checks them, and a run passes if every step is refused. Require one confirmed switch |
+| Fault check, network changes | New coverage, which asserts little by itself: the history has no ratings or switches, so only the audit checks them, and a run passes if every step is refused. It now requires one confirmed switch after the faults |
 
 ## As strict as before, or stricter
 
