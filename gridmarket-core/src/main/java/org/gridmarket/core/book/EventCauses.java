@@ -26,8 +26,12 @@ final class EventCauses {
         denialDepths = new long[] {pathIds.size() - 1, pathIds.size() - 1};
     }
 
+    /** The feeder's own outage takes precedence over an overloaded ancestor, whose allowance can be below 0. */
     void recordDenial(int row) {
-        denialDepths[Horizon.toDirection(row).getIndex()] = book.maker.getBindingDepth(row);
+        int depth = book.maker.getBindingDepth(row);
+        int ownDepth = book.boundary.getDepth();
+        denialDepths[Horizon.toDirection(row).getIndex()] =
+                depth != ownDepth && book.boundary.getCapacity().isOutage(row) ? ownDepth : depth;
     }
 
     /** Notes the rows that exceed their capacity before a pass, in which one side of a crossed cut exceeds it until the other follows. */

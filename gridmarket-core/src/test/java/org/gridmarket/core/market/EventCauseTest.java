@@ -114,6 +114,23 @@ class EventCauseTest {
         assertCause(grid, "a", EventType.EXPIRED, CauseKind.NO_HEADROOM, nodeId);
     }
 
+    @ParameterizedTest
+    @CsvSource({"0, 30000", "5000, 30000", "5000, 14000", "-5000, 30000", "-5000, 24000"})
+    void expiryInAnOutageNamesThatFeederBelowAFullSubstation(long leftBaseLoadWatts, long rightBaseLoadWatts) {
+        TestGrid grid = createTree(4);
+        CapacityChangeTest.setBaseLoad(grid, "left", leftBaseLoadWatts);
+        CapacityChangeTest.setBaseLoad(grid, "right", rightBaseLoadWatts);
+        grid.setLimits("right", 50_000, 50_000);
+        grid.setLimits("left", 0, 0);
+        grid.place("c", buy(5000));
+        grid.runPriceRounds();
+
+        grid.advanceThroughGates(2);
+        grid.advanceTo(toSlotMillis(2) + 1000);
+
+        assertCause(grid, "a", EventType.EXPIRED, CauseKind.NO_HEADROOM, "left");
+    }
+
     @Test
     void measurementIsTheCauseInTheSlotThatItReachesAfterAClockJump() {
         TestGrid grid = createTree(1);
