@@ -7,6 +7,7 @@ import java.util.stream.Stream;
 import org.gridmarket.core.InvalidInputException;
 import org.gridmarket.core.market.Operation;
 import org.gridmarket.core.market.ShardQueries;
+import org.gridmarket.core.view.DeviceDetail;
 import org.gridmarket.protocol.OperationCodec;
 import org.gridmarket.protocol.access.Caller;
 import org.gridmarket.protocol.control.DeviceSearch;
@@ -91,7 +92,19 @@ record EnrolmentCheck(ShardLeader leader, Caller caller, List<OperationProto.Ope
                         throw caller.createDenial("does not cover device '" + deviceId + "'");
                     });
         }
-        return queries.checkEnrolment(enrolment).size();
+        int newCount = queries.checkEnrolment(enrolment).size();
+        enrolment.devices().forEach(device -> rejectRemovedDevice(queries, device.id()));
+        return newCount;
+    }
+
+    /** Every bulk enrolment begins with a dry run, so a repeated import cannot undo a removal. */
+    private static void rejectRemovedDevice(ShardQueries queries, String deviceId) {
+        DeviceDetail enrolled = queries.findDeviceWithoutOrders(deviceId);
+        if (enrolled != null && enrolled.removed()) {
+            throw new InvalidInputException(
+                    "device '" + deviceId + "' has been removed; leave it out, or first restore it"
+                            + " with 'device enrol' or POST /v1/markets/{marketId}/devices");
+        }
     }
 
     /** Returns the error for a device or home of {@code operation} that another shard holds. */

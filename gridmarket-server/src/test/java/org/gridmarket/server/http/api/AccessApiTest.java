@@ -354,6 +354,11 @@ class AccessApiTest {
                         .asInt())
                 .isEqualTo(2);
         owner.call(200, "DELETE", "/v1/devices/b1", "");
+        assertThat(owner.call(400, "POST", "/v1/devices", formatDevices("b1", "b2", "b3"))
+                        .toString())
+                .contains("device 'b1' has been removed");
+        assertThat(owner.get("/v1/devices/b1").get("removed").asBoolean()).isTrue();
+        owner.post("/v1/markets/north-1/devices", formatDevices("b1").replace("'feederId': 'north-1', ", ""));
         assertThat(owner.post("/v1/devices", formatDevices("b1", "b2", "b3"))
                         .get("newDeviceCount")
                         .asInt())
