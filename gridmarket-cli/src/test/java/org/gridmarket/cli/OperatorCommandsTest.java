@@ -92,8 +92,18 @@ class OperatorCommandsTest {
         assertThat(runCommand(0, "switch spur --abandon --wait-seconds 60")).containsPattern("parentId +north");
         runCommand(0, "switch spur --to south --wait-seconds 60");
         runCommand(2, "switch spur --confirm --abandon");
+        assertThat(runCommand(2, "switch spur --to north --confirm")).contains("open switch to 'south'");
+        assertThat(runCommand(2, "switch spur --to north --abandon")).contains("open switch to 'south'");
 
         assertThat(runCommand(0, "switch spur --confirm")).containsPattern("parentId +south");
+        runCommand(0, "switch spur --to north --wait-seconds 60");
+        String otherToken = runCommand(0, "token create switcher --role operator")
+                .replaceFirst("token", "")
+                .strip();
+        assertThat(runCommand(2, "switch spur --confirm --token " + otherToken)).contains("--to");
+        assertThat(runCommand(0, "switch spur --to north --confirm --token " + otherToken))
+                .containsPattern("parentId +north");
+        runCommand(0, "token revoke switcher");
         runCommand(0, "retire spur");
     }
 
@@ -222,6 +232,7 @@ class OperatorCommandsTest {
 
         assertThat(runCommand(0, "device import " + file + token)).containsPattern("newDeviceCount +2");
         runCommand(0, "device remove x2" + token);
+        assertThat(runCommand(2, "device import " + file + token)).contains("device 'x2' has been removed");
         assertThat(runCommand(2, "order place x1 o --energy-kwh 1 --deadline 23:00 --service-level gold" + token))
                 .contains("service level");
         assertThat(runCommand(0, "device change x1 --max-import-kw 3.6 --aggregator-id other"))

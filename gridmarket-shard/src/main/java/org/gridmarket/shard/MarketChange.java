@@ -1,5 +1,6 @@
 package org.gridmarket.shard;
 
+import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.Locale;
@@ -46,7 +47,13 @@ final class MarketChange {
         this.header = header;
         this.settings = settings;
         this.action = action;
-        kind = switch (action) {
+        kind = getKind(action);
+        long callId = ChangeHeaders.computeCallId(header.getCaller(), header.getIdempotencyKey());
+        change = new Change(kind, listSubjects(operation, settings), callId, header.getIndex(), fingerprint);
+    }
+
+    private static ChangeKind getKind(ChangeRecord.Action action) {
+        return switch (action) {
             case ADD_LIMIT, REMOVE_LIMIT -> ChangeKind.LIMIT;
             case SET_MARGIN -> ChangeKind.MARGIN;
             case BEGIN_SWITCH, CONFIRM_SWITCH, ABANDON_SWITCH -> ChangeKind.SWITCH;
@@ -55,8 +62,6 @@ final class MarketChange {
             case PUBLISH_SUPPLY -> ChangeKind.SUPPLY;
             default -> ChangeKind.DEVICE;
         };
-        long callId = ChangeHeaders.computeCallId(header.getCaller(), header.getIdempotencyKey());
-        change = new Change(kind, listSubjects(operation, settings), callId, header.getIndex(), fingerprint);
     }
 
     /** A long publication, and an enrolment of the first load, count as changes of their whole kind, which saves memory. */
@@ -143,8 +148,24 @@ final class MarketChange {
             result.setError("a margin below the present "
                     + Units.toKilo(settings.getMarginWatts()).toPlainString() + " kW of market '"
                     + margin.marketId() + "'" + versionAdvice);
+        } else if (kind == ChangeKind.SWITCH && action != ChangeRecord.Action.BEGIN_SWITCH && !hasSeenVersion) {
+            findOpenSwitchCaller()
+                    .filter(caller -> !caller.equals(header.getCaller()))
+                    .ifPresent(caller -> result.setError("token '" + caller + "' began the switch of feeder '"
+                            + operation.marketId() + "', so ending it" + versionAdvice
+                            + ", or name the new parent with --to"));
         }
         return !result.getError().isEmpty();
+    }
+
+    /** Returns the name of the token that began the feeder's switch, unless that has been confirmed or abandoned. */
+    private Optional<String> findOpenSwitchCaller() {
+        return Lists.reverse(settings.getChangeLog().listEntries()).stream()
+                .map(ChangeRecords::decodeEntry)
+                .filter(record -> getKind(record.getAction()) == ChangeKind.SWITCH)
+                .findFirst()
+                .filter(record -> record.getAction() == ChangeRecord.Action.BEGIN_SWITCH)
+                .map(ChangeRecord::getCaller);
     }
 
     List<Long> listOutdatedStarts() {

@@ -65,8 +65,8 @@ final class ConfirmRecoveryCommand extends ClusterAction {
                 output.println("Confirmed " + marketCount + " markets and " + report.getTokensCount() + " tokens.");
             } else {
                 output.println(
-                        "Send the missing limits, margins, base load and device removals again, and revoke the tokens that had been revoked."
-                                + " Then repeat this command with --yes.");
+                        "Send the missing limits, ratings, margins, base load, switches, retirements and changes of devices again,"
+                                + " and revoke the tokens that had been revoked. Then repeat this command with --yes.");
             }
             return report.getProblemsCount() == 0;
         }

@@ -33,6 +33,13 @@ abstract class ChangeCommand extends ApiCommand {
     /** @param versionPath the resource whose present version is sent in the absence of --if-match, or null to send none */
     final JsonNode sendChange(
             ApiClient api, String method, String path, @Nullable Object body, @Nullable String versionPath) {
+        String entityTag = seenVersion == null && versionPath != null ? api.readVersion(versionPath) : null;
+        return sendChangeWithTag(api, method, path, body, entityTag);
+    }
+
+    /** @param entityTag the ETag that is sent in the absence of --if-match, or null to send none */
+    final JsonNode sendChangeWithTag(
+            ApiClient api, String method, String path, @Nullable Object body, @Nullable String entityTag) {
         if (!idempotencyKey.matches("[!-~]+")) {
             throw new InvalidInputException(
                     "--idempotency-key '" + idempotencyKey + "' is invalid: expected ASCII characters without spaces");
@@ -40,8 +47,8 @@ abstract class ChangeCommand extends ApiCommand {
         Map<String, String> headers = new HashMap<>(Map.of("Idempotency-Key", idempotencyKey));
         if (seenVersion != null) {
             headers.put("If-Match", "\"" + seenVersion + "\"");
-        } else if (versionPath != null) {
-            headers.put("If-Match", api.readVersion(versionPath));
+        } else if (entityTag != null) {
+            headers.put("If-Match", entityTag);
         }
         try {
             String query = reason.isEmpty() ? "" : ApiClient.formatQuery(Map.of("reason", reason));

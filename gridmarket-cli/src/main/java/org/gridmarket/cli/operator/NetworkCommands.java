@@ -3,6 +3,7 @@ package org.gridmarket.cli.operator;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import org.gridmarket.core.InvalidInputException;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
@@ -93,16 +94,17 @@ public final class NetworkCommands {
         @Parameters(paramLabel = "FEEDER", description = "The feeder's id.")
         private String feederId;
 
+        @Option(
+                names = "--to",
+                paramLabel = "MARKET",
+                description =
+                        "Reserves the feeder's flow below this parent. With --confirm or --abandon, refuses a switch to any other.")
+        private @Nullable String parentId;
+
         @ArgGroup
         private Step step = new Step();
 
         private static final class Step {
-            @Option(
-                    names = "--to",
-                    paramLabel = "MARKET",
-                    description = "Reserves the feeder's flow below this parent.")
-            private @Nullable String parentId;
-
             @Option(names = "--confirm", description = "Declares that the feeder is connected to the new parent only.")
             private boolean confirm;
 
@@ -113,14 +115,32 @@ public final class NetworkCommands {
         @Override
         boolean execute(ApiClient api) throws InterruptedException {
             String path = ApiClient.formatPath("markets", feederId, "switch");
-            if (step.parentId != null) {
-                sendChange(api, "POST", path, Map.of("parentId", step.parentId), null);
-                return awaitStatus(api, path, "reserved");
+            if (step.confirm) {
+                return printResponse(
+                        sendChangeWithTag(api, "POST", path + "/confirm", null, readCheckedTag(api, path)));
             } else if (step.abandon) {
-                sendChange(api, "DELETE", path, null, null);
+                sendChangeWithTag(api, "DELETE", path, null, readCheckedTag(api, path));
                 return awaitStatus(api, path, "none");
+            } else if (parentId != null) {
+                sendChange(api, "POST", path, Map.of("parentId", parentId), null);
+                return awaitStatus(api, path, "reserved");
             }
-            return printResponse(step.confirm ? sendChange(api, "POST", path + "/confirm", null, null) : api.get(path));
+            return printResponse(api.get(path));
+        }
+
+        /** Returns the ETag of a state with no open switch to another parent than --to, or null without that option. */
+        private @Nullable String readCheckedTag(ApiClient api, String path) {
+            if (parentId == null) {
+                return null;
+            }
+            // The tag precedes the check, so a switch that begins after the check outdates it.
+            String entityTag = api.readVersion(path);
+            String openParentId = api.get(path).path("newParentId").asText(parentId);
+            if (!openParentId.equals(parentId)) {
+                throw new InvalidInputException("feeder '" + feederId + "' has an open switch to '" + openParentId
+                        + "', not to '" + parentId + "'");
+            }
+            return entityTag;
         }
 
         private boolean awaitStatus(ApiClient api, String path, String status) throws InterruptedException {

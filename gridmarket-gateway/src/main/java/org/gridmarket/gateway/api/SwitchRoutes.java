@@ -71,14 +71,13 @@ final class SwitchRoutes {
                 .thenCompose(feeder -> readMarket(client, parentId)
                         .thenCompose(parent -> client.getQueries()
                                 .getRoutingTable()
-                                .thenApply(table -> planSwitch(feeder, parent, table))))
-                .thenCompose(
-                        plan -> applyStep(client, plan, new Operation.BeginSwitch(feederId, plan.newAncestorIds())))
+                                .thenCompose(table -> applyBegin(client, feeder, parent, table))))
                 .thenCompose(applied -> describeSwitch(request, client));
     }
 
-    /** Refuses bad input before any market moves. */
-    private static FeederSwitch planSwitch(MarketOverview feeder, MarketOverview parent, RoutingTable table) {
+    /** Refuses bad input before any market moves. For the present parent, the shard decides whether the call is a repeat or an error. */
+    private static CompletableFuture<Void> applyBegin(
+            GridClient client, MarketOverview feeder, MarketOverview parent, RoutingTable table) {
         String feederId = feeder.node().id();
         if (feeder.node().kind() != NodeKind.FEEDER || feeder.retired()) {
             throw new InvalidInputException("market '" + feederId + "' is retired or is not a feeder");
@@ -87,10 +86,13 @@ final class SwitchRoutes {
             throw new InvalidInputException("parentId '" + parent.node().id() + "' is retired or is a feeder");
         }
         String oldParentId = feeder.node().parentId();
-        return FeederSwitch.create(
-                feederId,
-                oldParentId == null ? List.of() : Lists.reverse(table.listPathIds(oldParentId)),
-                Lists.reverse(table.listPathIds(parent.node().id())));
+        List<String> oldAncestorIds = oldParentId == null ? List.of() : Lists.reverse(table.listPathIds(oldParentId));
+        List<String> newAncestorIds =
+                Lists.reverse(table.listPathIds(parent.node().id()));
+        FeederSwitch plan = newAncestorIds.equals(oldAncestorIds)
+                ? null
+                : FeederSwitch.create(feederId, oldAncestorIds, newAncestorIds);
+        return applyStep(client, plan, new Operation.BeginSwitch(feederId, newAncestorIds));
     }
 
     private static CompletableFuture<Response> confirmSwitch(Request request, Field body, GridClient client) {

@@ -96,7 +96,7 @@ paths:
   /v1/devices:
     post:
       operationId: enrolDevicesInBulk
-      summary: Enrols devices on any feeders, after checking all of them. An aggregator's token needs a deviceQuota.
+      summary: Enrols devices on any feeders, after checking all of them. A removed device is refused. An aggregator's token needs a deviceQuota.
       parameters:
         - {name: reason, in: query, schema: {type: string}, description: "As in the body."}
         - {$ref: "#/components/parameters/IdempotencyKey"}
@@ -374,7 +374,7 @@ paths:
         default: {$ref: "#/components/responses/Error"}
     delete:
       operationId: abandonSwitch
-      summary: Leaves the feeder below its old parent.
+      summary: Leaves the feeder below its old parent. Another token's switch needs If-Match.
       parameters:
         - {name: reason, in: query, schema: {type: string}, description: "As in the body."}
         - {$ref: "#/components/parameters/IdempotencyKey"}
@@ -390,7 +390,7 @@ paths:
       - {name: marketId, in: path, required: true, schema: {type: string}}
     post:
       operationId: confirmSwitch
-      summary: Completes a reserved switch, so that the old ancestors release the flow.
+      summary: Completes a reserved switch, so that the old ancestors release the flow. Another token's switch needs If-Match.
       parameters:
         - {name: reason, in: query, schema: {type: string}, description: "As in the body."}
         - {$ref: "#/components/parameters/IdempotencyKey"}

@@ -123,7 +123,7 @@ public final class ChangeRecords {
                 .build();
     }
 
-    private static ChangeRecord decodeEntry(ChangeLog.Entry entry) {
+    public static ChangeRecord decodeEntry(ChangeLog.Entry entry) {
         try {
             return ChangeRecord.parseFrom(entry.getDescription()).toBuilder()
                     .setVersion(entry.getVersion())

@@ -63,6 +63,39 @@ class SwitchApiTest {
         assertThat(Audit.checkCluster(directory).violations().listExamples()).isEmpty();
     }
 
+    @Test
+    void aCallForAnEarlierSwitchLeavesTheOpenSwitchUnchanged(@TempDir Path directory) throws Exception {
+        try (LocalCluster started = InProcessCluster.start(directory, 3, TestClusters.SCENARIO, TestClusters.CLOCK);
+                GridClient operator = GridClient.create(started.getClusterFile())) {
+            cluster = started;
+            client = operator;
+            setUpNetwork();
+            ApiCaller otherOperator = api.withToken(api.post("/v1/tokens", "{'name': 'other', 'role': 'operator'}")
+                    .get("token")
+                    .asText());
+            ApiCaller withKey = api.withHeader("Idempotency-Key", "first-switch");
+            withKey.post(SWITCH, "{'parentId': 'south'}");
+            awaitStatus("reserved");
+            ApiCaller withEarlierVersion = api.withHeader("If-Match", api.getEntityTag(SWITCH));
+            api.post(SWITCH + "/confirm", "");
+            otherOperator.post(SWITCH, "{'parentId': 'small'}");
+            awaitStatus("reserved");
+
+            assertThat(api.call(400, "POST", SWITCH + "/confirm", "").toString())
+                    .contains("token 'other'", "If-Match");
+            api.call(400, "DELETE", SWITCH, "");
+            withEarlierVersion.call(412, "POST", SWITCH + "/confirm", "");
+            withEarlierVersion.call(412, "DELETE", SWITCH, "");
+            JsonNode repeated = withKey.post(SWITCH, "{'parentId': 'south'}");
+
+            assertThat(repeated.get("status").asText()).isEqualTo("reserved");
+            assertThat(repeated.get("newParentId").asText()).isEqualTo("small");
+            api.withHeader("If-Match", api.getEntityTag(SWITCH)).post(SWITCH + "/confirm", "");
+            assertThat(api.call(400, "POST", SWITCH, "{'parentId': 'small'}").toString())
+                    .contains("already its parent");
+        }
+    }
+
     private void setUpNetwork() throws Exception {
         ClusterFile.Node node = cluster.getClusterFile().nodes().get(0);
         try (InputStream yaml =
