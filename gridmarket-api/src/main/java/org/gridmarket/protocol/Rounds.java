@@ -32,6 +32,11 @@ public record Rounds(long originNanos, long intervalNanos) {
         return new Rounds(getLeaderArrivals().originNanos - 2 * MILLISECOND_NANOS - intervalNanos / 8, intervalNanos);
     }
 
+    /** Returns the time from a batch's arrival at a gateway or a relay to the latest start of its round. */
+    public long getGatewayLeadNanos() {
+        return originNanos - getGatewayArrivals().originNanos;
+    }
+
     public int getIntervalMillis() {
         return (int) (intervalNanos / MILLISECOND_NANOS);
     }

@@ -17,6 +17,9 @@ final class ApplyLoop {
     private static final long DEFERRAL_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
     private static final long DURABILITY_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
 
+    /** Below that of the network and the log, whose short tasks other nodes wait for. */
+    private static final int THREAD_PRIORITY = Thread.NORM_PRIORITY - 1;
+
     private final ReplicaContext context;
     private final NodeImpl node;
     private final StateMachine<?> stateMachine;
@@ -46,7 +49,8 @@ final class ApplyLoop {
         this.queue = queue;
         this.peers = peers;
         this.catchUp = new SnapshotCatchUp(context, options.maxCatchUpReplay(), node, driver, queue, peers);
-        this.thread = new DefaultThreadFactory("apply-" + context.groupId(), true).newThread(this::runUntilTermination);
+        this.thread = new DefaultThreadFactory("apply-" + context.groupId(), true, THREAD_PRIORITY)
+                .newThread(this::runUntilTermination);
     }
 
     void start() {

@@ -26,7 +26,7 @@ public final class CpuCores {
 
     /** The kernel's counters, summed over {@code coreIds}. Steal time counts as busy. */
     public record Times(List<Integer> coreIds, long busyTicks, long totalTicks) {
-        static final Times UNKNOWN = new Times(List.of(), 0, 0);
+        public static final Times UNKNOWN = new Times(List.of(), 0, 0);
     }
 
     private CpuCores() {}

@@ -123,6 +123,27 @@ class SequencerTest {
     }
 
     @Test
+    void roundThatStartsEarlyHasOneEntry() {
+        log.cpuUtilization = 0.9;
+        runLoad(2000, 4);
+        long nowNanos = time.getMonotonicNanos();
+        runLoad((int) TimeUnit.NANOSECONDS.toMillis(log.getRounds().findNextStart(nowNanos) - nowNanos) + 16, 1);
+        int entryCountBefore = log.entryCount;
+
+        for (int index = 0; index < 100; index++) {
+            offerBatch("relayed", 50);
+            sequencer.startRoundEarly();
+            runLoad(2, 0);
+            offerBatch("late", 1);
+            sequencer.startRoundEarly();
+            runLoad(18, 0);
+        }
+
+        assertThat(log.entryCount - entryCountBefore).isEqualTo(100);
+        assertThat(maxLatencyMillis).containsEntry("relayed", COMMIT_MILLIS + 1);
+    }
+
+    @Test
     void keepsQuotesFreshAndOtherClientsServedUnderOverload() {
         for (int second = 0; second < 10; second++) {
             runLoad(1000, 500);
@@ -401,7 +422,7 @@ class SequencerTest {
 
         @Override
         public Rounds getRounds() {
-            roundClock.update(cpuUtilization, time.getMonotonicMillis(), time.getMonotonicNanos());
+            roundClock.update(cpuUtilization, false, time.getMonotonicMillis(), time.getMonotonicNanos());
             return roundClock.getRounds();
         }
 

@@ -43,6 +43,10 @@ final class BatchingPolicy {
                 + Math.min(latencyNanos, RoundClock.MAX_INTERVAL_NANOS) * (1 - LATENCY_DECAY);
     }
 
+    long getMeanLatencyNanos() {
+        return (long) meanLatencyNanos;
+    }
+
     /** Records the time that a tick took. One slow tick, as in a garbage collection, does not delay the next. */
     void recordTickCost(long applyNanos) {
         sustainedTickCostNanos = Math.min(lastTickCostNanos, applyNanos);

@@ -7,7 +7,7 @@ import org.gridmarket.shard.clock.ClockExchange;
 import org.gridmarket.shard.clock.MarketClock;
 import org.gridmarket.shard.clock.TimeSource;
 
-/** What the replicas of a node share. {@code scheduler} has one thread, and {@code replicas} is a live view. */
+/** What the replicas of a node share. {@code eventLoop} has one thread, and {@code replicas} is a live view. */
 record NodeContext(
         String nodeId,
         ShardRouting routing,
@@ -20,6 +20,6 @@ record NodeContext(
         Supplier<MarketMemory> memory,
         RoundClock roundClock,
         StandbyPolicy standbyPolicy,
-        ScheduledExecutorService scheduler,
+        ScheduledExecutorService eventLoop,
         ShardObserver observer,
         int rulesVersion) {}

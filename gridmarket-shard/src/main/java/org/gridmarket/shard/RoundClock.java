@@ -15,14 +15,20 @@ final class RoundClock {
 
     private static final long BUSY_INTERVAL_NANOS = 2 * MIN_INTERVAL_NANOS;
 
-    /** A leader whose commits take longer than a round proposes this seldom at most; see {@link BatchingPolicy}. */
+    /** The interval of a saturated node, and of a leader whose commits take longer than a round; see {@link BatchingPolicy}. */
     static final long MAX_INTERVAL_NANOS = 2 * BUSY_INTERVAL_NANOS;
 
     // Halving the interval raises the utilization, which must not double it again.
     private static final double DOUBLING_UTILIZATION = 0.4;
     private static final double HALVING_UTILIZATION = 0.2;
 
+    /** Market time has whole milliseconds, so the phase follows an error below this gradually, and senders stay aligned. */
+    private static final long MAX_ROUNDING_ERROR_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
+
+    private static final int PHASE_GAIN_DIVISOR = 8;
+
     private boolean isBusy;
+    private boolean hasPhase;
     private volatile Rounds rounds = new Rounds(0, MIN_INTERVAL_NANOS);
 
     Rounds getRounds() {
@@ -37,11 +43,16 @@ final class RoundClock {
     }
 
     /** @param commonMillis real time since an instant on which all nodes agree */
-    void update(double cpuUtilization, long commonMillis, long nowNanos) {
+    void update(double cpuUtilization, boolean isSaturated, long commonMillis, long nowNanos) {
         isBusy = isBusy ? cpuUtilization >= HALVING_UTILIZATION : cpuUtilization > DOUBLING_UTILIZATION;
         long phaseMillis = commonMillis % TimeUnit.NANOSECONDS.toMillis(MAX_INTERVAL_NANOS);
-        rounds = new Rounds(
-                nowNanos - TimeUnit.MILLISECONDS.toNanos(phaseMillis),
-                isBusy ? BUSY_INTERVAL_NANOS : MIN_INTERVAL_NANOS);
+        long originNanos = nowNanos - TimeUnit.MILLISECONDS.toNanos(phaseMillis);
+        long errorNanos = new Rounds(rounds.originNanos(), MAX_INTERVAL_NANOS).computePhase(originNanos);
+        if (hasPhase && Math.abs(errorNanos) < MAX_ROUNDING_ERROR_NANOS) {
+            originNanos += errorNanos / PHASE_GAIN_DIVISOR - errorNanos;
+        }
+        hasPhase = true;
+        long busyIntervalNanos = isSaturated ? MAX_INTERVAL_NANOS : BUSY_INTERVAL_NANOS;
+        rounds = new Rounds(originNanos, isBusy || isSaturated ? busyIntervalNanos : MIN_INTERVAL_NANOS);
     }
 }

@@ -61,6 +61,9 @@ final class Sequencer {
     private @Nullable Future<?> wakeUp;
     private long wakeUpNanos = NEVER;
     private long nextEntryNanos;
+    /** The scheduled start of the last round that started early. */
+    private long earlyRoundNanos = Long.MIN_VALUE;
+
     private long nextTickNanos;
     private long lastBatchNanos;
     private long retryNanos;
@@ -160,6 +163,22 @@ final class Sequencer {
         } catch (InvalidInputException exception) {
             return false;
         }
+    }
+
+    /** Proposes the queued commands now, if their round is about to start. The round then has no second entry. */
+    synchronized void startRoundEarly() {
+        long nowNanos = time.getMonotonicNanos();
+        long leadNanos = nextEntryNanos - nowNanos;
+        if (leadNanos > 0 && leadNanos <= environment.getRounds().getGatewayLeadNanos() && commands.hasReadyBatch()) {
+            earlyRoundNanos = nextEntryNanos;
+            nextEntryNanos = nowNanos;
+            scheduleNextEntry();
+        }
+    }
+
+    /** Returns the mean time from an entry's proposal until its commands start. */
+    synchronized long getMeanLatencyNanos() {
+        return policy.getMeanLatencyNanos();
     }
 
     /** Puts {@code hash} in the next entry. */
@@ -303,7 +322,10 @@ final class Sequencer {
         // Commands are answered when their entry has been applied, so a long tick follows in an entry of its own.
         tickDeferred = isTickDue && !isTickRequired && !tickDeferred && commands.hasReadyBatch() && policy.isTickLong();
         Proposal proposal = buildProposal(marketMillis.getAsLong(), nowNanos, isTickDue && !tickDeferred);
-        nextEntryNanos = tickDeferred ? nowNanos : policy.findNextEntryNanos(environment.getRounds(), nowNanos);
+        Rounds rounds = environment.getRounds();
+        // The margin allows for a correction of the rounds' phase since the early start.
+        long servedNanos = Math.max(nowNanos, earlyRoundNanos + rounds.intervalNanos() / 4);
+        nextEntryNanos = tickDeferred ? nowNanos : policy.findNextEntryNanos(rounds, servedNanos);
         countInFlight(proposal, 1);
         return proposal;
     }

@@ -17,8 +17,10 @@ import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.gridmarket.protocol.Rounds;
 import org.gridmarket.protocol.v1.log.PeerMessage;
+import org.gridmarket.replication.CpuCores;
 import org.gridmarket.replication.ReplicationException;
 import org.gridmarket.replication.ReplicationHost;
 import org.gridmarket.replication.transport.ChannelType;
@@ -47,6 +49,9 @@ public final class ShardHost implements AutoCloseable {
     private final NodeContext node;
     private final DiskMonitor disks;
     private final CurveMemoryExchange curveMemory;
+    private final ScheduledExecutorService scheduler = new ScheduledThreadPoolExecutor(
+            1, new DefaultThreadFactory("shard-host", true), new ThreadPoolExecutor.DiscardPolicy());
+    private final SaturationDetector saturation = new SaturationDetector();
     private final ScheduledExecutorService compressionScheduler = new ScheduledThreadPoolExecutor(
             1, new DefaultThreadFactory("history-compression", true, Thread.MIN_PRIORITY));
     private final double clockSpeed;
@@ -72,8 +77,6 @@ public final class ShardHost implements AutoCloseable {
         this.clockSpeed = clockDefinition.speed();
         MarketClock clock = MarketClock.create(clockDefinition, time);
         ClockExchange clockExchange = new ClockExchange(clock, time, transport, routing::getNodeIds);
-        ScheduledExecutorService scheduler = new ScheduledThreadPoolExecutor(
-                1, new DefaultThreadFactory("sequencer", true), new ThreadPoolExecutor.DiscardPolicy());
         MessageRouter router = new MessageRouter(routing, this::send, time);
         OperatingSystemMXBean system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
         int coreCount = Runtime.getRuntime().availableProcessors();
@@ -89,7 +92,7 @@ public final class ShardHost implements AutoCloseable {
                 this::getMarketMemory,
                 new RoundClock(),
                 new StandbyPolicy(StandbyPolicy.readMaxCpuPercent(), coreCount, System.nanoTime()),
-                scheduler,
+                transport.getEventLoop(),
                 observer,
                 rulesVersion);
         transport.setMessageHandler(ChannelType.SHARD, this::parseAndReceive);
@@ -166,6 +169,16 @@ public final class ShardHost implements AutoCloseable {
         return node.roundClock().getSystemRounds(node.time());
     }
 
+    /** Lets this node's leaders propose the coming round's entries now, because no more of its commands are expected. */
+    public void startRoundEarly() {
+        for (ShardReplica replica : replicasByShardId.values()) {
+            ShardLeader leader = replica.findLeader();
+            if (leader != null) {
+                leader.getSequencer().startRoundEarly();
+            }
+        }
+    }
+
     public MarketClock getClock() {
         return node.clock();
     }
@@ -173,7 +186,7 @@ public final class ShardHost implements AutoCloseable {
     @Override
     public synchronized void close() {
         replicasByShardId.keySet().forEach(this::stopReplica);
-        node.scheduler().shutdownNow();
+        scheduler.shutdownNow();
         MoreExecutors.shutdownAndAwaitTermination(compressionScheduler, Duration.ofSeconds(5));
     }
 
@@ -209,8 +222,18 @@ public final class ShardHost implements AutoCloseable {
         node.cpu().takeSample(nowNanos);
         node.standbyPolicy().takeSample(node.cpu().getUtilization(), nowNanos);
         long commonMillis = (long) (node.clock().findMarketMillis().orElse(0) / clockSpeed);
-        node.roundClock()
-                .update(node.cpu().getUtilization(), commonMillis, node.time().getMonotonicNanos());
+        long commonNanos = node.time().getMonotonicNanos();
+        boolean isSaturated =
+                saturation.update(node.cpu().getUtilization(), CpuCores::readTimes, findMaxEntryLatencyNanos());
+        node.roundClock().update(node.cpu().getUtilization(), isSaturated, commonMillis, commonNanos);
+    }
+
+    private long findMaxEntryLatencyNanos() {
+        return listReplicas().stream()
+                .flatMap(replica -> Stream.ofNullable(replica.findLeader()))
+                .mapToLong(leader -> leader.getSequencer().getMeanLatencyNanos())
+                .max()
+                .orElse(0);
     }
 
     private void updateDiskStates() {
@@ -223,7 +246,7 @@ public final class ShardHost implements AutoCloseable {
     }
 
     private void schedulePeriodically(long periodMillis, Runnable task) {
-        schedulePeriodically(node.scheduler(), periodMillis, task);
+        schedulePeriodically(scheduler, periodMillis, task);
     }
 
     @SuppressWarnings("FutureReturnValueIgnored") // The task logs its own failures.

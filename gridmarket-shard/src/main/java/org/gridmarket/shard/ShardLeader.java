@@ -62,7 +62,7 @@ public final class ShardLeader {
         this.publishedPosition = state.getHistory().getEndPosition();
         this.hasUnconfirmedDeparture =
                 state.query(view -> view.handoff().listCopies()).stream().anyMatch(MarketCopy::getRetained);
-        this.sequencer = new Sequencer(new SequencerEnvironment(), node.time(), node.scheduler());
+        this.sequencer = new Sequencer(new SequencerEnvironment(), node.time(), node.eventLoop());
     }
 
     public ShardReplica getReplica() {

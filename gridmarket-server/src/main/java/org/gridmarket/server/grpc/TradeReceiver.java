@@ -21,14 +21,16 @@ final class TradeReceiver implements StreamObserver<TradeRequest>, TradeStream {
     private final Caller caller;
     private final TradeSender sender;
     private final CallerRates rates;
+    private final Runnable batchListener;
     private @Nullable ShardLeader leader;
     private boolean discardsRequests;
 
-    TradeReceiver(ShardHost host, Caller caller, TradeSender sender, CallerRates rates) {
+    TradeReceiver(ShardHost host, Caller caller, TradeSender sender, CallerRates rates, Runnable batchListener) {
         this.host = host;
         this.caller = caller;
         this.sender = sender;
         this.rates = rates;
+        this.batchListener = batchListener;
     }
 
     @Override
@@ -94,6 +96,7 @@ final class TradeReceiver implements StreamObserver<TradeRequest>, TradeStream {
     @SuppressWarnings("FutureReturnValueIgnored") // The callback only queues a reply.
     private void submitBatch(ShardLeader shardLeader, SubmitBatch batch) {
         caller.requireTrader();
+        batchListener.run();
         int commandCount = new CommandBatchReader(batch.getCommands()).getCount();
         CommandRights rights = caller.getCommandRights();
         ScopedCommandBatch scopedBatch = ScopedCommandBatch.newBuilder()

@@ -4,6 +4,7 @@ import io.grpc.Status;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import org.gridmarket.protocol.access.Caller;
 import org.gridmarket.protocol.access.CallerCounter;
 import org.gridmarket.protocol.v1.TradeRequest;
@@ -15,9 +16,12 @@ public final class TradeStreams {
     private static final int MAX_STREAMS_PER_CALLER = 4096;
     private static final long MAX_RETAINED_BYTES_PER_CALLER = 128L << 20;
 
+    private static final long RECENT_BATCH_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
     private final ShardHost host;
     private final CallerRates rates;
     private final StreamResources resources;
+    private volatile long directBatchNanos = System.nanoTime() - RECENT_BATCH_NANOS;
 
     /** @param eventLoop builds the responses that need no file, and {@code blockingExecutor} the others */
     TradeStreams(ShardHost host, CallerRates rates, Executor eventLoop, Executor blockingExecutor) {
@@ -31,15 +35,21 @@ public final class TradeStreams {
     }
 
     public TradeStream openStream(Caller caller, TradeChannel channel) {
-        return createReceiver(caller, channel);
+        return createReceiver(caller, channel, () -> {});
     }
 
-    private TradeReceiver createReceiver(Caller caller, TradeChannel channel) {
-        return new TradeReceiver(host, caller, new TradeSender(channel, caller, resources), rates);
+    /** Returns whether a client without a relay is sending batches. It times them for the scheduled start of a round. */
+    public boolean hasRecentDirectBatch() {
+        return System.nanoTime() - directBatchNanos < RECENT_BATCH_NANOS;
+    }
+
+    private TradeReceiver createReceiver(Caller caller, TradeChannel channel, Runnable batchListener) {
+        return new TradeReceiver(host, caller, new TradeSender(channel, caller, resources), rates, batchListener);
     }
 
     StreamObserver<TradeRequest> openGrpcStream(Caller caller, ServerCallStreamObserver<TradeResponse> call) {
-        TradeReceiver receiver = createReceiver(caller, new GrpcChannel(call));
+        TradeReceiver receiver =
+                createReceiver(caller, new GrpcChannel(call), () -> directBatchNanos = System.nanoTime());
         call.disableAutoRequest();
         call.setOnReadyThreshold(TradeChannel.READY_THRESHOLD_BYTES);
         call.setOnReadyHandler(receiver::onReady);

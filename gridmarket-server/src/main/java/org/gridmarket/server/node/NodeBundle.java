@@ -70,10 +70,12 @@ public record NodeBundle(Path directory, Settings settings, ControlState initial
             // The heap grows inside a full collection, at up to 4 ms per MiB, so it should grow late and in small
             // steps.
             "-XX:MinHeapFreeRatio=20",
-            // Maps Java's priorities to nice values, so that followers, snapshots and the compiler yield to leaders.
+            // Maps Java's priorities to nice values, so that leaders yield to the network and the log, and
+            // followers, snapshots and the compiler yield to leaders.
             "-XX:ThreadPriorityPolicy=1",
-            "-XX:JavaPriority1_To_OSPriority=15",
-            "-XX:CompilerThreadPriority=6");
+            "-XX:JavaPriority4_To_OSPriority=5",
+            "-XX:JavaPriority1_To_OSPriority=19",
+            "-XX:CompilerThreadPriority=11");
 
     private static final ObjectMapper JSON = new ObjectMapper()
             .enable(SerializationFeature.INDENT_OUTPUT)

@@ -57,6 +57,13 @@ final class NodeRelayHost implements RelayHost {
     }
 
     @Override
+    public void startRoundEarly() {
+        if (!streams.hasRecentDirectBatch()) {
+            shards.startRoundEarly();
+        }
+    }
+
+    @Override
     public void sendFrame(String nodeId, RelayFrame frame) {
         if (nodeId.equals(transport.getNodeId())) {
             service.receiveFrame(nodeId, frame);

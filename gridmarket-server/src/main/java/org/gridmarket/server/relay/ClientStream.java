@@ -24,6 +24,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class ClientStream {
     private static final int MAX_CALL_COUNT = 16;
+
+    /** A request leaves at the next round, and its answer is due before the one after that. */
+    private static final int OVERDUE_ROUND_COUNT = 2;
+
     private static final int FULL_RESPONSE_BYTES = TradeChannel.READY_THRESHOLD_BYTES / 2;
 
     /** Events wait this long after a response for the next answer, because a message costs as much as hundreds of events. */
@@ -73,7 +77,7 @@ final class ClientStream {
     void runRound(long intervalNanos) {
         nanosSinceResponse += intervalNanos;
         for (int index = calls.size() - 1; index >= 0 && index < calls.size(); index--) {
-            calls.get(index).checkLeader(intervalNanos);
+            calls.get(index).runRound(intervalNanos);
         }
         if (hasAnswer || readingPaused || nanosSinceResponse >= MAX_EVENT_DELAY_NANOS) {
             flush();
@@ -162,6 +166,7 @@ final class ClientStream {
         private final long linkCallId;
         private long unreportedByteCount;
         private long ageNanos;
+        private int roundsSinceRequest;
         boolean awaitsAnswer;
 
         Call(long id, int shardId) {
@@ -175,11 +180,13 @@ final class ClientStream {
         void forward(ByteString payload) {
             if (link != null) {
                 awaitsAnswer = true;
+                roundsSinceRequest = 0;
                 link.sendPayload(linkCallId, payload);
             }
         }
 
-        void checkLeader(long intervalNanos) {
+        void runRound(long intervalNanos) {
+            roundsSinceRequest = Math.min(OVERDUE_ROUND_COUNT, roundsSinceRequest + 1);
             ageNanos += intervalNanos;
             if (!Objects.equals(leaderId, relay.findLeaderIdOfRound(shardId))
                     || (link == null && ageNanos >= Link.HEARTBEAT_NANOS)) {
@@ -191,7 +198,7 @@ final class ClientStream {
         }
 
         void recordResponse() {
-            awaitsAnswer = false;
+            awaitsAnswer &= roundsSinceRequest < OVERDUE_ROUND_COUNT;
             if (link != null && unreportedByteCount >= FULL_RESPONSE_BYTES) {
                 link.reportRead(linkCallId, unreportedByteCount);
                 unreportedByteCount = 0;

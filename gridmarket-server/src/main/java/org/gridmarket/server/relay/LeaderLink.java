@@ -24,9 +24,11 @@ final class LeaderLink extends Link {
             Status.UNAVAILABLE.withDescription("the leader's node does not accept the token");
 
     private static final long MAX_FRAME_BYTES = 1 << 20;
+    private static final int RECENT_ROUND_COUNT = 4;
 
     private final EventExecutor loop;
     private final Map<Long, Call> callsById = new HashMap<>();
+    private long roundEndNanos = System.nanoTime();
 
     LeaderLink(long id, String relayId, RelayHost host, EventExecutor loop) {
         super(id, relayId, /* isLeaderEnd= */ true, host);
@@ -53,6 +55,16 @@ final class LeaderLink extends Link {
     @Override
     void close() {
         Map.copyOf(callsById).values().forEach(Call::release);
+    }
+
+    void recordRoundEnd(long nowNanos) {
+        roundEndNanos = nowNanos;
+    }
+
+    /** Returns whether the relay has delivered requests in a recent round, but not yet in the present one. */
+    boolean isRoundEndExpected(long intervalNanos, long nowNanos) {
+        long ageNanos = nowNanos - roundEndNanos;
+        return ageNanos > intervalNanos / 2 && ageNanos < RECENT_ROUND_COUNT * intervalNanos;
     }
 
     /** The frame leaves after the loop's present task, which adds the responses of a whole entry. */

@@ -83,19 +83,20 @@ abstract class Link {
         nanosSinceSend += intervalNanos;
         nanosSinceAcknowledgement += intervalNanos;
         if (pendingByteCount > 0 || nanosSinceSend >= HEARTBEAT_NANOS) {
-            sendFrame();
+            sendFrame(/* endsRound= */ pendingByteCount > 0);
         }
     }
 
     final void flush() {
         if (pendingByteCount > 0) {
-            sendFrame();
+            sendFrame(/* endsRound= */ false);
         }
     }
 
-    private void sendFrame() {
+    private void sendFrame(boolean endsRound) {
         RelayFrame built = frame.setNumber(++sentFrameCount)
                 .setReceivedByteCount(receivedByteCount)
+                .setEndsRound(endsRound)
                 .build();
         frame.clearMessages();
         sentByteCount += built.getSerializedSize();

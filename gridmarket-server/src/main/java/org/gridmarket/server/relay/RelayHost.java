@@ -15,6 +15,9 @@ public interface RelayHost {
 
     Rounds getRounds();
 
+    /** Reports that every relay has delivered its requests of the coming round. */
+    void startRoundEarly();
+
     /** Sends a frame, perhaps to this node. It may be lost. */
     void sendFrame(String nodeId, RelayFrame frame);
 

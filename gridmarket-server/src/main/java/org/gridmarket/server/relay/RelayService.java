@@ -44,6 +44,7 @@ public final class RelayService extends RelayServiceGrpc.RelayServiceImplBase {
     private final Map<String, RelayLink> linksByLeaderId = new HashMap<>();
     private final Map<String, LeaderLink> linksByRelayId = new HashMap<>();
     private final Map<Integer, Optional<String>> roundLeaderIdsByShardId = new HashMap<>();
+    private final ForwardingSchedule schedule = new ForwardingSchedule();
     private boolean roundScheduled;
     private boolean forwardScheduled;
 
@@ -108,9 +109,7 @@ public final class RelayService extends RelayServiceGrpc.RelayServiceImplBase {
 
     /** Requests wait for the round's frame, unless the node has spare CPU, or that frame has left and they may still catch up. */
     void forwardIfDue(Rounds rounds) {
-        long nowNanos = System.nanoTime();
-        boolean isLate =
-                rounds.findNextStart(nowNanos) < rounds.getLeaderArrivals().findNextStart(nowNanos);
+        boolean isLate = schedule.recordRequest(rounds, System.nanoTime());
         if (!forwardScheduled && (isLate || rounds.getIntervalMillis() <= IDLE_INTERVAL_MILLIS)) {
             forwardScheduled = true;
             loop.execute(() -> {
@@ -165,7 +164,21 @@ public final class RelayService extends RelayServiceGrpc.RelayServiceImplBase {
                             .setLinkId(frame.getLinkId())
                             .setIsFromLeader(true)
                             .build());
+        } else if (frame.getEndsRound()) {
+            recordRoundEnd(link);
         }
+    }
+
+    private void recordRoundEnd(LeaderLink link) {
+        long nowNanos = System.nanoTime();
+        long intervalNanos = host.getRounds().intervalNanos();
+        link.recordRoundEnd(nowNanos);
+        for (LeaderLink other : linksByRelayId.values()) {
+            if (other.isRoundEndExpected(intervalNanos, nowNanos)) {
+                return;
+            }
+        }
+        host.startRoundEarly();
     }
 
     private void closeLeaderLink(String relayId) {
@@ -179,11 +192,11 @@ public final class RelayService extends RelayServiceGrpc.RelayServiceImplBase {
     private void scheduleRound() {
         if (!roundScheduled) {
             roundScheduled = true;
-            Rounds arrivals = host.getRounds().getLeaderArrivals();
+            Rounds rounds = host.getRounds();
             long nowNanos = System.nanoTime();
             loop.schedule(
-                    () -> runRound(arrivals.intervalNanos()),
-                    arrivals.findNextStart(nowNanos) - nowNanos,
+                    () -> runRound(rounds.intervalNanos()),
+                    schedule.advanceRound(rounds, nowNanos) - nowNanos,
                     TimeUnit.NANOSECONDS);
         }
     }

@@ -3,6 +3,7 @@ package org.gridmarket.server.relay;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
 import io.grpc.Context;
 import io.grpc.Status;
@@ -59,7 +60,9 @@ class RelayServiceTest {
     private final List<RelayFrame> peerFrames = new CopyOnWriteArrayList<>();
     private final List<LeaderStream> leaderStreams = new CopyOnWriteArrayList<>();
     private volatile Predicate<RelayFrame> lossFilter = frame -> false;
+    private final List<String> earlyStartNodeIds = new CopyOnWriteArrayList<>();
     private volatile boolean acceptsToken = true;
+    private volatile int intervalMillis = 10;
 
     @AfterEach
     void stopLoop() {
@@ -81,6 +84,40 @@ class RelayServiceTest {
 
         assertThat(peerFrames).map(RelayFrame::getMessagesCount).containsExactly(30, 30);
         assertThat(clients).allSatisfy(client -> assertThat(client.responses).hasSize(1));
+    }
+
+    @Test
+    void answersShareOneResponseAfterASlowShardHasSplitTheRoundBefore() {
+        intervalMillis = 500;
+        Client client = openClient(1, 2);
+        client.sendBatches(1, 2);
+        await().pollInterval(5, TimeUnit.MILLISECONDS).until(() -> countBatches() == 2);
+        leaderStreams.get(0).channel.sendResponse(RESULT);
+        runOnLoop(() -> {});
+        client.responses.clear();
+
+        client.sendBatches(1, 2);
+        await().pollInterval(5, TimeUnit.MILLISECONDS).until(() -> countBatches() == 4 && client.countPayloads() == 1);
+        leaderStreams.forEach(stream -> stream.channel.sendResponse(RESULT));
+
+        await().until(() -> client.countPayloads() == 3);
+        assertThat(client.responses).map(RelayResponse::getMessagesCount).containsExactly(1, 2);
+    }
+
+    @Test
+    void roundStartsWhenEachActiveRelayHasDeliveredItsFrame() {
+        intervalMillis = 400;
+        RelayService leader = servicesByNodeId.get("b");
+        RelayFrame.Builder frame = RelayFrame.newBuilder().setEndsRound(true);
+        List.of("a", "b")
+                .forEach(id -> leader.receiveFrame(id, frame.setNumber(1).build()));
+        Uninterruptibles.sleepUninterruptibly(intervalMillis, TimeUnit.MILLISECONDS);
+        runOnLoop(earlyStartNodeIds::clear);
+
+        leader.receiveFrame("a", frame.setNumber(2).build());
+        runOnLoop(() -> assertThat(earlyStartNodeIds).isEmpty());
+        leader.receiveFrame("b", frame.build());
+        runOnLoop(() -> assertThat(earlyStartNodeIds).containsExactly("b"));
     }
 
     @Test
@@ -197,6 +234,12 @@ class RelayServiceTest {
         return client;
     }
 
+    private int countBatches() {
+        return leaderStreams.stream()
+                .mapToInt(stream -> stream.batchCount.get())
+                .sum();
+    }
+
     private void runOnLoop(Runnable task) {
         loop.submit(task).syncUninterruptibly();
     }
@@ -215,7 +258,12 @@ class RelayServiceTest {
 
         @Override
         public Rounds getRounds() {
-            return new Rounds(0, TimeUnit.MILLISECONDS.toNanos(10));
+            return new Rounds(0, TimeUnit.MILLISECONDS.toNanos(intervalMillis));
+        }
+
+        @Override
+        public void startRoundEarly() {
+            earlyStartNodeIds.add(nodeId);
         }
 
         @Override

@@ -1,0 +1,53 @@
+package org.gridmarket.shard;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.gridmarket.replication.CpuCores;
+import org.junit.jupiter.api.Test;
+
+class SaturationDetectorTest {
+
+    private final SaturationDetector detector = new SaturationDetector();
+    private CpuCores.Times times = new CpuCores.Times(List.of(0), 0, 0);
+
+    @Test
+    void countsTheKernelsAndTheHypervisorsShareOfTheCore() {
+        assertThat(runSamples(10, 50, 70, 30)).isFalse();
+        assertThat(runSamples(10, 50, 98, 30)).isTrue();
+    }
+
+    @Test
+    void ignoresBackgroundWorkABusyNeighbourAndOnePause() {
+        assertThat(runSamples(10, 100, 100, 5)).isFalse();
+        assertThat(runSamples(10, 10, 100, 30)).isFalse();
+        assertThat(runSamples(SaturationDetector.REQUIRED_SAMPLE_COUNT - 1, 100, 100, 40))
+                .isFalse();
+    }
+
+    @Test
+    void staysSaturatedOnlyWhileShortRoundsWouldFillTheCore() {
+        assertThat(runSamples(10, 100, 100, 30)).isTrue();
+
+        assertThat(runSamples(10, 45, 75, 10)).isTrue();
+        assertThat(runSamples(10, 75, 75, 10)).isFalse();
+    }
+
+    @Test
+    void endsWithAHerdWhileFollowersStillFillTheCore() {
+        assertThat(runSamples(10, 100, 100, 30)).isTrue();
+
+        assertThat(runSamples(10, 100, 100, 5)).isFalse();
+    }
+
+    private boolean runSamples(int sampleCount, int processPercent, int corePercent, int latencyMillis) {
+        boolean isSaturated = false;
+        for (int index = 0; index < sampleCount; index++) {
+            times = new CpuCores.Times(times.coreIds(), times.busyTicks() + corePercent, times.totalTicks() + 100);
+            isSaturated =
+                    detector.update(processPercent / 100.0, () -> times, TimeUnit.MILLISECONDS.toNanos(latencyMillis));
+        }
+        return isSaturated;
+    }
+}
