@@ -8,11 +8,8 @@ public interface Allocator {
     /** Notes that the boundary or the capacity of {@code row} changed. */
     void invalidate(int row);
 
-    default void invalidateAll(BitSet rows) {
-        for (int row = rows.nextSetBit(0); row >= 0; row = rows.nextSetBit(row + 1)) {
-            invalidate(row);
-        }
-    }
+    /** Notes that {@code signal} has changed {@code rows}. */
+    void invalidateAll(BitSet rows, Update signal);
 
     /** Adopts the supply curves and the supply signal of the boundary's link, and sets the energy prices. */
     void applySupply(Boundary.PriceListener listener);

@@ -89,6 +89,12 @@ public final class Link {
     /** Delivers to a peer on the same shard. It follows from placement, so it is not part of the state. */
     private @Nullable Consumer<Update> localPeer;
 
+    /** Whether that peer is a feeder, which can fetch its signal. */
+    private boolean isPeerLocalFeeder;
+
+    /** The rows that the parent's end marks as prompt in its updates. The parent owns and stores them. */
+    private BitSet promptRows = Update.NO_ROWS;
+
     private Link(String peerId, Horizon horizon, boolean toParent) {
         this.peerId = peerId;
         this.horizon = horizon;
@@ -126,8 +132,23 @@ public final class Link {
         peerId = newPeerId;
     }
 
-    public void setLocalPeer(@Nullable Consumer<Update> localPeer) {
+    public void setLocalPeer(@Nullable Consumer<Update> localPeer, boolean isFeeder) {
         this.localPeer = localPeer;
+        isPeerLocalFeeder = localPeer != null && isFeeder;
+    }
+
+    public void setPromptRows(BitSet promptRows) {
+        this.promptRows = promptRows;
+    }
+
+    /** Returns whether the unsent changes can wait until the child fetches them. */
+    public boolean canDeferUpdate() {
+        return isPeerLocalFeeder && canSendBetweenTicks() && !changedRows.intersects(promptRows);
+    }
+
+    /** The first update and a recovery are left to ticks. */
+    public boolean canSendBetweenTicks() {
+        return hasSent() && !isRecovering() && !isPeerRecovering();
     }
 
     /** Returns the mirror of the peer's table, for reading. */
@@ -297,12 +318,9 @@ public final class Link {
         }
     }
 
-    /** Sends a changed relief message without waiting for a tick. The first update and a recovery are left to ticks. */
+    /** Sends a changed relief message without waiting for a tick. */
     public void flushRelief(BiConsumer<String, Update> network) {
-        if (reliefChangeVersion > sentVersion
-                && hasSent()
-                && recovery.phase == RecoveryPhase.NONE
-                && !isPeerRecovering()) {
+        if (reliefChangeVersion > sentVersion && canSendBetweenTicks()) {
             flush(network);
         }
     }
@@ -390,6 +408,7 @@ public final class Link {
             if (!isIdle()) {
                 Update update = createUpdate();
                 acknowledgedVersion = sentVersion;
+                changedRows.clear();
                 localPeer.accept(update);
             }
         } else if (lastChangeVersion > sentVersion || horizon.getClock().getRealMillis() >= getNextSendMillis()) {
@@ -418,6 +437,7 @@ public final class Link {
         update.periodReport = periodChangeVersion > acknowledgedVersion && toParent ? periodReport : null;
         update.relief = reliefChangeVersion > acknowledgedVersion ? outgoingRelief : null;
         update.rows = copyUnacknowledgedRows();
+        update.promptRows = promptRows;
         recovery.amendUpdate(update);
         return update;
     }

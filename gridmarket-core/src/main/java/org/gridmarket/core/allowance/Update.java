@@ -1,13 +1,17 @@
 package org.gridmarket.core.allowance;
 
 import java.nio.ByteBuffer;
+import java.util.BitSet;
 import java.util.Objects;
 import org.gridmarket.core.state.Codec;
+import org.gridmarket.core.time.Horizon;
 import org.jspecify.annotations.Nullable;
 
 /** One summary or signal: every row that the receiver has not acknowledged, and the whole header. */
 public final class Update {
     private static final long[] NO_TOTALS = new long[0];
+
+    static final BitSet NO_ROWS = new BitSet(0);
 
     long version;
     long acknowledgedVersion;
@@ -51,6 +55,9 @@ public final class Update {
     /** For each row, its index followed by its columns. */
     int[] rows = new int[0];
 
+    /** The sender's rows whose changes a busy child must not defer. It is valid only until the sender changes again. */
+    BitSet promptRows = NO_ROWS;
+
     RecoveryPhase recoveryPhase = RecoveryPhase.NONE;
 
     /** For a synchronizing receiver: by row, the sender's own total and its copy of the receiver's. */
@@ -83,6 +90,20 @@ public final class Update {
 
     public boolean hasRelief() {
         return relief != null;
+    }
+
+    /** Returns whether the sender has marked the receiver's {@code row} as prompt. */
+    public boolean isPrompt(int row, Horizon receiverHorizon) {
+        int senderRow = row - receiverHorizon.getSlot(startSecond) * Horizon.ROWS_PER_SLOT;
+        return senderRow >= 0 && promptRows.get(senderRow);
+    }
+
+    public boolean hasPromptRow(BitSet receiverRows, Horizon receiverHorizon) {
+        int row = receiverRows.nextSetBit(0);
+        while (row >= 0 && !isPrompt(row, receiverHorizon)) {
+            row = receiverRows.nextSetBit(row + 1);
+        }
+        return row >= 0;
     }
 
     private void transfer(Codec codec) {
@@ -121,6 +142,10 @@ public final class Update {
                     Objects.requireNonNullElse(periodReport, PeriodReport.NONE).transfer(codec);
         }
         rows = codec.transferDeltas(rows);
+        if (codec.getVersion() > 3) {
+            promptRows = codec.isReading() ? new BitSet() : promptRows;
+            codec.transferBits(promptRows);
+        }
         if (codec.getVersion() > 1 && codec.transfer(relief != null)) {
             relief = Objects.requireNonNullElse(relief, ReliefMessage.EMPTY).transfer(codec);
         }

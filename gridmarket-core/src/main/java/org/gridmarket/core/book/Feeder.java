@@ -7,6 +7,7 @@ import org.gridmarket.core.allowance.Allocator;
 import org.gridmarket.core.allowance.Boundary;
 import org.gridmarket.core.allowance.Link;
 import org.gridmarket.core.allowance.Summary;
+import org.gridmarket.core.allowance.Update;
 import org.gridmarket.core.config.Parameter;
 import org.gridmarket.core.migration.LegacySlices;
 import org.gridmarket.core.network.Direction;
@@ -146,7 +147,7 @@ public final class Feeder implements Allocator {
 
     /** Refreshes a slot once if both of its rows changed. */
     @Override
-    public void invalidateAll(BitSet rows) {
+    public void invalidateAll(BitSet rows, Update signal) {
 
         for (int row = rows.nextSetBit(0); row >= 0; row = rows.nextSetBit(row + 1)) {
             if (Horizon.toDirection(row) == Direction.IMPORT || !rows.get(Horizon.toOppositeRow(row))) {
@@ -321,6 +322,16 @@ public final class Feeder implements Allocator {
     /** Returns the steady time from which {@link #report} or {@link #allocate} reads the queue, if the budget allows. */
     public long getNextScanMillis() {
         return Math.min(curveTimer.getDueMillis(), queueTimer.getDueMillis());
+    }
+
+    /** Returns whether a limit or an operator waits for the next visit. */
+    public boolean hasUrgentWork() {
+        return curtailer.isActive() || deviceChanges.isPending();
+    }
+
+    /** Returns whether a scan for which an order or another market waits can start. */
+    public boolean canStartPromptScan() {
+        return (curveTimer.isPrompt() && canBuildCurves()) || (queueTimer.isPrompt() && canServeQueue());
     }
 
     /** Returns whether a fill that a curtailment left below its minimum power waits for headroom. */

@@ -33,6 +33,10 @@ final class ScanTimer {
         return priority != ScanPriority.NONE;
     }
 
+    boolean isPrompt() {
+        return priority.compareTo(ScanPriority.PROMPT) >= 0;
+    }
+
     /** Returns the time from which the requested scan may run. */
     long getDueMillis() {
         if (priority == ScanPriority.NONE) {

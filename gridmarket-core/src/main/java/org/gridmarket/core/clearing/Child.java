@@ -167,8 +167,17 @@ final class Child {
 
     /** Returns whether the target is below the demand at the highest rent or the claims, or too low for the queue to start. */
     boolean hasUnmetDemand(int row) {
-        return Math.max(getSummary(row, Summary.BAND_POINTS), getStartingAllowance(row)) > getTarget(row)
-                || getClaimedAllowance(row, 2) > getTarget(row);
+        return computeUnmetWatts(row) > 0;
+    }
+
+    private long computeUnmetWatts(int row) {
+        long queueWatts = Math.max(getSummary(row, Summary.BAND_POINTS), getStartingAllowance(row));
+        return Math.max(queueWatts, getClaimedAllowance(row, 2)) - getTarget(row);
+    }
+
+    /** Returns whether the demand above the target exceeds both the unsold part of that target and a tenth of it. */
+    boolean hasLargeUnmetDemand(int row) {
+        return computeUnmetWatts(row) > Math.max(getTarget(row) - getSummary(row, Summary.FLOOR), getTarget(row) / 10);
     }
 
     /** Returns the floor plus the step, or the floor if that may exceed the capacity, which is reported as at least 0. */

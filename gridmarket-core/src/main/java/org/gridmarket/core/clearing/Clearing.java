@@ -28,6 +28,7 @@ import org.gridmarket.core.state.Bits;
 import org.gridmarket.core.state.Codec;
 import org.gridmarket.core.supply.SupplyBalancer;
 import org.gridmarket.core.time.Horizon;
+import org.gridmarket.core.time.TickPace;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,6 +40,7 @@ public final class Clearing implements Allocator {
     private final Horizon horizon;
     private final QuoteHistory quotes;
     private final BiConsumer<String, Update> network;
+    private final TickPace pace;
     private final CurveSums sums;
     private final Reservations reservations;
     private final PledgeRebuild rebuild;
@@ -57,17 +59,21 @@ public final class Clearing implements Allocator {
 
     private final BitSet grossRows = new BitSet();
     private final BitSet rowsToReport = new BitSet();
+
+    /** The rows whose next report ignores the deadband. */
+    private final BitSet reviewedRows = new BitSet();
+
     private final RowSchedule schedule;
     private boolean headerChanged = true;
-    private boolean reviewing;
     private boolean forecastChanged;
 
     /** Summing unchanged reports has no effect, so no snapshot holds this. */
     private boolean periodReportsChanged;
 
     /** @param network takes a signal to a child on another shard */
-    public Clearing(Boundary boundary, QuoteHistory quotes, BiConsumer<String, Update> network) {
+    public Clearing(Boundary boundary, QuoteHistory quotes, TickPace pace, BiConsumer<String, Update> network) {
         this.quotes = quotes;
+        this.pace = pace;
         this.boundary = boundary;
         this.network = network;
         horizon = boundary.getHorizon();
@@ -122,9 +128,12 @@ public final class Clearing implements Allocator {
         childIds.forEach(childId -> childrenById.computeIfAbsent(childId, id -> new Child(id, horizon, grossRows)));
         children = childrenById.values().toArray(Child[]::new);
         balancer.setChildren(Arrays.stream(children).map(Child::getLink).toArray(Link[]::new));
+        for (Child child : children) {
+            child.getLink().setPromptRows(schedule.getPromptRows());
+        }
         periodReportsChanged = true;
         escrow = new Escrow(boundary, children, sums, relief, rebuild);
-        pledges = new Pledges(children, sums, grossRows, this::invalidate);
+        pledges = new Pledges(children, sums, grossRows, this::requestRow);
         summaries = new SummaryWriter(boundary, children, sums, escrow);
         signals = new SignalWriter(boundary, quotes, children, sums, escrow, reservations, rebuild);
     }
@@ -236,9 +245,14 @@ public final class Clearing implements Allocator {
             sums.addCurve(child, row);
             rowsToReport.set(row);
             boolean hasIdleHeadroom = wasRationed ? !isRationed(row) : child.hasUnmetDemand(row);
+            boolean isCurtailing = child.isCurtailing(row) || child.isStopped(row);
+            if (isCurtailing
+                    || child.getLink().isPeerRecovering()
+                    || (hasIdleHeadroom && !pace.isSaturated() && child.hasLargeUnmetDemand(row))) {
+                markPrompt(row);
+            }
             if (hasIdleHeadroom
-                    || child.isCurtailing(row)
-                    || child.isStopped(row)
+                    || isCurtailing
                     || child.hasReachedGoldFloor(row)
                     || horizon.isRanked(Horizon.toSlot(row))) {
                 schedule.requestClearing(row);
@@ -281,8 +295,36 @@ public final class Clearing implements Allocator {
 
     @Override
     public void invalidate(int row) {
+        requestRow(row);
+        markPrompt(row);
+    }
+
+    @Override
+    public void invalidateAll(BitSet rows, Update signal) {
+        for (int row = rows.nextSetBit(0); row >= 0; row = rows.nextSetBit(row + 1)) {
+            requestRow(row);
+            if (signal.isPrompt(row, horizon)) {
+                markPrompt(row);
+            }
+        }
+    }
+
+    /** Like {@link #invalidate}, but a busy shard can defer the work. */
+    void requestRow(int row) {
         rowsToReport.set(row);
         schedule.requestClearing(row);
+    }
+
+    private void markPrompt(int row) {
+        schedule.markPrompt(row, horizon.getClock().getQuoteVersion());
+    }
+
+    private boolean isDeferring() {
+        return pace.isDeferring() && boundary.getRecoveryPhase() == RecoveryPhase.NONE;
+    }
+
+    private boolean isDue(int row) {
+        return !isDeferring() || schedule.isDue(row, horizon.getClock().getQuoteVersion());
     }
 
     @Override
@@ -296,10 +338,10 @@ public final class Clearing implements Allocator {
             rebuild.beginRebuild();
         }
         for (int row = 0; row < horizon.getRowCount(); row++) {
-            invalidate(row);
+            requestRow(row);
         }
         headerChanged = true;
-        reviewing = true;
+        reviewedRows.set(0, horizon.getRowCount());
     }
 
     @Override
@@ -308,6 +350,7 @@ public final class Clearing implements Allocator {
         schedule.closeSlot();
         Bits.shiftDown(grossRows, Horizon.ROWS_PER_SLOT);
         Bits.shiftDown(rowsToReport, Horizon.ROWS_PER_SLOT);
+        Bits.shiftDown(reviewedRows, Horizon.ROWS_PER_SLOT);
         for (Child child : children) {
             child.getLink().closeSlot();
         }
@@ -317,16 +360,24 @@ public final class Clearing implements Allocator {
     public void report() {
         balancer.report();
 
+        long tick = horizon.getClock().getQuoteVersion();
+        schedule.expirePromptRows(tick);
         for (int row = rowsToReport.nextSetBit(0); row >= 0; row = rowsToReport.nextSetBit(row + 1)) {
+            if (!isDue(row)) {
+                continue;
+            }
             reportRow(row);
             // No row's input shows when a curtailment becomes due, or when a child that its targets depend on is cut
             // off.
-            rowsToReport.set(
-                    row, boundary.isOpen(row) && (signals.exceedsCurtailmentLimit(row) || awaitsCurtailment(row)));
+            if (boundary.isOpen(row) && (signals.exceedsCurtailmentLimit(row) || awaitsCurtailment(row))) {
+                markPrompt(row);
+            } else {
+                rowsToReport.clear(row);
+            }
         }
-
-        schedule.promoteDriftedRows();
-        reviewing = false;
+        if (!isDeferring() || tick % TickPace.INTERVAL_TICKS == 0) {
+            schedule.promoteDriftedRows();
+        }
         if (headerChanged) {
             headerChanged = false;
             summaries.writeHeader();
@@ -350,7 +401,8 @@ public final class Clearing implements Allocator {
         if (boundary.isOpen(row) && signals.hasOutdatedTerms(row, sum)) {
             schedule.requestClearing(row);
         }
-        summaries.writeRow(row, sum, reviewing);
+        summaries.writeRow(row, sum, reviewedRows.get(row));
+        reviewedRows.clear(row);
         releaseRecalled(row, sum.get(Summary.FLOOR));
     }
 
@@ -404,7 +456,11 @@ public final class Clearing implements Allocator {
         if (hasAllForecasts()) {
             schedule.renewBudget(horizon.getClock().getQuoteVersion(), children.length);
             schedule.runRequests(
-                    this::isUrgent, horizon.countRankedSlots() * Horizon.ROWS_PER_SLOT, this::clearRow, this::grantRow);
+                    this::isDue,
+                    this::isUrgent,
+                    horizon.countRankedSlots() * Horizon.ROWS_PER_SLOT,
+                    this::clearRow,
+                    this::grantRow);
         }
         int importPressure = ColdStart.computePressurePermille(boundary, Direction.IMPORT);
         int exportPressure = ColdStart.computePressurePermille(boundary, Direction.EXPORT);
@@ -414,7 +470,9 @@ public final class Clearing implements Allocator {
             child.getLink().setCurves(boundary.getLink().getCurves());
             child.getLink().setPeriods(boundary.getLink().getPeriods());
             child.trackForecast(boundary.getCapacity());
-            child.getLink().flush(network);
+            if (!isDeferring() || child.isSwitching || !child.getLink().canDeferUpdate()) {
+                child.getLink().flush(network);
+            }
         }
     }
 
@@ -469,7 +527,11 @@ public final class Clearing implements Allocator {
         codec.transferBits(rowsToReport);
         schedule.transfer(codec);
         headerChanged = codec.transfer(headerChanged);
-        reviewing = codec.transfer(reviewing);
+        if (codec.getVersion() > 3) {
+            codec.transferBits(reviewedRows);
+        } else {
+            reviewedRows.set(0, horizon.getRowCount(), codec.transfer(false));
+        }
         forecastChanged = codec.transfer(forecastChanged);
         if (codec.getVersion() > 1) {
             relief.transfer(codec);

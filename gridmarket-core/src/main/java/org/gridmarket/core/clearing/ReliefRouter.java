@@ -482,8 +482,8 @@ final class ReliefRouter implements ReliefExecutor {
         for (long rowId : lockedRowIds) {
             int row = horizon.findTradingRow(rowId);
             if (row >= 0) {
-                clearing.invalidate(row);
-                clearing.invalidate(Horizon.toOppositeRow(row));
+                clearing.requestRow(row);
+                clearing.requestRow(Horizon.toOppositeRow(row));
             }
         }
     }

@@ -7,11 +7,15 @@ import java.util.function.IntPredicate;
 import org.gridmarket.core.state.Bits;
 import org.gridmarket.core.state.Codec;
 import org.gridmarket.core.time.Horizon;
+import org.gridmarket.core.time.TickPace;
 
 /**
  * The rows in which a parent has work for its children. Clearing a row visits every child, so rows in which demand has
  * only drifted are cleared round-robin, a bounded number per tick. A parent with thousands of children also
  * clears in batches, so that each child gets one message for several rows.
+ *
+ * <p>While the shard {@linkplain TickPace defers} work, the slots take turns over the ticks of a second. Only a <i>prompt</i> row, for which
+ * a limit or a queued order waits, is handled in every tick.
  */
 final class RowSchedule {
     /** The most ticks that a drifted row waits, which it does only if all rows have drifted. */
@@ -26,6 +30,12 @@ final class RowSchedule {
     private final BitSet rowsToClear = new BitSet();
     private final BitSet rowsToGrant = new BitSet();
     private final BitSet driftedRows = new BitSet();
+    private final BitSet promptRows = new BitSet();
+
+    /** The prompt rows that stay so in the next pace interval. A recall and the grant after it take several ticks. */
+    private final BitSet renewedPromptRows = new BitSet();
+
+    private long promptInterval;
     private int nextDriftedRow;
     private int nextBatchRow;
     private long batchTick;
@@ -47,6 +57,31 @@ final class RowSchedule {
 
     void requestAllGrants() {
         rowsToGrant.set(0, rowCount);
+    }
+
+    void markPrompt(int row, long tick) {
+        expirePromptRows(tick);
+        promptRows.set(row);
+        renewedPromptRows.set(row);
+    }
+
+    BitSet getPromptRows() {
+        return promptRows;
+    }
+
+    /** Ends the marks from before the previous pace interval. */
+    void expirePromptRows(long tick) {
+        long elapsedIntervals = tick / TickPace.INTERVAL_TICKS - promptInterval;
+        for (int count = 0; count < Math.min(2, elapsedIntervals); count++) {
+            promptRows.and(renewedPromptRows);
+            renewedPromptRows.clear();
+        }
+        promptInterval += elapsedIntervals;
+    }
+
+    /** Returns whether a shard that defers work handles {@code row} in {@code tick}. */
+    boolean isDue(int row, long tick) {
+        return (Horizon.toSlot(row) + tick) % TickPace.INTERVAL_TICKS == 0 || promptRows.get(row);
     }
 
     void markDrifted(int row) {
@@ -82,14 +117,18 @@ final class RowSchedule {
     }
 
     /**
-     * Passes the requested rows to {@code clearRow} and {@code grantRow}. An urgent row needs no batch, and the first {@code
+     * Passes the requested rows that are due to {@code clearRow} and {@code grantRow}. An urgent row needs no batch, and the first {@code
      * rankedRowCount} rows need no budget.
      */
-    void runRequests(IntPredicate isUrgent, int rankedRowCount, IntConsumer clearRow, IntConsumer grantRow) {
+    void runRequests(
+            IntPredicate isDue, IntPredicate isUrgent, int rankedRowCount, IntConsumer clearRow, IntConsumer grantRow) {
         BitSet rows = (BitSet) rowsToGrant.clone();
         rows.or(rowsToClear);
         int firstBatchRow = nextBatchRow < rowsToClear.length() ? nextBatchRow : 0;
         for (int row = rows.nextSetBit(0); row >= 0; row = rows.nextSetBit(row + 1)) {
+            if (!isDue.test(row)) {
+                continue;
+            }
             boolean exempt = (batchDue && row < rankedRowCount) || isUrgent.test(row);
             if (!batchDue && !exempt) {
                 continue;
@@ -116,7 +155,7 @@ final class RowSchedule {
     }
 
     void closeSlot() {
-        for (BitSet rows : List.of(rowsToClear, rowsToGrant, driftedRows)) {
+        for (BitSet rows : List.of(rowsToClear, rowsToGrant, driftedRows, promptRows, renewedPromptRows)) {
             Bits.shiftDown(rows, Horizon.ROWS_PER_SLOT);
         }
     }
@@ -130,6 +169,11 @@ final class RowSchedule {
             nextBatchRow = codec.transfer(nextBatchRow);
             batchTick = codec.transfer(batchTick);
             remainingRowCount = codec.transfer(remainingRowCount);
+        }
+        if (codec.getVersion() > 3) {
+            codec.transferBits(promptRows);
+            codec.transferBits(renewedPromptRows);
+            promptInterval = codec.transfer(promptInterval);
         }
     }
 }

@@ -36,6 +36,7 @@ import org.gridmarket.core.state.Codec;
 import org.gridmarket.core.supply.ClosingCorrections;
 import org.gridmarket.core.supply.FeederSupply;
 import org.gridmarket.core.time.Horizon;
+import org.gridmarket.core.time.TickPace;
 import org.gridmarket.core.view.Quote;
 import org.jspecify.annotations.Nullable;
 
@@ -44,6 +45,9 @@ import org.jspecify.annotations.Nullable;
  * root, from supply. Its {@link Allocator} hands that on, to orders or to children.
  */
 final class Market {
+    /** A change in the downward half of one tick needs the upward half of the next. */
+    private static final int URGENT_TICK_COUNT = 2;
+
     private List<String> ancestorIds;
     private final ShardContext context;
     private final Horizon horizon;
@@ -69,6 +73,14 @@ final class Market {
     /** A lower bound on {@link Link#getNextSendMillis} while the market sleeps. No snapshot holds it. */
     private long nextHeartbeatMillis;
 
+    /** The number of ticks that visit this feeder even if the shard {@linkplain TickPace defers} work, or until it sleeps. */
+    private int urgentTickCount;
+
+    /** A parent on this shard, and its end of the link. Both follow from placement. */
+    private @Nullable Market localParent;
+
+    private @Nullable Link localParentLink;
+
     private long nextReviewMillis;
 
     /** Whether the running snapshot still needs this market's state. */
@@ -92,14 +104,15 @@ final class Market {
         pathIds.add(node.id());
         allocator = node.kind() == NodeKind.FEEDER
                 ? new Feeder(pathIds, boundary, quotes, context.workspace, FairSharePolicy::new)
-                : new Clearing(boundary, quotes, network);
+                : new Clearing(boundary, quotes, context.pace, network);
         feederSupply = allocator instanceof Feeder feeder ? feeder.getSupply() : null;
         relief = new ReliefCoordinator(
                 boundary,
                 allocator,
                 allocator instanceof Feeder feeder
                         ? feeder.getReliefExecutor()
-                        : ((Clearing) allocator).getReliefExecutor());
+                        : ((Clearing) allocator).getReliefExecutor(),
+                context.pace);
     }
 
     NetworkNode getNode() {
@@ -138,6 +151,27 @@ final class Market {
     /** Sends the changes of {@code link}, which is one of this market's, without waiting for a tick. */
     void flushLink(Link link) {
         link.flush(network);
+    }
+
+    /** Connects this market's {@code link} to {@code peerLink} in memory, or disconnects it if {@code peer} is null. */
+    void setLocalPeer(Link link, @Nullable Market peer, Link peerLink) {
+        link.setLocalPeer(
+                peer == null ? null : update -> peer.receive(peerLink, update), peer != null && peer.isFeeder());
+        if (link == boundary.getLink()) {
+            localParent = peer;
+            localParentLink = peerLink;
+        }
+    }
+
+    /** Receives the signal that a parent on this shard has deferred. */
+    void fetchSignal() {
+        if (localParent != null
+                && localParentLink != null
+                && !localParentLink.isIdle()
+                && localParentLink.canSendBetweenTicks()) {
+            localParent.saveForSnapshot();
+            localParent.flushLink(localParentLink);
+        }
     }
 
     Boundary getBoundary() {
@@ -179,6 +213,10 @@ final class Market {
         return open && wakeMillis <= context.clock.getMarketMillis();
     }
 
+    boolean isUrgent() {
+        return urgentTickCount > 0 && isAwake();
+    }
+
     boolean canScan(Predicate<Feeder> canStart) {
         return open
                 && (isAwake() || nextScanMillis <= context.clock.getSteadyMillis())
@@ -192,6 +230,12 @@ final class Market {
 
     /** Must precede every change: saves the market for a running snapshot, and makes the next tick visit it. */
     void prepareForChange() {
+        prepareForDeferrableChange();
+        urgentTickCount = URGENT_TICK_COUNT;
+    }
+
+    /** Like {@link #prepareForChange}, but a busy shard visits a feeder only in its turn. */
+    private void prepareForDeferrableChange() {
         saveForSnapshot();
         refreshPrices();
         wake();
@@ -211,6 +255,7 @@ final class Market {
     CommandOutcome decide(int device, Command command) {
         saveForSnapshot();
         refreshPrices();
+        context.pace.countCommand();
         Feeder feeder = (Feeder) allocator;
         wakeMillis = Math.min(wakeMillis, feeder.decide(device, command));
         nextScanMillis = feeder.getNextScanMillis();
@@ -373,7 +418,7 @@ final class Market {
 
     /** Receives {@code update} on one of this market's links. A signal passes on to the children at once. */
     void receive(Link link, Update update) {
-        prepareForChange();
+        prepareForDeferrableChange();
         if (open && update.hasRelief()) {
             context.scheduleRelief(this);
         }
@@ -383,7 +428,13 @@ final class Market {
         }
         BitSet changedRows = boundary.receive(update);
         allocator.applySupply(priceListener);
-        allocator.invalidateAll(changedRows);
+        allocator.invalidateAll(changedRows, update);
+        if (link.isRemote()
+                || link.isPeerRecovering()
+                || link.hasReliefRequest()
+                || update.hasPromptRow(changedRows, horizon)) {
+            urgentTickCount = URGENT_TICK_COUNT;
+        }
         if (open && allocator instanceof Clearing) {
             allocator.allocate();
         }
@@ -414,7 +465,7 @@ final class Market {
 
     /** The upward half of a tick. Children on the same shard have already reported. */
     void report() {
-        prepareForChange();
+        prepareForDeferrableChange();
         if (allocator instanceof Clearing clearing && clearing.collectForecasts()) {
             applyForecastChange(CauseKind.BASE_LOAD_BELOW);
         }
@@ -474,30 +525,66 @@ final class Market {
 
     /** The downward half of a tick. A parent on the same shard has already signalled. */
     void allocate() {
+        runAllocator();
+        quotes.record();
+        urgentTickCount = Math.max(0, urgentTickCount - 1);
+        finishVisit();
+    }
+
+    /** Does both halves of a tick for a feeder at once, apart from recording its quote. It reports the effects of its signal. */
+    void takeTurn() {
+        runAllocator();
+        report();
+        finishVisit();
+    }
+
+    /** Does the only part of a tick that a feeder never defers. */
+    void recordQuote() {
+        if (isAwake()) {
+            saveForSnapshot();
+            quotes.record();
+        }
+    }
+
+    private void runAllocator() {
         saveForSnapshot();
         refreshPrices();
         // A curtailment must not hide the flow that preceded it.
         recordExpectedFlow();
         allocator.allocate();
         recordExpectedFlow();
-        quotes.record();
+    }
+
+    /** Starts the relief that is due, and sets the time and the urgency of the next visit. */
+    private void finishVisit() {
         if (relief.startTick()) {
             context.scheduleRelief(this);
         }
         Capacity capacity = boundary.getCapacity();
-        boolean busy = capacity.hasExcess()
+        boolean isChangePending = capacity.hasExcess()
                 || isRecovering()
-                || capacity.getReservedForecastVersion() < capacity.getForecastVersion()
+                || capacity.getReservedForecastVersion() < capacity.getForecastVersion();
+        boolean busy = isChangePending
+                || quotes.hasChanges()
                 || (!boundary.isRoot() && boundary.getLink().hasUnsentChanges());
         nextHeartbeatMillis = 0;
         wakeMillis = busy ? 0 : allocator.getIdleUntilMillis();
         nextScanMillis = allocator instanceof Feeder feeder ? feeder.getNextScanMillis() : Long.MAX_VALUE;
+        if (isChangePending
+                || relief.isInRound()
+                || getSwitches().getOwnSwitch() != null
+                || (allocator instanceof Feeder feeder && feeder.hasUrgentWork())) {
+            urgentTickCount = URGENT_TICK_COUNT;
+        } else if (!isAwake()) {
+            urgentTickCount = 0;
+        }
     }
 
     /** Keeps the link to a parent on another shard alive while the market sleeps. */
     void sendHeartbeat() {
         long nowMillis = context.clock.getRealMillis();
-        if (nextHeartbeatMillis <= nowMillis && open && !boundary.isRoot()) {
+        // A deferred change can have brought the heartbeat forward.
+        if ((nextHeartbeatMillis <= nowMillis || (isAwake() && localParent == null)) && open && !boundary.isRoot()) {
             Link link = boundary.getLink();
             if (link.hasSent() && link.getNextSendMillis() <= nowMillis) {
                 if (isFeeder() || link.isFresh()) {
@@ -527,7 +614,7 @@ final class Market {
 
     /** Does a feeder's own work of a tick early. The next tick sends the summary and records the quote. */
     void runScans() {
-        prepareForChange();
+        prepareForDeferrableChange();
         allocator.report();
         refreshPrices();
         recordExpectedFlow();
@@ -585,5 +672,6 @@ final class Market {
             relief.transfer(codec);
             mayLackChildren = codec.transfer(mayLackChildren);
         }
+        urgentTickCount = codec.getVersion() > 3 ? codec.transfer(urgentTickCount) : URGENT_TICK_COUNT;
     }
 }

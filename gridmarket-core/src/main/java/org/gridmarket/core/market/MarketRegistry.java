@@ -122,8 +122,8 @@ final class MarketRegistry {
             Link link = market.findLink(peerId);
             Link peerLink = peer == null ? null : peer.findLink(marketId);
             if (peer != null && link != null && peerLink != null) {
-                link.setLocalPeer(present ? update -> peer.receive(peerLink, update) : null);
-                peerLink.setLocalPeer(present ? update -> market.receive(link, update) : null);
+                market.setLocalPeer(link, present ? peer : null, peerLink);
+                peer.setLocalPeer(peerLink, present ? market : null, link);
             }
         }
     }

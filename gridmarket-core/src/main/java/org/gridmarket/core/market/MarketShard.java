@@ -20,6 +20,7 @@ import org.gridmarket.core.config.MemoryPressure;
 import org.gridmarket.core.order.Command;
 import org.gridmarket.core.state.Codec;
 import org.gridmarket.core.time.ShardClock;
+import org.gridmarket.core.time.TickPace;
 
 /**
  * A set of markets as one deterministic state machine, with no thread, clock, socket or disk. The same calls in the
@@ -135,6 +136,7 @@ public final class MarketShard {
      */
     public void advancePriceRound() {
         priceRound.runEndedPhases();
+        context.runScheduledRelief();
     }
 
     /**
@@ -323,6 +325,10 @@ public final class MarketShard {
                 .skip(1)
                 .map(chunk -> Codec.createReader(chunk).transfer(""))
                 .toList();
+    }
+
+    TickPace getPace() {
+        return context.pace;
     }
 
     public ShardQueries getQueries() {

@@ -1,11 +1,13 @@
 package org.gridmarket.core.market;
 
 import java.util.Arrays;
+import java.util.function.Predicate;
 import org.gridmarket.core.Hashing;
 import org.gridmarket.core.book.Feeder;
 import org.gridmarket.core.config.Parameter;
 import org.gridmarket.core.state.Codec;
 import org.gridmarket.core.time.ShardClock;
+import org.gridmarket.core.time.TickPace;
 
 /**
  * The periodic work of a shard's markets. A tick runs the reviews that are due, then sends summaries upward and signals
@@ -16,6 +18,9 @@ import org.gridmarket.core.time.ShardClock;
  *   <li>The interval between ticks is cut into <i>phases</i>, and each feeder belongs to one. A shard with traffic runs
  *       the reviews and scans of a phase when it ends. The tick runs the phases that are left.
  * </ul>
+ *
+ * <p>While the shard {@linkplain TickPace defers} work, a tick visits only the parents and the urgent feeders. Every feeder has one
+ * <i>turn</i> a second instead, in its phase.
  */
 final class PriceRound {
     private static final int PHASE_COUNT = 10;
@@ -42,6 +47,7 @@ final class PriceRound {
         long elapsedMillis = clock.getMarketMillis() - lastTickMarketMillis;
         lastTickMarketMillis = clock.getMarketMillis();
         clock.issueQuoteVersion();
+        context.pace.startTick(markets.listParentsFirst().length - markets.getParentCount());
         if (elapsedMillis == 0) {
             reviewWithoutDelay();
         }
@@ -54,10 +60,13 @@ final class PriceRound {
         }
         // The budget follows market time, so that a fast simulation allocates as well as a real-time market.
         startPhases(PHASE_COUNT, Math.max(elapsedMillis, ShardClock.TICK_MILLIS));
+        if (context.pace.isDeferring()) {
+            runTurns(PHASE_COUNT, clock.getQuoteVersion() - 1);
+        }
         for (int position = parentsFirst.length - 1; position >= 0; position--) {
             int index = toIndex(position);
             Market market = parentsFirst[index];
-            if (market.isAwake() || (isInPhases(index, PHASE_COUNT) && market.canScan(Feeder::canBuildCurves))) {
+            if (needsVisit(index, Feeder::canBuildCurves)) {
                 answerReliefRequest(market);
                 market.report();
             } else {
@@ -67,13 +76,50 @@ final class PriceRound {
         for (int position = 0; position < parentsFirst.length; position++) {
             int index = toIndex(position);
             Market market = parentsFirst[index];
-            if (market.isAwake() || (isInPhases(index, PHASE_COUNT) && market.canScan(Feeder::canServeQueue))) {
+            if (needsVisit(index, Feeder::canServeQueue)) {
+                if (isDeferred(index)) {
+                    market.fetchSignal();
+                }
                 answerReliefRequest(market);
                 market.allocate();
+            } else if (isDeferred(index)) {
+                market.recordQuote();
             }
         }
-
         finishedPhaseCount = 0;
+    }
+
+    private boolean isDeferred(int index) {
+        return context.pace.isDeferring() && index >= markets.getParentCount();
+    }
+
+    private boolean needsVisit(int index, Predicate<Feeder> canStartScan) {
+        Market market = markets.listParentsFirst()[index];
+        return isDeferred(index)
+                ? market.isUrgent()
+                : market.isAwake() || (isInPhases(index, PHASE_COUNT) && market.canScan(canStartScan));
+    }
+
+    /** Runs the turns of the unfinished phases before {@code endPhase}, in the interval that {@code tick} has started. */
+    private void runTurns(int endPhase, long tick) {
+        Market[] parentsFirst = markets.listParentsFirst();
+        for (int position = markets.getParentCount(); position < parentsFirst.length; position++) {
+            int index = toIndex(position);
+            Market market = parentsFirst[index];
+            if (isInPhases(index, endPhase)
+                    && ((index / PHASE_COUNT + tick) % TickPace.INTERVAL_TICKS == 0
+                            || (!context.pace.isSaturated() && market.canScan(Feeder::canStartPromptScan)))) {
+                market.fetchSignal();
+                if (market.isAwake() || market.canScan(PriceRound::canStartAnyScan)) {
+                    answerReliefRequest(market);
+                    market.takeTurn();
+                }
+            }
+        }
+    }
+
+    private static boolean canStartAnyScan(Feeder feeder) {
+        return feeder.canBuildCurves() || feeder.canServeQueue();
     }
 
     /**
@@ -93,15 +139,22 @@ final class PriceRound {
             return;
         }
         startPhases(endPhase, (long) endPhase * PHASE_MILLIS);
+        if (context.pace.isDeferring()) {
+            runTurns(endPhase, clock.getQuoteVersion());
+        } else {
+            runScans(endPhase);
+        }
+        finishedPhaseCount = endPhase;
+    }
+
+    private void runScans(int endPhase) {
         Market[] parentsFirst = markets.listParentsFirst();
         for (int position = markets.getParentCount(); position < parentsFirst.length; position++) {
             int index = toIndex(position);
-            if (isInPhases(index, endPhase)
-                    && parentsFirst[index].canScan(feeder -> feeder.canBuildCurves() || feeder.canServeQueue())) {
+            if (isInPhases(index, endPhase) && parentsFirst[index].canScan(PriceRound::canStartAnyScan)) {
                 parentsFirst[index].runScans();
             }
         }
-        finishedPhaseCount = endPhase;
     }
 
     /** Prepares the unfinished phases before {@code endPhase}, which end {@code endMillis} after the last tick. */
@@ -173,5 +226,6 @@ final class PriceRound {
         finishedPhaseCount = codec.transfer(finishedPhaseCount);
         lastTickMarketMillis = codec.transfer(lastTickMarketMillis);
         context.workspace.transfer(codec);
+        context.pace.transfer(codec);
     }
 }

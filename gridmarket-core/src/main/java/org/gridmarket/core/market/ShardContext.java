@@ -8,10 +8,12 @@ import org.gridmarket.core.book.Workspace;
 import org.gridmarket.core.config.Rules;
 import org.gridmarket.core.state.Codec;
 import org.gridmarket.core.time.ShardClock;
+import org.gridmarket.core.time.TickPace;
 
 /** What the markets of one shard share: clock, rules, scratch space, output and the running snapshot. */
 final class ShardContext {
     final ShardClock clock = new ShardClock();
+    final TickPace pace = new TickPace();
     final Rules rules = new Rules();
     final Workspace workspace;
     final ShardOutput output;

@@ -109,7 +109,7 @@ public final class Supply {
             boundary.getLink().setCurves(curves);
         }
         allocator.applySupply(listener);
-        allocator.invalidateAll(changedRows);
+        changedRows.stream().forEach(allocator::invalidate);
         return curvesChanged;
     }
 

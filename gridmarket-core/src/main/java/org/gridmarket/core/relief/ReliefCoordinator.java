@@ -17,6 +17,7 @@ import org.gridmarket.core.network.Direction;
 import org.gridmarket.core.state.Codec;
 import org.gridmarket.core.time.Horizon;
 import org.gridmarket.core.time.ShardClock;
+import org.gridmarket.core.time.TickPace;
 
 /**
  * One market's part in relief rounds. It runs a round when its own limit binds and a bid below it meets an ask, and
@@ -31,6 +32,7 @@ import org.gridmarket.core.time.ShardClock;
 public final class ReliefCoordinator {
     private static final int MAX_ROUNDS_PER_TICK = 16;
     private static final int MIN_RETRY_DELAY_MILLIS = 500;
+    private static final int BUSY_RETRY_DELAY_MILLIS = 4000;
     private static final int MAX_RETRY_DELAY_MILLIS = 64_000;
     /** The time for new curves to arrive after a {@link DemandShift}. */
     private static final int CURVE_DELAY_MILLIS = 1000;
@@ -41,6 +43,7 @@ public final class ReliefCoordinator {
     private final Boundary boundary;
     private final Horizon horizon;
     private final ShardClock clock;
+    private final TickPace pace;
     private final Allocator allocator;
     private final ReliefExecutor executor;
     private final ReliefPlanner planner;
@@ -69,7 +72,8 @@ public final class ReliefCoordinator {
     private int roundCountInTick;
     private boolean hasCrossedQuotes;
 
-    public ReliefCoordinator(Boundary boundary, Allocator allocator, ReliefExecutor executor) {
+    public ReliefCoordinator(Boundary boundary, Allocator allocator, ReliefExecutor executor, TickPace pace) {
+        this.pace = pace;
         this.boundary = boundary;
         this.allocator = allocator;
         this.executor = executor;
@@ -156,6 +160,7 @@ public final class ReliefCoordinator {
             if (hasCrossedQuotes
                     && executor.hasCompleteQuotes()
                     && (due || !repeated)
+                    && !isDeferred()
                     && roundCountInTick < MAX_ROUNDS_PER_TICK
                     && clock.getRealMillis() >= curvesDueMillis) {
                 lastInputHash = inputHash;
@@ -171,6 +176,13 @@ public final class ReliefCoordinator {
             startStep(new ReliefCall(0, ReliefStep.CLOSE, boundary.getDepth(), List.of()));
         }
         return running;
+    }
+
+    /** Under load the inputs always differ, so a round without a trade delays the next one whatever they are. */
+    private boolean isDeferred() {
+        return pace.isDeferring()
+                && retryMillis != 0
+                && clock.getRealMillis() < retryMillis - retryDelayMillis + BUSY_RETRY_DELAY_MILLIS;
     }
 
     /** A lot follows the excess, which drifts, so only its order of magnitude counts. */

@@ -35,7 +35,9 @@ enum Feature {
     /** Switches of feeders to another parent. */
     SWITCHES(30),
     /** New ratings, minimum powers and owners. */
-    DEVICE_CHANGES(25);
+    DEVICE_CHANGES(25),
+    /** Shards that defer work, as they do under load. */
+    BUSY_SHARDS(35);
 
     final int percent;
 

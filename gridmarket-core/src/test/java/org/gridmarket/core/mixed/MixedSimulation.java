@@ -14,11 +14,13 @@ import org.gridmarket.core.fixture.RecordedEvent;
 import org.gridmarket.core.fixture.TestGrid;
 import org.gridmarket.core.fixture.TestShard;
 import org.gridmarket.core.market.MarketShard;
+import org.gridmarket.core.market.Paces;
 import org.gridmarket.core.network.Direction;
 import org.gridmarket.core.order.FillKind;
 import org.gridmarket.core.simulation.FaultInjector;
 import org.gridmarket.core.simulation.FaultInjector.Fault;
 import org.gridmarket.core.simulation.RandomChoices;
+import org.gridmarket.core.time.TickPace;
 import org.gridmarket.core.view.MarketDetail;
 
 /**
@@ -57,6 +59,7 @@ final class MixedSimulation {
     private final RandomChoices deviceRandom;
 
     private final RandomChoices measurementRandom;
+    private final RandomChoices paceRandom;
     private final Set<Feature> features = EnumSet.noneOf(Feature.class);
     private final GridLedger ledger = new GridLedger();
     private final Findings findings;
@@ -74,6 +77,7 @@ final class MixedSimulation {
         recoveryRandom = new RandomChoices(-seed);
         measurementRandom = new RandomChoices(Hashing.combine(0, seed));
         networkRandom = new RandomChoices(Long.MIN_VALUE + seed);
+        paceRandom = new RandomChoices(Hashing.combine(1, seed));
         deviceRandom = new RandomChoices(~seed << 20);
         Stream.of(Feature.values())
                 .filter(feature -> selectRandom(feature).drawChance(feature.percent))
@@ -87,6 +91,7 @@ final class MixedSimulation {
             case MEASUREMENTS -> measurementRandom;
             case NETWORK_CHANGES, SWITCHES -> networkRandom;
             case DEVICE_CHANGES -> deviceRandom;
+            case BUSY_SHARDS -> paceRandom;
             default -> random;
         };
     }
@@ -169,6 +174,9 @@ final class MixedSimulation {
 
     private void runFaults() {
         findings.trace(() -> "FAULTS BEGIN");
+        if (features.contains(Feature.BUSY_SHARDS)) {
+            Paces.setMinLevel(grid, paceRandom.chooseElement(List.of(TickPace.Level.BUSY, TickPace.Level.SATURATED)));
+        }
         FaultInjector injector = new FaultInjector(random, grid);
         List<Fault> faults = listFaults();
         if (features.contains(Feature.MESSAGE_FAULTS)) {

@@ -94,7 +94,8 @@ class MixedSimulationTest {
                                             Feature.MEASUREMENTS,
                                             Feature.NETWORK_CHANGES,
                                             Feature.DEVICE_CHANGES,
-                                            Feature.SWITCHES),
+                                            Feature.SWITCHES,
+                                            Feature.BUSY_SHARDS),
                                     false)
                             .runPhases()
                             .getViolationsByKind())

@@ -1,0 +1,76 @@
+package org.gridmarket.core.time;
+
+import org.gridmarket.core.state.Codec;
+
+/**
+ * How much of a shard's periodic work is deferred in favour of its commands. Under load every feeder and nearly every row changes in
+ * each tick interval, so handling each once a second does the work of four ticks at the cost of one. See journal/tick-cost.md.
+ */
+public final class TickPace {
+    /** Deferred work runs in every tick of this interval. */
+    public static final int INTERVAL_TICKS = 4;
+
+    /** With fewer feeders, a tick that visits all of them is cheap. */
+    private static final int MIN_FEEDER_COUNT = 100;
+
+    private static final int BUSY_COMMANDS_PER_TICK = 200;
+    private static final int SATURATED_COMMANDS_PER_TICK = 2000;
+
+    /** The time constant of the mean, so that one short tick interval does not end the deferral. */
+    private static final int SMOOTHING_TICKS = 8;
+
+    public enum Level {
+        /** Nothing is deferred. */
+        QUIET,
+        /** Only the work for which a limit or a queued order waits runs in every tick. */
+        BUSY,
+        /** Only the work for which a limit waits does. */
+        SATURATED
+    }
+
+    private Level level = Level.QUIET;
+    private Level minLevel = Level.QUIET;
+    private int commandCount;
+
+    /** The exponential moving average of the commands per tick, times {@link #SMOOTHING_TICKS}. */
+    private long smoothedCommandSum;
+
+    public void countCommand() {
+        commandCount++;
+    }
+
+    /** Selects the level for this tick and the interval after it. */
+    public void startTick(int feederCount) {
+        smoothedCommandSum += commandCount - smoothedCommandSum / SMOOTHING_TICKS;
+        commandCount = 0;
+        long meanCount = feederCount < MIN_FEEDER_COUNT ? 0 : smoothedCommandSum / SMOOTHING_TICKS;
+        if (meanCount >= SATURATED_COMMANDS_PER_TICK) {
+            level = Level.SATURATED;
+        } else {
+            level = meanCount >= BUSY_COMMANDS_PER_TICK ? Level.BUSY : Level.QUIET;
+        }
+        level = level.compareTo(minLevel) < 0 ? minLevel : level;
+    }
+
+    /** Lets a test run a small shard like a loaded one. */
+    public void setMinLevel(Level minLevel) {
+        this.minLevel = minLevel;
+    }
+
+    public boolean isDeferring() {
+        return level != Level.QUIET;
+    }
+
+    public boolean isSaturated() {
+        return level == Level.SATURATED;
+    }
+
+    public void transfer(Codec codec) {
+        if (codec.getVersion() > 3) {
+            level = Level.values()[codec.transfer(level.ordinal())];
+            minLevel = Level.values()[codec.transfer(minLevel.ordinal())];
+            commandCount = codec.transfer(commandCount);
+            smoothedCommandSum = codec.transfer(smoothedCommandSum);
+        }
+    }
+}
