@@ -143,7 +143,11 @@ public final class Link {
 
     /** Returns whether the unsent changes can wait until the child fetches them. */
     public boolean canDeferUpdate() {
-        return isPeerLocalFeeder && canSendBetweenTicks() && !changedRows.intersects(promptRows);
+        // Open offers worsen the prices of the whole shard.
+        return isPeerLocalFeeder
+                && supplyChangeVersion <= sentVersion
+                && canSendBetweenTicks()
+                && !changedRows.intersects(promptRows);
     }
 
     /** The first update and a recovery are left to ticks. */
@@ -260,6 +264,11 @@ public final class Link {
             supplySignal = signal;
             supplyChangeVersion = markChanged();
         }
+    }
+
+    /** Returns whether this end, which must be the child's, has yet to answer an open supply round. */
+    public boolean hasSupplyRequest() {
+        return supplySignal.round().open() && supplySignal.round().id() != supplyReport.roundId();
     }
 
     public SupplyReport getSupplyReport() {

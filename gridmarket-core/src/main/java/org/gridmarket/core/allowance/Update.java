@@ -81,6 +81,10 @@ public final class Update {
         return header.length == 0;
     }
 
+    public boolean hasSupplySignal() {
+        return supplySignal != null;
+    }
+
     public boolean hasSupplyReport() {
         return supplyReport != null;
     }

@@ -81,6 +81,9 @@ final class Market {
 
     private @Nullable Link localParentLink;
 
+    /** Saves a cache miss in {@link #answerSupplyRound}. Being true has no effect, so no snapshot holds it. */
+    private boolean mayHaveSupplyRequest = true;
+
     private long nextReviewMillis;
 
     /** Whether the running snapshot still needs this market's state. */
@@ -429,6 +432,7 @@ final class Market {
         BitSet changedRows = boundary.receive(update);
         allocator.applySupply(priceListener);
         allocator.invalidateAll(changedRows, update);
+        mayHaveSupplyRequest |= update.hasSupplySignal();
         if (link.isRemote()
                 || link.isPeerRecovering()
                 || link.hasReliefRequest()
@@ -538,7 +542,19 @@ final class Market {
         finishVisit();
     }
 
-    /** Does the only part of a tick that a feeder never defers. */
+    /** Does the part of {@link #report} that a feeder never defers. */
+    void answerSupplyRound() {
+        if (mayHaveSupplyRequest && isAwake() && feederSupply != null) {
+            mayHaveSupplyRequest = false;
+            if (boundary.getLink().hasSupplyRequest()) {
+                prepareForDeferrableChange();
+                feederSupply.report();
+                boundary.getLink().flush(network);
+            }
+        }
+    }
+
+    /** Does the part of {@link #allocate} that a feeder never defers. */
     void recordQuote() {
         if (isAwake()) {
             saveForSnapshot();

@@ -70,6 +70,9 @@ final class PriceRound {
                 answerReliefRequest(market);
                 market.report();
             } else {
+                if (isDeferred(index)) {
+                    market.answerSupplyRound();
+                }
                 market.sendHeartbeat();
             }
         }
