@@ -94,3 +94,50 @@ The runs shared four cores with other work, where the checker asks for six.
 
 The mixed runs catch 27 of the checker's 28 planted errors. They miss 5 kW too much at the supply point, so they show nothing about its limit beyond `audit`.
 An earlier run of seed 14 left the cluster unhealthy 60 s after a kill of all nodes. That did not repeat in 8 such kills, after which every feeder decided within 18 to 49 s.
+
+## The operator's month
+
+A second model ran this from the manual alone, on unchanged programs: SimBench MV1.101 at twice its load (1,061 markets, 2,286 devices, three aggregators), with Elexon's prices of
+January 2025, at clock speed 2,400. Three nodes, the fleet, builds and a second cluster shared three cores, so the month's cluster was overloaded throughout.
+It says nothing about speed or allocation quality. The exact cases ran on a network of nine markets. Each time is one run.
+
+`audit` passed on 478,106 decisions and 744,100 events, in 300 s. It also passed on each small cluster.
+
+| Job | Result | Evidence |
+|---|---|---|
+| Invoices | Done | 324,328 lines, the invoices and settlement each sum to £27,315.07218870. An aggregator's own invoice equals the operator's copy |
+| Readings | Done | One reading 1.25 kWh short gave the only imbalance, −£0.1070375 at £85.63/MWh. The one omitted reading was listed |
+| An aggregator's recovery | Done | A snapshot plus 6,311 events had no gap. Across two kills and two SIGSTOPs, a snapshot plus its events equalled a later one in all 346 future rows |
+| Access | Done | 17 calls with 7 kinds of token. Expiry, service levels and quotas hold |
+| Switching | Done, with two fixes | 42 kW became 10 kW below a 10 kW substation, and 42 kW again on return. With a shard leader killed or stopped, 8 switches were reserved in 1.1 to 2.7 s, within the limit. In the month one took 3 s, and its return over 90 s |
+| Ratings, added markets, retirement | Done | The root's base load fell by the retired feeder's. The month billed no energy after a retirement or in an outage |
+| Ownership | Done, with one fix | All 2,286 devices were transferred while they traded. The old owner gets 403, and the new one sees no earlier event |
+| Measurements | Done | 18 kW above 28 kW of committed flow left 12 kW after 1.05 s, and showed in the metric. A stale measurement kept its reduction, also through a restore |
+| Explanations | Partly done, then fixed | Only 2 of 15 orders that expired in their feeder's outage named it. The fix has a test, but the month was not run again |
+
+Not tested: 200,000 devices, the dashboard, the Java client, and the firing of an alert. Server-Sent Events pass through nginx with a plain `proxy_pass`.
+
+| Find | Trigger | Now |
+|---|---|---|
+| A confirmation completed another operator's switch to another parent, and so freed the path that the feeder was on | The call named neither the switch nor a version | Another token needs `If-Match`, which `switch --to MARKET --confirm` sends. A call with neither still works for the token that began the switch |
+| A repeated import restored a removed device, and its summary did not show that | Any bulk enrolment with that row | Refused. An enrolment on the feeder restores it |
+| An expiry in an outage named an ancestor, and no change | Base load overloads the ancestor, whose allowance is then below the outage's 0 kW | It names the feeder |
+| A repeat of a switch with its key got 400 | The switch had been confirmed, and the gateway checked it before the shard saw the key | It succeeds. A repeat of an added market still gets 400 after a rerating or a retirement, as the manual now says |
+| `confirm-recovery` did not ask for lost ratings, switches or retirements | A restore | It asks for them, but cannot list them |
+| The fleet failed on 27 January, although every shard had a leader | One device had 160 commands a day, each behind the last, and fell 10 minutes behind | Documented. A rerun continued, with the overdue rows |
+
+With 48 concurrent transfers on the overloaded cluster, half got 429 for 1,024 queries in progress. With 6, all succeeded. The cause was not found.
+
+### Further attempts to lift a restriction
+
+The first two finds above lifted one. These did not:
+
+| Kind | Attempts |
+|---|---|
+| Retries | Earlier ratings and limits after a lower rating, with the same key, no key, and a stale, future or `*` version. Keyed repeats of a confirmation, an abandonment and a device change. An added market after its rerating, forecast and retirement. An older measurement |
+| Delayed calls | A higher rating, a device's higher rating and a confirmation, held in a stopped node while later changes executed |
+| Reruns | `cluster load` after a rating, a switch, a removal and a transfer. `fleet` after a rating and a retirement |
+| Concurrent operators | 25 rounds in which four ratings and a limit race through three nodes |
+| Restores | With a switch open: earlier tokens and versions, and, before the confirmation, a switch to a newly added substation |
+
+A removal does not bar the device's owner: with a quota, it can enrol that device on its feeder again, with any rating, as it could a new id.
