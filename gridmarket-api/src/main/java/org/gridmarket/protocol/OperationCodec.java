@@ -39,7 +39,9 @@ public final class OperationCodec {
         } else if (operation instanceof Operation.EnrolDevices enrol) {
             message.getEnrolDevicesBuilder().addAllDevices(Lists.map(enrol.devices(), NetworkCodec::encode));
         } else if (operation instanceof Operation.RemoveDevices remove) {
-            message.getRemoveDevicesBuilder().addAllDeviceIds(remove.deviceIds());
+            message.getRemoveDevicesBuilder()
+                    .addAllDeviceIds(remove.deviceIds())
+                    .setByOwner(remove.isByOwner());
         } else if (operation instanceof Operation.ChangeDevice change) {
             message.setChangeDevice(encodeChangeDevice(change));
         } else if (operation instanceof Operation.SetBaseLoad baseLoad) {
@@ -102,7 +104,10 @@ public final class OperationCodec {
                 new Operation.EnrolDevices(
                         marketId, Lists.map(message.getEnrolDevices().getDevicesList(), NetworkCodec::decode));
             case REMOVE_DEVICES ->
-                new Operation.RemoveDevices(marketId, message.getRemoveDevices().getDeviceIdsList());
+                new Operation.RemoveDevices(
+                        marketId,
+                        message.getRemoveDevices().getDeviceIdsList(),
+                        message.getRemoveDevices().getByOwner());
             case CHANGE_DEVICE -> decodeChangeDevice(marketId, message.getChangeDevice());
             case SET_BASE_LOAD -> decodeSetBaseLoad(marketId, message.getSetBaseLoad());
             case PUBLISH_SUPPLY -> decodePublishSupply(marketId, message.getPublishSupply());

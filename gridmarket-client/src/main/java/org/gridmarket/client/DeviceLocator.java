@@ -1,5 +1,7 @@
 package org.gridmarket.client;
 
+import com.google.common.collect.ConcurrentHashMultiset;
+import com.google.common.collect.Multiset;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -51,6 +53,7 @@ final class DeviceLocator {
 
     private final Routing routing;
     private final Map<Destination, Lookup> openLookups = new HashMap<>();
+    private final Multiset<Destination> unansweredLookups = ConcurrentHashMultiset.create();
 
     /** In access order, so that the first entry is the least recently used. */
     private final Map<String, String> feederIdsByDeviceId = new LinkedHashMap<>(16, 0.75f, true);
@@ -126,12 +129,14 @@ final class DeviceLocator {
         return lookup.result();
     }
 
+    /** The delay grows with a slow shard's backlog. No caller waits for most of that, so nothing else would bound it. */
     private Lookup openLookup(Destination destination) {
         List<String> deviceIds = new ArrayList<>();
         CompletableFuture<Void> sendSignal = new CompletableFuture<>();
         Lookup lookup =
                 new Lookup(deviceIds, sendSignal, sendSignal.thenCompose(ready -> sendLookup(destination, deviceIds)));
-        routing.getConnections().schedule(() -> closeLookup(destination, lookup), BATCH_DELAY_NANOS);
+        long delayNanos = BATCH_DELAY_NANOS * Math.max(1, unansweredLookups.count(destination));
+        routing.getConnections().schedule(() -> closeLookup(destination, lookup), delayNanos);
         return lookup;
     }
 
@@ -146,9 +151,11 @@ final class DeviceLocator {
                 .setAllowsStaleRead(destination.allowsStaleRead())
                 .addAllDeviceIds(new LinkedHashSet<>(deviceIds))
                 .build();
+        unansweredLookups.add(destination);
         return routing.callLeader(
                         destination.shardId(),
                         new UnaryRequest<>(destination.token(), TradingServiceGrpc.getLocateDevicesMethod(), request))
+                .whenComplete((response, failure) -> unansweredLookups.remove(destination))
                 .thenApply(Answer::decode);
     }
 

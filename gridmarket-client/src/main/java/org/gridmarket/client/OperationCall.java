@@ -235,6 +235,10 @@ final class OperationCall {
         MarketState state = statesByMarketId.get(message.getMarketId());
         if (state != null && needsVersion(operation)) {
             operationHeader.setSeenVersion(state.version());
+            if (operation instanceof Operation.SwitchStep) {
+                // The step does not name its switch, so a version that the caller has not seen must not select one.
+                operationHeader.setIsVersionImplicit(true);
+            }
         } else if (state != null && needsUploadTime(operation)) {
             operationHeader.setUploadMillis(state.uploadMillis());
             if (state.hasChanged() && !header.hasSeenVersion()) {

@@ -5,6 +5,7 @@ import io.grpc.Status;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Function;
 import org.gridmarket.client.ClientException;
@@ -18,11 +19,13 @@ import org.gridmarket.core.network.Network;
 import org.gridmarket.core.network.NetworkNode;
 import org.gridmarket.core.network.NodeKind;
 import org.gridmarket.core.view.MarketDetail;
+import org.gridmarket.core.view.MarketOverview;
 import org.gridmarket.protocol.control.AddFeederRequest;
 import org.gridmarket.protocol.control.ControlChange;
 import org.gridmarket.protocol.control.Load;
 import org.gridmarket.protocol.control.MarketAssignment;
 import org.gridmarket.protocol.control.Parameters;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Changes that span the control shard and market shards. Each is validated first, and then runs as idempotent steps, so
@@ -74,6 +77,10 @@ final class MarketAdministration {
                         .toList();
         long marketMillis = Futures.await(client.getQueries().getClock()).readingMillis();
         baseLoads.forEach(load -> load.checkLeadTime(marketMillis));
+        MarketOverview added = findMarketOfRepeat(request);
+        if (added != null && (added.retired() || !Objects.equals(added.node().parentId(), feeder.parentId()))) {
+            return proposer.getCachedView();
+        }
         List<String> ancestorIds = findAncestorIds(feeder);
         Operation addition = new Operation.AddMarket(feeder, ancestorIds, List.of());
         Function<ControlView, ControlChange> placement =
@@ -85,7 +92,9 @@ final class MarketAdministration {
                 : proposer.updateState(placement);
         boolean mayHaveChanged = isNew;
         try {
-            Futures.await(client.getOperations().apply(addition));
+            if (added == null) {
+                Futures.await(client.getOperations().apply(addition));
+            }
             mayHaveChanged = true;
             if (!baseLoads.isEmpty()) {
                 // With the earliest issue time, a repeated call overwrites no later forecast.
@@ -104,6 +113,21 @@ final class MarketAdministration {
                     .asRuntimeException();
         }
         return placed;
+    }
+
+    /** Returns the market that an earlier call with the same idempotency key has added, and which may have changed since, or null. */
+    private @Nullable MarketOverview findMarketOfRepeat(AddFeederRequest request) throws InterruptedException {
+        if (!control.createOperatorChanges().isRepeat(ControlWrite.of(request), proposer.readLatestView())) {
+            return null;
+        }
+        try {
+            return Futures.await(client.getQueries().getMarket(request.getId())).overview();
+        } catch (ClientException exception) {
+            if (exception.getKind() == ClientException.Kind.NOT_FOUND) {
+                return null;
+            }
+            throw exception;
+        }
     }
 
     private void openMarket(NetworkNode node, List<String> ancestorIds, boolean hasForecast) {

@@ -44,16 +44,25 @@ public final class OperatorChanges {
     Execution commitWithoutAnnouncement(ControlWrite write, Function<ControlView, ControlChange> planner)
             throws InterruptedException {
         ChangeHeader header = completeHeader(ChangeHeaders.getCurrent());
-        // The text form sorts the entries of a map.
-        long fingerprint =
-                Hashing.hashText(write.action() + TextFormat.printer().printToString(write.request()));
-        long callId = ChangeHeaders.computeCallId(header.getCaller(), header.getIdempotencyKey());
-        Change change = new Change(write.kind(), write.subjects(), callId, 0, fingerprint);
+        Change change = createChange(write, header);
         ControlView latest = proposer.commitChanges(view -> planChange(view, write, header, change, planner));
         return new Execution(
                 latest,
                 Objects.requireNonNull(latest.readChangeLog().findExecution(change))
                         .getVersion());
+    }
+
+    /** Returns whether an earlier call with the present idempotency key has committed {@code write}. */
+    boolean isRepeat(ControlWrite write, ControlView view) {
+        return view.readChangeLog().findExecution(createChange(write, ChangeHeaders.getCurrent())) != null;
+    }
+
+    private static Change createChange(ControlWrite write, ChangeHeader header) {
+        // The text form sorts the entries of a map.
+        long fingerprint =
+                Hashing.hashText(write.action() + TextFormat.printer().printToString(write.request()));
+        long callId = ChangeHeaders.computeCallId(header.getCaller(), header.getIdempotencyKey());
+        return new Change(write.kind(), write.subjects(), callId, 0, fingerprint);
     }
 
     /** Adds what the call lacks, so that this node's own retries neither repeat the change nor reverse a later one. */

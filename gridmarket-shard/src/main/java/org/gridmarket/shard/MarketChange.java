@@ -39,17 +39,29 @@ final class MarketChange {
             long fingerprint,
             ChangeHeader header,
             SettingQueries settings) {
-        this.operation = operation instanceof Operation.Publication publication
-                        && publication.issuedMillis() == Operation.Publication.UPLOAD_TIME
-                ? publication.withIssueTime(
-                        header.hasUploadMillis() ? header.getUploadMillis() : settings.getUploadMillis())
-                : operation;
+        this.operation = applyHeader(operation, header, settings);
         this.header = header;
         this.settings = settings;
         this.action = action;
         kind = getKind(action);
         long callId = ChangeHeaders.computeCallId(header.getCaller(), header.getIdempotencyKey());
         change = new Change(kind, listSubjects(operation, settings), callId, header.getIndex(), fingerprint);
+    }
+
+    /** Returns {@code operation} with the values of its header that the market and its history need. */
+    private static Operation.OnMarket applyHeader(
+            Operation.OnMarket operation, ChangeHeader header, SettingQueries settings) {
+        if (operation instanceof Operation.RemoveDevices removal) {
+            return new Operation.RemoveDevices(
+                    removal.marketId(),
+                    removal.deviceIds(),
+                    !header.getRequiredOwner().isEmpty());
+        }
+        return operation instanceof Operation.Publication publication
+                        && publication.issuedMillis() == Operation.Publication.UPLOAD_TIME
+                ? publication.withIssueTime(
+                        header.hasUploadMillis() ? header.getUploadMillis() : settings.getUploadMillis())
+                : operation;
     }
 
     private static ChangeKind getKind(ChangeRecord.Action action) {
@@ -122,13 +134,9 @@ final class MarketChange {
         boolean hasSeenVersion = header.hasSeenVersion() && !header.getIsVersionImplicit();
         String versionAdvice = " needs the version that the caller has seen: read the market, and send its"
                 + " requestedVersion as If-Match (--if-match, seen_version)";
-        Optional<String> foreignDeviceId = header.getRequiredOwner().isEmpty()
-                ? Optional.empty()
-                : settings.findForeignDevice(operation, header.getRequiredOwner());
-        if (foreignDeviceId.isPresent()) {
-            result.setForbidden(true)
-                    .setError(
-                            "token '" + header.getCaller() + "' does not cover device '" + foreignDeviceId.get() + "'");
+        Optional<String> denial = header.getRequiredOwner().isEmpty() ? Optional.empty() : findAggregatorDenial();
+        if (denial.isPresent()) {
+            result.setForbidden(true).setError("token '" + header.getCaller() + "' " + denial.get());
         } else if (header.hasSeenVersion()
                 && settings.getChangeLog().isOutdated(change, header.getSeenVersion(), settings.getVersion())) {
             String subject = "the " + kind.name().toLowerCase(Locale.ROOT).replace('_', ' ') + " settings of market '"
@@ -156,6 +164,17 @@ final class MarketChange {
                             + ", or name the new parent with --to"));
         }
         return !result.getError().isEmpty();
+    }
+
+    private Optional<String> findAggregatorDenial() {
+        return settings.findForeignDevice(operation, header.getRequiredOwner())
+                .map(deviceId -> "does not cover device '" + deviceId + "'")
+                .or(() -> operation instanceof Operation.EnrolDevices enrolment
+                        ? settings.findRestrictedDevice(enrolment)
+                                .map(
+                                        deviceId -> "cannot restore device '" + deviceId
+                                                + "': an operator removed it or lowered its rating, so an operator must enrol it")
+                        : Optional.empty());
     }
 
     /** Returns the name of the token that began the feeder's switch, unless that has been confirmed or abandoned. */

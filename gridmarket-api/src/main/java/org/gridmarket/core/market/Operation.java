@@ -112,10 +112,18 @@ public sealed interface Operation {
         }
     }
 
-    /** Stops further fills for the devices. Their firm fills and their event history remain, and they can cancel. */
-    record RemoveDevices(String marketId, List<String> deviceIds) implements OnMarket {
+    /**
+     * Removes the devices, which cancels their orders. Their event history remains.
+     *
+     * @param isByOwner whether the caller is the devices' aggregator, which may then restore them. The shard sets it
+     */
+    record RemoveDevices(String marketId, List<String> deviceIds, boolean isByOwner) implements OnMarket {
         public RemoveDevices {
             deviceIds = List.copyOf(deviceIds);
+        }
+
+        public RemoveDevices(String marketId, List<String> deviceIds) {
+            this(marketId, deviceIds, false);
         }
     }
 

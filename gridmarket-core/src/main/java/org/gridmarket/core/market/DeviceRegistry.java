@@ -7,7 +7,6 @@ import java.util.List;
 import java.util.Set;
 import org.gridmarket.core.Hashing;
 import org.gridmarket.core.InvalidInputException;
-import org.gridmarket.core.book.DeviceChanges;
 import org.gridmarket.core.book.Feeder;
 import org.gridmarket.core.network.Device;
 
@@ -57,14 +56,20 @@ final class DeviceRegistry {
             if (feeder.getDevices().isRemoved(row)) {
                 feeder.getDeviceChanges().changeDevice(row, device);
                 feeder.getEnrolment().setRemoved(row, false);
+                feeder.getDevices().setRestricted(row, false);
             }
         }
     }
 
     void changeDevice(Market market, Operation.ChangeDevice change) {
         int row = findRow(market, change.deviceId());
-        DeviceChanges changes = requireFeeder(market).getDeviceChanges();
-        changes.changeDevice(row, change.applyTo(changes.getRequestedAttributes(row)));
+        Feeder feeder = requireFeeder(market);
+        Device previous = feeder.getDeviceChanges().getRequestedAttributes(row);
+        Device next = change.applyTo(previous);
+        if (next.maxImportWatts() < previous.maxImportWatts() || next.maxExportWatts() < previous.maxExportWatts()) {
+            feeder.getDevices().setRestricted(row, true);
+        }
+        feeder.getDeviceChanges().changeDevice(row, next);
     }
 
     /** Includes the removed devices. */
@@ -101,12 +106,15 @@ final class DeviceRegistry {
         }
     }
 
-    void removeDevices(Market market, List<String> deviceIds) {
+    void removeDevices(Market market, Operation.RemoveDevices removal) {
         Feeder feeder = requireFeeder(market);
-        for (int row : deviceIds.stream()
+        for (int row : removal.deviceIds().stream()
                 .mapToInt(deviceId -> findRow(market, deviceId))
                 .toArray()) {
             feeder.getEnrolment().setRemoved(row, true);
+            if (!removal.isByOwner()) {
+                feeder.getDevices().setRestricted(row, true);
+            }
         }
     }
 

@@ -67,7 +67,7 @@ final class OperationHandler {
         } else if (operation instanceof Operation.EnrolDevices enrol) {
             devices.enrolDevices(market, enrol.devices());
         } else if (operation instanceof Operation.RemoveDevices remove) {
-            devices.removeDevices(market, remove.deviceIds());
+            devices.removeDevices(market, remove);
         } else if (operation instanceof Operation.ChangeDevice change) {
             devices.changeDevice(market, change);
         } else if (operation instanceof Operation.Publication || operation instanceof Operation.LimitChange) {

@@ -190,6 +190,18 @@ public final class SettingQueries {
                 .findFirst();
     }
 
+    /** Returns a removed device of {@code enrolment} that an operator had removed or derated. */
+    public Optional<String> findRestrictedDevice(Operation.EnrolDevices enrolment) {
+        return listDeviceIds(enrolment).stream()
+                .filter(deviceId -> {
+                    int location = deviceIndex.find(deviceId);
+                    return location != DeviceIndex.ABSENT
+                            && !isEnrolled(deviceId)
+                            && deviceIndex.getFeeder(location).getDevices().isRestricted(DeviceIndex.getRow(location));
+                })
+                .findFirst();
+    }
+
     private Optional<Device> findDevice(String deviceId) {
         int location = deviceIndex.find(deviceId);
         return location == DeviceIndex.ABSENT

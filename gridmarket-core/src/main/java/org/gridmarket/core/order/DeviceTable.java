@@ -17,10 +17,11 @@ import org.gridmarket.core.state.TextColumn;
 public final class DeviceTable {
     private static final List<DeviceKind> KINDS = List.of(DeviceKind.values());
 
-    /** The kind's ordinal, {@link #TRANSFERRING} and the owner's index in {@link #aggregatorIds}, complemented once the device is removed. */
+    /** The kind's ordinal, two flags and the owner's index in {@link #aggregatorIds}, complemented once the device is removed. */
     private static final int STATE = 0;
 
-    private static final int KIND_MASK = 0x7F;
+    private static final int KIND_MASK = 0x3F;
+    private static final int RESTRICTED = 0x40;
     private static final int TRANSFERRING = 0x80;
     private static final int OWNER_SHIFT = 8;
 
@@ -177,6 +178,15 @@ public final class DeviceTable {
 
     public void setTransferring(int device, boolean transferring) {
         setStateBits(device, TRANSFERRING, transferring ? TRANSFERRING : 0);
+    }
+
+    /** Returns whether an operator has removed the device or lowered a rating since its last enrolment. */
+    public boolean isRestricted(int device) {
+        return (getState(device) & RESTRICTED) != 0;
+    }
+
+    public void setRestricted(int device, boolean restricted) {
+        setStateBits(device, RESTRICTED, restricted ? RESTRICTED : 0);
     }
 
     public long getNextCommandSequence(int device) {

@@ -15,6 +15,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
+import org.gridmarket.client.ChangeOptions;
 import org.gridmarket.client.ClientOptions;
 import org.gridmarket.client.CommandRequest;
 import org.gridmarket.client.Futures;
@@ -122,6 +123,35 @@ class AddFeederTest {
                         .join())
                 .hasCauseInstanceOf(InvalidInputException.class)
                 .hasMessageContaining("market 'rated' already exists");
+    }
+
+    @Test
+    void repeatWithTheKeySucceedsAfterAReratingAndARetirement() {
+        GridClient withKey = operator.withChangeOptions(ChangeOptions.DEFAULTS.withIdempotencyKey("add-keyed"));
+        AddFeederRequest request = AddFeederRequest.newBuilder()
+                .setId("keyed")
+                .setParentId("north")
+                .setImportLimitWatts(50_000)
+                .build();
+        withKey.callAnyNode(ControlGrpc.getAddFeederMethod(), request).join();
+
+        for (Operation change :
+                List.of(new Operation.SetRating("keyed", 10_000, 0), new Operation.RetireMarket("keyed", false))) {
+            operator.getOperations().apply(change).join();
+            NetworkNode changed =
+                    operator.getQueries().getMarket("keyed").join().overview().node();
+
+            withKey.callAnyNode(ControlGrpc.getAddFeederMethod(), request).join();
+
+            assertThat(operator.getQueries()
+                            .getMarket("keyed")
+                            .join()
+                            .overview()
+                            .node())
+                    .isEqualTo(changed);
+            assertThatThrownBy(() -> Futures.await(operator.callAnyNode(ControlGrpc.getAddFeederMethod(), request)))
+                    .hasMessageContaining("market 'keyed' already exists");
+        }
     }
 
     @Test

@@ -358,6 +358,7 @@ class AccessApiTest {
                         .toString())
                 .contains("device 'b1' has been removed");
         assertThat(owner.get("/v1/devices/b1").get("removed").asBoolean()).isTrue();
+        assertThat(api.getStatus("/v1/devices/b3")).isEqualTo(404);
         owner.post("/v1/markets/north-1/devices", formatDevices("b1").replace("'feederId': 'north-1', ", ""));
         assertThat(owner.post("/v1/devices", formatDevices("b1", "b2", "b3"))
                         .get("newDeviceCount")
@@ -365,6 +366,31 @@ class AccessApiTest {
                 .isEqualTo(1);
         assertThat(owner.get("/v1/devices/b1").get("removed").asBoolean()).isFalse();
         createOwner("no-quota", 0).call(403, "POST", "/v1/devices", formatDevices("b5"));
+    }
+
+    @Test
+    void aggregatorRestoresNoDeviceThatAnOperatorRemovedOrDerated() {
+        ApiCaller owner = createOwner("restricted", 2);
+        String path = "/v1/markets/north-1/devices";
+        String removed = formatDevices("r1").replace("'feederId': 'north-1', ", "");
+        String derated = formatDevices("r2").replace("'feederId': 'north-1', ", "");
+        owner.post(path, removed);
+        owner.post(path, derated);
+
+        api.call(200, "DELETE", "/v1/devices/r1", "");
+        owner.call(200, "DELETE", "/v1/devices/r1", "");
+        api.call(200, "PATCH", "/v1/devices/r2", "{'maxImportKw': 3}");
+        owner.post(path, derated.replaceFirst("'maxImportKw': [0-9.]+", "'maxImportKw': 3"));
+        owner.call(200, "DELETE", "/v1/devices/r2", "");
+
+        assertThat(owner.call(403, "POST", path, removed).toString()).contains("an operator", "'r1'");
+        owner.call(403, "POST", path, derated);
+        assertThat(owner.get("/v1/devices/r1").get("removed").asBoolean()).isTrue();
+
+        api.post(path, removed.replace("'kind'", "'aggregatorId': 'restricted', 'kind'"));
+        owner.call(200, "DELETE", "/v1/devices/r1", "");
+        owner.post(path, removed);
+        assertThat(owner.get("/v1/devices/r1").get("removed").asBoolean()).isFalse();
     }
 
     @Test

@@ -1,6 +1,7 @@
 package org.gridmarket.server.http.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -12,8 +13,10 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import org.gridmarket.client.ClusterFile;
+import org.gridmarket.client.Futures;
 import org.gridmarket.client.GridClient;
 import org.gridmarket.control.rebalancing.MarketMover;
+import org.gridmarket.core.market.Operation;
 import org.gridmarket.server.launcher.InProcessCluster;
 import org.gridmarket.server.launcher.LocalCluster;
 import org.gridmarket.server.launcher.TestClusters;
@@ -84,6 +87,10 @@ class SwitchApiTest {
             assertThat(api.call(400, "POST", SWITCH + "/confirm", "").toString())
                     .contains("token 'other'", "If-Match");
             api.call(400, "DELETE", SWITCH, "");
+            for (Operation step : List.of(new Operation.ConfirmSwitch("big", 0), new Operation.AbandonSwitch("big"))) {
+                assertThatThrownBy(() -> Futures.await(operator.getOperations().apply(step)))
+                        .hasMessageContaining("token 'other' began the switch");
+            }
             withEarlierVersion.call(412, "POST", SWITCH + "/confirm", "");
             withEarlierVersion.call(412, "DELETE", SWITCH, "");
             JsonNode repeated = withKey.post(SWITCH, "{'parentId': 'south'}");
