@@ -74,6 +74,12 @@ final class WireWriter {
         length += byteCount;
     }
 
+    void writeEncodedFields(byte[] fields) {
+        reserve(fields.length);
+        System.arraycopy(fields, 0, bytes, length, fields.length);
+        length += fields.length;
+    }
+
     /** Starts a message or packed field, and returns the offset to pass to {@link #endNested}. */
     int beginNested(int field) {
         writeTag(field, WireReader.DELIMITED);

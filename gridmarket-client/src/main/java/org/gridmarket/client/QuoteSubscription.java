@@ -5,14 +5,14 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import org.gridmarket.core.view.Quote;
-import org.gridmarket.protocol.QuoteUpdateCodec;
+import org.gridmarket.protocol.QuoteUpdateDecoder;
 import org.gridmarket.protocol.v1.OpenStream;
 import org.gridmarket.protocol.v1.QuoteBatch;
 
 /** Delivers the markets' current quotes, whole, about four times a second. */
 public final class QuoteSubscription extends Subscription {
     private final Consumer<Quote> listener;
-    private final Map<Integer, QuoteUpdateCodec> codecsByShardId = new ConcurrentHashMap<>();
+    private final Map<Integer, QuoteUpdateDecoder> decodersByShardId = new ConcurrentHashMap<>();
 
     QuoteSubscription(Collection<String> marketIds, Consumer<Quote> listener) {
         super(marketIds);
@@ -21,17 +21,17 @@ public final class QuoteSubscription extends Subscription {
 
     @Override
     void addRequest(OpenStream.Builder open) {
-        codecsByShardId.remove(open.getShardId());
+        decodersByShardId.remove(open.getShardId());
         open.addAllQuoteMarketIds(listMarketIds(open.getShardId()));
     }
 
     void deliver(int shardId, QuoteBatch batch) {
-        QuoteUpdateCodec codec = codecsByShardId.computeIfAbsent(shardId, id -> new QuoteUpdateCodec());
+        QuoteUpdateDecoder decoder = decodersByShardId.computeIfAbsent(shardId, id -> new QuoteUpdateDecoder());
         try {
             for (int index = 0;
                     index < batch.getUpdatesCount() && !getCompletion().isDone();
                     index++) {
-                listener.accept(codec.decode(batch.getUpdates(index)));
+                listener.accept(decoder.decode(batch.getUpdates(index)));
             }
         } catch (RuntimeException | Error exception) {
             fail(exception);

@@ -1,5 +1,8 @@
 package org.gridmarket.protocol;
 
+import com.google.protobuf.InvalidProtocolBufferException;
+import org.gridmarket.protocol.v1.QuoteBatch;
+import org.gridmarket.protocol.v1.TradeResponse;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -197,11 +200,12 @@ class MessageCodecTest {
     }
 
     @Test
-    void sendsOnlyTheChangedSlotsOfAQuote() {
+    void sendsOnlyTheChangedSlotsOfAQuote() throws InvalidProtocolBufferException {
         SlotPrice second = new SlotPrice(3_600_000, 1, 0, 0);
         SlotPrice repriced = new SlotPrice(3_600_000, 1, 50, 0);
-        QuoteUpdateCodec sender = new QuoteUpdateCodec();
-        QuoteUpdateCodec receiver = new QuoteUpdateCodec();
+        QuoteEncoder sender = new QuoteEncoder();
+        QuoteEncoder.Prices prices = new QuoteEncoder.Prices();
+        QuoteUpdateDecoder receiver = new QuoteUpdateDecoder();
         List<Integer> sentSlotCounts = new ArrayList<>();
         for (List<SlotPrice> slots : List.of(
                 List.of(PRICE, second),
@@ -211,9 +215,14 @@ class MessageCodecTest {
                 List.<SlotPrice>of())) {
             Quote quote = new Quote("f", sentSlotCounts.size(), 20, 30, slots);
 
-            QuoteUpdate update = sender.encode(quote);
+            sender.addUpdate("f", quote.version(), 20, 30, sender.updatePrices(prices, slots));
+            sender.addUpdate("f", quote.version(), 20, 30, sender.encodeComplete(prices));
+            QuoteBatch batch =
+                    TradeResponse.parseFrom(sender.finishResponse(false)).getItems(0).getQuotes();
+            QuoteUpdate update = batch.getUpdates(0);
 
             assertThat(receiver.decode(update)).isEqualTo(quote);
+            assertThat(new QuoteUpdateDecoder().decode(batch.getUpdates(1))).isEqualTo(quote);
             sentSlotCounts.add(update.getSlotsCount() / 4);
         }
         assertThat(sentSlotCounts).containsExactly(2, 0, 1, 1, 0);

@@ -1,5 +1,7 @@
 package org.gridmarket.shard;
 
+import java.util.List;
+import java.util.function.Consumer;
 import java.nio.ByteBuffer;
 import java.util.OptionalLong;
 import java.util.Set;
@@ -34,7 +36,7 @@ public final class ShardLeader {
     private final CompletableFuture<Boolean> firstTick = new CompletableFuture<>();
     private final SettlementIndex settlementIndex = new SettlementIndex();
     private final RecentRecords recentRecords = new RecentRecords();
-    private final SharedQuotes sharedQuotes = new SharedQuotes(this);
+    private final SharedQuotes sharedQuotes = new SharedQuotes(this::readQuotes, System::nanoTime);
     private final UnissuedPositions unissuedPositions = new UnissuedPositions(this);
     private volatile long publishedPosition;
     private volatile boolean stopped;
@@ -221,6 +223,18 @@ public final class ShardLeader {
         listeners.forEach(Listener::onLeaderStop);
         sequencer.stop(replica.createNotLeaderException());
         firstTick.completeExceptionally(replica.createNotLeaderException());
+    }
+
+    private void readQuotes(List<String> marketIds, Consumer<Quote> consumer) {
+        state.query(view -> {
+            for (String marketId : marketIds) {
+                Quote quote = findQuote(view, marketId);
+                if (quote != null) {
+                    consumer.accept(quote);
+                }
+            }
+            return marketIds;
+        });
     }
 
     private boolean failIfStopped(CompletableFuture<?> future) {

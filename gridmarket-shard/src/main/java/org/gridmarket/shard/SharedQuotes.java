@@ -1,116 +1,139 @@
 package org.gridmarket.shard;
 
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.gridmarket.core.view.Quote;
-import org.gridmarket.protocol.QuoteUpdateCodec;
-import org.gridmarket.protocol.v1.QuoteBatch;
-import org.gridmarket.protocol.v1.QuoteUpdate;
+import org.gridmarket.protocol.QuoteEncoder;
 import org.jspecify.annotations.Nullable;
 
-/** Reads and encodes each subscribed market's quote once per tick, for all of a leader's subscribers. It is thread-safe. */
+/**
+ * Reads and encodes each subscribed market's quote once per tick, for all of a leader's subscribers. Those with the same markets
+ * get the same bytes. It is thread-safe.
+ */
 public final class SharedQuotes {
 
-    /** An update that waited longer than this for a slow reader gets its age corrected. */
-    private static final long MAX_AGE_ERROR_MILLIS = 5;
+    /** A response that waited longer than this for a slow reader is built again, with the present ages. */
+    private static final long MAX_AGE_ERROR_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
 
-    private final ShardLeader leader;
-    private final Map<String, Revision> revisionsByMarketId = new HashMap<>();
+    private final BiConsumer<List<String>, Consumer<Quote>> quoteReader;
+    private final LongSupplier nanoClock;
+    private final Map<String, MarketQuote> quotesByMarketId = new HashMap<>();
     private final AtomicLong tickCount = new AtomicLong();
+    private final QuoteEncoder encoder = new QuoteEncoder();
+    private @Nullable Response lastResponse;
 
-    /** A market's quote from {@code tick} through {@code checkedTick}, and its encodings. */
-    private static final class Revision {
-        final long tick;
+    /** A market's quote from {@code tick} through {@code checkedTick}. */
+    private static final class MarketQuote {
+        final QuoteEncoder.Prices prices = new QuoteEncoder.Prices();
+        long tick;
+        long previousTick;
         long checkedTick;
-        private final long previousTick;
-        private final long readNanos;
-        private final Quote quote;
-        private @Nullable QuoteUpdate difference;
-        private @Nullable QuoteUpdate complete;
-
-        Revision(@Nullable Revision previous, long tick, long readNanos, Quote quote) {
-            this.tick = tick;
-            this.readNanos = readNanos;
-            this.quote = quote;
-            previousTick = previous == null ? 0 : previous.tick;
-            difference = previous == null ? null : QuoteUpdateCodec.encodeDifference(previous.quote.slots(), quote);
-        }
-
-        QuoteUpdate getUpdate(long knownTick, long nowNanos) {
-            if (difference != null && knownTick == previousTick) {
-                difference = correctAge(difference, nowNanos);
-                return difference;
-            }
-            complete = correctAge(
-                    complete == null ? QuoteUpdateCodec.encodeDifference(List.of(), quote) : complete, nowNanos);
-            return complete;
-        }
-
-        private QuoteUpdate correctAge(QuoteUpdate update, long nowNanos) {
-            long ageMillis = quote.ageMillis() + TimeUnit.NANOSECONDS.toMillis(nowNanos - readNanos);
-            return ageMillis - update.getAgeMillis() <= MAX_AGE_ERROR_MILLIS
-                    ? update
-                    : update.toBuilder().setAgeMillis(ageMillis).build();
-        }
+        long version;
+        long issueNanos;
+        long boundaryAgeMillis;
+        byte[] difference = new byte[0];
     }
 
-    SharedQuotes(ShardLeader leader) {
-        this.leader = leader;
+    /** The bytes that take a subscriber of {@code marketIds} from {@code previousTicks} to {@code knownTicks}. */
+    @SuppressWarnings("ArrayRecordComponent") // It is never compared.
+    private record Response(
+            List<String> marketIds,
+            long[] previousTicks,
+            long[] knownTicks,
+            long tick,
+            long createdNanos,
+            ByteString bytes) {}
+
+    /** @param quoteReader passes on the present quote of each listed market that the shard has */
+    SharedQuotes(BiConsumer<List<String>, Consumer<Quote>> quoteReader, LongSupplier nanoClock) {
+        this.quoteReader = quoteReader;
+        this.nanoClock = nanoClock;
     }
 
     void countTick() {
         tickCount.incrementAndGet();
     }
 
-    /** Returns one subscriber's updates, and advances {@code knownTicks}, which has an element for each market and starts as zeros. */
-    public synchronized QuoteBatch readUpdates(List<String> marketIds, long[] knownTicks) {
-        QuoteBatch.Builder batch = QuoteBatch.newBuilder();
+    /**
+     * Returns an encoded {@code TradeResponse} with one subscriber's updates, and advances {@code knownTicks}, which has an element
+     * for each market and starts as zeros.
+     */
+    public synchronized ByteString readUpdates(List<String> marketIds, long[] knownTicks) {
         long tick = tickCount.get();
         if (tick == 0) {
-            return batch.build();
+            return encoder.finishResponse(/* hasAbsentMarket= */ false);
         }
-        refreshRevisions(marketIds, tick);
-        long nowNanos = System.nanoTime();
-        for (int index = 0; index < knownTicks.length; index++) {
-            Revision revision = revisionsByMarketId.get(marketIds.get(index));
-            if (revision == null || revision.checkedTick != tick) {
-                batch.setHasAbsentMarket(true);
-            } else if (knownTicks[index] != revision.tick) {
-                batch.addUpdates(revision.getUpdate(knownTicks[index], nowNanos));
-                knownTicks[index] = revision.tick;
-            }
+        Response response = lastResponse;
+        if (response == null
+                || response.tick() != tick
+                || nanoClock.getAsLong() - response.createdNanos() > MAX_AGE_ERROR_NANOS
+                || !response.marketIds().equals(marketIds)
+                || !Arrays.equals(response.previousTicks(), knownTicks)) {
+            refreshQuotes(marketIds, tick);
+            response = buildResponse(marketIds, knownTicks.clone(), tick);
+            lastResponse = response;
         }
-        return batch.build();
+        System.arraycopy(response.knownTicks(), 0, knownTicks, 0, knownTicks.length);
+        return response.bytes();
     }
 
-    private void refreshRevisions(List<String> marketIds, long tick) {
-        List<String> outdatedIds = marketIds.stream()
-                .filter(id -> {
-                    Revision revision = revisionsByMarketId.get(id);
-                    return revision == null || revision.checkedTick != tick;
-                })
-                .toList();
-        if (outdatedIds.isEmpty()) {
-            return;
-        }
-        List<Quote> quotes = leader.getState()
-                .query(view -> outdatedIds.stream()
-                        .map(id -> leader.findQuote(view, id))
-                        .filter(Objects::nonNull)
-                        .toList());
-        long readNanos = System.nanoTime();
-        for (Quote quote : quotes) {
-            Revision revision = revisionsByMarketId.get(quote.marketId());
-            // A reader between a tick and its count has seen that tick's version already.
-            if (revision == null || revision.quote.version() != quote.version()) {
-                revision = new Revision(revision, tick, readNanos, quote);
-                revisionsByMarketId.put(quote.marketId(), revision);
+    private Response buildResponse(List<String> marketIds, long[] previousTicks, long tick) {
+        long nowNanos = nanoClock.getAsLong();
+        long[] knownTicks = previousTicks.clone();
+        boolean hasAbsentMarket = false;
+        for (int index = 0; index < knownTicks.length; index++) {
+            MarketQuote quote = quotesByMarketId.get(marketIds.get(index));
+            if (quote == null || quote.checkedTick != tick) {
+                hasAbsentMarket = true;
+            } else if (knownTicks[index] != quote.tick) {
+                encoder.addUpdate(
+                        marketIds.get(index),
+                        quote.version,
+                        TimeUnit.NANOSECONDS.toMillis(nowNanos - quote.issueNanos),
+                        quote.boundaryAgeMillis,
+                        knownTicks[index] == quote.previousTick
+                                ? quote.difference
+                                : encoder.encodeComplete(quote.prices));
+                knownTicks[index] = quote.tick;
             }
-            revision.checkedTick = tick;
         }
+        return new Response(
+                marketIds, previousTicks, knownTicks, tick, nowNanos, encoder.finishResponse(hasAbsentMarket));
+    }
+
+    private void refreshQuotes(List<String> marketIds, long tick) {
+        List<String> outdatedIds = new ArrayList<>();
+        for (String marketId : marketIds) {
+            MarketQuote quote = quotesByMarketId.get(marketId);
+            if (quote == null || quote.checkedTick != tick) {
+                outdatedIds.add(marketId);
+            }
+        }
+        if (!outdatedIds.isEmpty()) {
+            quoteReader.accept(outdatedIds, quote -> recordQuote(quote, tick));
+        }
+    }
+
+    private void recordQuote(Quote quote, long tick) {
+        MarketQuote latest = quotesByMarketId.computeIfAbsent(quote.marketId(), id -> new MarketQuote());
+        // A reader between a tick and its count has seen that tick's version already.
+        if (latest.tick == 0 || latest.version != quote.version()) {
+            latest.previousTick = latest.tick;
+            latest.tick = tick;
+            latest.version = quote.version();
+            latest.issueNanos = nanoClock.getAsLong() - TimeUnit.MILLISECONDS.toNanos(quote.ageMillis());
+            latest.boundaryAgeMillis = quote.boundaryAgeMillis();
+            latest.difference = encoder.updatePrices(latest.prices, quote.slots());
+        }
+        latest.checkedTick = tick;
     }
 }

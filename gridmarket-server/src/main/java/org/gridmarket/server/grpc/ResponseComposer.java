@@ -1,5 +1,6 @@
 package org.gridmarket.server.grpc;
 
+import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
@@ -108,13 +109,13 @@ final class ResponseComposer {
     }
 
     /**
-     * Returns the next response, which has no items if there is nothing to send.
+     * Returns the next response, encoded. It is empty if there is nothing to send.
      *
      * @param replies supplies the unsent replies in order, and then null
      * @param isTick whether the subscriptions must show progress even if nothing has changed
      * @param pausesSubscriptions whether to leave out events and quotes for now
      */
-    TradeResponse compose(Supplier<@Nullable Reply> replies, boolean isTick, boolean pausesSubscriptions)
+    ByteString compose(Supplier<@Nullable Reply> replies, boolean isTick, boolean pausesSubscriptions)
             throws IOException {
         // Read before the replies: every decision before this position then has its reply in the queue.
         long publishedPosition = leader.getPublishedPosition();
@@ -136,12 +137,10 @@ final class ResponseComposer {
             }
             feeds.addItems(response, reader, subscriptionsPaused ? 0 : publishedPosition, isTick);
         }
-        if (quotes != null && isTick && !subscriptionsPaused) {
-            response.addItems(TradeItem.newBuilder().setQuotes(quotes.readUpdates()));
-        }
-        TradeResponse result = response.build();
+        ByteString result = response.getItemsCount() == 0 ? ByteString.EMPTY : response.build().toByteString();
         response.clear();
-        return result;
+        // Two encoded messages in sequence are one message with the items of both.
+        return quotes != null && isTick && !subscriptionsPaused ? result.concat(quotes.readUpdates()) : result;
     }
 
     private void addReply(HistoryReader reader, Reply reply, long deadlineNanos) throws IOException {

@@ -44,7 +44,7 @@ public final class ShardServices {
     public List<ServerServiceDefinition> bindServices(EnrolmentGuard enrolmentGuard, LiftGuard liftGuard) {
         QueryRunner queries = new QueryRunner(host, createExecutor("shard-query", QUERY_THREAD_COUNT, archiveTimeout));
         return Stream.of(
-                        new TradingService(host, queries, tradeStreams).bindService(),
+                        new TradingService(host, queries, tradeStreams).bindServiceWithStreams(),
                         new QueryService(queries).bindService(),
                         new ChangeService(host, queries).bindService(),
                         new BillingService(new QueryRunner(host, createExecutor("billing", 1, archiveTimeout)))

@@ -1,5 +1,6 @@
 package org.gridmarket.server.grpc;
 
+import com.google.protobuf.ByteString;
 import io.grpc.Status;
 import org.gridmarket.protocol.v1.TradeResponse;
 
@@ -13,7 +14,11 @@ public interface TradeChannel {
     /** Asks for the next request. */
     void requestMessage();
 
-    void sendResponse(TradeResponse response);
+    /**
+     * @param response an encoded {@code TradeResponse}
+     * @param isAnswer whether it answers a request, and so should not wait for other responses
+     */
+    void sendResponse(ByteString response, boolean isAnswer);
 
     void close(Status status);
 }

@@ -1,5 +1,6 @@
 package org.gridmarket.server.grpc;
 
+import com.google.protobuf.ByteString;
 import io.grpc.Status;
 import java.io.IOException;
 import java.util.Objects;
@@ -43,6 +44,8 @@ final class TradeSender implements ShardLeader.Listener {
 
     /** How many more replies the present pass may take. */
     private int remainingReplyCount;
+
+    private boolean hasTakenReply;
 
     TradeSender(TradeChannel channel, Caller caller, StreamResources resources) {
         this.channel = channel;
@@ -184,11 +187,12 @@ final class TradeSender implements ShardLeader.Listener {
             return;
         }
         account.setTransportBytes(0);
-        TradeResponse response = composeResponse(currentComposer);
-        if (response.getItemsCount() > 0 || currentComposer.hasUnfinishedReply()) {
-            channel.sendResponse(response);
+        hasTakenReply = currentComposer.hasUnfinishedReply();
+        ByteString response = composeResponse(currentComposer);
+        if (!response.isEmpty() || currentComposer.hasUnfinishedReply()) {
+            channel.sendResponse(response, hasTakenReply);
             if (!channel.isReady()) {
-                account.setTransportBytes(TradeChannel.READY_THRESHOLD_BYTES + (long) response.getSerializedSize());
+                account.setTransportBytes(TradeChannel.READY_THRESHOLD_BYTES + (long) response.size());
             }
         }
         if (readingPaused.getAndSet(false)) {
@@ -201,7 +205,7 @@ final class TradeSender implements ShardLeader.Listener {
         }
     }
 
-    private TradeResponse composeResponse(ResponseComposer currentComposer) {
+    private ByteString composeResponse(ResponseComposer currentComposer) {
         try {
             return currentComposer.compose(this::takeReply, tickPending.getAndSet(false), isMemoryExhausted());
         } catch (IOException exception) {
@@ -212,6 +216,7 @@ final class TradeSender implements ShardLeader.Listener {
     private @Nullable Reply takeReply() {
         Reply reply = remainingReplyCount-- > 0 ? replies.poll() : null;
         if (reply != null) {
+            hasTakenReply = true;
             account.addReplyBytes(-reply.estimateBytes());
             unansweredCount.decrementAndGet();
         }
@@ -230,7 +235,7 @@ final class TradeSender implements ShardLeader.Listener {
                     .setLeaderNodeId(Objects.toString(replica.getLog().getLeaderHint(), ""));
             channel.sendResponse(TradeResponse.newBuilder()
                     .addItems(TradeItem.newBuilder().setNotLeader(notLeader))
-                    .build());
+                    .build().toByteString(), /* isAnswer= */ false);
             endNormally();
         } else if (cause != null) {
             endWithError(cause);

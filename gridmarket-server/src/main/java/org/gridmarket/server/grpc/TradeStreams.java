@@ -1,5 +1,6 @@
 package org.gridmarket.server.grpc;
 
+import com.google.protobuf.ByteString;
 import io.grpc.Status;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
@@ -47,7 +48,7 @@ public final class TradeStreams {
         return new TradeReceiver(host, caller, new TradeSender(channel, caller, resources), rates, batchListener);
     }
 
-    StreamObserver<TradeRequest> openGrpcStream(Caller caller, ServerCallStreamObserver<TradeResponse> call) {
+    StreamObserver<TradeRequest> openGrpcStream(Caller caller, ServerCallStreamObserver<ByteString> call) {
         TradeReceiver receiver =
                 createReceiver(caller, new GrpcChannel(call), () -> directBatchNanos = System.nanoTime());
         call.disableAutoRequest();
@@ -59,7 +60,7 @@ public final class TradeStreams {
         return receiver;
     }
 
-    private record GrpcChannel(ServerCallStreamObserver<TradeResponse> call) implements TradeChannel {
+    private record GrpcChannel(ServerCallStreamObserver<ByteString> call) implements TradeChannel {
         @Override
         public boolean isReady() {
             return call.isReady();
@@ -71,7 +72,7 @@ public final class TradeStreams {
         }
 
         @Override
-        public void sendResponse(TradeResponse response) {
+        public void sendResponse(ByteString response, boolean isAnswer) {
             call.onNext(response);
         }
 

@@ -1,5 +1,9 @@
 package org.gridmarket.server.grpc;
 
+import com.google.protobuf.ByteString;
+import io.grpc.MethodDescriptor;
+import io.grpc.ServerServiceDefinition;
+import io.grpc.stub.ServerCalls;
 import io.grpc.Status;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
@@ -42,9 +46,19 @@ final class TradingService extends TradingServiceGrpc.TradingServiceImplBase {
         this.streams = streams;
     }
 
-    @Override
-    public StreamObserver<TradeRequest> trade(StreamObserver<TradeResponse> observer) {
-        return streams.openGrpcStream(Caller.getCurrent(), (ServerCallStreamObserver<TradeResponse>) observer);
+    /** As {@link #bindService}, with a {@code Trade} whose responses are already encoded. */
+    ServerServiceDefinition bindServiceWithStreams() {
+        MethodDescriptor<TradeRequest, TradeResponse> trade = TradingServiceGrpc.getTradeMethod();
+        ServerServiceDefinition.Builder service = ServerServiceDefinition.builder(TradingServiceGrpc.SERVICE_NAME);
+        bindService().getMethods().stream()
+                .filter(method -> !method.getMethodDescriptor().equals(trade))
+                .forEach(service::addMethod);
+        return service.addMethod(
+                        trade.toBuilder(trade.getRequestMarshaller(), new BytesMarshaller())
+                                .build(),
+                        ServerCalls.asyncBidiStreamingCall(observer -> streams.openGrpcStream(
+                                Caller.getCurrent(), (ServerCallStreamObserver<ByteString>) observer)))
+                .build();
     }
 
     @Override

@@ -78,15 +78,6 @@ final class LeaderLink extends Link {
         }
     }
 
-    private static boolean isAnswer(TradeResponse response) {
-        for (TradeItem item : response.getItemsList()) {
-            if (item.hasResult() || item.hasOverloaded()) {
-                return true;
-            }
-        }
-        return response.getItemsCount() == 0;
-    }
-
     private final class Call implements TradeChannel {
         private final long callId;
         private final ByteString secretHash;
@@ -115,7 +106,7 @@ final class LeaderLink extends Link {
             try {
                 TradeRequest request = TradeRequest.parseFrom(payload);
                 if (stream.handleRequest(request) && request.hasOpen()) {
-                    sendResponse(TradeResponse.getDefaultInstance());
+                    sendResponse(ByteString.EMPTY, /* isAnswer= */ true);
                 }
             } catch (InvalidProtocolBufferException exception) {
                 close(Status.INVALID_ARGUMENT.withDescription(
@@ -148,12 +139,12 @@ final class LeaderLink extends Link {
         public void requestMessage() {}
 
         @Override
-        public void sendResponse(TradeResponse response) {
-            unreadByteCount.addAndGet(response.getSerializedSize());
+        public void sendResponse(ByteString response, boolean isAnswer) {
+            unreadByteCount.addAndGet(response.size());
             send(CallMessage.newBuilder()
                     .setCallId(callId)
-                    .setPayload(response.toByteString())
-                    .setIsAnswer(isAnswer(response))
+                    .setPayload(response)
+                    .setIsAnswer(isAnswer)
                     .build());
         }
 

@@ -27,7 +27,7 @@ import org.gridmarket.core.order.OrderStatus;
 import org.gridmarket.core.order.RefusalReason;
 import org.gridmarket.protocol.CommandBatchWriter;
 import org.gridmarket.protocol.DecodedEvent;
-import org.gridmarket.protocol.QuoteUpdateCodec;
+import org.gridmarket.protocol.QuoteUpdateDecoder;
 import org.gridmarket.protocol.Trailers;
 import org.gridmarket.protocol.WireLimits;
 import org.gridmarket.protocol.access.Caller;
@@ -261,7 +261,7 @@ class ShardServicesTest {
             assertThat(first.getUpdatesList())
                     .extracting(QuoteUpdate::getMarketId)
                     .containsExactly("far");
-            assertThat(new QuoteUpdateCodec().decode(first.getUpdates(0)).slots())
+            assertThat(new QuoteUpdateDecoder().decode(first.getUpdates(0)).slots())
                     .hasSize(TestGrid.SLOT_COUNT);
             assertThat(second.getUpdates(0).getComplete()).isFalse();
             assertThat(second.getUpdates(0).getVersion())

@@ -79,7 +79,7 @@ class RelayServiceTest {
 
         runOnLoop(() -> clients.forEach(client -> client.sendBatches(1, 2)));
         await().until(() -> leaderStreams.stream().allMatch(stream -> stream.batchCount.get() == 1));
-        runOnLoop(() -> leaderStreams.forEach(stream -> stream.channel.sendResponse(RESULT)));
+        runOnLoop(() -> leaderStreams.forEach(stream -> stream.channel.sendResponse(RESULT.toByteString(), true)));
         await().until(() -> clients.stream().allMatch(client -> client.countPayloads() == 2));
 
         assertThat(peerFrames).map(RelayFrame::getMessagesCount).containsExactly(30, 30);
@@ -92,13 +92,13 @@ class RelayServiceTest {
         Client client = openClient(1, 2);
         client.sendBatches(1, 2);
         await().pollInterval(5, TimeUnit.MILLISECONDS).until(() -> countBatches() == 2);
-        leaderStreams.get(0).channel.sendResponse(RESULT);
+        leaderStreams.get(0).channel.sendResponse(RESULT.toByteString(), true);
         runOnLoop(() -> {});
         client.responses.clear();
 
         client.sendBatches(1, 2);
         await().pollInterval(5, TimeUnit.MILLISECONDS).until(() -> countBatches() == 4 && client.countPayloads() == 1);
-        leaderStreams.forEach(stream -> stream.channel.sendResponse(RESULT));
+        leaderStreams.forEach(stream -> stream.channel.sendResponse(RESULT.toByteString(), true));
 
         await().until(() -> client.countPayloads() == 3);
         assertThat(client.responses).map(RelayResponse::getMessagesCount).containsExactly(1, 2);
@@ -126,7 +126,7 @@ class RelayServiceTest {
 
         client.sendBatches(1, 2);
         await().until(() -> leaderStreams.get(0).batchCount.get() == 1);
-        leaderStreams.get(0).channel.sendResponse(RESULT);
+        leaderStreams.get(0).channel.sendResponse(RESULT.toByteString(), true);
 
         await().until(() -> client.countPayloads() == 3);
     }
@@ -140,7 +140,7 @@ class RelayServiceTest {
         lossFilter = frame -> frame.getIsFromLeader() == isFromLeader
                 && frame.getMessagesCount() > 0
                 && frameCount.incrementAndGet() == 1;
-        Runnable sender = isFromLeader ? () -> stream.channel.sendResponse(RESULT) : () -> client.sendBatches(2);
+        Runnable sender = isFromLeader ? () -> stream.channel.sendResponse(RESULT.toByteString(), true) : () -> client.sendBatches(2);
 
         sender.run();
         await().until(() -> frameCount.get() == 1);
@@ -184,7 +184,7 @@ class RelayServiceTest {
 
         acceptsToken = false;
         if (isResponse) {
-            leaderStreams.get(0).channel.sendResponse(RESULT);
+            leaderStreams.get(0).channel.sendResponse(RESULT.toByteString(), true);
         } else {
             client.sendBatches(2);
         }
@@ -205,7 +205,7 @@ class RelayServiceTest {
         channel.sendResponse(TradeResponse.newBuilder()
                 .addItems(
                         TradeItem.newBuilder().setEvents(EventBatch.newBuilder().setEvents(events)))
-                .build());
+                .build().toByteString(), false);
         client.sendBatches(2);
         await().until(() -> leaderStreams.get(0).batchCount.get() == 1);
 
