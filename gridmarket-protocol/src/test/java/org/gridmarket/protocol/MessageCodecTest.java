@@ -1,11 +1,9 @@
 package org.gridmarket.protocol;
 
-import com.google.protobuf.InvalidProtocolBufferException;
-import org.gridmarket.protocol.v1.QuoteBatch;
-import org.gridmarket.protocol.v1.TradeResponse;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.ProtocolMessageEnum;
 import java.util.ArrayList;
 import java.util.List;
@@ -46,7 +44,9 @@ import org.gridmarket.core.view.Quote;
 import org.gridmarket.core.view.Quote.SlotPrice;
 import org.gridmarket.protocol.v1.OperationProto;
 import org.gridmarket.protocol.v1.OrderProto;
+import org.gridmarket.protocol.v1.QuoteBatch;
 import org.gridmarket.protocol.v1.QuoteUpdate;
+import org.gridmarket.protocol.v1.TradeResponse;
 import org.gridmarket.protocol.v1.ViewProto;
 import org.junit.jupiter.api.Test;
 
@@ -217,8 +217,9 @@ class MessageCodecTest {
 
             sender.addUpdate("f", quote.version(), 20, 30, sender.updatePrices(prices, slots));
             sender.addUpdate("f", quote.version(), 20, 30, sender.encodeComplete(prices));
-            QuoteBatch batch =
-                    TradeResponse.parseFrom(sender.finishResponse(false)).getItems(0).getQuotes();
+            QuoteBatch batch = TradeResponse.parseFrom(sender.finishResponse(false))
+                    .getItems(0)
+                    .getQuotes();
             QuoteUpdate update = batch.getUpdates(0);
 
             assertThat(receiver.decode(update)).isEqualTo(quote);

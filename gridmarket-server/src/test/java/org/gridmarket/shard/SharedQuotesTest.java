@@ -37,7 +37,8 @@ class SharedQuotesTest {
 
         for (int tick = 1; tick <= 3; tick++) {
             runTick();
-            List<ByteString> responses = subscribers.stream().map(Subscriber::readUpdates).toList();
+            List<ByteString> responses =
+                    subscribers.stream().map(Subscriber::readUpdates).toList();
 
             assertThat(responses).allSatisfy(bytes -> assertThat(bytes).isSameAs(responses.get(0)));
             assertThat(readCount).isEqualTo(tick * MARKET_IDS.size());
@@ -46,7 +47,8 @@ class SharedQuotesTest {
 
     @Test
     void subscribersThatSkipTicksGetTheCurrentQuotesOfTheirOwnMarkets() {
-        List<Subscriber> subscribers = Stream.of(MARKET_IDS, MARKET_IDS, MARKET_IDS, List.of("c", "b", "a"), List.of("b"))
+        List<Subscriber> subscribers = Stream.of(
+                        MARKET_IDS, MARKET_IDS, MARKET_IDS, List.of("c", "b", "a"), List.of("b"))
                 .map(Subscriber::new)
                 .toList();
 

@@ -1,13 +1,13 @@
 package org.gridmarket.shard;
 
-import java.util.List;
-import java.util.function.Consumer;
 import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
 import org.gridmarket.core.view.Quote;
 import org.gridmarket.protocol.Rounds;
 import org.gridmarket.protocol.control.DiskState;

@@ -1,12 +1,11 @@
 package org.gridmarket.server.grpc;
 
+import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Interner;
 import com.google.common.collect.Interners;
-import com.google.common.collect.ImmutableSet;
 import com.google.protobuf.ByteString;
 import java.util.List;
 import org.gridmarket.core.Limits;
-import org.gridmarket.protocol.v1.QuoteBatch;
 import org.gridmarket.shard.ShardLeader;
 
 /** The quotes of some markets on every tick, as differences. It is not thread-safe. */

@@ -137,7 +137,9 @@ final class ResponseComposer {
             }
             feeds.addItems(response, reader, subscriptionsPaused ? 0 : publishedPosition, isTick);
         }
-        ByteString result = response.getItemsCount() == 0 ? ByteString.EMPTY : response.build().toByteString();
+        ByteString result = response.getItemsCount() == 0
+                ? ByteString.EMPTY
+                : response.build().toByteString();
         response.clear();
         // Two encoded messages in sequence are one message with the items of both.
         return quotes != null && isTick && !subscriptionsPaused ? result.concat(quotes.readUpdates()) : result;

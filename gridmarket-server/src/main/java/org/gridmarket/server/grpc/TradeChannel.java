@@ -2,7 +2,6 @@ package org.gridmarket.server.grpc;
 
 import com.google.protobuf.ByteString;
 import io.grpc.Status;
-import org.gridmarket.protocol.v1.TradeResponse;
 
 /** The transport of one trading stream: a gRPC call, or a call that a relay carries. Any thread may call it. */
 public interface TradeChannel {

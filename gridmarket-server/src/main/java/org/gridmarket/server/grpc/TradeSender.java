@@ -233,9 +233,12 @@ final class TradeSender implements ShardLeader.Listener {
         if (replica != null) {
             NotLeader.Builder notLeader = NotLeader.newBuilder()
                     .setLeaderNodeId(Objects.toString(replica.getLog().getLeaderHint(), ""));
-            channel.sendResponse(TradeResponse.newBuilder()
-                    .addItems(TradeItem.newBuilder().setNotLeader(notLeader))
-                    .build().toByteString(), /* isAnswer= */ false);
+            channel.sendResponse(
+                    TradeResponse.newBuilder()
+                            .addItems(TradeItem.newBuilder().setNotLeader(notLeader))
+                            .build()
+                            .toByteString(),
+                    /* isAnswer= */ false);
             endNormally();
         } else if (cause != null) {
             endWithError(cause);

@@ -9,7 +9,6 @@ import java.util.concurrent.TimeUnit;
 import org.gridmarket.protocol.access.Caller;
 import org.gridmarket.protocol.access.CallerCounter;
 import org.gridmarket.protocol.v1.TradeRequest;
-import org.gridmarket.protocol.v1.TradeResponse;
 import org.gridmarket.shard.ShardHost;
 
 /** Opens the trading streams of a node's leaders, whatever their transport, under common limits. */

@@ -140,7 +140,9 @@ class RelayServiceTest {
         lossFilter = frame -> frame.getIsFromLeader() == isFromLeader
                 && frame.getMessagesCount() > 0
                 && frameCount.incrementAndGet() == 1;
-        Runnable sender = isFromLeader ? () -> stream.channel.sendResponse(RESULT.toByteString(), true) : () -> client.sendBatches(2);
+        Runnable sender = isFromLeader
+                ? () -> stream.channel.sendResponse(RESULT.toByteString(), true)
+                : () -> client.sendBatches(2);
 
         sender.run();
         await().until(() -> frameCount.get() == 1);
@@ -202,10 +204,13 @@ class RelayServiceTest {
         int requestedCount = client.requestedCount.get();
 
         client.ready = false;
-        channel.sendResponse(TradeResponse.newBuilder()
-                .addItems(
-                        TradeItem.newBuilder().setEvents(EventBatch.newBuilder().setEvents(events)))
-                .build().toByteString(), false);
+        channel.sendResponse(
+                TradeResponse.newBuilder()
+                        .addItems(TradeItem.newBuilder()
+                                .setEvents(EventBatch.newBuilder().setEvents(events)))
+                        .build()
+                        .toByteString(),
+                false);
         client.sendBatches(2);
         await().until(() -> leaderStreams.get(0).batchCount.get() == 1);
 
