@@ -1,5 +1,7 @@
 package org.gridmarket.protocol;
 
+import com.google.protobuf.InvalidProtocolBufferException;
+import org.gridmarket.core.view.Quote;
 import com.google.protobuf.ByteString;
 import java.util.Arrays;
 import java.util.List;
@@ -45,6 +47,21 @@ public final class QuoteEncoder {
             }
         }
         return previousOffset < 0 ? NO_CHANGE : finishPrices(contentOffset);
+    }
+
+    /** As {@link #updatePrices}, for a stream that shares no bytes with another. */
+    public QuoteUpdate createUpdate(Prices prices, Quote quote, long ageMillis) {
+        try {
+            return QuoteUpdate.newBuilder()
+                    .mergeFrom(updatePrices(prices, quote.slots()))
+                    .setMarketId(quote.marketId())
+                    .setVersion(quote.version())
+                    .setAgeMillis(ageMillis)
+                    .setBoundaryAgeMillis(quote.boundaryAgeMillis())
+                    .build();
+        } catch (InvalidProtocolBufferException exception) {
+            throw new IllegalStateException("cannot parse the encoded prices of market " + quote.marketId(), exception);
+        }
     }
 
     /** Returns every slot of {@code prices}, encoded for a subscriber that lacks the previous quote. */

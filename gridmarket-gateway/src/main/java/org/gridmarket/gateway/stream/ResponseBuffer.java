@@ -13,7 +13,7 @@ import org.gridmarket.core.view.Quote;
 import org.gridmarket.protocol.DecodedEvent;
 import org.gridmarket.protocol.EventBatchWriter;
 import org.gridmarket.protocol.HistoryEpochs;
-import org.gridmarket.protocol.QuoteUpdateCodec;
+import org.gridmarket.protocol.QuoteEncoder;
 import org.gridmarket.protocol.v1.EventBatch;
 import org.gridmarket.protocol.v1.GatewayResponse;
 import org.gridmarket.protocol.v1.QuoteUpdate;
@@ -33,7 +33,8 @@ final class ResponseBuffer {
     private final EventBatchWriter events = new EventBatchWriter(HistoryEpochs.INITIAL);
     private final Map<Integer, Long> idleWatermarksByShardId = new HashMap<>();
     private final Map<String, ReceivedQuote> quotesByMarketId = new LinkedHashMap<>();
-    private final QuoteUpdateCodec quoteCodec = new QuoteUpdateCodec();
+    private final QuoteEncoder quoteEncoder = new QuoteEncoder();
+    private final Map<String, QuoteEncoder.Prices> sentPricesByMarketId = new HashMap<>();
     private long lastCommandNumber;
     private long otherByteCount;
 
@@ -89,9 +90,10 @@ final class ResponseBuffer {
         for (long quoteByteCount = 0; quotes.hasNext() && quoteByteCount < MAX_QUOTE_BYTES; quotes.remove()) {
             ReceivedQuote received = quotes.next();
             long waitMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - received.receivedNanos());
-            QuoteUpdate update = quoteCodec.encode(received.quote()).toBuilder()
-                    .setAgeMillis(received.quote().ageMillis() + waitMillis)
-                    .build();
+            QuoteUpdate update = quoteEncoder.createUpdate(
+                    sentPricesByMarketId.computeIfAbsent(received.quote().marketId(), id -> new QuoteEncoder.Prices()),
+                    received.quote(),
+                    received.quote().ageMillis() + waitMillis);
             response.addQuotes(update);
             quoteByteCount += update.getSerializedSize();
         }
