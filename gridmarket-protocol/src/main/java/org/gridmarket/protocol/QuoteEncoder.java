@@ -1,10 +1,10 @@
 package org.gridmarket.protocol;
 
-import com.google.protobuf.InvalidProtocolBufferException;
-import org.gridmarket.core.view.Quote;
 import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.Arrays;
 import java.util.List;
+import org.gridmarket.core.view.Quote;
 import org.gridmarket.core.view.Quote.SlotPrice;
 import org.gridmarket.protocol.v1.QuoteBatch;
 import org.gridmarket.protocol.v1.QuoteUpdate;
