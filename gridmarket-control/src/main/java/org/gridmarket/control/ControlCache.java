@@ -29,6 +29,9 @@ public final class ControlCache implements AutoCloseable {
     /** How long a node trusts its tokens without an answer from any other node. */
     private static final Duration CONFIRMATION_VALIDITY = Duration.ofSeconds(30);
 
+    /** Two long polls. */
+    private static final Duration MAX_UPSTREAM_SILENCE = Duration.ofSeconds(10);
+
     private final ControlStateWriter writer;
     private final Path lostStateFile;
     private final ControlView seedView;
@@ -38,6 +41,7 @@ public final class ControlCache implements AutoCloseable {
     private volatile @Nullable ControlView viewBeforeRecovery;
     private volatile boolean populated;
     private volatile long confirmationNanos = System.nanoTime() - CONFIRMATION_VALIDITY.toNanos();
+    private volatile long upstreamResponseNanos = System.nanoTime() - MAX_UPSTREAM_SILENCE.toNanos();
 
     /** A view and the consecutive changes that led to it. */
     private record Content(ControlView view, List<ControlChange> recentChanges) {}
@@ -103,6 +107,15 @@ public final class ControlCache implements AutoCloseable {
     /** Records that the view includes the answer to a request that was sent at {@code requestNanos}. */
     void markConfirmed(long requestNanos) {
         confirmationNanos = requestNanos;
+    }
+
+    /** Returns whether a node of the control shard, or an ancestor for which this holds, has recently responded. */
+    boolean isFollowingControlShard() {
+        return System.nanoTime() - upstreamResponseNanos < MAX_UPSTREAM_SILENCE.toNanos();
+    }
+
+    void markFollowingControlShard() {
+        upstreamResponseNanos = System.nanoTime();
     }
 
     /** Returns whether the view came from the disk, a peer or the log. */

@@ -12,13 +12,15 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.gridmarket.control.placement.CellLayout;
 import org.gridmarket.protocol.control.ControlUpdate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Keeps the cache current by long polls. An idle node sends one request per {@link #POLL_WAIT}, and a change reaches it
- * after one message. It asks the control shard's nodes, and its own cell's nodes when those fail.
+ * after one message for each level of the {@link ControlTree}. It asks its ancestors there, then the control shard's nodes, and then
+ * its own cell's nodes, until one responds.
  */
 final class ControlFollower {
     private static final Logger LOGGER = LoggerFactory.getLogger(ControlFollower.class);
@@ -88,7 +90,7 @@ final class ControlFollower {
     /** Asks all {@code sourceIds} at once, and returns whether any responded. */
     private boolean fetchChanges(List<String> sourceIds) throws InterruptedException {
         return confirmView(() -> sourceIds.stream()
-                .map(source -> peers.requestUpdate(source, Duration.ZERO))
+                .map(source -> requestUpdate(source, Duration.ZERO, /* isAncestor= */ false))
                 .toList());
     }
 
@@ -121,12 +123,17 @@ final class ControlFollower {
     }
 
     private void pollSources(Duration wait) throws InterruptedException {
-        for (String source : cache.getView().listPeerIds(nodeId)) {
+        List<String> ancestorIds = ControlTree.listAncestorIds(cache.getView(), nodeId);
+        List<String> sourceIds = new ArrayList<>(ancestorIds);
+        sourceIds.addAll(cache.getView().listPeerIds(nodeId));
+        for (int index = 0; index < sourceIds.size(); index++) {
             // A paused or partitioned source looks like one without changes until the poll times out.
             CompletableFuture<ControlUpdate> missedUpdate =
                     peers.awaitMissedVersion().thenCompose(peerId -> peers.requestUpdate(peerId, Duration.ZERO));
             long requestNanos = System.nanoTime();
-            if (applyResponse(peers.requestUpdate(source, wait).applyToEither(missedUpdate, update -> update))) {
+            CompletableFuture<ControlUpdate> response =
+                    requestUpdate(sourceIds.get(index), wait, index < ancestorIds.size());
+            if (applyResponse(response.applyToEither(missedUpdate, update -> update))) {
                 cache.markConfirmed(requestNanos);
                 return;
             }
@@ -138,6 +145,20 @@ final class ControlFollower {
             pollRandomMember();
         }
         Thread.sleep(RETRY_DELAY_MILLIS);
+    }
+
+    private CompletableFuture<ControlUpdate> requestUpdate(String sourceId, Duration wait, boolean isAncestor) {
+        boolean isUpstream = isAncestor
+                || cache.getView()
+                        .getReplicaNodeIds(CellLayout.CONTROL_SHARD_ID)
+                        .contains(sourceId);
+        return (isAncestor ? peers.requestTreeUpdate(sourceId, wait) : peers.requestUpdate(sourceId, wait))
+                .thenApply(update -> {
+                    if (isUpstream) {
+                        cache.markFollowingControlShard();
+                    }
+                    return update;
+                });
     }
 
     private boolean applyResponse(CompletableFuture<ControlUpdate> response) throws InterruptedException {

@@ -5,12 +5,16 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Parser;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Supplier;
 import org.gridmarket.protocol.control.ControlChange;
 import org.gridmarket.protocol.control.ControlUpdate;
+import org.gridmarket.protocol.control.NodeGroup;
 import org.gridmarket.protocol.control.NodeStatus;
+import org.gridmarket.protocol.control.NodeStatuses;
 import org.gridmarket.protocol.control.PeerRequest;
 import org.gridmarket.replication.transport.ChannelType;
 import org.gridmarket.replication.transport.NodeTransport;
@@ -23,6 +27,9 @@ final class ControlPeers {
     /** Allows for the transfer of a whole state. */
     private static final Duration UPDATE_TIMEOUT = Duration.ofSeconds(5);
 
+    /** Allows for the timeouts of each level below the delegate. The connection to a silent delegate closes sooner. */
+    private static final Duration GROUP_TIMEOUT = Duration.ofSeconds(30);
+
     /** How long after a version's announcement a node expects its long poll to deliver that version. */
     private static final long MAX_POLL_LAG_MILLIS = 200;
 
@@ -30,6 +37,7 @@ final class ControlPeers {
     private final ControlCache cache;
     private final Supplier<@Nullable ControlReplica> localReplica;
     private final Supplier<NodeStatus> localStatus;
+    private final SharedRead latestRead;
     private volatile CompletableFuture<String> announcerId = new CompletableFuture<>();
 
     ControlPeers(
@@ -41,8 +49,13 @@ final class ControlPeers {
         this.cache = cache;
         this.localReplica = localReplica;
         this.localStatus = localStatus;
+        latestRead = new SharedRead(new ControlProposer(cache, this)::readLatestViewThroughTree);
         transport.setRequestHandler(
                 ChannelType.CONTROL, (senderId, payload) -> handleRequest(senderId, PeerRequest.parseFrom(payload)));
+    }
+
+    String getNodeId() {
+        return transport.getNodeId();
     }
 
     /** Requests the changes that the cache lacks. A peer that has none responds after {@code wait}. */
@@ -50,6 +63,20 @@ final class ControlPeers {
         PeerRequest.Builder request =
                 startRequest(cache.getView().getVersion(), wait).setGetUpdate(true);
         return sendRequest(nodeId, request.build(), UPDATE_TIMEOUT.plus(wait), ControlUpdate.parser());
+    }
+
+    /** Like {@link #requestUpdate}, but fails if the polls of {@code ancestorId} do not reach the control shard. */
+    CompletableFuture<ControlUpdate> requestTreeUpdate(String ancestorId, Duration wait) {
+        PeerRequest.Builder request =
+                startRequest(cache.getView().getVersion(), wait).setGetTreeUpdate(true);
+        return sendRequest(ancestorId, request.build(), UPDATE_TIMEOUT.plus(wait), ControlUpdate.parser());
+    }
+
+    /** Requests every change that was committed before the call. */
+    CompletableFuture<ControlUpdate> requestLatestUpdate(String ancestorId, Duration timeout) {
+        PeerRequest.Builder request =
+                startRequest(cache.getView().getVersion(), Duration.ZERO).setGetLatest(true);
+        return sendRequest(ancestorId, request.build(), timeout, ControlUpdate.parser());
     }
 
     /** Completes with the next peer whose announced version does not arrive. Only the latest call's future completes. */
@@ -83,6 +110,15 @@ final class ControlPeers {
         return sendRequest(nodeId, request.build(), STATUS_TIMEOUT.plus(wait), NodeStatus.parser());
     }
 
+    /** Has {@code delegateId} run a {@link StatusCollector} for {@code nodeIds}. */
+    CompletableFuture<Map<String, NodeStatus>> requestStatuses(
+            String delegateId, List<String> nodeIds, long minimumVersion, Duration wait) {
+        PeerRequest.Builder request = startRequest(minimumVersion - 1, wait)
+                .setGetStatuses(NodeGroup.newBuilder().addAllNodeIds(nodeIds));
+        return sendRequest(delegateId, request.build(), GROUP_TIMEOUT, NodeStatuses.parser())
+                .thenApply(NodeStatuses::getStatusesByNodeIdMap);
+    }
+
     private static PeerRequest.Builder startRequest(long knownVersion, Duration wait) {
         return PeerRequest.newBuilder().setKnownVersion(knownVersion).setWaitMillis((int) wait.toMillis());
     }
@@ -108,6 +144,15 @@ final class ControlPeers {
                 yield awaitNewerVersion(request)
                         .thenApply(ignored -> localStatus.get().toByteString());
             }
+            case GET_STATUSES -> {
+                detectMissedVersion(senderId, request.getKnownVersion());
+                yield respondWithStatuses(request);
+            }
+            case GET_TREE_UPDATE ->
+                cache.isPopulated() && cache.isFollowingControlShard()
+                        ? respondWithUpdate(request, awaitNewerVersion(request))
+                        : failRequest("has no recent response from the control shard");
+            case GET_LATEST -> respondWithUpdate(request, latestRead.requestLatestView());
             case GET_UPDATE ->
                 cache.isPopulated()
                         ? respondWithUpdate(request, awaitNewerVersion(request))
@@ -135,7 +180,20 @@ final class ControlPeers {
         return cache.awaitNewerVersion(request.getKnownVersion(), request.getWaitMillis());
     }
 
-    private CompletableFuture<ByteString> respondWithUpdate(PeerRequest request, CompletableFuture<Void> ready) {
+    /** Waits for an announced version first, because a node of the group that misses it fetches it from this one. */
+    private CompletableFuture<ByteString> respondWithStatuses(PeerRequest request) {
+        StatusCollector collector =
+                new StatusCollector(this, request.getKnownVersion() + 1, Duration.ofMillis(request.getWaitMillis()));
+        return awaitNewerVersion(request)
+                .thenCompose(ignored ->
+                        collector.collectStatuses(request.getGetStatuses().getNodeIdsList()))
+                .thenApply(statuses -> NodeStatuses.newBuilder()
+                        .putAllStatusesByNodeId(statuses)
+                        .build()
+                        .toByteString());
+    }
+
+    private CompletableFuture<ByteString> respondWithUpdate(PeerRequest request, CompletableFuture<?> ready) {
         return ready.thenApply(
                 ignored -> cache.getUpdate(request.getKnownVersion()).toByteString());
     }

@@ -18,7 +18,6 @@ import org.gridmarket.core.InvalidInputException;
 import org.gridmarket.core.market.MarketShard;
 import org.gridmarket.protocol.control.ClusterStatus;
 import org.gridmarket.protocol.control.ControlState;
-import org.gridmarket.protocol.control.Member;
 import org.gridmarket.protocol.control.NodeStatus;
 import org.gridmarket.protocol.v1.MarketMove;
 import org.gridmarket.replication.ReplicaStatus;
@@ -154,12 +153,18 @@ public final class ControlPlane implements AutoCloseable {
     /** Asks every node for its status. It does not need the control shard. */
     CompletableFuture<ClusterStatus> collectStatus() {
         ControlView view = getView();
-        List<CompletableFuture<NodeStatus>> responses = view.getState().getMembersList().stream()
-                .map(this::requestStatus)
-                .toList();
-        return CompletableFuture.allOf(responses.toArray(CompletableFuture[]::new))
-                .thenApply(ignored -> StatusReports.describeCluster(
-                        view, responses.stream().map(CompletableFuture::join).toList()));
+        return new StatusCollector(peers, 1, Duration.ZERO)
+                .collectStatuses(view.getNodeIds())
+                .thenApply(statuses -> StatusReports.describeCluster(
+                        view,
+                        view.getState().getMembersList().stream()
+                                .map(member ->
+                                        statuses
+                                                .getOrDefault(member.getId(), NodeStatus.getDefaultInstance())
+                                                .toBuilder()
+                                                .setMember(member)
+                                                .build())
+                                .toList()));
     }
 
     /** Throws {@link InvalidInputException} if a reachable node of {@code nodeIds} cannot take {@code addedBytes} and leave room for orders. It blocks. */
@@ -174,12 +179,6 @@ public final class ControlPlane implements AutoCloseable {
 
     private NodeStatus fetchStatus(String peerId) {
         return peers.fetchStatus(peerId);
-    }
-
-    private CompletableFuture<NodeStatus> requestStatus(Member member) {
-        return peers.requestStatus(member.getId())
-                .exceptionally(failure -> NodeStatus.getDefaultInstance())
-                .thenApply(status -> status.toBuilder().setMember(member).build());
     }
 
     private NodeStatus describeNode() {

@@ -1,23 +1,28 @@
 package org.gridmarket.control;
 
-import com.google.common.collect.Maps;
 import io.grpc.Status;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Function;
-import org.gridmarket.client.Futures;
 import org.gridmarket.control.placement.CellLayout;
 import org.gridmarket.protocol.access.TokenInterceptor;
 import org.gridmarket.protocol.access.Tokens;
 import org.gridmarket.protocol.control.ControlChange;
 import org.gridmarket.protocol.control.NodeStatus;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Reads and changes the control state from any node, through the control shard's leader. Its methods block. */
 public final class ControlProposer {
+    private static final Logger LOGGER = LoggerFactory.getLogger(ControlProposer.class);
     private static final Duration LEADER_TIMEOUT = Duration.ofSeconds(10);
     private static final Duration PROPAGATION_WAIT = Duration.ofSeconds(2);
+
+    /** Exceeds the connect timeout, so that a node passes over a silent ancestor before its descendants pass over it. */
+    private static final Duration TREE_LEVEL_TIMEOUT = Duration.ofSeconds(3);
 
     private final ControlCache cache;
     private final ControlPeers peers;
@@ -37,6 +42,22 @@ public final class ControlProposer {
     /** Returns a view that contains every change committed before the call. */
     public ControlView readLatestView() throws InterruptedException {
         return commitChange(ControlChanges.NONE);
+    }
+
+    /** Like {@link #readLatestView}, for a read that every node makes at once. The children of a node share its reads. */
+    ControlView readLatestViewThroughTree() throws InterruptedException {
+        List<String> ancestorIds = ControlTree.listAncestorIds(cache.getView(), peers.getNodeId());
+        for (int index = 0; index < ancestorIds.size(); index++) {
+            Duration timeout = TREE_LEVEL_TIMEOUT.multipliedBy(ancestorIds.size() - index);
+            try {
+                cache.applyUpdate(peers.requestLatestUpdate(ancestorIds.get(index), timeout)
+                        .get());
+                return cache.getView();
+            } catch (ExecutionException exception) {
+                LOGGER.debug("A read through {} failed", ancestorIds.get(index), exception);
+            }
+        }
+        return readLatestView();
     }
 
     /**
@@ -107,12 +128,12 @@ public final class ControlProposer {
     /** Completes when each node has the version of {@code view} or has timed out, with the ids of those that have timed out. */
     CompletableFuture<List<String>> announceVersion(ControlView view) {
         // An unreachable node fetches the change when it returns.
-        return Futures.gather(
-                        view.getNodeIds(),
-                        nodeId -> peers.requestStatus(nodeId, view.getVersion(), PROPAGATION_WAIT)
-                                .exceptionally(failure -> NodeStatus.getDefaultInstance()))
-                .thenApply(statuses -> List.copyOf(
-                        Maps.filterValues(statuses, status -> status.getControlVersion() < view.getVersion())
-                                .keySet()));
+        return new StatusCollector(peers, view.getVersion(), PROPAGATION_WAIT)
+                .collectStatuses(view.getNodeIds())
+                .thenApply(statuses -> view.getNodeIds().stream()
+                        .filter(nodeId -> statuses.getOrDefault(nodeId, NodeStatus.getDefaultInstance())
+                                        .getControlVersion()
+                                < view.getVersion())
+                        .toList());
     }
 }

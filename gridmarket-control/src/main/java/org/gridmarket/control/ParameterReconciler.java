@@ -39,7 +39,7 @@ final class ParameterReconciler {
             return;
         }
         // An outdated cache would undo the change that an earlier leader applied.
-        MarketParameters parameters = proposer.readLatestView().getParameters();
+        MarketParameters parameters = proposer.readLatestViewThroughTree().getParameters();
         if (applyParameters(leader, parameters) && forming) {
             // A forced recovery from a replica that has never heard of the shard would not wait for its markets.
             ControlView announced = proposer.updateState(view -> MembershipChanges.announceOpening(view, shardId));

@@ -5,7 +5,6 @@ import io.grpc.stub.StreamObserver;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 import org.gridmarket.control.placement.CellLayout;
 import org.gridmarket.protocol.access.Caller;
@@ -22,52 +21,30 @@ import org.gridmarket.protocol.v1.GetRoutingTableResponse;
 import org.gridmarket.protocol.v1.OperationProto.NodeKind;
 import org.gridmarket.protocol.v1.RoutingServiceGrpc;
 import org.gridmarket.replication.ReplicatedLog;
-import org.gridmarket.shard.rpc.CallExecutors;
 import org.gridmarket.shard.rpc.Statuses;
-import org.jspecify.annotations.Nullable;
 
 /** Serves the routing table and the clock to any authenticated caller, from the node's own state. */
 public final class RoutingService extends RoutingServiceGrpc.RoutingServiceImplBase {
     private final ControlPlane control;
     private final Supplier<OptionalLong> marketMillis;
     private final boolean tls;
-    private final Executor executor = CallExecutors.createExecutor("routing-call", 1);
-    private @Nullable CompletableFuture<ControlView> nextRead;
+    private final SharedRead latestRead;
 
     public RoutingService(ControlPlane control, Supplier<OptionalLong> marketMillis, boolean tls) {
         this.control = control;
         this.marketMillis = marketMillis;
         this.tls = tls;
+        latestRead = new SharedRead(control.createProposer()::readLatestView);
     }
 
     @Override
     public void getRoutingTable(GetRoutingTableRequest request, StreamObserver<GetRoutingTableResponse> observer) {
         Statuses.respond(
                 observer,
-                () -> (request.getLatest() ? readLatestView() : CompletableFuture.completedFuture(control.getView()))
+                () -> (request.getLatest()
+                                ? latestRead.requestLatestView()
+                                : CompletableFuture.completedFuture(control.getView()))
                         .thenApply(view -> createTable(view.getState(), request)));
-    }
-
-    /** All calls that arrive during one read of the control shard share the next. */
-    private synchronized CompletableFuture<ControlView> readLatestView() {
-        if (nextRead == null) {
-            nextRead = CompletableFuture.supplyAsync(this::runNextRead, executor);
-        }
-        return nextRead;
-    }
-
-    private ControlView runNextRead() {
-        synchronized (this) {
-            nextRead = null;
-        }
-        try {
-            return control.createProposer().readLatestView();
-        } catch (InterruptedException exception) {
-            Thread.currentThread().interrupt();
-            throw Status.UNAVAILABLE
-                    .withDescription("the node is shutting down")
-                    .asRuntimeException();
-        }
     }
 
     private GetRoutingTableResponse createTable(ControlState state, GetRoutingTableRequest request) {

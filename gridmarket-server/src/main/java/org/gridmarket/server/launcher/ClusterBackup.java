@@ -79,7 +79,8 @@ public record ClusterBackup(Path directory) {
                     .setExportId(export.getExportId())
                     .setFileIndex(fileIndex)
                     .setOffsetBytes(offsetBytes);
-            NodeResponse response = cluster.readExport(nodeId, read);
+            NodeResponse response = Futures.await(
+                    cluster.callNode(nodeId, NodeRequest.newBuilder().setReadExport(read)));
             if (response.getArchiveFailed()) {
                 archiveFailureListener.accept(response.getExportFailure());
             }
@@ -255,6 +256,7 @@ public record ClusterBackup(Path directory) {
      */
     private static ControlState exportCluster(
             ClusterMaintenance cluster, BackupSources sources, Map<Integer, RemoteSnapshot> snapshots) {
+        cluster.connectNodes(cluster.readStatus());
         long deadlineNanos = System.nanoTime() + RETRY_TIMEOUT.toNanos();
         ControlView before = new ControlView(cluster.readState());
         Set<String> exportedIds = new HashSet<>();

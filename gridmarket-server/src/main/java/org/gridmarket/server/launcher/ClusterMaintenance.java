@@ -8,13 +8,10 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
-import org.gridmarket.client.ClientException;
 import org.gridmarket.client.ClusterFile;
 import org.gridmarket.client.Futures;
 import org.gridmarket.client.GridClient;
@@ -26,7 +23,6 @@ import org.gridmarket.files.DurableFiles;
 import org.gridmarket.protocol.control.AddNodesRequest;
 import org.gridmarket.protocol.control.ClusterStatus;
 import org.gridmarket.protocol.control.ControlState;
-import org.gridmarket.protocol.control.ExportRead;
 import org.gridmarket.protocol.control.GetControlStateRequest;
 import org.gridmarket.protocol.control.GetRecoveryRequest;
 import org.gridmarket.protocol.control.MaintenanceGrpc;
@@ -59,7 +55,7 @@ public final class ClusterMaintenance {
 
     private final GridClient client;
     private final ClusterMonitor monitor;
-    private final Set<String> unreachableNodeIds = ConcurrentHashMap.newKeySet();
+    private final NodeCaller nodes;
 
     public ClusterMaintenance(GridClient client) {
         this(client, () -> {});
@@ -68,6 +64,7 @@ public final class ClusterMaintenance {
     /** @param failureCheck runs during each wait, and ends it by throwing */
     ClusterMaintenance(GridClient client, Runnable failureCheck) {
         this.client = client;
+        nodes = new NodeCaller(client);
         monitor = new ClusterMonitor(client, failureCheck);
     }
 
@@ -230,6 +227,7 @@ public final class ClusterMaintenance {
      */
     public ClusterStatus pauseCluster() throws InterruptedException {
         ClusterStatus status = awaitPausableStatus();
+        connectNodes(status);
         PauseReference pause = readPauseReference();
         try {
             return pauseNodes(status, pause);
@@ -271,7 +269,9 @@ public final class ClusterMaintenance {
 
     /** Resumes the reachable nodes at once. Any other node resumes when it next receives the control state. */
     public void resumeCluster() {
-        resumeNodes(readStatus(), readPauseReference());
+        ClusterStatus status = readStatus();
+        connectNodes(status);
+        resumeNodes(status, readPauseReference());
     }
 
     /** The nodes are told first, because they need no control leader for that. */
@@ -281,22 +281,15 @@ public final class ClusterMaintenance {
     }
 
     CompletableFuture<NodeResponse> callNode(String nodeId, NodeRequest.Builder request) {
-        return client.callAnyNode(
-                MaintenanceGrpc.getCallNodeMethod(), request.setNodeId(nodeId).build());
+        return nodes.callNode(request.setNodeId(nodeId).build());
     }
 
-    /** Asks the node itself if this host can reach it, because one forwarding node would limit the speed of the whole backup. */
-    NodeResponse readExport(String nodeId, ExportRead.Builder read) {
-        NodeRequest request =
-                NodeRequest.newBuilder().setNodeId(nodeId).setReadExport(read).build();
-        if (!unreachableNodeIds.contains(nodeId)) {
-            try {
-                return Futures.await(client.callNode(nodeId, MaintenanceGrpc.getCallNodeMethod(), request));
-            } catch (ClientException exception) {
-                unreachableNodeIds.add(nodeId);
-            }
-        }
-        return Futures.await(callNode(nodeId, request.toBuilder()));
+    /** Must precede calls to many nodes. */
+    void connectNodes(ClusterStatus status) {
+        nodes.connectNodes(status.getNodesList().stream()
+                .filter(NodeStatus::getServing)
+                .map(node -> node.getMember().getId())
+                .toList());
     }
 
     ClusterStatus readStatus() {
