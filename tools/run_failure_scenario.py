@@ -10,6 +10,7 @@ import json
 import os
 import re
 import signal
+import ssl
 import subprocess
 import sys
 import time
@@ -213,12 +214,13 @@ class Cluster:
         self.token = description["operatorToken"]
         self.nodes = {node["id"]: node for node in description["nodes"]}
         self.gateway_id = min(self.nodes)
+        self.tls_context = ssl.create_default_context(cadata=description.get("caCertificate"))
         self.restarted_processes: list[subprocess.Popen[bytes]] = []
 
     def get_json(self, path: str) -> Any:
         url = self.nodes[self.gateway_id]["httpUrl"] + path
         request = urllib.request.Request(url, headers={"Authorization": f"Bearer {self.token}"})
-        with urllib.request.urlopen(request, timeout=TIMEOUT_SECONDS) as response:
+        with urllib.request.urlopen(request, timeout=TIMEOUT_SECONDS, context=self.tls_context) as response:
             return json.load(response)
 
     def get_market_time(self) -> datetime:
