@@ -122,6 +122,19 @@ class ClusterCommandTest {
     }
 
     @Test
+    void nodeTransfersItsShardOnSigtermBeforeItCloses() throws Exception {
+        startCluster(0, 3);
+        ClusterFile.Node node = readClusterFile().nodes().get(1);
+        ProcessHandle process = ProcessHandle.of(node.pid()).orElseThrow();
+
+        process.destroy();
+        process.onExit().get();
+
+        assertThat(Files.readString(Path.of(node.dataDirectory()).resolveSibling("node.log")))
+                .containsSubsequence("Transferred shard 2 to node-3", "node-2 is shutting down");
+    }
+
+    @Test
     void badInputCreatesNothing() throws IOException {
         assertThat(startCluster(2, 2)).contains("node count 2");
         Path network = scenario.resolve("network.csv");

@@ -106,6 +106,14 @@ public final class ControlPlane implements AutoCloseable {
         serving = true;
     }
 
+    /** Stops serving in status reports, and transfers the node's leaderships. It blocks. A paused shard must get no further entry. */
+    public void transferLeaderships() throws InterruptedException {
+        serving = false;
+        if (!isPaused()) {
+            new LeadershipHandover(peers, getView()).transferShards(getLocalLogs());
+        }
+    }
+
     /** Sets whether the node proposes no market entries and keeps its snapshots current, as an upgrade needs. */
     public synchronized void setPaused(boolean paused, long resumeCount) {
         if (resumeCount >= pauseResumeCount) {

@@ -64,7 +64,8 @@ final class LeaderBalancer {
         } catch (ExecutionException exception) {
             return false;
         }
-        return !preferredNode.getPaused()
+        return preferredNode.getServing()
+                && !preferredNode.getPaused()
                 && StatusReports.findReplica(preferredNode, shardId)
                         .filter(replica -> replica.getWaitingFor().isEmpty()
                                 && replica.getTerm() == local.term()

@@ -87,7 +87,7 @@ public final class NodeCommand implements Callable<Integer> {
                     .onExit()
                     .thenRun(stopRequest);
         }
-        Node.runUntilInterrupted(bundle);
+        Node.runUntilInterrupted(bundle, /* transfersLeaderships= */ true);
         return ExitCode.OK;
     }
 }

@@ -18,8 +18,8 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
-import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import org.gridmarket.client.ClientOptions;
 import org.gridmarket.client.GridClient;
 import org.gridmarket.control.CachedRouting;
@@ -98,22 +98,37 @@ public final class Node {
                 threadCount, new DefaultThreadFactory("event-loop", true), NioIoHandler.newFactory());
     }
 
-    /** Runs the node until the calling thread is interrupted, then shuts it down cleanly. */
+    /** Runs the node until the calling thread is interrupted, then closes it. Its peers elect its successors. */
     public static void runUntilInterrupted(NodeBundle bundle) throws IOException {
+        runUntilInterrupted(bundle, /* transfersLeaderships= */ false);
+    }
+
+    /** @param transfersLeaderships whether the node first transfers its shards, so that their clients wait for no election */
+    public static void runUntilInterrupted(NodeBundle bundle, boolean transfersLeaderships) throws IOException {
         Node node = new Node(bundle);
         try {
-            node.startComponents();
+            ControlPlane control = node.startComponents();
             LOGGER.info(
                     "{} serves {}", bundle.getNodeId(), MemberAddresses.formatHttpUrl(node.member, node.tls != null));
-            new CountDownLatch(1).await();
+            awaitInterrupt();
+            if (transfersLeaderships) {
+                control.transferLeaderships();
+            }
         } catch (InterruptedException exception) {
-            LOGGER.info("{} is shutting down", bundle.getNodeId());
+            LOGGER.debug("{} was interrupted during its start or a transfer", bundle.getNodeId(), exception);
         } finally {
+            LOGGER.info("{} is shutting down", bundle.getNodeId());
             node.closeComponents();
         }
     }
 
-    private void startComponents() throws IOException, InterruptedException {
+    private static void awaitInterrupt() {
+        while (!Thread.interrupted()) {
+            LockSupport.park();
+        }
+    }
+
+    private ControlPlane startComponents() throws IOException, InterruptedException {
         DataDirectory data = new DataDirectory(bundle);
         addComponent(data.acquireLock());
         ControlCache cache = addComponent(data.getControlDirectory().openCache(bundle.readSeedState()));
@@ -148,6 +163,7 @@ public final class Node {
         }
         control.markServing();
         GatewayWarmUp.startThread(client);
+        return control;
     }
 
     private NodeTransport startTransport(ControlCache cache) throws IOException {
