@@ -103,7 +103,7 @@ public final class Node {
         runUntilInterrupted(bundle, /* transfersLeaderships= */ false);
     }
 
-    /** @param transfersLeaderships whether the node first transfers its shards, so that their clients wait for no election */
+    /** With {@code transfersLeaderships}, the node first transfers its shards, so that their clients wait for no election. */
     public static void runUntilInterrupted(NodeBundle bundle, boolean transfersLeaderships) throws IOException {
         Node node = new Node(bundle);
         try {
