@@ -14,7 +14,8 @@ public interface TradeChannel {
     void requestMessage();
 
     /**
-     * @param response an encoded {@code TradeResponse}
+     * Sends an encoded {@code TradeResponse}.
+     *
      * @param isAnswer whether it answers a request, and so should not wait for other responses
      */
     void sendResponse(ByteString response, boolean isAnswer);
