@@ -207,12 +207,9 @@ public final class FeederSupply {
     public boolean refresh(Boundary.PriceListener listener) {
         curves = position.getCurves();
         boolean updated = periodReporter.adoptPeriods(position.getPeriods());
-        long first = horizon.toEpochSlot(0);
-        long end = first + horizon.getSlotCount();
-        for (long epochSlot = position.findNewPrice(first, end, knownVersion);
-                epochSlot < end;
-                epochSlot = position.findNewPrice(epochSlot + 1, end, knownVersion)) {
-            updated |= updatePrices((int) (epochSlot - first), listener);
+        BitSet slots = position.findNewPrices(horizon.toEpochSlot(0), knownVersion);
+        for (int slot = slots.nextSetBit(0); slot >= 0 && slot < horizon.getSlotCount(); slot = slots.nextSetBit(slot + 1)) {
+            updated |= updatePrices(slot, listener);
         }
         knownVersion = position.getVersion();
         return updated;

@@ -1,5 +1,8 @@
 package org.gridmarket.core.supply;
 
+import org.gridmarket.core.time.Horizon;
+import java.util.stream.IntStream;
+import java.util.BitSet;
 import java.util.Arrays;
 import org.gridmarket.core.IntegerMath;
 import org.gridmarket.core.allowance.CurvePeriods;
@@ -31,6 +34,14 @@ public final class SupplyPosition {
     /** By direction and then as a ring, the depth that the feeders withhold after an upgrade. */
     private final long[][] withheldWh;
 
+    /** By ring index and then direction. */
+    private final NextTranche[] nextTranches;
+
+    /** The ring's indexes by descending price version. */
+    private final int[] indexesByVersion;
+
+    private final BitSet newPriceSlots = new BitSet();
+
     private long version;
     private long totalShare;
     private int feederCount;
@@ -46,6 +57,9 @@ public final class SupplyPosition {
         priceVersions = new long[ringSize];
         turnoversWh = new long[Direction.BOTH.size()][ringSize];
         withheldWh = new long[Direction.BOTH.size()][ringSize];
+        nextTranches = new NextTranche[Direction.BOTH.size() * ringSize];
+        Arrays.setAll(nextTranches, index -> new NextTranche());
+        indexesByVersion = IntStream.range(0, ringSize).toArray();
     }
 
     private int toIndex(long epochSlot) {
@@ -65,14 +79,33 @@ public final class SupplyPosition {
         return priceVersions[toIndex(epochSlot)] > knownVersion;
     }
 
-    /** Returns the first slot of {@code [epochSlot, endEpochSlot)} that {@link #hasNewPrice}, or {@code endEpochSlot}. */
-    long findNewPrice(long epochSlot, long endEpochSlot, long knownVersion) {
-        int offset = 0;
-        for (int count = (int) (endEpochSlot - epochSlot);
-                offset < count && !hasNewPrice(epochSlot + offset, knownVersion); ) {
-            offset++;
+    /** Returns the slots from {@code firstEpochSlot} on that {@link #hasNewPrice}, as offsets. The result is valid until the next call. */
+    BitSet findNewPrices(long firstEpochSlot, long knownVersion) {
+        newPriceSlots.clear();
+        for (int index : indexesByVersion) {
+            if (priceVersions[index] <= knownVersion) {
+                break;
+            }
+            newPriceSlots.set(toIndex(index - firstEpochSlot));
         }
-        return epochSlot + offset;
+        return newPriceSlots;
+    }
+
+    private void markPriceChanged(int index) {
+        priceVersions[index] = ++version;
+        int movedIndex = index;
+        for (int rank = 0; rank == 0 || movedIndex != index; rank++) {
+            int displacedIndex = indexesByVersion[rank];
+            indexesByVersion[rank] = movedIndex;
+            movedIndex = displacedIndex;
+        }
+    }
+
+    private void markAllPricesChanged() {
+        Arrays.fill(priceVersions, ++version);
+        for (NextTranche tranche : nextTranches) {
+            tranche.epochSlot = NextTranche.NO_SLOT;
+        }
     }
 
     SupplyCurves getCurves() {
@@ -93,7 +126,7 @@ public final class SupplyPosition {
     void setCurves(SupplyCurves newCurves, CurvePeriods newPeriods) {
         curves = newCurves;
         periods = newPeriods;
-        Arrays.fill(priceVersions, ++version);
+markAllPricesChanged();
     }
 
     /** Returns the shard's share. While a new division arrives, the sum can exceed the whole. */
@@ -109,7 +142,7 @@ public final class SupplyPosition {
     void addShare(int share, int addedFeederCount) {
         totalShare += share;
         feederCount += addedFeederCount;
-        Arrays.fill(priceVersions, ++version);
+markAllPricesChanged();
     }
 
     long getLoadWh(long epochSlot) {
@@ -133,7 +166,13 @@ public final class SupplyPosition {
     }
 
     void addLoad(long epochSlot, long loadWh) {
-        addToSlot(loadsWh, epochSlot, loadWh);
+        long newLoadWh = loadsWh[toIndex(epochSlot)] + loadWh;
+        if (getNextTranche(epochSlot, Direction.IMPORT).holdsAt(newLoadWh)
+                && getNextTranche(epochSlot, Direction.EXPORT).holdsAt(newLoadWh)) {
+            loadsWh[toIndex(epochSlot)] = newLoadWh;
+        } else {
+            addToSlot(loadsWh, epochSlot, loadWh);
+        }
     }
 
     /** Adds an offer to give away {@code offeredWh}, or removes it if {@code sign} is -1. */
@@ -146,20 +185,49 @@ public final class SupplyPosition {
     }
 
     private void addToSlot(long[] sumsWh, long epochSlot, long energyWh) {
-        if (energyWh != 0) {
-            long oldTranches = packTranches(epochSlot);
-            sumsWh[toIndex(epochSlot)] += energyWh;
-            if (packTranches(epochSlot) != oldTranches) {
-                priceVersions[toIndex(epochSlot)] = ++version;
-            }
+        if (energyWh == 0) {
+            return;
+        }
+        NextTranche imported = getNextTranche(epochSlot, Direction.IMPORT);
+        NextTranche exported = getNextTranche(epochSlot, Direction.EXPORT);
+        int oldImportIndex = imported.index;
+        int oldExportIndex = exported.index;
+        sumsWh[toIndex(epochSlot)] += energyWh;
+        updateTranche(imported, epochSlot, Direction.IMPORT);
+        updateTranche(exported, epochSlot, Direction.EXPORT);
+        if (imported.index != oldImportIndex || exported.index != oldExportIndex) {
+            markPriceChanged(toIndex(epochSlot));
         }
     }
 
-    private long packTranches(long epochSlot) {
-        return curves.countTranches(epochSlot) < 2
-                ? 0
-                : (long) findTranche(epochSlot, Direction.IMPORT, 0) << Integer.SIZE
-                        | findTranche(epochSlot, Direction.EXPORT, 0);
+    private NextTranche getNextTranche(long epochSlot, Direction direction) {
+        NextTranche tranche = nextTranches[Horizon.toRow(toIndex(epochSlot), direction)];
+        if (tranche.epochSlot != epochSlot) {
+            updateTranche(tranche, epochSlot, direction);
+        }
+        return tranche;
+    }
+
+    private void updateTranche(NextTranche tranche, long epochSlot, Direction direction) {
+        tranche.epochSlot = epochSlot;
+        if (curves.countTranches(epochSlot) == 0) {
+            tranche.index = NextTranche.NO_SUPPLY;
+            tranche.minLoadWh = Long.MIN_VALUE;
+            tranche.maxLoadWh = Long.MAX_VALUE;
+            return;
+        }
+        // The next Wh exported is the one below the load.
+        long offsetWh = getPricedLoadWh(epochSlot, direction) - getLoadWh(epochSlot) - direction.getIndex();
+        tranche.index = findTranche(epochSlot, direction, 0);
+        tranche.price = curves.getPrice(tranche.index);
+        tranche.minLoadWh = curves.getLowerEdgeWh(epochSlot, getShare(), tranche.index) - offsetWh;
+        tranche.maxLoadWh = curves.getUpperEdgeWh(epochSlot, getShare(), tranche.index) - offsetWh - 1;
+    }
+
+    /** Returns the energy that can trade in {@code direction} at the price of {@code tranche}. */
+    private long computeDepthWh(NextTranche tranche, Direction direction) {
+        long loadWh = getLoadWh(tranche.epochSlot);
+        return (direction == Direction.IMPORT ? tranche.maxLoadWh - loadWh : loadWh - tranche.minLoadWh) + 1;
     }
 
     /**
@@ -233,7 +301,7 @@ public final class SupplyPosition {
     }
 
     boolean hasSupply(long epochSlot) {
-        return curves.countTranches(epochSlot) > 0;
+        return getNextTranche(epochSlot, Direction.IMPORT).index != NextTranche.NO_SUPPLY;
     }
 
     private int findTranche(long epochSlot, Direction direction, long tradedWh) {
@@ -244,17 +312,25 @@ public final class SupplyPosition {
 
     /** Returns the price of one Wh in {@code direction} after {@code tradedWh} more. */
     int findPrice(long epochSlot, Direction direction, long tradedWh) {
-        return curves.getPrice(findTranche(epochSlot, direction, tradedWh));
+        NextTranche next = getNextTranche(epochSlot, direction);
+        return next.holdsAt(getLoadWh(epochSlot) + direction.getSign() * tradedWh) ? next.price : curves.getPrice(findTranche(epochSlot, direction, tradedWh));
     }
 
     /** Returns the energy in {@code direction} at which the tranche of the Wh after {@code tradedWh} ends. */
     long findTrancheEndWh(long epochSlot, Direction direction, long tradedWh) {
+        if (tradedWh == 0) {
+            return computeDepthWh(getNextTranche(epochSlot, direction), direction);
+        }
         long endWh = curves.getEndWh(epochSlot, getShare(), findTranche(epochSlot, direction, tradedWh), direction);
         return direction.getSign() * (endWh - getPricedLoadWh(epochSlot, direction));
     }
 
     /** Returns what a device pays for {@code energyWh} in {@code direction}. */
     long computeAmount(long epochSlot, Direction direction, long energyWh) {
+        NextTranche next = getNextTranche(epochSlot, direction);
+        if (energyWh >= 0 && energyWh <= computeDepthWh(next, direction)) {
+            return direction.getSign() * energyWh * next.price;
+        }
         long loadWh = getPricedLoadWh(epochSlot, direction);
         return curves.computeCost(epochSlot, getShare(), loadWh, loadWh + direction.getSign() * energyWh);
     }
