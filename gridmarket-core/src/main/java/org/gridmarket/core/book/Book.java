@@ -91,7 +91,7 @@ final class Book {
         supply = new FeederSupply(boundary, ledger);
         energy = new EnergyPricer(boundary, ledger, supply);
         maker = new MarketMaker(boundary, ledger, energy);
-        offers = new Offers(boundary, maker, quotes, positions, orders, policy, queueTimer);
+        offers = new Offers(boundary, maker, energy, quotes, positions, orders, policy, queueTimer);
     }
 
     /** Returns the first second of the order's window that can still be traded. */
@@ -262,7 +262,10 @@ final class Book {
 
     /** Starts all the cache misses of a trade in {@code slot} together. */
     void prefetchSlot(int slot) {
-        workspace.prefetchedSum += boundary.prefetchSlot(slot) + ledger.prefetchSlot(slot);
+        workspace.prefetchedSum += boundary.prefetchSlot(slot)
+                + ledger.prefetchSlot(slot)
+                + supply.prefetchSlot(slot)
+                + offers.prefetchSlot(slot);
     }
 
     /** Reads the orders in sequence, which is cheaper than the misses of a scan that follows each device's list. */
@@ -305,13 +308,16 @@ final class Book {
                 boundary,
                 boundary.getRows(),
                 boundary.getCapacity(),
-                boundary.getLink(),
+                boundary.getCapacity().getSwitches(),
                 horizon,
                 quotes,
                 positions,
                 fillCloser,
                 partSlotLimits,
                 deliveredFloors,
+                trimmedFills,
+                unsettledIds,
+                causes,
                 unconfirmedSales,
                 supply,
                 changedRows,

@@ -133,6 +133,11 @@ final class HomeBookings {
         return slot == deliveredSlot ? Math.max(floor, deliveredFloors.getFloor(home, opposite)) : floor;
     }
 
+    /** Returns whether a slot after the running one may have a cost floor. */
+    boolean hasLaterCostFloors() {
+        return costFloors != null || deliveredSlot > 0;
+    }
+
     /** Scales {@code energyWh} down by the factor by which the device's queued orders exceed its rating in the current slot. */
     long scaleToRating(Book book, int order, long energyWh) {
         if (siblingLoad == null) {

@@ -32,6 +32,7 @@ final class Matcher {
     private final Horizon horizon;
     private final Schedule schedule;
     private final SlotQueue slots;
+    private final IntArrayList slotsBelowMinimum;
     private final Segments segments;
     private final HomeBookings homeBookings;
     private final SlotEvaluator evaluator;
@@ -49,9 +50,6 @@ final class Matcher {
     /** The fills that {@link #fillAtQuote} executes, if whole seconds or tranche edges need a plan. */
     private final List<PlannedFill> plannedFills = new ArrayList<>();
 
-    /** The open slots in which {@link #collectSlots} has found less headroom than the order's minimum power. */
-    private final IntArrayList slotsBelowMinimum = new IntArrayList(0);
-
     Matcher(Book book, Trader trader) {
         this.book = book;
         this.trader = trader;
@@ -60,6 +58,7 @@ final class Matcher {
         horizon = book.horizon;
         schedule = book.workspace.schedule;
         slots = book.workspace.slotQueue;
+        slotsBelowMinimum = book.workspace.slotsBelowMinimum;
         segments = book.workspace.segments;
         homeBookings = book.workspace.homeBookings;
         evaluator = new SlotEvaluator(book);
@@ -511,22 +510,15 @@ final class Matcher {
         slots.clear();
         slotsBelowMinimum.clear();
         int endSlot = book.getEndSlot(order);
-        Offers offers = book.offers;
-        Direction direction = orders.getDirection(order);
-        int level = orders.getLevel(order);
-        int slot =
-                offers.findOpenSlot(horizon.getSlot(book.getWindowStart(order)), endSlot, direction, level, deferred);
-        if (slot >= endSlot) {
-            return;
-        }
-        evaluator.loadOrder(order, quoteVersion, othersWait);
-        for (; slot < endSlot; slot = offers.findOpenSlot(slot + 1, endSlot, direction, level, deferred)) {
-            if (evaluator.evaluateSlot(slot, deferred) == Explanation.Constraint.NONE) {
-                slots.add(slot, evaluator.getCost());
-            } else if (evaluator.cannotReachMinimum(slot, Horizon.toRow(slot, direction))) {
-                offers.awaitMinimum(Horizon.toRow(slot, direction), level, orders.getMinWatts(order));
-                slotsBelowMinimum.add(slot);
-            }
+        int slot = book.offers.findOpenSlot(
+                horizon.getSlot(book.getWindowStart(order)),
+                endSlot,
+                orders.getDirection(order),
+                orders.getLevel(order),
+                deferred);
+        if (slot < endSlot) {
+            evaluator.loadOrder(order, quoteVersion, othersWait);
+            evaluator.collectSlots(slot, deferred);
         }
     }
 

@@ -16,6 +16,7 @@ import org.gridmarket.core.pricing.QuoteHistory;
 import org.gridmarket.core.state.Bits;
 import org.gridmarket.core.state.Codec;
 import org.gridmarket.core.state.Table;
+import org.gridmarket.core.supply.EnergyPricer;
 import org.gridmarket.core.time.Horizon;
 
 /**
@@ -50,14 +51,16 @@ final class Offers {
     private final Boundary boundary;
     private final Horizon horizon;
     private final MarketMaker maker;
+    private final EnergyPricer energy;
     private final QuoteHistory quotes;
     private final Positions positions;
     private final OrderTable orders;
     private final AllocationPolicy policy;
     private final ScanTimer queueTimer;
     private final Table rows;
-    // A command reads these for its whole window, so they are dense.
+    /** By row, the cost at the {@linkplain Boundary#getEnergyPrice copied energy price}. */
     private final int[] costs;
+
     private byte[] states;
 
     /** The rows in which a queued order may now get something. */
@@ -76,6 +79,7 @@ final class Offers {
     Offers(
             Boundary boundary,
             MarketMaker maker,
+            EnergyPricer energy,
             QuoteHistory quotes,
             Positions positions,
             OrderTable orders,
@@ -86,6 +90,7 @@ final class Offers {
         this.quotes = quotes;
         this.boundary = boundary;
         this.maker = maker;
+        this.energy = energy;
         this.positions = positions;
         this.orders = orders;
         horizon = boundary.getHorizon();
@@ -96,7 +101,16 @@ final class Offers {
     }
 
     int getCost(int row) {
-        return costs[row];
+        return getCost(getCurrentCosts(), row);
+    }
+
+    /** Returns the argument of {@link #getCost(int[], int)}. Without a rent, all feeders of the shard have the same costs. */
+    int[] getCurrentCosts() {
+        return horizon.getRules().chargesCurveRent() ? costs : energy.getCosts();
+    }
+
+    int getCost(int[] currentCosts, int row) {
+        return currentCosts[row] == Boundary.NO_PRICE ? costs[row] : currentCosts[row];
     }
 
     boolean isOpenTo(int row, int level) {
@@ -105,9 +119,11 @@ final class Offers {
 
     /** Returns whether a level that the row is open to has under {@code watts} of headroom. It rarely reads the row. */
     boolean lacksHeadroom(int row, int level, int watts) {
-        return ((states[row] & SMALL_HEADROOM) != 0 || watts > MAX_SMALL_HEADROOM_WATTS)
-                && watts > 0
-                && getHeadroom(row, level) < watts;
+        return mayLackHeadroom(row, watts) && getHeadroom(row, level) < watts;
+    }
+
+    boolean mayLackHeadroom(int row, int watts) {
+        return watts > ((states[row] & SMALL_HEADROOM) == 0 ? MAX_SMALL_HEADROOM_WATTS : 0);
     }
 
     /** Notes that an order of {@code level} waits until {@code row} has {@code minWatts} of headroom. */
@@ -173,13 +189,16 @@ final class Offers {
 
     /** Returns the first slot of {@code [firstSlot, endSlot)} that such an order can book, or a later one if none. */
     int findOpenSlot(int firstSlot, int endSlot, Direction direction, int level, boolean deferred) {
-        int closingBits = deferred ? ADVANCE_LIMITED : 0;
-        int endRow = Horizon.toRow(endSlot, direction);
-        int row = Horizon.toRow(firstSlot, direction);
-        while (row < endRow && ((states[row] & OPEN_LEVEL_COUNT) <= level || (states[row] & closingBits) != 0)) {
-            row += Horizon.ROWS_PER_SLOT;
+        int slot = firstSlot;
+        while (slot < endSlot && !isOpenTo(Horizon.toRow(slot, direction), level, deferred)) {
+            slot++;
         }
-        return Horizon.toSlot(row);
+        return slot;
+    }
+
+    /** @param deferred whether the order has reached its advance limit */
+    boolean isOpenTo(int row, int level, boolean deferred) {
+        return isOpenTo(row, level) && !(deferred && isLimitedByAdvanceShare(row));
     }
 
     void setShortageExpected(int row, boolean expected) {
@@ -213,14 +232,15 @@ final class Offers {
             int importRent = maker.getQuotedRent(importRow);
             int exportRent = maker.getQuotedRent(exportRow);
             int price = boundary.getEnergyPrice(importRow) + importRent - exportRent;
-            if (price != getCost(importRow)
+            if (price != costs[importRow]
                     || importRent + 1 != rows.get(importRow, Row.QUOTED_RENT)
                     || exportRent + 1 != rows.get(exportRow, Row.QUOTED_RENT)) {
                 quoteRent(exportRow, exportRent);
 
                 quoteRent(importRow, importRent);
             }
-            long freeWatts = refreshRow(importRow, price) + refreshRow(exportRow, maker.computeCost(exportRow, 0));
+            long freeWatts = refreshRow(importRow, price)
+                    + refreshRow(exportRow, maker.computeNetRent(exportRow, 0) - boundary.getEnergyPrice(exportRow));
             // After clock skew the import row can open first.
             crossingSlots.set(slot, freeWatts < MAX_CROSSING_HEADROOM_WATTS && boundary.isOpen(exportRow));
         }
@@ -384,8 +404,11 @@ final class Offers {
 
     /** Loads the first third of the horizon, in which most windows end. */
     int prefetch() {
-        int lastRow = horizon.getRowCount() / 3;
-        return costs[lastRow / 3] + costs[lastRow * 2 / 3] + costs[lastRow] + states[lastRow];
+        return states[horizon.getRowCount() / 3];
+    }
+
+    int prefetchSlot(int slot) {
+        return costs[Horizon.toRow(slot, Direction.IMPORT)];
     }
 
     void transfer(Codec codec) {
@@ -404,6 +427,6 @@ final class Offers {
     }
 
     void collectHotObjects(List<Object> objects) {
-        Collections.addAll(objects, this, costs, states, crossingSlots, reachedRows);
+        Collections.addAll(objects, this, costs, states, crossingSlots, reachedRows, improvedRows);
     }
 }

@@ -60,12 +60,56 @@ final class SlotEvaluator {
         mayConflict = hasFillBelowMinimum || book.reliefReservations.hasCommitments() || book.isMemoryScarce();
     }
 
+    /** Adds the slots from {@code startSlot} on that the order may book to the workspace's queue, and notes those that lack its minimum power. */
+    void collectSlots(int startSlot, boolean deferred) {
+        Workspace workspace = book.workspace;
+        int uncertainCount = collectCertainSlots(startSlot, deferred);
+        for (int index = 0; index < uncertainCount; index++) {
+            int slot = workspace.uncertainSlots[index];
+            int row = Horizon.toRow(slot, direction);
+            if (cannotReachMinimum(slot, row)) {
+                offers.awaitMinimum(row, level, minWatts);
+                workspace.slotsBelowMinimum.add(slot);
+            } else if (evaluateWithHeadroom(slot, deferred) == Constraint.NONE) {
+                workspace.slotQueue.add(slot, cost);
+            }
+        }
+    }
+
+    /**
+     * Queues the open slots in which only the limit price can be a constraint, and returns how many others it has listed. The loop
+     * makes no call, so the compiler keeps the order's terms in registers.
+     */
+    private int collectCertainSlots(int startSlot, boolean deferred) {
+        boolean hasOtherConstraints = mayConflict || namesQuote() || homeBookings.hasLaterCostFloors();
+        int firstUncertainSlot = hasOtherConstraints ? 0 : lastSlot;
+        int[] costs = offers.getCurrentCosts();
+        int uncertainCount = 0;
+        for (int slot = startSlot, row = Horizon.toRow(slot, direction);
+                slot <= lastSlot;
+                slot++, row += Horizon.ROWS_PER_SLOT) {
+            if (!offers.isOpenTo(row, level, deferred)) {
+                continue;
+            }
+            if (slot == firstSlot || slot >= firstUncertainSlot || offers.mayLackHeadroom(row, minWatts)) {
+                book.workspace.uncertainSlots[uncertainCount++] = slot;
+            } else if (offers.getCost(costs, row) <= maxCost) {
+                book.workspace.slotQueue.add(slot, offers.getCost(costs, row) + computeShadowPrice(row));
+            }
+        }
+        return uncertainCount;
+    }
+
+    private int computeShadowPrice(int row) {
+        return offers.isLimitedByAdvanceShare(row) ? book.policy.computeShadowPrice(order, row) : 0;
+    }
+
     /**
      * Returns what keeps the order from booking {@code slot}. After {@link Constraint#NONE}, {@link #getCost} is that of the slot.
      *
      * @param deferred whether the order has reached its advance limit
      */
-    Constraint evaluateSlot(int slot, boolean deferred) {
+    private Constraint evaluateSlot(int slot, boolean deferred) {
         int row = Horizon.toRow(slot, direction);
         if (!offers.isOpenTo(row, level) || cannotReachMinimum(slot, row)) {
             return findHeadroomConstraint(row);
@@ -83,8 +127,7 @@ final class SlotEvaluator {
         if (cost > getMaxCost(slot)) {
             return Constraint.LIMIT_PRICE;
         }
-        boolean limited = offers.isLimitedByAdvanceShare(row);
-        if ((limited && deferred) || lacksFillMemory(slot)) {
+        if ((deferred && offers.isLimitedByAdvanceShare(row)) || lacksFillMemory(slot)) {
             return Constraint.ADVANCE_SHARE;
         }
         if ((slot == firstSlot || slot == lastSlot)
@@ -92,7 +135,7 @@ final class SlotEvaluator {
                 && book.yieldsPartSlot(order, row)) {
             return Constraint.PART_SLOT;
         }
-        cost += limited ? book.policy.computeShadowPrice(order, row) : 0;
+        cost += computeShadowPrice(row);
         return Constraint.NONE;
     }
 
@@ -124,7 +167,7 @@ final class SlotEvaluator {
         return book.workspace.schedule.getPeakWatts(book.horizon.getStartSecond(slot), book.horizon.getEndSecond(slot));
     }
 
-    boolean cannotReachMinimum(int slot, int row) {
+    private boolean cannotReachMinimum(int slot, int row) {
         return offers.lacksHeadroom(row, level, minWatts) && getHeldWatts(slot) == 0;
     }
 

@@ -1,5 +1,6 @@
 package org.gridmarket.core.book;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import org.gridmarket.core.allowance.Curve;
 import org.gridmarket.core.order.Schedule;
 import org.gridmarket.core.state.Codec;
@@ -34,6 +35,13 @@ public final class Workspace {
     final HomeBookings homeBookings = new HomeBookings();
     final ReleasePlan releasePlan = new ReleasePlan();
     final SlotQueue slotQueue = new SlotQueue();
+
+    /** The open slots that need a full evaluation by the {@link SlotEvaluator}. */
+    final int[] uncertainSlots = new int[Horizon.MAX_SLOT_COUNT];
+
+    /** The open slots that have less headroom than the order's minimum power. */
+    final IntArrayList slotsBelowMinimum = new IntArrayList();
+
     final Segments segments = new Segments();
     final QueuedDemand queuedDemand = new QueuedDemand();
     final DeviceRequests deviceRequests = new DeviceRequests();

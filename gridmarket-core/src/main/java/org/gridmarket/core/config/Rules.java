@@ -8,6 +8,7 @@ import org.gridmarket.core.state.Codec;
 /** The parameters that are in force on a shard. All of its markets share this holder. */
 public final class Rules {
     private MarketParameters parameters = MarketParameters.DEFAULTS;
+    private boolean chargesCurveRent = get(Parameter.MAX_CURVE_RENT) != 0;
     private boolean diskFull;
     private MemoryPressure memoryPressure = MemoryPressure.NONE;
 
@@ -21,6 +22,11 @@ public final class Rules {
 
     public void setParameters(MarketParameters parameters) {
         this.parameters = parameters;
+        chargesCurveRent = get(Parameter.MAX_CURVE_RENT) != 0;
+    }
+
+    public boolean chargesCurveRent() {
+        return chargesCurveRent;
     }
 
     public boolean isDiskFull() {
@@ -39,7 +45,7 @@ public final class Rules {
                         Map.entry("", 0L),
                         entry -> Map.entry(codec.transfer(entry.getKey()), codec.transfer((long) entry.getValue())))
                 .forEach(entry -> values.put(entry.getKey(), entry.getValue()));
-        parameters = MarketParameters.fromStoredValues(values);
+        setParameters(MarketParameters.fromStoredValues(values));
     }
 
     public MemoryPressure getMemoryPressure() {

@@ -210,7 +210,12 @@ final class Market {
     /** Decides a command at a feeder. Unlike other changes, most commands leave nothing for the next tick to do. */
     CommandOutcome decide(int device, Command command) {
         saveForSnapshot();
-        refreshPrices();
+        // A command reads the shard's prices. Only the caps on a rent need their copies in the rows.
+        if (context.rules.chargesCurveRent()) {
+            refreshPrices();
+        } else if (feederSupply != null && feederSupply.adoptCurves()) {
+            wake();
+        }
         Feeder feeder = (Feeder) allocator;
         wakeMillis = Math.min(wakeMillis, feeder.decide(device, command));
         nextScanMillis = feeder.getNextScanMillis();
@@ -328,7 +333,7 @@ final class Market {
         }
     }
 
-    /** Adopts the prices that other feeders of the shard have moved. It must precede anything that trades or quotes. */
+    /** Adopts the prices that other feeders of the shard have moved. It must precede anything that quotes or scans. */
     void refreshPrices() {
         if (feederSupply != null && feederSupply.isOutdated()) {
             saveForSnapshot();

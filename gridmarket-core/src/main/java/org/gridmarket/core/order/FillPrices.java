@@ -1,6 +1,6 @@
 package org.gridmarket.core.order;
 
-import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import org.gridmarket.core.IntegerMath;
 
 /**
@@ -11,14 +11,15 @@ public final class FillPrices {
     /** No two fills of a schedule end together. */
     private static final int END_SECOND = 0;
 
-    // Cell 1 is 0, which distinguishes a stored part from a fill.
+    /** Distinguishes a stored part from a fill, whose power is in this cell. */
+    private static final int ZERO = 1;
+
     private static final int COST = 2;
 
     /** The energy of this part and the cheaper ones, when the fill last traded. */
     private static final int CUMULATIVE_WH = 3;
 
     private static final int STRIDE = Schedule.STRIDE;
-    private static final int[] BLANK_PART = new int[STRIDE];
 
     /** Beyond this, the two cheapest parts of a fill merge at the higher of their costs. */
     private static final int MAX_PART_COUNT = 32;
@@ -26,7 +27,9 @@ public final class FillPrices {
     private final Schedule schedule;
 
     /** A fill's parts are adjacent, cheapest first. */
-    private final IntArrayList cells = new IntArrayList();
+    private int[] cells = IntArrays.EMPTY_ARRAY;
+
+    private int cellCount;
 
     FillPrices(Schedule schedule) {
         this.schedule = schedule;
@@ -39,12 +42,12 @@ public final class FillPrices {
             return energyWh;
         }
         int start = findStart(fill);
-        if (start == cells.size()) {
+        if (start == cellCount) {
             return schedule.getAmount(fill) > maxCost * energyWh ? 0 : energyWh;
         }
         int end = findEnd(start);
         int part = end - STRIDE;
-        while (part >= start && cells.getInt(part + COST) > maxCost) {
+        while (part >= start && cells[part + COST] > maxCost) {
             part -= STRIDE;
         }
         return part < start ? 0 : scalePart(part, end, energyWh);
@@ -69,7 +72,7 @@ public final class FillPrices {
         long summedWh = 0;
         for (int part = start; part < end; part += STRIDE) {
             long cumulativeWh = Math.min(energyWh, scalePart(part, end, schedule.getEnergyWh(fill)));
-            amount += (cumulativeWh - summedWh) * cells.getInt(part + COST);
+            amount += (cumulativeWh - summedWh) * cells[part + COST];
             summedWh = cumulativeWh;
         }
         return amount;
@@ -79,13 +82,13 @@ public final class FillPrices {
     public int getLowestCost(int fill) {
         int meanCost = (int) Math.floorDiv(schedule.getAmount(fill), schedule.getEnergyWh(fill));
         int start = findStart(fill);
-        return start == cells.size() ? meanCost : Math.min(meanCost, cells.getInt(start + COST));
+        return start == cellCount ? meanCost : Math.min(meanCost, cells[start + COST]);
     }
 
     /** Records {@code energyWh} at {@code cost}. All parts of one trade must precede its {@link Schedule#update}. */
     public void addEnergy(int fill, int cost, long energyWh) {
         int heldWh = schedule.getEnergyWh(fill);
-        if (findStart(fill) == cells.size() && heldWh > 0) {
+        if (findStart(fill) == cellCount && heldWh > 0) {
             addPart(fill, (int) -Math.floorDiv(-schedule.getAmount(fill), heldWh), heldWh);
         }
         if (energyWh > 0) {
@@ -97,22 +100,25 @@ public final class FillPrices {
         int start = findStart(fill);
         int end = findEnd(start);
         int part = start;
-        while (part < end && cells.getInt(part + COST) < cost) {
+        while (part < end && cells[part + COST] < cost) {
             part += STRIDE;
         }
-        if (part == end || cells.getInt(part + COST) != cost) {
-            int cheaperWh = part == start ? 0 : cells.getInt(part - STRIDE + CUMULATIVE_WH);
-            cells.addElements(part, BLANK_PART);
-            cells.set(part + END_SECOND, (int) schedule.getEnd(fill));
-            cells.set(part + COST, cost);
-            cells.set(part + CUMULATIVE_WH, cheaperWh);
+        if (part == end || cells[part + COST] != cost) {
+            int cheaperWh = part == start ? 0 : cells[part - STRIDE + CUMULATIVE_WH];
+            cells = IntArrays.grow(cells, cellCount + STRIDE);
+            System.arraycopy(cells, part, cells, part + STRIDE, cellCount - part);
+            cellCount += STRIDE;
+            cells[part + ZERO] = 0;
+            cells[part + END_SECOND] = (int) schedule.getEnd(fill);
+            cells[part + COST] = cost;
+            cells[part + CUMULATIVE_WH] = cheaperWh;
             end += STRIDE;
         }
         for (; part < end; part += STRIDE) {
-            cells.set(part + CUMULATIVE_WH, cells.getInt(part + CUMULATIVE_WH) + energyWh);
+            cells[part + CUMULATIVE_WH] += energyWh;
         }
         if (end - start > MAX_PART_COUNT * STRIDE) {
-            cells.removeElements(start, start + STRIDE);
+            removeCells(start, start + STRIDE);
         }
     }
 
@@ -135,12 +141,12 @@ public final class FillPrices {
             long cumulativeWh = Math.min(keptWh, scalePart(part, end, totalWh));
             if (cumulativeWh > summedWh) {
                 summedWh = cumulativeWh;
-                cells.set(newEnd + COST, cells.getInt(part + COST));
-                cells.set(newEnd + CUMULATIVE_WH, (int) cumulativeWh);
+                cells[newEnd + COST] = cells[part + COST];
+                cells[newEnd + CUMULATIVE_WH] = (int) cumulativeWh;
                 newEnd += STRIDE;
             }
         }
-        cells.removeElements(newEnd, end);
+        removeCells(newEnd, end);
     }
 
     /** Drops the parts of a fill that has only one, or is about to be {@code removed}. */
@@ -148,7 +154,7 @@ public final class FillPrices {
         int start = findStart(fill);
         int end = findEnd(start);
         if (start < end && (removed || end - start == STRIDE)) {
-            cells.removeElements(start, end);
+            removeCells(start, end);
         }
     }
 
@@ -156,19 +162,19 @@ public final class FillPrices {
     void moveEnd(int fill, long newEndSecond) {
         int start = findStart(fill);
         for (int part = findEnd(start) - STRIDE; part >= start; part -= STRIDE) {
-            cells.set(part + END_SECOND, (int) newEndSecond);
+            cells[part + END_SECOND] = (int) newEndSecond;
         }
     }
 
     /** Returns the cumulative energy of {@code part}, if that of the last one before {@code end} were {@code totalWh}. */
     private long scalePart(int part, int end, long totalWh) {
-        return cells.getInt(part + CUMULATIVE_WH) * totalWh / cells.getInt(end - STRIDE + CUMULATIVE_WH);
+        return cells[part + CUMULATIVE_WH] * totalWh / cells[end - STRIDE + CUMULATIVE_WH];
     }
 
     /** Returns the offset of the fill's first part, or the number of cells. */
     private int findStart(int fill) {
         int part = 0;
-        while (part < cells.size() && cells.getInt(part + END_SECOND) != (int) schedule.getEnd(fill)) {
+        while (part < cellCount && cells[part + END_SECOND] != (int) schedule.getEnd(fill)) {
             part += STRIDE;
         }
         return part;
@@ -176,27 +182,35 @@ public final class FillPrices {
 
     private int findEnd(int start) {
         int part = start;
-        while (part < cells.size() && cells.getInt(part + END_SECOND) == cells.getInt(start + END_SECOND)) {
+        while (part < cellCount && cells[part + END_SECOND] == cells[start + END_SECOND]) {
             part += STRIDE;
         }
         return part;
     }
 
     int getPartCount() {
-        return cells.size() / STRIDE;
+        return cellCount / STRIDE;
+    }
+
+    private void removeCells(int start, int end) {
+        System.arraycopy(cells, end, cells, start, cellCount - end);
+        cellCount -= end - start;
     }
 
     void load(int[] source, int start, int end) {
-        cells.clear();
-        if (start < end) {
-            cells.addElements(0, source, start, end - start);
+        cellCount = end - start;
+        if (cellCount > 0) {
+            cells = IntArrays.grow(cells, cellCount);
+            System.arraycopy(source, start, cells, 0, cellCount);
         }
     }
 
     /** Appends the parts to the first {@code length} cells of {@code target} if all fit, and returns the new length. */
     int store(int[] target, int length) {
-        int count = length + cells.size() <= target.length ? cells.size() : 0;
-        cells.getElements(0, target, length, count);
-        return length + count;
+        if (cellCount == 0 || length + cellCount > target.length) {
+            return length;
+        }
+        System.arraycopy(cells, 0, target, length, cellCount);
+        return length + cellCount;
     }
 }

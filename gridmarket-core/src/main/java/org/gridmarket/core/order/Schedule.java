@@ -192,12 +192,12 @@ public final class Schedule {
     }
 
     void load(ArrayColumn column, int row) {
-        size = column.getLength(row) / STRIDE;
-        column.copyTo(row, cells);
+        int length = column.copyTo(row, cells);
+        size = length / STRIDE;
         while (size > 0 && getWatts(size - 1) == 0) {
             size--;
         }
-        prices.load(cells, size * STRIDE, column.getLength(row));
+        prices.load(cells, size * STRIDE, length);
     }
 
     void store(ArrayColumn column, int row) {

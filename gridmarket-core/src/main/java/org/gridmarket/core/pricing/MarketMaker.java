@@ -6,7 +6,6 @@ import org.gridmarket.core.Units;
 import org.gridmarket.core.allowance.Boundary;
 import org.gridmarket.core.allowance.Row;
 import org.gridmarket.core.allowance.Summary;
-import org.gridmarket.core.config.Parameter;
 import org.gridmarket.core.network.Direction;
 import org.gridmarket.core.settlement.Ledger;
 import org.gridmarket.core.state.Codec;
@@ -65,7 +64,7 @@ public final class MarketMaker {
 
     /** Without a curve rent every level costs nothing, so no price needs the level. */
     private boolean chargesRent() {
-        return horizon.getRules().get(Parameter.MAX_CURVE_RENT) != 0;
+        return horizon.getRules().chargesCurveRent();
     }
 
     /** Returns the rent of {@code row} that one Wh in the opposite direction receives after {@code tradedWh} more. */
@@ -92,13 +91,15 @@ public final class MarketMaker {
      * its negated price for a sell. Lower is better on both sides.
      */
     public int computeCost(int row, long tradedWh) {
-        int cost = Horizon.toDirection(row).getSign() * energy.computePrice(row, tradedWh);
-        return chargesRent() ? cost + computeNetRent(row, tradedWh) : cost;
+        return Horizon.toDirection(row).getSign() * energy.computePrice(row, tradedWh) + computeNetRent(row, tradedWh);
     }
 
-    private int computeNetRent(int row, long tradedWh) {
-        return computeRent(row, findLevel(row, rows.get(row, Row.NET_WH) + tradedWh))
-                - computeReceivedRent(Horizon.toOppositeRow(row), tradedWh);
+    /** Returns the rent in that cost. */
+    public int computeNetRent(int row, long tradedWh) {
+        return chargesRent()
+                ? computeRent(row, findLevel(row, rows.get(row, Row.NET_WH) + tradedWh))
+                        - computeReceivedRent(Horizon.toOppositeRow(row), tradedWh)
+                : 0;
     }
 
     /** Returns what {@link #trade} would return for {@code energyWh} in the row's direction. */

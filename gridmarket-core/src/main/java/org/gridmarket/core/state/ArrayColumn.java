@@ -29,8 +29,11 @@ public final class ArrayColumn {
         return arena[table.get(row, column) + 1 + index];
     }
 
-    public void copyTo(int row, int[] destination) {
-        System.arraycopy(arena, table.get(row, column) + 1, destination, 0, getLength(row));
+    /** Returns the length of the copied value. */
+    public int copyTo(int row, int[] destination) {
+        int length = getLength(row);
+        System.arraycopy(arena, table.get(row, column) + 1, destination, 0, length);
+        return length;
     }
 
     /** Replaces the value of {@code row} with the first {@code length} elements of {@code source}. */

@@ -31,12 +31,17 @@ public final class EnergyPricer {
     }
 
     private boolean hasSupply(int row) {
-        return supply.getPosition().hasSupply(toEpochSlot(row));
+        return getCosts()[row] != Boundary.NO_PRICE;
+    }
+
+    /** Returns the energy cost of the next Wh by row, or {@link Boundary#NO_PRICE}. Each trade of the shard updates the array. */
+    public int[] getCosts() {
+        return supply.getPosition().getCosts(horizon.toEpochSlot(0));
     }
 
     /** Returns the price of one Wh in the row's direction after {@code tradedWh} more. */
     public int computePrice(int row, long tradedWh) {
-        return tradedWh != 0 && hasSupply(row)
+        return hasSupply(row)
                 ? supply.getPosition().findPrice(toEpochSlot(row), Horizon.toDirection(row), tradedWh)
                 : boundary.getEnergyPrice(row);
     }
@@ -58,12 +63,12 @@ public final class EnergyPricer {
     /** Returns by how much the mean cost of the energy from {@code startWh} to {@code endWh} exceeds that of the next Wh. */
     public int computeSlippage(int row, long startWh, long endWh) {
         return (int) ((computeAmount(row, endWh) - computeAmount(row, startWh)) / (endWh - startWh))
-                - Horizon.toDirection(row).getSign() * boundary.getEnergyPrice(row);
+                - Horizon.toDirection(row).getSign() * computePrice(row, 0);
     }
 
     /** Returns the price of opposite trades that cross. */
     public int getCrossingPrice(int slot) {
-        return boundary.getEnergyPrice(Horizon.toRow(slot, Direction.IMPORT));
+        return computePrice(Horizon.toRow(slot, Direction.IMPORT), 0);
     }
 
     /**

@@ -203,12 +203,22 @@ public final class FeederSupply {
         return knownVersion != position.getVersion();
     }
 
-    /** Adopts the position's curves and prices, and returns whether the feeder changed. It must precede its trades after any sibling's. */
-    public boolean refresh(Boundary.PriceListener listener) {
+    /** Adopts the position's curves, and returns whether the feeder changed. It must precede the feeder's trades. */
+    public boolean adoptCurves() {
+        if (position.getCurveVersion() <= knownVersion) {
+            return false;
+        }
         curves = position.getCurves();
-        boolean updated = periodReporter.adoptPeriods(position.getPeriods());
+        return periodReporter.adoptPeriods(position.getPeriods());
+    }
+
+    /** Adopts the curves, copies the position's prices into the rows, and returns whether the feeder changed. */
+    public boolean refresh(Boundary.PriceListener listener) {
+        boolean updated = adoptCurves();
         BitSet slots = position.findNewPrices(horizon.toEpochSlot(0), knownVersion);
-        for (int slot = slots.nextSetBit(0); slot >= 0 && slot < horizon.getSlotCount(); slot = slots.nextSetBit(slot + 1)) {
+        for (int slot = slots.nextSetBit(0);
+                slot >= 0 && slot < horizon.getSlotCount();
+                slot = slots.nextSetBit(slot + 1)) {
             updated |= updatePrices(slot, listener);
         }
         knownVersion = position.getVersion();
@@ -216,14 +226,15 @@ public final class FeederSupply {
     }
 
     private boolean updatePrices(int slot, Boundary.PriceListener listener) {
-        long epochSlot = horizon.toEpochSlot(slot);
-        return position.hasNewPrice(epochSlot, knownVersion)
-                && position.hasSupply(epochSlot)
-                && boundary.setEnergyPrices(
-                        slot,
-                        position.findPrice(epochSlot, Direction.IMPORT, 0),
-                        position.findPrice(epochSlot, Direction.EXPORT, 0),
-                        listener);
+        int[] costs = position.getCosts(horizon.toEpochSlot(0));
+        int importCost = costs[Horizon.toRow(slot, Direction.IMPORT)];
+        return importCost != Boundary.NO_PRICE
+                && boundary.setEnergyPrices(slot, importCost, -costs[Horizon.toRow(slot, Direction.EXPORT)], listener);
+    }
+
+    /** Loads what {@link #addTrade} reads of {@code slot} into the cache. */
+    public int prefetchSlot(int slot) {
+        return (int) turnoversWh[Horizon.toRow(slot, Direction.IMPORT)];
     }
 
     /** Adopts the link's curves and signal. It must follow every change of either. */

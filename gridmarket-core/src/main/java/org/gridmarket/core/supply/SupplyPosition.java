@@ -1,14 +1,15 @@
 package org.gridmarket.core.supply;
 
-import org.gridmarket.core.time.Horizon;
-import java.util.stream.IntStream;
-import java.util.BitSet;
 import java.util.Arrays;
+import java.util.BitSet;
+import java.util.stream.IntStream;
 import org.gridmarket.core.IntegerMath;
+import org.gridmarket.core.allowance.Boundary;
 import org.gridmarket.core.allowance.CurvePeriods;
 import org.gridmarket.core.allowance.SupplyCurves;
 import org.gridmarket.core.allowance.SupplySignal.Round;
 import org.gridmarket.core.network.Direction;
+import org.gridmarket.core.time.Horizon;
 
 /**
  * The part of one root's supply curves on which the feeders of a shard trade. It holds only sums over their {@link FeederSupply} and the
@@ -42,6 +43,14 @@ public final class SupplyPosition {
 
     private final BitSet newPriceSlots = new BitSet();
 
+    /** By row of a horizon that starts at {@link #costsEpochSlot}, the result of {@link #getCosts}. */
+    private final int[] costs;
+
+    private long costsEpochSlot = NextTranche.NO_SLOT;
+
+    /** The {@link #version} at which the curves or the share last changed. */
+    private long curveVersion;
+
     private long version;
     private long totalShare;
     private int feederCount;
@@ -59,6 +68,7 @@ public final class SupplyPosition {
         withheldWh = new long[Direction.BOTH.size()][ringSize];
         nextTranches = new NextTranche[Direction.BOTH.size() * ringSize];
         Arrays.setAll(nextTranches, index -> new NextTranche());
+        costs = new int[slotCount * Horizon.ROWS_PER_SLOT];
         indexesByVersion = IntStream.range(0, ringSize).toArray();
     }
 
@@ -73,6 +83,30 @@ public final class SupplyPosition {
     /** Returns a number that rises whenever a price may have changed. */
     long getVersion() {
         return version;
+    }
+
+    long getCurveVersion() {
+        return curveVersion;
+    }
+
+    /** Returns the energy cost of the next Wh by row of the horizon from {@code firstEpochSlot}, or {@link Boundary#NO_PRICE}. */
+    int[] getCosts(long firstEpochSlot) {
+        if (firstEpochSlot != costsEpochSlot) {
+            costsEpochSlot = firstEpochSlot;
+            for (int slot = 0; slot < costs.length / Horizon.ROWS_PER_SLOT; slot++) {
+                updateCosts(slot);
+            }
+        }
+        return costs;
+    }
+
+    private void updateCosts(int slot) {
+        for (int row = slot * Horizon.ROWS_PER_SLOT; Horizon.toSlot(row) == slot; row++) {
+            NextTranche next = getNextTranche(costsEpochSlot + slot, Horizon.toDirection(row));
+            costs[row] = next.index == NextTranche.NO_SUPPLY
+                    ? Boundary.NO_PRICE
+                    : Horizon.toDirection(row).getSign() * next.price;
+        }
     }
 
     boolean hasNewPrice(long epochSlot, long knownVersion) {
@@ -102,7 +136,9 @@ public final class SupplyPosition {
     }
 
     private void markAllPricesChanged() {
-        Arrays.fill(priceVersions, ++version);
+        curveVersion = ++version;
+        Arrays.fill(priceVersions, version);
+        costsEpochSlot = NextTranche.NO_SLOT;
         for (NextTranche tranche : nextTranches) {
             tranche.epochSlot = NextTranche.NO_SLOT;
         }
@@ -126,7 +162,7 @@ public final class SupplyPosition {
     void setCurves(SupplyCurves newCurves, CurvePeriods newPeriods) {
         curves = newCurves;
         periods = newPeriods;
-markAllPricesChanged();
+        markAllPricesChanged();
     }
 
     /** Returns the shard's share. While a new division arrives, the sum can exceed the whole. */
@@ -142,7 +178,7 @@ markAllPricesChanged();
     void addShare(int share, int addedFeederCount) {
         totalShare += share;
         feederCount += addedFeederCount;
-markAllPricesChanged();
+        markAllPricesChanged();
     }
 
     long getLoadWh(long epochSlot) {
@@ -197,6 +233,9 @@ markAllPricesChanged();
         updateTranche(exported, epochSlot, Direction.EXPORT);
         if (imported.index != oldImportIndex || exported.index != oldExportIndex) {
             markPriceChanged(toIndex(epochSlot));
+            if (epochSlot >= costsEpochSlot && epochSlot < costsEpochSlot + costs.length / Horizon.ROWS_PER_SLOT) {
+                updateCosts((int) (epochSlot - costsEpochSlot));
+            }
         }
     }
 
@@ -313,7 +352,9 @@ markAllPricesChanged();
     /** Returns the price of one Wh in {@code direction} after {@code tradedWh} more. */
     int findPrice(long epochSlot, Direction direction, long tradedWh) {
         NextTranche next = getNextTranche(epochSlot, direction);
-        return next.holdsAt(getLoadWh(epochSlot) + direction.getSign() * tradedWh) ? next.price : curves.getPrice(findTranche(epochSlot, direction, tradedWh));
+        return next.holdsAt(getLoadWh(epochSlot) + direction.getSign() * tradedWh)
+                ? next.price
+                : curves.getPrice(findTranche(epochSlot, direction, tradedWh));
     }
 
     /** Returns the energy in {@code direction} at which the tranche of the Wh after {@code tradedWh} ends. */
