@@ -1,6 +1,7 @@
 package org.gridmarket.core.allowance;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -131,6 +132,10 @@ public final class Capacity {
         return partSlotLimitsByRowId.isEmpty()
                 ? List.of()
                 : partSlotLimitsByRowId.getOrDefault(horizon.toRowId(row), List.of());
+    }
+
+    public void collectHotObjects(List<Object> objects) {
+        Collections.addAll(objects, this, switches, partSlotLimitsByRowId);
     }
 
     /** Returns the capacity of each remaining period of the row's slot, or nothing if one limit covers them. */

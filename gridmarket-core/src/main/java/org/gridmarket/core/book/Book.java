@@ -40,7 +40,8 @@ final class Book {
     final Ledger ledger;
     final FeederSupply supply;
     final EnergyPricer energy;
-    final DeliveredFloors deliveredFloors = new DeliveredFloors();
+    final DeliveredFloors deliveredFloors =
+            new DeliveredFloors(orders.getIndex().getHomes());
     final TrimmedFills trimmedFills = new TrimmedFills();
     final ReliefReservations reliefReservations = new ReliefReservations(this);
     final UnconfirmedSales unconfirmedSales = new UnconfirmedSales(this);
@@ -270,7 +271,7 @@ final class Book {
 
     /** Reads the orders in sequence, which is cheaper than the misses of a scan that follows each device's list. */
     void prefetchOrders() {
-        workspace.prefetchedSum += orders.prefetchAll() + policy.prefetchAll();
+        workspace.prefetchedSum += orders.prefetchAll();
     }
 
     void prefetchOrdersAndSchedules() {
@@ -307,8 +308,6 @@ final class Book {
                 feederId,
                 boundary,
                 boundary.getRows(),
-                boundary.getCapacity(),
-                boundary.getCapacity().getSwitches(),
                 horizon,
                 quotes,
                 positions,
@@ -317,7 +316,6 @@ final class Book {
                 deliveredFloors,
                 trimmedFills,
                 unsettledIds,
-                causes,
                 unconfirmedSales,
                 supply,
                 changedRows,
@@ -325,6 +323,8 @@ final class Book {
                 curveTimer,
                 queueTimer,
                 queueChanges);
+        boundary.getCapacity().collectHotObjects(objects);
+        causes.collectHotObjects(objects);
         reliefReservations.collectHotObjects(objects);
         devices.collectHotObjects(objects);
         orders.collectHotObjects(objects);

@@ -186,6 +186,7 @@ final class CommandHandler {
 
     private void accept(int order, Command command, long quotedAdvanceLimitWh) {
         OrderTerms terms = command.terms();
+        book.workspace.homeBookings.setInCommand(true);
         applyTerms(order, terms, command.action() != Action.PLACE);
         if (!book.horizon.getClock().isCurrentQuoteValid()) {
             book.markWindowImproved(order, ScanPriority.PROMPT);
@@ -194,6 +195,7 @@ final class CommandHandler {
         } else if (terms != null) {
             matcher.fillAtCommand(order);
         }
+        book.workspace.homeBookings.setInCommand(false);
         trader.commit(order);
         trader.emit(order, toEventType(command.action()), command);
         closer.closeIfReleased(order);

@@ -1,6 +1,8 @@
 package org.gridmarket.core.book;
 
 import org.gridmarket.core.network.Direction;
+import org.gridmarket.core.order.Action;
+import org.gridmarket.core.order.Command;
 import org.gridmarket.core.order.OrderIndex;
 import org.gridmarket.core.order.OrderTable;
 
@@ -20,6 +22,7 @@ public final class CommandPrefetcher {
 
     private final Workspace workspace;
     private final Feeder[] feeders = new Feeder[WINDOW_SIZE];
+    private final Command[] commands = new Command[WINDOW_SIZE];
     private final Book[] books = new Book[WINDOW_SIZE * MAX_HOME_DEVICE_COUNT];
     private final int[] devices = new int[WINDOW_SIZE];
     private final int[] orders = new int[WINDOW_SIZE * MAX_HOME_DEVICE_COUNT];
@@ -29,7 +32,8 @@ public final class CommandPrefetcher {
         this.workspace = workspace;
     }
 
-    public void add(Feeder feeder, int device) {
+    public void add(Feeder feeder, int device, Command command) {
+        commands[size] = command;
         feeders[size] = feeder;
         books[size] = feeder.getBook();
         devices[size++] = device;
@@ -37,7 +41,7 @@ public final class CommandPrefetcher {
 
     /** Loads the state of the added devices, and empties the window. */
     public void prefetchWindow() {
-        workspace.prefetchedSum += prefetchHotObjects() + prefetchArrays() + prefetchHomes();
+        workspace.prefetchedSum += prefetchHotObjects() + prefetchArrays() + prefetchHomes() + prefetchUnsettledIds();
         for (int index = size - 1; index >= 0; index--) {
             addOppositeOrders(books[index], devices[index]);
         }
@@ -85,8 +89,19 @@ public final class CommandPrefetcher {
             Book book = books[index];
             int home = book.devices.getHome(devices[index]);
             orders[index] = book.orders.getFirstOfDevice(devices[index]);
-            sum += book.devices.prefetchId(devices[index]) + book.policy.prefetchHome(home);
-            sum += book.orders.getIndex().prefetchHome(home);
+            sum += book.devices.prefetchId(devices[index])
+                    + book.orders.getIndex().prefetchHome(home);
+        }
+        return sum;
+    }
+
+    /** A placement looks its id up, and a cancel adds it. */
+    private int prefetchUnsettledIds() {
+        int sum = 0;
+        for (int index = 0; index < size; index++) {
+            if (commands[index].action() != Action.AMEND) {
+                sum += books[index].unsettledIds.isUnsettled(devices[index], commands[index].orderId(), 0) ? 1 : 0;
+            }
         }
         return sum;
     }

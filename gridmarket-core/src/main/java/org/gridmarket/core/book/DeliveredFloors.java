@@ -1,24 +1,30 @@
 package org.gridmarket.core.book;
 
-import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
-import java.util.Arrays;
 import org.gridmarket.core.network.Direction;
+import org.gridmarket.core.order.HomeRow;
 import org.gridmarket.core.state.Codec;
+import org.gridmarket.core.state.Table;
 
 /** By home and direction, the {@linkplain CostFloors cost floor} of the energy that has left the schedules in the running slot. */
 final class DeliveredFloors {
-    /** By {@link BookingCache#toKey}. */
-    private final Int2IntOpenHashMap floors = new Int2IntOpenHashMap(0);
+    /** A cell holds its floor less {@link CostFloors#NO_FLOOR}, so a new home has none. */
+    private final Table homes;
 
     private long epochSlot;
+
+    DeliveredFloors(Table homes) {
+        this.homes = homes;
+    }
 
     void addFloor(long deliveryEpochSlot, int home, Direction direction, int floor) {
         if (deliveryEpochSlot != epochSlot) {
             epochSlot = deliveryEpochSlot;
-            floors.clear();
-            floors.trim();
+            for (int other = 0; other < homes.getRowCount(); other++) {
+                setFloor(other, Direction.IMPORT, CostFloors.NO_FLOOR);
+                setFloor(other, Direction.EXPORT, CostFloors.NO_FLOOR);
+            }
         }
-        floors.mergeInt(BookingCache.toKey(home, direction), floor, Math::max);
+        setFloor(home, direction, Math.max(floor, getFloor(home, direction)));
     }
 
     /** Returns the slot to which {@link #getFloor} applies. It may have closed. */
@@ -27,16 +33,21 @@ final class DeliveredFloors {
     }
 
     int getFloor(int home, Direction direction) {
-        return floors.getOrDefault(BookingCache.toKey(home, direction), CostFloors.NO_FLOOR);
+        return homes.get(home, HomeRow.DELIVERED_FLOOR + direction.getIndex()) + CostFloors.NO_FLOOR;
     }
 
+    private void setFloor(int home, Direction direction, int floor) {
+        homes.set(home, HomeRow.DELIVERED_FLOOR + direction.getIndex(), floor - CostFloors.NO_FLOOR);
+    }
+
+    /** Must follow the transfer of the orders, which includes the floors from format version 4 on. */
     void transfer(Codec codec) {
         if (codec.getVersion() > 2) {
             epochSlot = codec.transfer(epochSlot);
-            int[] keys = floors.keySet().toIntArray();
-            Arrays.sort(keys);
-            for (int key : codec.transferDeltas(keys)) {
-                floors.put(key, codec.transfer(floors.get(key)));
+        }
+        if (codec.getVersion() == 3) {
+            for (int key : codec.transferDeltas(new int[0])) {
+                setFloor(key / 2, Direction.BOTH.get(key % 2), codec.transfer(0));
             }
         }
     }

@@ -54,15 +54,10 @@ public final class Enrolment {
             homesById.put(devices.getHomeId(home), home);
         }
         for (Device device : newDevices) {
-            int home = homesById.computeIfAbsent(device.homeId(), this::addHome);
+            int home = homesById.computeIfAbsent(device.homeId(), devices::addHome);
             book.orders.getIndex().addDevice(home);
             countDevice(devices.addDevice(device, home), 1);
         }
-    }
-
-    private int addHome(String homeId) {
-        book.policy.addHome();
-        return devices.addHome(homeId);
     }
 
     /**

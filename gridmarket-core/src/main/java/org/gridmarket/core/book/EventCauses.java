@@ -1,6 +1,8 @@
 package org.gridmarket.core.book;
 
+import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.List;
 import org.gridmarket.core.Units;
 import org.gridmarket.core.allowance.CurtailmentCauses;
@@ -18,7 +20,7 @@ final class EventCauses {
     private final BitSet excessRows = new BitSet(0);
 
     /** By direction, the depth of the market that last denied a queued order. */
-    private long[] denialDepths;
+    private final long[] denialDepths;
 
     EventCauses(Book book, List<String> pathIds) {
         this.book = book;
@@ -100,7 +102,11 @@ final class EventCauses {
 
     void transfer(Codec codec) {
         if (codec.getVersion() > 3) {
-            denialDepths = codec.transfer(denialDepths);
+            Arrays.setAll(denialDepths, index -> codec.transfer(denialDepths[index]));
         }
+    }
+
+    void collectHotObjects(List<Object> objects) {
+        Collections.addAll(objects, this, denialDepths);
     }
 }

@@ -78,7 +78,7 @@ public final class Feeder implements Allocator {
         deviceChanges = new DeviceChanges(book, trader, commandHandler, closer, curtailer);
         enrolment = new Enrolment(book, deviceChanges, curtailer);
         queries = new BookQueries(book, deviceChanges, pathIds);
-        List<Object> objects = new ArrayList<>(List.of(commandHandler, trader, releaser, closer, curtailer));
+        List<Object> objects = new ArrayList<>(List.of(commandHandler, trader, releaser, closer, crosser));
         matcher.collectHotObjects(objects);
         book.collectHotObjects(objects);
         hotObjects = objects.toArray();
@@ -127,13 +127,15 @@ public final class Feeder implements Allocator {
 
     /**
      * Decides {@code command}, which must carry the device's next sequence, and emits exactly one event.
-     *
-     * @return the market time from which a tick has work here
      */
-    public long decide(int device, Command command) {
+    public void decide(int device, Command command) {
         commandHandler.decide(device, command);
         crosser.recordChange();
         curveTimer.request(ScanPriority.ROUTINE);
+    }
+
+    /** Returns the market time from which a tick has work here, after a command. */
+    public long getWakeMillis() {
         boolean mayUnblock = book.orders.getReleasePendingCount() > 0 || book.offers.findCrossingSlot(0) >= 0;
         return mayUnblock || book.quotes.hasChanges() ? 0 : getIdleUntilMillis();
     }

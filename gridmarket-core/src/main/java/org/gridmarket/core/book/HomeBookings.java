@@ -20,27 +20,41 @@ final class HomeBookings {
     private @Nullable CostFloors costFloors;
     private int usableWatts;
     private long deliveredSlot;
-    private DeliveredFloors deliveredFloors = new DeliveredFloors();
+    private int deliveredFloor;
     private int home;
     private Direction opposite = Direction.EXPORT;
+
+    /** Whether only one order can change, and whether its totals have been summed since. */
+    private boolean isInCommand;
+
+    private boolean hasCommandTotals;
 
     // Valid only with a sibling load.
     private int ratingWatts;
     private long startSecond;
     private long endSecond;
 
+    /** From a call with true to the next, every {@link #load} must be for one order, and no other order may change. */
+    void setInCommand(boolean inCommand) {
+        isInCommand = inCommand;
+        hasCommandTotals = false;
+    }
+
     void load(Book book, int order) {
         OrderTable orders = book.orders;
+        if (!hasCommandTotals) {
+            hasCommandTotals = isInCommand;
+            home = orders.getHome(order);
+            opposite = orders.getDirection(order).getOpposite();
+            siblingLoad = orders.hasSiblings(order) ? loadSiblings(book, order) : null;
+            costFloors = orders.getIndex().getOrderCount(home, opposite) > 0 ? loadCostFloors(book, order) : null;
+        }
+        deliveredFloor = book.deliveredFloors.getFloor(home, opposite);
         usableWatts = orders.getUsableWatts(order);
-        siblingLoad = orders.hasSiblings(order) ? loadSiblings(book, order) : null;
         if (siblingLoad != null) {
             loadWindow(book, order);
         }
-        home = orders.getHome(order);
-        opposite = orders.getDirection(order).getOpposite();
-        costFloors = orders.getIndex().getOrderCount(home, opposite) > 0 ? loadCostFloors(book, order) : null;
-        deliveredFloors = book.deliveredFloors;
-        deliveredSlot = deliveredFloors.getEpochSlot() - book.horizon.toEpochSlot(0);
+        deliveredSlot = book.deliveredFloors.getEpochSlot() - book.horizon.toEpochSlot(0);
     }
 
     private DeviceLoad loadSiblings(Book book, int order) {
@@ -130,7 +144,7 @@ final class HomeBookings {
     /** Returns the least cost per Wh: a fill against the home's opposite fills is priced as their release. */
     int getCostFloor(int slot) {
         int floor = costFloors == null ? CostFloors.NO_FLOOR : costFloors.getFloor(slot);
-        return slot == deliveredSlot ? Math.max(floor, deliveredFloors.getFloor(home, opposite)) : floor;
+        return slot == deliveredSlot ? Math.max(floor, deliveredFloor) : floor;
     }
 
     /** Returns whether a slot after the running one may have a cost floor. */

@@ -58,7 +58,7 @@ final class DeviceIndex {
         }
         for (int index = 0; index < locatedCount; index++) {
             if (locations[index] != ABSENT) {
-                prefetcher.add(getFeeder(locations[index]), getRow(locations[index]));
+                prefetcher.add(getFeeder(locations[index]), getRow(locations[index]), commands.get(index));
             }
         }
     }

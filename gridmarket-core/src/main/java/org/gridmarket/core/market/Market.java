@@ -217,7 +217,11 @@ final class Market {
             wake();
         }
         Feeder feeder = (Feeder) allocator;
-        wakeMillis = Math.min(wakeMillis, feeder.decide(device, command));
+        feeder.decide(device, command);
+        // Under load the market is nearly always awake already, and the answer costs several cache misses.
+        if (wakeMillis > 0) {
+            wakeMillis = Math.min(wakeMillis, feeder.getWakeMillis());
+        }
         nextScanMillis = feeder.getNextScanMillis();
         return CommandOutcome.DECIDED;
     }

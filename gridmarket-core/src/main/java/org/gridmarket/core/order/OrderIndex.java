@@ -13,31 +13,29 @@ public final class OrderIndex {
 
     private static final int NEXT_DEVICE = 2;
 
-    private static final int FIRST_DEVICE = 0;
-    private static final int DEVICE_COUNT = 1;
-    /** By direction. */
-    private static final int ORDER_COUNT = 2;
-    /** By direction, a long. */
-    private static final int LIVE_WH = 4;
-
     private final Table devices = new Table(0, NEXT_DEVICE + 1);
-    private final Table homes = new Table(0, LIVE_WH + 4);
+    private final Table homes = new Table(0, HomeRow.COLUMN_COUNT);
+
+    /** Returns the table that {@link HomeRow} describes. */
+    public Table getHomes() {
+        return homes;
+    }
 
     /** Appends a device to {@code home}, which is an existing home or the next one. */
     public void addDevice(int home) {
         if (home == homes.getRowCount()) {
-            homes.set(homes.appendRow(), FIRST_DEVICE, OrderTable.NONE);
+            homes.set(homes.appendRow(), HomeRow.FIRST_DEVICE, OrderTable.NONE);
         }
         int device = devices.appendRow();
         setFirstOrder(device, Direction.IMPORT, OrderTable.NONE);
         setFirstOrder(device, Direction.EXPORT, OrderTable.NONE);
         devices.set(device, NEXT_DEVICE, getFirstDevice(home));
-        homes.set(home, FIRST_DEVICE, device);
-        homes.add(home, DEVICE_COUNT, 1);
+        homes.set(home, HomeRow.FIRST_DEVICE, device);
+        homes.add(home, HomeRow.DEVICE_COUNT, 1);
     }
 
     public int getFirstDevice(int home) {
-        return homes.get(home, FIRST_DEVICE);
+        return homes.get(home, HomeRow.FIRST_DEVICE);
     }
 
     /** Returns the next device of the same home, or {@link OrderTable#NONE}. */
@@ -46,7 +44,7 @@ public final class OrderIndex {
     }
 
     public int getDeviceCount(int home) {
-        return homes.get(home, DEVICE_COUNT);
+        return homes.get(home, HomeRow.DEVICE_COUNT);
     }
 
     /** Returns the device's newest order in {@code direction}, or {@link OrderTable#NONE}. */
@@ -59,20 +57,20 @@ public final class OrderIndex {
     }
 
     public int getOrderCount(int home, Direction direction) {
-        return homes.get(home, ORDER_COUNT + direction.getIndex());
+        return homes.get(home, HomeRow.ORDER_COUNT + direction.getIndex());
     }
 
     void addOrderCount(int home, Direction direction, int count) {
-        homes.add(home, ORDER_COUNT + direction.getIndex(), count);
+        homes.add(home, HomeRow.ORDER_COUNT + direction.getIndex(), count);
     }
 
     /** Returns the energy of the home's live orders, except those that {@link OrderTable#recountLiveEnergy} leaves out. */
     public long getLiveWh(int home, Direction direction) {
-        return homes.getLong(home, LIVE_WH + 2 * direction.getIndex());
+        return homes.getLong(home, HomeRow.LIVE_WH + 2 * direction.getIndex());
     }
 
     void addLiveWh(int home, Direction direction, long energyWh) {
-        homes.addLong(home, LIVE_WH + 2 * direction.getIndex(), energyWh);
+        homes.addLong(home, HomeRow.LIVE_WH + 2 * direction.getIndex(), energyWh);
     }
 
     int prefetch() {
@@ -93,7 +91,7 @@ public final class OrderIndex {
 
     void transfer(Codec codec) {
         devices.transfer(codec);
-        homes.transfer(codec);
+        homes.transferColumns(codec, codec.getVersion() > 3 ? HomeRow.COLUMN_COUNT : HomeRow.ACCOUNTS);
     }
 
     void collectHotObjects(List<Object> objects) {

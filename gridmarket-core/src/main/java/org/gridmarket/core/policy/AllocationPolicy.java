@@ -66,8 +66,6 @@ public interface AllocationPolicy {
 
     // Observations
 
-    void addHome();
-
     /** Adds a device to the expected demand if {@code sign} is 1, and removes it if {@code sign} is -1. */
     void countDevice(int device, int sign);
 
@@ -105,11 +103,6 @@ public interface AllocationPolicy {
     // State
 
     void transfer(Codec codec);
-
-    /** Loads what a command of {@code home} reads into the cache. */
-    int prefetchHome(int home);
-
-    int prefetchAll();
 
     void collectHotObjects(List<Object> objects);
 }

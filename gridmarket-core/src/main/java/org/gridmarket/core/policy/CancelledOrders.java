@@ -1,5 +1,9 @@
 package org.gridmarket.core.policy;
 
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.Collections;
+import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.gridmarket.core.network.Direction;
@@ -38,7 +42,7 @@ final class CancelledOrders {
 
     private final Horizon horizon;
     private final OrderTable orders;
-    private final NavigableMap<Long, Totals> totalsByKey = new TreeMap<>();
+    private final Long2ObjectMap<Totals> totalsByKey = new Long2ObjectOpenHashMap<>(0);
 
     CancelledOrders(Horizon horizon, OrderTable orders) {
         this.horizon = horizon;
@@ -80,7 +84,8 @@ final class CancelledOrders {
     }
 
     void transfer(Codec codec) {
-        codec.transferMap(totalsByKey, new Totals(), totals -> {
+        NavigableMap<Long, Totals> sorted = new TreeMap<>(totalsByKey);
+        codec.transferMap(sorted, new Totals(), totals -> {
             Totals copy = new Totals();
             copy.filledWh = codec.transfer(totals.filledWh);
             copy.deniedWh = codec.transfer(totals.deniedWh);
@@ -89,5 +94,10 @@ final class CancelledOrders {
             copy.elapsedPercent = codec.transfer(totals.elapsedPercent);
             return copy;
         });
+        totalsByKey.putAll(sorted);
+    }
+
+    void collectHotObjects(List<Object> objects) {
+        Collections.addAll(objects, this, totalsByKey);
     }
 }

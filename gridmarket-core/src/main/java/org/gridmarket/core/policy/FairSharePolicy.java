@@ -37,7 +37,7 @@ public final class FairSharePolicy implements AllocationPolicy {
     private final Rules rules;
     private final DeviceTable devices;
     private final OrderTable orders;
-    private final HomeAccounts accounts = new HomeAccounts();
+    private final HomeAccounts accounts;
     private final Shortfalls shortfalls;
     private final DemandCap demandCap;
     private final CancelledOrders cancelledOrders;
@@ -51,6 +51,7 @@ public final class FairSharePolicy implements AllocationPolicy {
         this.boundary = boundary;
         horizon = boundary.getHorizon();
         rules = horizon.getRules();
+        accounts = new HomeAccounts(orders.getIndex().getHomes());
         shortfalls = new Shortfalls(orders, accounts);
         demandCap = new DemandCap(orders, accounts);
         cancelledOrders = new CancelledOrders(horizon, orders);
@@ -151,11 +152,6 @@ public final class FairSharePolicy implements AllocationPolicy {
     @Override
     public long computeCountedWh(int order) {
         return demandCap.computeCountedWh(order, orders.getEnergyWh(order));
-    }
-
-    @Override
-    public void addHome() {
-        accounts.addHome();
     }
 
     @Override
@@ -280,19 +276,9 @@ public final class FairSharePolicy implements AllocationPolicy {
     }
 
     @Override
-    public int prefetchHome(int home) {
-        return accounts.prefetchHome(home);
-    }
-
-    @Override
-    public int prefetchAll() {
-        return accounts.prefetchAll();
-    }
-
-    @Override
     public void collectHotObjects(List<Object> objects) {
-        Collections.addAll(objects, this, withdrawalPenalty);
-        accounts.collectHotObjects(objects);
+        Collections.addAll(objects, this, withdrawalPenalty, accounts);
+        cancelledOrders.collectHotObjects(objects);
         shortfalls.collectHotObjects(objects);
         demandCap.collectHotObjects(objects);
         scarcity.collectHotObjects(objects);

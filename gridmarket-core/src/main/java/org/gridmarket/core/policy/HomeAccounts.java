@@ -1,13 +1,12 @@
 package org.gridmarket.core.policy;
 
-import java.util.Collections;
-import java.util.List;
 import org.gridmarket.core.IntegerMath;
 import org.gridmarket.core.network.Direction;
+import org.gridmarket.core.order.HomeRow;
 import org.gridmarket.core.state.Codec;
 import org.gridmarket.core.state.Table;
 
-/** All that the policy remembers of each home, in one row. Buys and sells are kept apart. */
+/** All that the policy remembers of each home, in its {@link HomeRow}. Buys and sells are kept apart. */
 final class HomeAccounts {
     private static final int DAILY_RETENTION_PERCENT = 99;
 
@@ -16,20 +15,19 @@ final class HomeAccounts {
 
     /** The first three columns are each followed by their counterpart for export. */
     private static final class Column {
-        static final int DEMAND_WH = 0;
-        static final int UNSERVED_WH = 2;
-        static final int RECENT_WH = 4;
-        static final int TYPICAL_DAILY_KWH = 6;
-        static final int UNEARNED_WH = 7;
-        static final int COUNT = 8;
+        static final int DEMAND_WH = HomeRow.ACCOUNTS;
+        static final int UNSERVED_WH = HomeRow.ACCOUNTS + 2;
+        static final int RECENT_WH = HomeRow.ACCOUNTS + 4;
+        static final int TYPICAL_DAILY_KWH = HomeRow.ACCOUNTS + 6;
+        static final int UNEARNED_WH = HomeRow.ACCOUNTS + 7;
 
         private Column() {}
     }
 
-    private final Table homes = new Table(0, Column.COUNT);
+    private final Table homes;
 
-    void addHome() {
-        homes.appendRow();
+    HomeAccounts(Table homes) {
+        this.homes = homes;
     }
 
     int getHomeCount() {
@@ -85,40 +83,33 @@ final class HomeAccounts {
 
     void applyDailyDecay() {
         for (int home = 0; home < homes.getRowCount(); home++) {
-            for (int column = 0; column < Column.TYPICAL_DAILY_KWH; column++) {
+            for (int column = Column.DEMAND_WH; column < Column.TYPICAL_DAILY_KWH; column++) {
                 long percent = column < Column.RECENT_WH ? DAILY_RETENTION_PERCENT : RECENT_RETENTION_PERCENT;
                 homes.set(home, column, (int) (homes.get(home, column) * percent / 100));
             }
         }
     }
 
+    /** Must follow the transfer of the orders, which includes the accounts from format version 4 on. */
     void transfer(Codec codec) {
-        homes.transfer(codec);
+        if (codec.getVersion() < 4) {
+            readColumns(codec, HomeRow.ACCOUNTS, HomeRow.ACCOUNT_COUNT);
+        }
     }
 
     /** Reads one of the two tables of format version 1, each of which holds half of the columns. */
     void readVersionOneTable(Codec codec, int tableIndex) {
-        Table stored = new Table(0, Column.RECENT_WH);
+        int columnCount = HomeRow.ACCOUNT_COUNT / 2;
+        readColumns(codec, HomeRow.ACCOUNTS + tableIndex * columnCount, columnCount);
+    }
+
+    private void readColumns(Codec codec, int firstColumn, int columnCount) {
+        Table stored = new Table(0, columnCount);
         stored.transfer(codec);
-        while (homes.getRowCount() < stored.getRowCount()) {
-            addHome();
-        }
         for (int home = 0; home < stored.getRowCount(); home++) {
-            for (int column = 0; column < stored.getColumnCount(); column++) {
-                homes.set(home, tableIndex * stored.getColumnCount() + column, stored.get(home, column));
+            for (int column = 0; column < columnCount; column++) {
+                homes.set(home, firstColumn + column, stored.get(home, column));
             }
         }
-    }
-
-    int prefetchHome(int home) {
-        return homes.prefetchRow(home);
-    }
-
-    int prefetchAll() {
-        return homes.prefetchAll();
-    }
-
-    void collectHotObjects(List<Object> objects) {
-        Collections.addAll(objects, this, homes);
     }
 }
