@@ -40,7 +40,8 @@ final class Book {
     final Ledger ledger;
     final FeederSupply supply;
     final EnergyPricer energy;
-    final DeliveredFloors deliveredFloors = new DeliveredFloors();
+    final DeliveredFloors deliveredFloors =
+            new DeliveredFloors(orders.getIndex().getHomes());
     final TrimmedFills trimmedFills = new TrimmedFills();
     final ReliefReservations reliefReservations = new ReliefReservations(this);
     final UnconfirmedSales unconfirmedSales = new UnconfirmedSales(this);
@@ -91,7 +92,7 @@ final class Book {
         supply = new FeederSupply(boundary, ledger);
         energy = new EnergyPricer(boundary, ledger, supply);
         maker = new MarketMaker(boundary, ledger, energy);
-        offers = new Offers(boundary, maker, quotes, positions, orders, policy, queueTimer);
+        offers = new Offers(boundary, maker, energy, quotes, positions, orders, policy, queueTimer);
     }
 
     /** Returns the first second of the order's window that can still be traded. */
@@ -262,12 +263,15 @@ final class Book {
 
     /** Starts all the cache misses of a trade in {@code slot} together. */
     void prefetchSlot(int slot) {
-        workspace.prefetchedSum += boundary.prefetchSlot(slot) + ledger.prefetchSlot(slot);
+        workspace.prefetchedSum += boundary.prefetchSlot(slot)
+                + ledger.prefetchSlot(slot)
+                + supply.prefetchSlot(slot)
+                + offers.prefetchSlot(slot);
     }
 
     /** Reads the orders in sequence, which is cheaper than the misses of a scan that follows each device's list. */
     void prefetchOrders() {
-        workspace.prefetchedSum += orders.prefetchAll() + policy.prefetchAll();
+        workspace.prefetchedSum += orders.prefetchAll();
     }
 
     void prefetchOrdersAndSchedules() {
@@ -304,14 +308,14 @@ final class Book {
                 feederId,
                 boundary,
                 boundary.getRows(),
-                boundary.getCapacity(),
-                boundary.getLink(),
                 horizon,
                 quotes,
                 positions,
                 fillCloser,
                 partSlotLimits,
                 deliveredFloors,
+                trimmedFills,
+                unsettledIds,
                 unconfirmedSales,
                 supply,
                 changedRows,
@@ -319,6 +323,8 @@ final class Book {
                 curveTimer,
                 queueTimer,
                 queueChanges);
+        boundary.getCapacity().collectHotObjects(objects);
+        causes.collectHotObjects(objects);
         reliefReservations.collectHotObjects(objects);
         devices.collectHotObjects(objects);
         orders.collectHotObjects(objects);
