@@ -45,8 +45,8 @@ A [second reading](review-of-operator-checks.md) lists what the checks excuse fo
 |---|---|---|
 | `SOLVENCY` | 920,106 | Fixed. [Relief moved the load](supply-position.md#failures) of a shard with all feeders. The new substation and the move, which first had the blame, played no part |
 | `SWITCH` | 940,163 | Fixed. [A reservation blocked a curtailment](feeder-switch.md#a-reservation-that-blocks-a-curtailment) |
-| `MEASUREMENT` | 900,601, 910,097, 910,471, 913,875 | The check is wrong. It ignores the shard's clock skew of -40 s, by which a measurement of 100 s ago is 60 s old and still fresh |
-| `EXCEPTION` | 905,205, 912,952 | A transfer that was due is refused just after a slot boundary. The server's driver repeats a refused transfer, and the simulation does not |
+| `MEASUREMENT` | 900,601, 910,097, 910,471, 913,875 | The check was wrong, and now uses the shard's clock. With a skew of -40 s, a measurement of 100 s ago is 60 s old and still fresh |
+| `EXCEPTION` | 905,205, 912,952 | The harness was wrong. A slot boundary defers a due transfer, which the server's driver repeats. The harness now advances the shard's clock first, and still fails on any refusal |
 
 Planted faults, with the failing seeds of 300. `PlantedFaultTest` keeps the first three.
 

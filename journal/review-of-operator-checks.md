@@ -2,7 +2,7 @@
 
 A model that wrote none of these changes read `git diff 3d99f717 e0c588ca` for the tests, the fixtures, the audit and the fault check.
 The verdicts come from reading, except where a run is stated. Files that only gain tests or follow a signature are omitted.
-No fault test's limit or seed changed. None of the narrower forms has been committed.
+No fault test's limit or seed changed. [As applied](#as-applied) has the present checks.
 
 ## Wider than their cause
 
@@ -22,6 +22,23 @@ The three forms marked "run" were applied together to seeds 900,001 to 902,000, 
 With no exemption for an added feeder, those seeds add 231 feeders, and 900,519 and 901,299 fail `SOLVENCY`. In the second, the supplier's account and the spread
 are 1.6 pence short after a release, and the release margin holds that amount. So the exemption is needed on several shards. It matches the documented promise, but the
 case is [not impossible to fix](supply-position.md#a-tranche-that-is-sold-twice).
+
+## As applied
+
+| Check | Now | Seen to fail |
+|---|---|---|
+| `SupplyAudit`, device change | Only if a release of that device follows. The audit has no earlier attributes, since the history omits enrolments | `RentPaymentsTest` |
+| `SupplyAudit`, measurement or network change | The slots that had a reduction. A margin, a lower rating, a switch or a retirement, for the slots that had not ended. A rating counts as lower if the market has moved since the last one | `RentPaymentsTest` |
+| `OrderChecker`, release | Only an order that existed at a removal, or at a change that restricts it | 5 of seeds 1 to 200, on a [real bug](access-and-ownership.md#a-lower-rating) |
+| `SafetyChecker` | Only a change that restricts an order, a reduction above 0, or a rating that may be lower. Any of them still permits curtailments for the rest of the run | `MeasurementTest`, if a stale reading curtails |
+| `DeviceChanger` | Only a change that restricts the order, in the slots where it has a fill | `FIRMNESS` in 4 of 60 seeds, if an empty change takes 5 kW |
+| `MeasurementInjector` | Only the slots in which a reduction rises. `REDUCTION` bounds its size | `FIRMNESS` in 8 of 60, if a reduction covers three slots. `REDUCTION` in 46 of 60, on a [real bug](measured-flow.md#a-new-forecast) |
+| `RATING`, `REMOVAL` | No exemption | 3 and 8 of 60, if a forced release cannot leave a negative capacity |
+| `FlowAudit`, measured reduction | New: the flow fits a reduction that its market reports as effective. `PendingAudit` bounds the wait | 29 of 60, if parents apply half |
+| `TestGrid.moveMarket` | It throws if the move is deferred. Random workloads call `tryMoveMarket`, and the mixed simulation requires a completed move | No test had a deferred move |
+
+Each count is of seeds that have the feature. Without planted faults, the first 350 seeds with device changes and the first 300 with measurements pass.
+`audit` takes the size of a reduction from the replayed market: the committed flow that a parent had heard of at a reading is in no event.
 
 ## Less coverage
 

@@ -1,5 +1,6 @@
 package org.gridmarket.client;
 
+import com.google.protobuf.ByteString;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -20,6 +21,7 @@ import org.gridmarket.protocol.v1.ListInvoiceOwnersRequest;
 import org.gridmarket.protocol.v1.PlanChargesRequest;
 import org.gridmarket.protocol.v1.ReadChargesRequest;
 import org.gridmarket.protocol.v1.ReadChargesResponse;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The token's charges of a final period, each exactly once and in no particular order, from one pass over every shard's history. It
@@ -28,6 +30,7 @@ import org.gridmarket.protocol.v1.ReadChargesResponse;
 public final class ChargeStream {
     private static final int MAX_CONCURRENT_SHARDS = 8;
     private static final int WORD_INDEX_BITS = 36;
+    private static final int BATCH_SIZE = 64;
 
     /** A map entry with its id, and a month's sequences. */
     private static final int DEVICE_BYTES = 300;
@@ -41,12 +44,34 @@ public final class ChargeStream {
     private final Map<String, DeviceEntry> devicesById = new HashMap<>();
     private final List<FinalPrice> prices = new ArrayList<>();
 
-    /** The bits of the counted event sequences, by device index and word index. */
+    /** The bits of the counted event sequences, by device index and word index, apart from each device's last word. */
     private final Long2LongOpenHashMap countedWords = new Long2LongOpenHashMap();
+
+    /** The accounts that their devices' entries no longer hold, by device id and invoice id. */
+    private final Map<List<String>, Integer> formerAccountIndexes = new HashMap<>();
+
+    private int accountCount;
 
     private record Read(ReadChargesRequest request, CompletableFuture<ReadChargesResponse> response) {}
 
-    private record DeviceEntry(long index, String deviceId, String prefixInvoiceId) {}
+    /** Holds the word and the account of a device's last event, which the next one nearly always shares. */
+    private static final class DeviceEntry {
+        final String deviceId;
+        final String prefixInvoiceId;
+        long wordKey;
+        long word;
+
+        @Nullable
+        String invoiceId;
+
+        int accountIndex;
+
+        DeviceEntry(long index, String deviceId, String prefixInvoiceId) {
+            this.deviceId = deviceId;
+            this.prefixInvoiceId = prefixInvoiceId;
+            wordKey = index << WORD_INDEX_BITS;
+        }
+    }
 
     ChargeStream(
             Function<ReadChargesRequest, CompletableFuture<ReadChargesResponse>> pageReader,
@@ -129,9 +154,7 @@ public final class ChargeStream {
                                         .build());
                             }
                             prices.addAll(response.getPricesList());
-                            List<Charge> charges = new ArrayList<>();
-                            response.getEventsList().forEach(event -> addCharges(DecodedEvent.decode(event), charges));
-                            return charges;
+                            return decodeCharges(response.getEventsList());
                         },
                         executor);
     }
@@ -140,20 +163,71 @@ public final class ChargeStream {
         reads.add(new Read(request, pageReader.apply(request)));
     }
 
-    private void addCharges(DeviceEvent event, List<Charge> charges) {
-        DeviceEntry device = devicesById.computeIfAbsent(
-                event.getDeviceId(), id -> new DeviceEntry(devicesById.size(), id, owners.findPrefixInvoiceId(id)));
-        long wordKey = device.index() << WORD_INDEX_BITS | event.getSequence() / Long.SIZE;
-        long bit = 1L << (event.getSequence() % Long.SIZE);
-        if ((countedWords.put(wordKey, countedWords.get(wordKey) | bit) & bit) != 0) {
-            return;
+    /** Looks up a batch's devices in a loop of their own, in which the cache misses overlap. */
+    private List<Charge> decodeCharges(List<ByteString> encodings) {
+        List<Charge> charges = new ArrayList<>(2 * encodings.size());
+        DeviceEvent[] events = new DeviceEvent[BATCH_SIZE];
+        DeviceEntry[] devices = new DeviceEntry[BATCH_SIZE];
+        for (int start = 0; start < encodings.size(); start += BATCH_SIZE) {
+            int count = Math.min(BATCH_SIZE, encodings.size() - start);
+            for (int index = 0; index < count; index++) {
+                events[index] = DecodedEvent.decode(encodings.get(start + index));
+            }
+            for (int index = 0; index < count; index++) {
+                devices[index] = getDevice(events[index].getDeviceId());
+            }
+            for (int index = 0; index < count; index++) {
+                if (markCounted(devices[index], events[index].getSequence())) {
+                    addCharges(events[index], devices[index], charges);
+                }
+            }
         }
+        return charges;
+    }
+
+    private DeviceEntry getDevice(String deviceId) {
+        DeviceEntry device = devicesById.get(deviceId);
+        if (device == null) {
+            device = new DeviceEntry(devicesById.size(), deviceId, owners.findPrefixInvoiceId(deviceId));
+            devicesById.put(deviceId, device);
+        }
+        return device;
+    }
+
+    /** Returns whether the event is new. */
+    private boolean markCounted(DeviceEntry device, long sequence) {
+        long wordKey = device.wordKey >>> WORD_INDEX_BITS << WORD_INDEX_BITS | sequence / Long.SIZE;
+        if (wordKey != device.wordKey) {
+            countedWords.put(device.wordKey, device.word);
+            device.wordKey = wordKey;
+            device.word = countedWords.get(wordKey);
+        }
+        long oldWord = device.word;
+        device.word |= 1L << (sequence % Long.SIZE);
+        return device.word != oldWord;
+    }
+
+    private int getAccountIndex(DeviceEntry device, String invoiceId) {
+        if (!invoiceId.equals(device.invoiceId)) {
+            if (device.invoiceId != null) {
+                formerAccountIndexes.put(List.of(device.deviceId, device.invoiceId), device.accountIndex);
+            }
+            Integer formerIndex = formerAccountIndexes.get(List.of(device.deviceId, invoiceId));
+            device.accountIndex = formerIndex == null ? accountCount++ : formerIndex;
+            device.invoiceId = invoiceId;
+        }
+        return device.accountIndex;
+    }
+
+    private void addCharges(DeviceEvent event, DeviceEntry device, List<Charge> charges) {
+        String invoiceId = event.getAggregatorId().isEmpty() ? device.prefixInvoiceId : event.getAggregatorId();
         for (int index = 0; index < event.getChangeCount(); index++) {
             long startMillis = event.getChangeStartMillis(index);
             if (startMillis >= period.getFromMillis() && startMillis < period.getToMillis()) {
                 charges.add(new Charge(
-                        event.getAggregatorId().isEmpty() ? device.prefixInvoiceId() : event.getAggregatorId(),
-                        device.deviceId(),
+                        invoiceId,
+                        device.deviceId,
+                        getAccountIndex(device, invoiceId),
                         event.getSequence(),
                         event.getOrderId(),
                         event.getChangeKind(index),

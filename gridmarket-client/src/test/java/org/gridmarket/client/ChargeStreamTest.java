@@ -37,6 +37,10 @@ class ChargeStreamTest {
                 .map(charge -> charge.deviceId() + charge.eventSequence())
                 .containsExactlyInAnyOrder("a1", "a3", "a65", "a129", "b1", "b3", "b65", "b129");
         assertThat(charges).map(Charge::slotStartMillis).containsOnly(SLOT_MILLIS);
+        assertThat(charges.stream()
+                        .map(charge -> charge.accountIndex() + " " + charge.deviceId() + " " + charge.invoiceId())
+                        .distinct())
+                .containsExactly("0 a second", "1 b second", "2 a first", "3 b first");
     }
 
     private static ReadChargesRequest createPlan(int shardId) {
@@ -57,6 +61,7 @@ class ChargeStreamTest {
                 page.addEvents(OrderProto.DeviceEvent.newBuilder()
                         .setDeviceId(deviceId)
                         .setSequence(sequence)
+                        .setAggregatorId(sequence < 65 ? "first" : "second")
                         .setType(OrderProto.EventType.EVENT_TYPE_FILLED)
                         .setStatus(OrderProto.OrderStatus.ORDER_STATUS_FILLED)
                         .addAllChanges(List.of(24L, 4L, 7000L, 8000L, 0L, 0L, 0L, 0L))

@@ -80,7 +80,7 @@ public final class InvoiceRun {
                 slots.addEntry(
                         period.toSlotIndex(charge.slotStartMillis()),
                         charge.kind() == FillKind.CURTAILMENT ? SlotFiles.Kind.CURTAILMENT : SlotFiles.Kind.TRADE,
-                        accounts.getIndex(charge.deviceId(), charge.invoiceId()),
+                        accounts.getIndex(charge),
                         charge.energyWh(),
                         charge.amount());
             }

@@ -96,6 +96,7 @@ class HistoryCheckerTest {
         Charge charge = new Charge(
                 "owner",
                 delivery.event().getDeviceId(),
+                0,
                 1,
                 "order",
                 FillKind.FILL,
