@@ -6,13 +6,13 @@ import static org.gridmarket.core.fixture.TestOrder.sell;
 import static org.gridmarket.core.order.ServiceLevel.BRONZE;
 import static org.gridmarket.core.order.ServiceLevel.GOLD;
 
-import org.gridmarket.core.fixture.ExpectedFailure;
 import org.gridmarket.core.fixture.GridBuilder;
 import org.gridmarket.core.fixture.TestGrid;
 import org.gridmarket.core.fixture.TestOrder;
 import org.gridmarket.core.network.Device;
 import org.gridmarket.core.network.DeviceKind;
 import org.gridmarket.core.order.EventType;
+import org.gridmarket.core.view.DeviceDetail;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -73,10 +73,51 @@ class FreedHeadroomTest {
         assertThat(grid.sumEnergyWh("b")).isEqualTo(500);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {1, 4})
+    void pledgedBronzeIsCurtailedBeforeGold(int shardCount) {
+        TestGrid grid = createTreeWithPledgedBronze(shardCount);
+
+        grid.setLimits("left", 2000, 100_000);
+        grid.runTicks(40);
+
+        assertThat(grid.listEvents("a")).noneMatch(event -> event.type() == EventType.CURTAILED);
+        assertThat(grid.sumEnergyWh("b")).isEqualTo(500);
+        assertThat(grid.getChangeStatus("left").isPending()).isFalse();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"left", "right"})
+    void pledgeThatCannotReturnBlocksNoDerating(String isolatedId) {
+        TestGrid grid = createTreeWithPledgedBronze(4);
+        grid.getNetwork().isolateMarket(isolatedId);
+
+        grid.setLimits("left", 2000, 100_000);
+        grid.runTicks(40);
+
+        assertThat(grid.getFlowWatts("left", 1)).isEqualTo(2000);
+        assertThat(grid.getChangeStatus("left").isPending()).isFalse();
+    }
+
     @Test
-    @ExpectedFailure("gold is curtailed while the cut of a bronze fill waits for the return of its pledge")
-    void pledgedBronzeIsCurtailedBeforeGold() {
+    void orderWithTooLittleTimeForARequestLeavesTheGrantToItsLevel() {
         TestGrid grid = createTree(1);
+        grid.setLimits("gsp", 0, 5000);
+        grid.runPriceRounds();
+        long nowMillis = grid.getMarketMillis();
+        placeOrder(grid, "a", buy(1000).withPower(3000).withWindow(nowMillis, nowMillis + 20_000).withLevel(GOLD));
+        placeOrder(grid, "b", buy(5000).withPower(3000).withSlots(0, 0).withLevel(GOLD));
+        placeOrder(grid, "c", buy(5000).withPower(3000).withSlots(0, 0).withLevel(BRONZE));
+
+        grid.setLimits("gsp", 5000, 5000);
+        grid.runPriceRounds();
+
+        assertThat(grid.getDevice("b").orders().get(0).schedule()).extracting(DeviceDetail.Fill::powerWatts).containsOnly(3000L);
+    }
+
+    /** In slot 1, "left" has 1 kW of gold for half the slot, and has pledged its 2 kW of bronze to a seller on "right". */
+    private static TestGrid createTreeWithPledgedBronze(int shardCount) {
+        TestGrid grid = createTree(shardCount);
         grid.setLimits("gsp", 5000, 1000);
         grid.enrolDevice(new Device("seller", "seller-home", "right", DeviceKind.BATTERY, 5000, 5000, 5000));
         long startMillis = TestGrid.toSlotMillis(1);
@@ -88,11 +129,7 @@ class FreedHeadroomTest {
                         .withLevel(GOLD));
         placeOrder(grid, "b", createBuy(2000, 1).withLevel(BRONZE));
         placeOrder(grid, "seller", sell(2500).withPower(5000).withSlots(1, 1));
-
-        grid.setLimits("left", 2000, 100_000);
-        grid.runTicks(40);
-
-        assertThat(grid.listEvents("a")).noneMatch(event -> event.type() == EventType.CURTAILED);
+        return grid;
     }
 
     private static TestOrder createBuy(long watts, int slot) {

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.util.Set;
-import org.gridmarket.core.fixture.ExpectedFailure;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 
@@ -40,7 +39,6 @@ class MixedSimulationTest {
     }
 
     @Test
-    @ExpectedFailure("an order that is too short for a request books a part of the grant for gold")
     void shortOrderLeavesTheGrantToItsClaim() {
         assertCheckHolds(Check.LEVEL_ORDER, 238_264);
     }
@@ -86,17 +84,24 @@ class MixedSimulationTest {
         assertCheckHolds(Check.SOLVENCY, 208, 244_831, 310_384);
     }
 
+    @Test
+    void releaseUsesTheHeadroomThatTheSameVisitHasFreed() {
+        assertCheckHolds(Check.PENDING_RELEASE, Set.of(), 1_002_963, 1_004_850, 1_005_535);
+    }
+
+    /** For the seeds that were found before the simulation had these features. */
     private static void assertCheckHolds(Check check, long... seeds) {
-        for (long seed : seeds) {
-            assertThat(new MixedSimulation(
-                                    seed,
-                                    Set.of(
+        assertCheckHolds(check, Set.of(
                                             Feature.MEASUREMENTS,
                                             Feature.NETWORK_CHANGES,
                                             Feature.DEVICE_CHANGES,
                                             Feature.SWITCHES,
-                                            Feature.BUSY_SHARDS),
-                                    false)
+                                            Feature.BUSY_SHARDS), seeds);
+    }
+
+    private static void assertCheckHolds(Check check, Set<Feature> disabledFeatures, long... seeds) {
+        for (long seed : seeds) {
+            assertThat(new MixedSimulation(seed, disabledFeatures, false)
                             .runPhases()
                             .getViolationsByKind())
                     .as("seed %d", seed)
