@@ -12,7 +12,9 @@ import org.gridmarket.core.state.Codec;
  * @param cutOffShare the part of it at feeders that are cut off, and so cannot learn of a lower one
  * @param importsWh the net import, by the last report of every feeder
  * @param roundId the latest round that it has answered
- * @param offeredWh the load that it can give away in that round, or take if negative
+ * @param offeredWh the load that it can give away in that round, or take if negative. In a share round, the load of {@code releasedShare}
+ * @param releasedShare the share that it has stopped trading on in that round
+ * @param hasExcessShare whether a reachable feeder holds more than its target
  * @param transferredWh in the answer to a {@linkplain SupplySignal.Round#isRecovery recovery round}, the transfers that it has received
  * @param requestsRound whether a load has changed since that answer, or a feeder has missed the round
  */
@@ -23,14 +25,16 @@ public record SupplyReport(
         SlotValues importsWh,
         long roundId,
         SlotValues offeredWh,
+        int releasedShare,
+        boolean hasExcessShare,
         SlotValues transferredWh,
         boolean requestsRound) {
     static final SupplyReport NONE =
-            new SupplyReport(0, 0, 0, SlotValues.ZEROS, 0, SlotValues.ZEROS, SlotValues.ZEROS, false);
+            new SupplyReport(0, 0, 0, SlotValues.ZEROS, 0, SlotValues.ZEROS, 0, false, SlotValues.ZEROS, false);
 
     /** Returns a report of an earlier format, which requests a round. */
     static SupplyReport createUpgraded(long weight, int heldShare, SlotValues importsWh) {
-        return new SupplyReport(weight, heldShare, 0, importsWh, 0, SlotValues.ZEROS, SlotValues.ZEROS, true);
+        return new SupplyReport(weight, heldShare, 0, importsWh, 0, SlotValues.ZEROS, 0, false, SlotValues.ZEROS, true);
     }
 
     static SupplyReport readLegacy(Codec reader, LegacyEdgeShifts shifts) {
@@ -49,6 +53,8 @@ public record SupplyReport(
                 importsWh.transfer(codec),
                 codec.transfer(roundId),
                 offeredWh.transfer(codec),
+                codec.transfer(releasedShare),
+                codec.transfer(hasExcessShare),
                 transferredWh.transfer(codec),
                 codec.transfer(requestsRound));
     }

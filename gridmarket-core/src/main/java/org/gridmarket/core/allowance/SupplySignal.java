@@ -8,14 +8,16 @@ import org.gridmarket.core.state.Codec;
  * What a parent tells a child about its part of the {@link SupplyCurves}.
  *
  * @param share the child's part of {@link SupplyCurves#WHOLE_SHARE}
+ * @param targetShare the part that its weight gives it. A feeder releases any more in a {@linkplain Round#movesShares share round}
  * @param transferredWh the total load that has been moved from the child's subtree to the rest of the tree
  * @param cutOff whether an ancestor cannot reach the root
  */
-public record SupplySignal(int share, Round round, SlotValues transferredWh, boolean cutOff) {
-    public static final SupplySignal NONE = new SupplySignal(0, Round.NONE, SlotValues.ZEROS, false);
+public record SupplySignal(int share, int targetShare, Round round, SlotValues transferredWh, boolean cutOff) {
+    public static final SupplySignal NONE = new SupplySignal(0, 0, Round.NONE, SlotValues.ZEROS, false);
 
     /** The signal that a root starts from. */
-    static final SupplySignal WHOLE = new SupplySignal(SupplyCurves.WHOLE_SHARE, Round.NONE, SlotValues.ZEROS, false);
+    static final SupplySignal WHOLE =
+            new SupplySignal(SupplyCurves.WHOLE_SHARE, SupplyCurves.WHOLE_SHARE, Round.NONE, SlotValues.ZEROS, false);
 
     /**
      * A root's latest transfer of load between shards.
@@ -23,9 +25,10 @@ public record SupplySignal(int share, Round round, SlotValues transferredWh, boo
      * @param open whether the feeders should make offers. Otherwise the round has been committed
      * @param levelsWh the tree's reported net import when the round opened
      * @param connected whether every feeder was reachable then
+     * @param movesShares whether the feeders release their excess share, with its part of their shard's load, and make no offers
      */
-    public record Round(long id, boolean open, SlotValues levelsWh, boolean connected) {
-        static final Round NONE = new Round(0, false, SlotValues.ZEROS, false);
+    public record Round(long id, boolean open, SlotValues levelsWh, boolean connected, boolean movesShares) {
+        static final Round NONE = new Round(0, false, SlotValues.ZEROS, false, false);
 
         public boolean isOpen(long roundId) {
             return open && id == roundId;
@@ -45,18 +48,27 @@ public record SupplySignal(int share, Round round, SlotValues transferredWh, boo
         }
     }
 
+    /** Returns whether the child has a weight, but no share yet. All its trades would have the dearest or the cheapest price. */
+    public boolean awaitsShare() {
+        return share == 0 && targetShare > 0;
+    }
+
     public SupplySignal withRound(Round newRound, boolean newCutOff) {
-        return new SupplySignal(share, newRound, transferredWh, newCutOff);
+        return new SupplySignal(share, targetShare, newRound, transferredWh, newCutOff);
     }
 
     SupplySignal withRecoveryRound(long linkVersion) {
-        return withRound(new Round(-linkVersion, true, round.levelsWh, false), cutOff);
+        return withRound(new Round(-linkVersion, true, round.levelsWh, false, false), cutOff);
     }
 
     static SupplySignal readLegacy(Codec reader, LegacyEdgeShifts shifts) {
         LegacySlices.Signal<SlotValues> stored = LegacySlices.readSignal(reader, SlotValues.ZEROS::transfer, shifts);
         return new SupplySignal(
-                stored.share(), new Round(0, false, stored.levelsWh(), false), stored.transferredWh(), stored.cutOff());
+                stored.share(),
+                stored.share(),
+                new Round(0, false, stored.levelsWh(), false, false),
+                stored.transferredWh(),
+                stored.cutOff());
     }
 
     SupplySignal transfer(Codec codec) {
@@ -65,11 +77,13 @@ public record SupplySignal(int share, Round round, SlotValues transferredWh, boo
         }
         return new SupplySignal(
                 codec.transfer(share),
+                codec.transfer(targetShare),
                 new Round(
                         codec.transfer(round.id),
                         codec.transfer(round.open),
                         round.levelsWh.transfer(codec),
-                        codec.transfer(round.connected)),
+                        codec.transfer(round.connected),
+                        codec.transfer(round.movesShares)),
                 transferredWh.transfer(codec),
                 codec.transfer(cutOff));
     }

@@ -132,6 +132,7 @@ public final class ChildTransfer {
                         + sign * supply.transferredWh().get(firstEpochSlot + slot));
         link.setSupplySignal(new SupplySignal(
                 signal.share() + sign * supply.share(),
+                signal.targetShare() + sign * supply.targetShare(),
                 supply.round(),
                 SlotValues.copyOf(firstEpochSlot, transferredWh),
                 signal.cutOff()));

@@ -149,6 +149,10 @@ public final class Clearing implements Allocator {
         return relief.isLocked(row);
     }
 
+    public SupplyBalancer getBalancer() {
+        return balancer;
+    }
+
     public ReliefExecutor getReliefExecutor() {
         return relief;
     }

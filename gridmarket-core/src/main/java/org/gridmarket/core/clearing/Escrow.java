@@ -92,7 +92,9 @@ final class Escrow {
                 continue;
             }
             long goal = floorsOnly ? child.getGrantableFloor(row) : child.getTarget(row);
-            if (goal > allowances[index] && child.getLink().isFresh()) {
+            if (goal > allowances[index]
+                    && child.getLink().isFresh()
+                    && (floorsOnly || !child.getLink().getSupplySignal().awaitsShare())) {
                 requests[index] = goal;
                 requested = true;
             } else if (goal > allowances[index]) {

@@ -1,6 +1,7 @@
 package org.gridmarket.core.market;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -12,6 +13,7 @@ import org.gridmarket.core.InvalidInputException;
 import org.gridmarket.core.Limits;
 import org.gridmarket.core.allowance.Link;
 import org.gridmarket.core.book.Feeder;
+import org.gridmarket.core.clearing.Clearing;
 import org.gridmarket.core.supply.FeederSupply;
 import org.gridmarket.core.supply.SupplyPosition;
 import org.jspecify.annotations.Nullable;
@@ -75,8 +77,18 @@ final class MarketRegistry {
                     .join(positionsByRootId.computeIfAbsent(market.getRootId(), id -> new SupplyPosition(slotCount)));
         } else {
             parentCount++;
+            ((Clearing) market.getAllocator()).getBalancer().setLocalityCheck(() -> isTreeLocal(market.getRootId()));
         }
         updateLinks(market);
+    }
+
+    /** Returns whether the root and every market that is attached below it are on this shard. */
+    private boolean isTreeLocal(String rootId) {
+        return marketsById.containsKey(rootId)
+                && Arrays.stream(listParentsFirst(), 0, parentCount)
+                        .filter(parent -> parent.getRootId().equals(rootId))
+                        .noneMatch(parent ->
+                                ((Clearing) parent.getAllocator()).getBalancer().hasRemoteChild());
     }
 
     void remove(Market market) {

@@ -50,6 +50,9 @@ public final class FeederSupply {
 
     private int share;
 
+    /** What the feeder has taken off its share in the open share round. Its load is in {@link #transferredWh}. */
+    private int releasedShare;
+
     // By slot.
     private long[] transferredWh;
     /** Load that other feeders bear, after relief or a {@linkplain #equalizeLoads move}. It sums to zero over the tree. */
@@ -247,15 +250,18 @@ public final class FeederSupply {
 
     private void applyTransfers(SupplySignal signal) {
         appliedSignal = signal;
-        if (signal.round().isRecovery()) {
+        boolean offering = signal.round().isOpen(link.getSupplyReport().roundId());
+        if (signal.round().isRecovery() || (offering && releasedShare > 0)) {
             return;
         }
+        releasedShare = 0;
+        changed |=
+                signal.share() > signal.targetShare() != link.getSupplyReport().hasExcessShare();
         if (signal.share() != share) {
             position.addShare(signal.share() - share, 0);
             share = signal.share();
             changed = true;
         }
-        boolean offering = signal.round().isOpen(link.getSupplyReport().roundId());
         for (int slot = 0; slot < horizon.getSlotCount(); slot++) {
             long epochSlot = horizon.toEpochSlot(slot);
             long transferWh = signal.transferredWh().get(epochSlot) - transferredWh[slot];
@@ -286,7 +292,8 @@ public final class FeederSupply {
     }
 
     public void report() {
-        SupplySignal.Round round = link.getSupplySignal().round();
+        SupplySignal signal = link.getSupplySignal();
+        SupplySignal.Round round = signal.round();
         boolean answering = isAnswerDue();
         if (!answering && !changed) {
             return;
@@ -297,16 +304,48 @@ public final class FeederSupply {
         long firstEpochSlot = horizon.toEpochSlot(0);
         long[] importsWh = new long[horizon.getSlotCount()];
         Arrays.setAll(importsWh, boundary::getNetImportWh);
-        boolean requestsRound = !answering || round.isRecovery() || !makeOffers(round);
+        if (answering && round.movesShares()) {
+            releaseExcessShare(signal.targetShare());
+        }
+        boolean requestsRound = !answering || round.isRecovery() || round.movesShares() || !makeOffers(round);
+        boolean isReleasing = releasedShare > 0 && !round.isRecovery();
         link.setSupplyReport(new SupplyReport(
                 Math.max(1, boundary.getRatingWatts()),
                 share,
                 0,
                 SlotValues.copyOf(firstEpochSlot, importsWh),
                 answering ? round.id() : link.getSupplyReport().roundId(),
-                SlotValues.copyOf(firstEpochSlot, offeredWh),
+                SlotValues.copyOf(firstEpochSlot, isReleasing ? computeReleasedWh(signal) : offeredWh),
+                isReleasing ? releasedShare : 0,
+                share > signal.targetShare(),
                 round.isRecovery() ? SlotValues.copyOf(firstEpochSlot, transferredWh) : SlotValues.ZEROS,
                 requestsRound));
+    }
+
+    /**
+     * Takes the share above {@code targetShare} out of the position, with the same part of each load, which changes no price. An open offer
+     * of the shard could need that depth, so the release then waits for another round.
+     */
+    private void releaseExcessShare(int targetShare) {
+        if (share <= targetShare || position.hasOpenOffers()) {
+            return;
+        }
+        releasedShare = share - targetShare;
+        for (int slot = 0; slot < horizon.getSlotCount(); slot++) {
+            long epochSlot = horizon.toEpochSlot(slot);
+            long loadWh = IntegerMath.scale(position.getLoadWh(epochSlot), releasedShare, position.getShare());
+            transferredWh[slot] += loadWh;
+            position.addLoad(epochSlot, -loadWh);
+        }
+        position.addShare(-releasedShare, 0);
+        share = targetShare;
+    }
+
+    private long[] computeReleasedWh(SupplySignal signal) {
+        long[] releasedWh = new long[horizon.getSlotCount()];
+        Arrays.setAll(
+                releasedWh, slot -> transferredWh[slot] - signal.transferredWh().get(horizon.toEpochSlot(slot)));
+        return releasedWh;
     }
 
     /** Returns whether the offers cover the feeder's part of the whole imbalance. Otherwise a later round must move the rest. */
@@ -388,6 +427,7 @@ public final class FeederSupply {
         curves = curves.transfer(codec);
         periodReporter.setPeriods(periodReporter.getPeriods().transfer(codec));
         share = codec.transfer(share);
+        releasedShare = codec.transfer(releasedShare);
         transferredWh = codec.transfer(transferredWh);
         offsetsWh = codec.transfer(offsetsWh);
         offeredWh = codec.transfer(offeredWh);

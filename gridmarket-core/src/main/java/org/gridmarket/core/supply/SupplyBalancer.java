@@ -3,6 +3,7 @@ package org.gridmarket.core.supply;
 import static org.gridmarket.core.allowance.SupplyCurves.WHOLE_SHARE;
 
 import java.util.Arrays;
+import java.util.function.BooleanSupplier;
 import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
 import org.gridmarket.core.Apportionment;
@@ -40,6 +41,9 @@ public final class SupplyBalancer {
     /** The link's signal as last passed on to the children. */
     private SupplySignal signal;
 
+    /** It follows from placement, so it is not part of the state. */
+    private BooleanSupplier isTreeLocal = () -> false;
+
     private boolean reportDue = true;
 
     /** Whether a root has been asked for a round since it last opened one. A late answer withdraws the request, but not the need. */
@@ -59,6 +63,15 @@ public final class SupplyBalancer {
     public void setChildren(Link[] children) {
         this.children = children;
         reportDue = true;
+    }
+
+    /** Sets the check whether the market's whole tree is on its shard. */
+    public void setLocalityCheck(BooleanSupplier check) {
+        isTreeLocal = check;
+    }
+
+    public boolean hasRemoteChild() {
+        return Arrays.stream(children).anyMatch(Link::isRemote);
     }
 
     public void recordChildReport() {
@@ -107,37 +120,20 @@ public final class SupplyBalancer {
     }
 
     /** Returns the share and the transfers that the child holds or is about to receive. */
-    private static SupplySignal getSentSignal(Link child) {
+    static SupplySignal getSentSignal(Link child) {
         SupplySignal sent = child.getSupplySignal();
         SupplyReport report = child.getSupplyReport();
         return hasRecoveryRound(child)
-                ? new SupplySignal(report.heldShare(), sent.round(), report.transferredWh(), sent.cutOff())
+                ? new SupplySignal(
+                        report.heldShare(), sent.targetShare(), sent.round(), report.transferredWh(), sent.cutOff())
                 : sent;
     }
 
-    /**
-     * Returns the children's shares by weight, except that a feeder that is cut off keeps the one that it holds. They sum exactly, so a
-     * tree on one shard trades on the whole curve.
-     */
-    private int[] divideShare() {
-        long remainingWeight =
-                Arrays.stream(children).mapToLong(SupplyBalancer::getWeight).sum();
-        long remainingShare = signal.share();
-        long[] shares = Arrays.stream(children)
-                .mapToLong(SupplyBalancer::getCutOffShare)
-                .toArray();
-        long[] maxShares = shares.clone();
-        for (int index = 0; remainingWeight > 0; index++) {
-            long share = IntegerMath.scale(remainingShare, getWeight(children[index]), remainingWeight);
-            maxShares[index] = Math.max(maxShares[index], share);
-            remainingShare -= share;
-            remainingWeight -= getWeight(children[index]);
-        }
-        Apportionment.interpolate(shares, maxShares, signal.share());
-        return Arrays.stream(shares).mapToInt(IntegerMath::saturate).toArray();
+    private ShareDivision divideShare() {
+        return new ShareDivision(children, signal, isTreeLocal);
     }
 
-    private static int getCutOffShare(Link child) {
+    static int getCutOffShare(Link child) {
         return child.isResponsive()
                 ? child.getSupplyReport().cutOffShare()
                 : child.getSupplyReport().heldShare();
@@ -154,41 +150,69 @@ public final class SupplyBalancer {
         return child.getSupplyReport().weight();
     }
 
-    /** Passes the signal on with {@code shares}, and commits the offers to each round that has ended. */
-    private void signalChildren(int[] shares) {
+    /** Passes the signal on with the shares of {@code division}, and commits the answers to each round that has ended. */
+    private void signalChildren(ShareDivision division) {
         long firstEpochSlot = horizon.toEpochSlot(0);
         long[][] transferredWh = new long[children.length][horizon.getSlotCount()];
         long[] offersWh = new long[children.length];
-        int largestIndex = IntStream.range(0, children.length)
-                .reduce(0, (best, index) -> shares[index] > shares[best] ? index : best);
+        int[] addedShares = new int[children.length];
+        Arrays.setAll(
+                addedShares,
+                index -> division.getShare(index)
+                        - getSentSignal(children[index]).share()
+                        + division.getReleasedShare(index));
+        long[] remainderWeights = computeRemainderWeights(division, addedShares);
         for (int slot = 0; slot < horizon.getSlotCount() && children.length > 0; slot++) {
             long epochSlot = firstEpochSlot + slot;
             long undividedWh = signal.transferredWh().get(epochSlot);
             for (int index = 0; index < children.length; index++) {
                 SupplySignal sent = getSentSignal(children[index]);
                 SupplyReport report = children[index].getSupplyReport();
-                // A share moves with its part of the level, so that neither side's price changes.
-                transferredWh[index][slot] = sent.transferredWh().get(epochSlot)
-                        - signal.round().computeTargetWh(epochSlot, shares[index] - sent.share());
-                undividedWh -= transferredWh[index][slot];
-                offersWh[index] =
+                long offeredWh =
                         hasOpenOffers(children[index]) && !signal.round().isOpen(report.roundId())
                                 ? report.offeredWh().get(epochSlot)
                                 : 0;
+                offersWh[index] = sent.round().movesShares() ? 0 : offeredWh;
+                // An added share comes with its part of the level, which the remainder corrects to the released load.
+                transferredWh[index][slot] = sent.transferredWh().get(epochSlot)
+                        + (division.getReleasedShare(index) > 0 ? offeredWh : 0)
+                        - signal.round().computeTargetWh(epochSlot, addedShares[index]);
+                undividedWh -= transferredWh[index][slot];
             }
             // A remainder follows new shares, an upgrade or lost entries. The loads must still sum to the net import.
-            transferredWh[largestIndex][slot] += acceptOffers(offersWh, undividedWh);
+            long remainderWh = acceptOffers(offersWh, undividedWh);
+            long remainingWeight = remainderWh == 0 ? 0 : Apportionment.sum(remainderWeights);
             for (int index = 0; index < children.length; index++) {
-                transferredWh[index][slot] += offersWh[index];
+                long partWh = 0;
+                if (remainingWeight > 0) {
+                    partWh = IntegerMath.scale(remainderWh, remainderWeights[index], remainingWeight);
+                    remainderWh -= partWh;
+                    remainingWeight -= remainderWeights[index];
+                }
+                transferredWh[index][slot] += offersWh[index] + partWh;
             }
         }
         for (int index = 0; index < children.length; index++) {
             children[index].setSupplySignal(new SupplySignal(
-                    shares[index],
+                    division.getShare(index),
+                    division.getTargetShare(index),
                     signal.round(),
                     SlotValues.copyOf(firstEpochSlot, transferredWh[index]),
                     !boundary.canReachRoot()));
         }
+    }
+
+    /** A remainder goes to the children that gain share, or else to the largest. */
+    private static long[] computeRemainderWeights(ShareDivision division, int[] addedShares) {
+        long[] weights = Arrays.stream(addedShares)
+                .mapToLong(share -> Math.max(0, share))
+                .toArray();
+        if (Apportionment.sum(weights) == 0) {
+            IntStream.range(0, weights.length)
+                    .reduce((best, index) -> division.getShare(index) > division.getShare(best) ? index : best)
+                    .ifPresent(index -> weights[index] = 1);
+        }
+        return weights;
     }
 
     /** Cuts {@code offersWh} to their largest parts that sum to {@code netWh}, and returns the remainder if none do. */
@@ -227,15 +251,17 @@ public final class SupplyBalancer {
                         == link.getSupplyReport().cutOffShare()) {
             return;
         }
-        int[] shares = divideShare();
+        ShareDivision division = divideShare();
         boolean resharing = false;
         boolean waiting = false;
         for (int index = 0; index < children.length; index++) {
-            resharing |= shares[index] != children[index].getSupplySignal().share();
+            SupplySignal sent = children[index].getSupplySignal();
+            resharing |=
+                    division.getShare(index) != sent.share() || division.getTargetShare(index) != sent.targetShare();
             waiting |= signal.round().open() && children[index].isResponsive() && hasMissedRound(children[index]);
         }
         if (resharing) {
-            signalChildren(shares);
+            signalChildren(division);
         }
         // No input shows when a child that has not answered becomes unreachable.
         reportDue = waiting;
@@ -245,6 +271,7 @@ public final class SupplyBalancer {
                 link.setSupplySignal(signal.withRound(planNextRound(), false));
             }
         }
+        reportDue |= division.awaitsCutOffChild();
     }
 
     /** Sums the children's reports again between two rounds, and changes no share. */
@@ -284,13 +311,21 @@ public final class SupplyBalancer {
         long[] offeredWh = new long[horizon.getSlotCount()];
         long[] transferredWh = new long[horizon.getSlotCount()];
         long weight = 0;
+        int releasedShare = 0;
+        boolean hasExcessShare = false;
         boolean requestsRound = false;
         for (Link child : children) {
             SupplyReport report = child.getSupplyReport();
             weight += report.weight();
             report.importsWh().addTo(importsWh, firstEpochSlot);
             requestsRound |= report.requestsRound() || hasMissedRound(child);
-            if (offering && hasOpenOffers(child)) {
+            hasExcessShare |= report.hasExcessShare() && child.isResponsive();
+            // The answer to a recovery round leaves a released share with the child.
+            if (offering
+                    && hasOpenOffers(child)
+                    && child.getSupplySignal().round().movesShares()
+                            == signal.round().movesShares()) {
+                releasedShare += report.releasedShare();
                 report.offeredWh().addTo(offeredWh, firstEpochSlot);
             }
             if (answeringRecovery) {
@@ -306,6 +341,8 @@ public final class SupplyBalancer {
                 SlotValues.copyOf(firstEpochSlot, importsWh),
                 answering ? signal.round().id() : lastRoundId,
                 SlotValues.copyOf(firstEpochSlot, offeredWh),
+                releasedShare,
+                hasExcessShare,
                 SlotValues.copyOf(firstEpochSlot, transferredWh),
                 requestsRound);
     }
@@ -315,23 +352,27 @@ public final class SupplyBalancer {
         Round round = signal.round();
         SupplyReport report = link.getSupplyReport();
         long[] levelsWh = new long[horizon.getSlotCount()];
-        roundDue |= report.requestsRound();
+        roundDue |= report.requestsRound() || report.hasExcessShare();
         for (int slot = 0; slot < levelsWh.length; slot++) {
             long epochSlot = horizon.toEpochSlot(slot);
             levelsWh[slot] = IntegerMath.saturate(report.importsWh().get(epochSlot));
             roundDue |= levelsWh[slot] != round.levelsWh().get(epochSlot);
         }
         long nowMillis = horizon.getClock().getRealMillis();
+        boolean connected = report.cutOffShare() == 0;
+        // The open offer of a feeder that is cut off keeps its shard from releasing, which must not stop the balancing.
+        if (report.hasExcessShare() && (connected || !round.movesShares()) && nowMillis != round.id()) {
+            return new Round(nowMillis, true, SlotValues.copyOf(horizon.toEpochSlot(0), levelsWh), connected, true);
+        }
         // New curves can put the loads into different tranches, so they carry the level without a delay.
         long intervalMillis = link.getPeriods().lastId() == roundPeriodId ? ROUND_INTERVAL_MILLIS : 1;
         if (roundDue && Math.abs(nowMillis - round.id()) >= intervalMillis) {
             roundPeriodId = link.getPeriods().lastId();
             roundDue = false;
-            return new Round(
-                    nowMillis, true, SlotValues.copyOf(horizon.toEpochSlot(0), levelsWh), report.cutOffShare() == 0);
+            return new Round(nowMillis, true, SlotValues.copyOf(horizon.toEpochSlot(0), levelsWh), connected, false);
         }
         reportDue = roundDue;
-        return new Round(round.id(), false, round.levelsWh(), round.connected());
+        return new Round(round.id(), false, round.levelsWh(), round.connected(), round.movesShares());
     }
 
     /** Must follow the transfer of the boundary. */

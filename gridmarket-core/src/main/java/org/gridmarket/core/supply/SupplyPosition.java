@@ -116,6 +116,11 @@ public final class SupplyPosition {
         return loadsWh[toIndex(epochSlot)];
     }
 
+    boolean hasOpenOffers() {
+        return Arrays.stream(offeredRisesWh).anyMatch(offerWh -> offerWh != 0)
+                || Arrays.stream(offeredFallsWh).anyMatch(offerWh -> offerWh != 0);
+    }
+
     /** Returns the load after the result of the open offers that is worst for a trade in {@code direction}. */
     long getWorstLoadWh(long epochSlot, Direction direction) {
         int index = toIndex(epochSlot);

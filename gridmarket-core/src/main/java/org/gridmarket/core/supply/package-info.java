@@ -15,6 +15,9 @@
  *   <li>Each parent commits equal amounts in both directions, among the children that have answered.
  * </ol>
  *
+ * <p>A new feeder lowers the others' <i>targets</i>. In a <i>share round</i>, each of them takes its excess share out of its position, with
+ * the same part of the position's load, and the parents pass both on. Neither that division nor the merge at the receiver raises the cost.
+ *
  * <p>A feeder pays the supplier what its devices pay. When a curve has been replaced or a slot has closed at every feeder, the root
  * moves the excess over the merit-order cost to the supply spread.
  */

@@ -95,9 +95,6 @@ final class NetworkInjector {
         findings.trace(() -> "ADD %s on shard %d: ratings %d W".formatted(node.path, shardIndex, watts));
         findings.addCount(isFeeder ? "added feeders" : "added substations");
         ledger.nodes.add(node);
-        if (isFeeder) {
-            beginInexactPeriods();
-        }
         grid.addMarket(
                 new Operation.AddMarket(
                         new NetworkNode(
@@ -134,7 +131,7 @@ final class NetworkInjector {
                 .forEach(order -> order.expired = true);
     }
 
-    /** A new feeder changes the shares of supply, and a retirement the base load. Neither reaches all shards at once. */
+    /** A retirement changes the base load, which does not reach all shards at once. */
     private void beginInexactPeriods() {
         for (int slot = 0; slot < Slots.COUNT; slot++) {
             SlotAccounts accounts = ledger.slots.get(slot);

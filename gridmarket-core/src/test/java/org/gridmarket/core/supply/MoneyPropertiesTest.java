@@ -80,8 +80,6 @@ class MoneyPropertiesTest {
                     IntStream.range(0, SLOT_COUNT).mapToObj(this::sumSettlement).toList();
             int firstEventIndex = grid.getEvents().size();
             changeGrid();
-            // Until a new division of the shares has reached a shard, it can sell depth that a new feeder gets too.
-            grid.runTicks(isSharded() ? 2 * PARENT_IDS.size() : 0);
             for (int step = 0; step < 25; step++) {
                 runStep();
             }

@@ -1,0 +1,129 @@
+package org.gridmarket.core.supply;
+
+import java.util.Arrays;
+import java.util.function.BooleanSupplier;
+import org.gridmarket.core.Apportionment;
+import org.gridmarket.core.IntegerMath;
+import org.gridmarket.core.allowance.Link;
+import org.gridmarket.core.allowance.SupplySignal;
+
+/**
+ * A parent's next shares for its children. A child gains only share that no sibling holds, so a sibling must first release it in a
+ * {@linkplain SupplySignal.Round#movesShares share round}. It is immutable.
+ */
+final class ShareDivision {
+    private final Link[] children;
+    private final SupplySignal signal;
+
+    /** By child, the share that the division takes back from the round that ends. */
+    private final long[] releasedShares;
+
+    private final long[] shares;
+    private long[] targetShares;
+    private boolean awaitsCutOffChild;
+
+    /** @param isTreeLocal whether the whole tree is on this shard, where a new division changes no price */
+    ShareDivision(Link[] children, SupplySignal signal, BooleanSupplier isTreeLocal) {
+        this.children = children;
+        this.signal = signal;
+        long[] weights = Arrays.stream(children)
+                .mapToLong(child -> child.getSupplyReport().weight())
+                .toArray();
+        long[] weightedShares = divideByWeight(signal.share(), weights);
+        releasedShares = new long[children.length];
+        Arrays.setAll(
+                releasedShares,
+                index -> hasAnsweredEndedRound(children[index])
+                        ? Math.min(
+                                getSentShare(index),
+                                children[index].getSupplyReport().releasedShare())
+                        : 0);
+        shares = new long[children.length];
+        Arrays.setAll(shares, index -> getSentShare(index) - releasedShares[index]);
+        long keptShare = Apportionment.sum(shares);
+        // Only lost entries make the children hold more than their parent.
+        if (keptShare > signal.share() || (!Arrays.equals(shares, weightedShares) && isTreeLocal.getAsBoolean())) {
+            Arrays.fill(releasedShares, 0);
+            System.arraycopy(weightedShares, 0, shares, 0, shares.length);
+        } else if (keptShare > 0 || Arrays.stream(children).allMatch(Link::hasReceived)) {
+            assignFreeShare(weightedShares);
+        }
+        targetShares =
+                signal.targetShare() == signal.share() ? weightedShares : divideByWeight(signal.targetShare(), weights);
+        excludeCutOffChildren(weights);
+    }
+
+    int getShare(int index) {
+        return IntegerMath.saturate(shares[index]);
+    }
+
+    int getTargetShare(int index) {
+        return IntegerMath.saturate(targetShares[index]);
+    }
+
+    int getReleasedShare(int index) {
+        return (int) releasedShares[index];
+    }
+
+    /** Returns whether the targets must change once a child answers again. */
+    boolean awaitsCutOffChild() {
+        return awaitsCutOffChild;
+    }
+
+    private long getSentShare(int index) {
+        return SupplyBalancer.getSentSignal(children[index]).share();
+    }
+
+    private boolean hasAnsweredEndedRound(Link child) {
+        SupplySignal.Round round = child.getSupplySignal().round();
+        return round.movesShares()
+                && round.isOpen(child.getSupplyReport().roundId())
+                && !signal.round().isOpen(round.id());
+    }
+
+    /** Returns shares by weight, except that a feeder that is cut off keeps the one that it holds. They sum exactly to {@code totalShare}. */
+    private long[] divideByWeight(long totalShare, long[] weights) {
+        long remainingWeight = Apportionment.sum(weights);
+        long remainingShare = totalShare;
+        long[] minShares = Arrays.stream(children)
+                .mapToLong(SupplyBalancer::getCutOffShare)
+                .toArray();
+        long[] maxShares = minShares.clone();
+        for (int index = 0; remainingWeight > 0; index++) {
+            long share = IntegerMath.scale(remainingShare, weights[index], remainingWeight);
+            maxShares[index] = Math.max(maxShares[index], share);
+            remainingShare -= share;
+            remainingWeight -= weights[index];
+        }
+        Apportionment.interpolate(minShares, maxShares, totalShare);
+        return minShares;
+    }
+
+    /** A child that has missed the round gains nothing, because it could not tell that load from the result of its earlier offers. */
+    private void assignFreeShare(long[] weightedShares) {
+        boolean endsRound = Arrays.stream(children).anyMatch(this::hasAnsweredEndedRound);
+        long[] maxShares = new long[children.length];
+        Arrays.setAll(
+                maxShares,
+                index -> endsRound && !hasAnsweredEndedRound(children[index])
+                        ? shares[index]
+                        : Math.max(shares[index], weightedShares[index]));
+        Apportionment.interpolate(shares, maxShares, signal.share());
+        Arrays.setAll(
+                maxShares, index -> shares[index] + (hasAnsweredEndedRound(children[index]) ? signal.share() : 0));
+        Apportionment.interpolate(shares, maxShares, signal.share());
+    }
+
+    /** The siblings would otherwise release share for such a child in every round, and get it back. */
+    private void excludeCutOffChildren(long[] weights) {
+        for (int index = 0; index < children.length; index++) {
+            if (targetShares[index] > shares[index] && !children[index].isResponsive()) {
+                weights[index] = 0;
+                awaitsCutOffChild = true;
+            }
+        }
+        if (awaitsCutOffChild) {
+            targetShares = divideByWeight(signal.targetShare(), weights);
+        }
+    }
+}
