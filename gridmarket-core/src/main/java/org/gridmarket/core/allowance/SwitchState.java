@@ -32,7 +32,10 @@ public final class SwitchState {
         }
     }
 
-    /** @param isDetached whether the feeder has left this market's subtree, as it does on the old path */
+    /**
+     * @param flow on the new path, its rows hold the allowance that has come with the feeder and does not fit an ancestor
+     * @param isDetached whether the feeder has left this market's subtree, as it does on the old path
+     */
     private record Reservation(String feederId, FeederFlow flow, boolean isDetached) {}
 
     private final Horizon horizon;
@@ -89,23 +92,25 @@ public final class SwitchState {
         return update.version > lastVersionsByFormerChildId.getOrDefault(childId, Long.MAX_VALUE);
     }
 
+    public boolean hasReservations() {
+        return !reservations.isEmpty();
+    }
+
     public List<String> listReservedFeederIds() {
         return reservations.stream().map(Reservation::feederId).toList();
     }
 
     /** Returns the transferred feeders that have left this market's subtree. */
     public List<String> listDetachedFeederIds() {
-        return reservations.isEmpty()
-                ? List.of()
-                : reservations.stream()
-                        .filter(Reservation::isDetached)
-                        .map(Reservation::feederId)
-                        .toList();
+        return reservations.stream()
+                .filter(Reservation::isDetached)
+                .map(Reservation::feederId)
+                .toList();
     }
 
     public FeederFlow getReservedFlow(String feederId) {
         return reservations.stream()
-                .filter(reservation -> reservation.isDetached && reservation.feederId.equals(feederId))
+                .filter(reservation -> reservation.feederId.equals(feederId))
                 .findAny()
                 .orElseThrow()
                 .flow;
@@ -114,6 +119,23 @@ public final class SwitchState {
     public void addReservation(String feederId, FeederFlow flow, boolean isDetached) {
         reservations = Stream.concat(reservations.stream(), Stream.of(new Reservation(feederId, flow, isDetached)))
                 .toList();
+    }
+
+    /**
+     * Returns the part of a child's {@code releasedWatts} that this market must release at once, and counts it as released. An ancestor has
+     * granted it beyond its capacity, for a transferred feeder alone.
+     */
+    public long repayBorrowedWatts(int row, long releasedWatts) {
+        long repaidWatts = 0;
+        for (int index = 0; index < reservations.size(); index++) {
+            Reservation reservation = reservations.get(index);
+            long watts = Math.min(getFlexibleWatts(reservation.flow, row), releasedWatts - repaidWatts);
+            if (!reservation.isDetached && watts > 0) {
+                reservation.flow.wattsByRowId.merge(horizon.toRowId(row), -watts, Long::sum);
+                repaidWatts += watts;
+            }
+        }
+        return repaidWatts;
     }
 
     public void removeReservation(String feederId) {

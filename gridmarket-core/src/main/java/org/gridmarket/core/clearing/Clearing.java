@@ -252,6 +252,12 @@ public final class Clearing implements Allocator {
             if (child.getAllowance(row) != oldAllowance || child.getLink().isRecovering()) {
                 pledges.receiveRelease(child, row, rebuild.isRebuilding(row));
                 schedule.requestGrants(row);
+                long repaidWatts = boundary.getCapacity()
+                        .getSwitches()
+                        .repayBorrowedWatts(row, oldAllowance - child.getAllowance(row));
+                if (repaidWatts > 0) {
+                    boundary.releaseDownTo(row, boundary.getAllowance(row) - repaidWatts);
+                }
             }
             if (child.hasUnreservedFlow(row)) {
                 reservations.receiveUnreservedFlow(!wasUnreserved);

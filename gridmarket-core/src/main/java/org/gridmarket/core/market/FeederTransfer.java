@@ -124,6 +124,9 @@ final class FeederTransfer {
         Map<String, Long> versionsByMarketId = updateReservations();
         shiftPath(destination, 1);
         shiftPath(source, -1);
+        if (!isReturn) {
+            recordBorrowedAllowance();
+        }
         // The common ancestor must get both new summaries in this input, since a move may follow it.
         for (List<Market> path : List.of(source, destination)) {
             path.get(0)
@@ -150,7 +153,13 @@ final class FeederTransfer {
             for (Market market : List.of(source.get(index), destination.get(index))) {
                 market.getSwitches().removeReservation(feederId);
                 if (!isReturn) {
-                    market.getSwitches().addReservation(feederId, flow, source.contains(market));
+                    market.getSwitches()
+                            .addReservation(
+                                    feederId,
+                                    source.contains(market)
+                                            ? flow
+                                            : new SwitchState.FeederFlow(flow.baseLoad(), new TreeMap<>()),
+                                    source.contains(market));
                     versionsByMarketId.put(
                             market.getNode().id(),
                             market.getBoundary().getCapacity().requestVersion());
@@ -165,6 +174,27 @@ final class FeederTransfer {
             feeder.review();
         }
         return versionsByMarketId;
+    }
+
+    /** Below a new ancestor that has no room for the feeder, no sibling may use that part of the feeder's allowance. */
+    private void recordBorrowedAllowance() {
+        Horizon horizon = feeder.getBoundary().getHorizon();
+        for (int row = 0; row < allowances.length; row++) {
+            long excessWatts = 0;
+            for (int index = 2; index < destination.size() && allowances[row] > 0; index++) {
+                Market parent = destination.get(index - 1);
+                excessWatts = Math.max(
+                        excessWatts,
+                        parent.getAllocator().getExposure(row)
+                                - parent.getBoundary().getCapacity().getWatts(row));
+                destination
+                        .get(index)
+                        .getSwitches()
+                        .getReservedFlow(feederId)
+                        .wattsByRowId()
+                        .put(horizon.toRowId(row), Math.min(allowances[row], excessWatts));
+            }
+        }
     }
 
     /** Adds the feeder to each link of {@code path}, or with a {@code sign} of -1 subtracts it. */

@@ -22,6 +22,9 @@ final class SwitchReservations {
     static void lowerReservations(MarketRegistry markets) {
         for (int index = 0; index < markets.getParentCount(); index++) {
             Market ancestor = markets.listParentsFirst()[index];
+            if (!ancestor.getSwitches().hasReservations()) {
+                continue;
+            }
             for (String feederId : ancestor.getSwitches().listDetachedFeederIds()) {
                 Market feeder = markets.find(feederId);
                 if (feeder != null && feeder.getSwitches().isTransferred()) {

@@ -209,6 +209,44 @@ class FeederSwitchTest {
         finishAudit(grid);
     }
 
+    /** "new" is full without the feeder. The buy of "d", which is cut off, relies on the sell of the removed "c". */
+    @Test
+    void allowanceThatHasComeWithTheFeederReturnsNoPledgeOfASibling() {
+        TestGrid grid = new GridBuilder()
+                .addNode("gsp", null, 100_000)
+                .addNode("old", "gsp", 100_000)
+                .addNode("old-lower", "old", 100_000)
+                .addNode("moving", "old-lower", 100_000)
+                .addNode("new", "gsp", 10_000, 100_000)
+                .addNode("lower", "new", 100_000)
+                .addNode("seller", "lower", 100_000)
+                .addNode("buyer", "lower", 100_000)
+                .addDevices("moving", "a", "b")
+                .addDevices("seller", "c")
+                .addDevices("buyer", "d")
+                .assignShard("buyer", 1)
+                .build();
+        placeOrder(grid, "a", buy(4000));
+        placeOrder(grid, "c", sell(2500));
+        placeOrder(grid, "d", buy(7500).withPower(15_000));
+        grid.apply(new Operation.BeginSwitch("moving", List.of("gsp", "new", "lower")));
+        grid.getNetwork().isolateMarket("buyer");
+        grid.apply(new Operation.RemoveDevices("seller", List.of("c")));
+        grid.runPriceRounds();
+        assertThat(listEnergyWh(grid)).containsExactly(4000L, 0L, -2500L, 7500L);
+
+        runTransfers(grid);
+        assertThat(grid.sumEnergyWh("a")).isLessThan(4000);
+        assertThat(grid.sumEnergyWh("c")).isEqualTo(-2500);
+
+        grid.getNetwork().clearFaults();
+        grid.runPriceRounds();
+        confirmSwitch(grid);
+        assertThat(grid.sumEnergyWh("c")).isZero();
+        assertThat(grid.getFlowWatts("new", 1)).isEqualTo(10_000);
+        finishAudit(grid);
+    }
+
     @Test
     void rentStaysWithTheMarketThatEarnedIt() {
         TestGrid grid = describeNetwork(100_000, 12_000, 100_000)

@@ -535,8 +535,8 @@ class InterruptedReliefTest {
 
     /** The derating prevents some purchases. A funded premium returns to the release margin, which refunds a curtailed buyer. */
     @ParameterizedTest
-    @ValueSource(booleans = {true, false})
-    void removedSellerRepaysOnlyAnUnfundedPremiumToTheRentAccount(boolean isDerated) {
+    @CsvSource({"true, false", "false, false", "true, true"})
+    void removedSellerRepaysOnlyAnUnfundedPremiumToTheRentAccount(boolean isDerated, boolean isEnrolledAgain) {
         int unfundedCount = 0;
         for (int tickCount = 1; tickCount <= ROUND_TICK_COUNT; tickCount++) {
             TestGrid grid = createCongestedTree();
@@ -549,7 +549,16 @@ class InterruptedReliefTest {
             unfundedCount += sumSettlement(grid).unfundedPremium().signum();
 
             grid.getShard("right").restart();
+            if (isEnrolledAgain) {
+                // This buy relies on the sale, which is therefore released only after the enrolment.
+                grid.place("d", buy(5000));
+                grid.runTicks(TICKS_PER_MINUTE);
+            }
             grid.apply(new Operation.RemoveDevices("right", List.of("c")));
+            if (isEnrolledAgain) {
+                grid.enrolDevice(TestGrid.createDevice("c", "right"));
+                Stream.of("d", "buyer").forEach(grid::cancel);
+            }
             grid.runTicks(TICKS_PER_MINUTE);
 
             assertThat(grid.sumEnergyWh("c")).isZero();

@@ -53,12 +53,6 @@ class ReliefFundingPropertiesTest {
         checkSeeds(1664, 1, false);
     }
 
-    /** In this seed, a removed seller is enrolled again before its release. */
-    @Test
-    void reenrolledSellerRepaysItsPremium() {
-        checkSeeds(204, 1, true);
-    }
-
     private static void checkSeeds(long firstSeed, long seedCount, boolean hasOperatorChanges) {
         Map<Long, Long> negativeRentsBySeed = new TreeMap<>();
         long premiumFillCount = 0;
