@@ -44,6 +44,14 @@ netting at the common ancestor, and so the confirmation that would have ended th
 | Let the old path curtail the feeder for any excess | An outage that is planned for the old parent would take fills that are about to leave it |
 | In rows where the reservation makes the capacity negative, let it follow the feeder's fills down, and lower the feeder's bound by what a curtailment below waits for | Chosen. It runs in a tick, since it changes no rent account |
 
+## Allowance that a new ancestor has no room for
+
+The transfer shifts every link of the new path by the feeder's allowance, also below an ancestor that it does not fit. In a derating, the allowances fit the old limit, so any use of them is safe. These fit no limit. When the feeder
+was curtailed, the market below could return a sibling's pledge with its allowance, and the flow *without* the feeder rose to 14.5 kW on 10 kW. New sales were safe, since the ancestor lowers its target in the same input.
+One of 5,000 mixed seeds with network changes showed it, by 1 W. It needs two levels on the new path alone.
+
+That market now passes its children's releases up at once, until it has repaid the ancestor's excess. Granting only what fits was rejected on paper: the rest would count as unreserved flow, which is curtailed before any lower level elsewhere.
+
 ## A switch that a recovery loses
 
 A forced recovery can lose a transfer and keep a later move of one of its markets, so that both parents, or neither, have the feeder. The feeder's own record decides. The parent that it names adopts it:

@@ -17,7 +17,7 @@ old two-phase commit, without demands or offsets for single edges. `core/supply/
 | A new curve | All slots are always balanced, even those with one tranche, and a new curve opens a round at once with the last reported load | Resetting loads at each publication. Feeders of one shard get it at different times, and a sum of old and new loads is meaningless |
 | Feeders with different curves on one shard | All use the newest, ordered by period id | One position for each version |
 | A move | The shard first divides its load by share, which changes no price | Taking only the feeder's own trades, which gives one side cheap depth that nobody paid for |
-| A new feeder | A share moves with its part of the level. A feeder that is cut off keeps its share | Raising a share only after its release, which leaves the new feeder and a tree on one shard at the wrong price meanwhile |
+| A new feeder | Its siblings [release a share](#a-share-for-a-new-feeder) first. A feeder that is cut off keeps its share | Moving a share at once with its part of the level, which was built first and sold depth twice |
 | Relief | It moves no load | Moving it, which gives the seller's shard cheap depth |
 | The supplier | Gets what homes paid. The root corrects that exactly, once for each curve | A correction in each round, which needed a second cost function at every feeder |
 | Depth in quotes | The price shows it | A field for it. It changes with every trade of the shard, and quote streams send differences |
@@ -56,8 +56,7 @@ rose by up to 6 points. The change removed about 2,300 lines from the core, net 
 - **A cancel beyond its shard's depth loses money.** With 20 feeders on three shards and base load 5 kWh above an edge, a cancel of 3.5 kWh in each of four slots gets £0.83 of £1.40 back.
   0.2.0 waited for depth. Balancing only near an edge would avoid this case but not a slightly larger one, and would leave the shards unbalanced at every publication.
 - A limit order on a shard with a tiny share converges slowly, and stops when its share of the rest is under 1 Wh.
-- A change of curve, share or placement while shards are unbalanced can [sell a tranche twice](#a-tranche-that-is-sold-twice). One of 400 seeds of `MoneyPropertiesTest` did so for a new feeder.
-  A move no longer does.
+- A change of curve while shards are unbalanced can [sell a tranche twice](#a-tranche-that-is-sold-twice). A move and a new feeder no longer do.
 - The first order of a new feeder can take a near slot, whose allowance arrives one tick before the others. The suspension used to hide that.
 
 ## Failures
@@ -102,7 +101,7 @@ for each shard's largest *g* over the results of its open offers. An event is sa
 | Event | Verdict |
 |---|---|
 | A new curve | Outside the promise. The trades of the last round trip are unknown to the root, so only a wait could start every shard balanced |
-| A new feeder | Outside the promise: it adds a limit and a base load, and shares follow ratings. A sibling may have just bought the depth that its share stands for, so it could otherwise only wait or pay the dearest price |
+| A new feeder | **A bug,** which first counted as outside the promise. A sibling may have just bought the depth that its share stands for, so it must wait |
 | A move without an open offer | Safe. A division by share keeps *g*, and a merge lowers it |
 | A move with an open offer | **A bug.** The shard's depth covered the offer, but the feeder took only its share of that depth: 9 kWh were sold for 8. The division is now by share at the result that is nearest to an edge |
 | The same, if the offer exceeds the feeder's part of the tranche | **A bug.** The shard's results all lie in the tranche, so *g* is 0. The feeder's two extreme results cannot both lie in its part, whatever load it takes, so no division is safe. The freeze now compares the sum of *g* of both sides with that of the shard. If it is higher, the move stays open and its driver repeats the step |
@@ -111,7 +110,25 @@ Two exact designs for the last case were rejected on paper. A guard as if every 
 A move that waits for every open offer cannot drain a shard during a partition. The chosen check waits only for an offer that has no safe division, so such a drain can still wait for the partition's end.
 
 A second reading, by a model that wrote none of the rounds, accepted the verdict on a new curve: the promise names unchanged supply. It accepted the verdict on a new feeder only because the promise names unchanged limits.
-That case is not impossible: the siblings could hand over their share with its part of their own load, as in a move, while the new feeder waits a round trip for its allowance anyway. That was not built.
+That case is not impossible: the siblings could hand over their share with its part of their own load, as in a move, while the new feeder waits a round trip for its allowance anyway.
+
+## A share for a new feeder
+
+A parent used to move a share at once, with its part of the level. A shard that had bought its whole tranche then lay beyond its edge, and the new feeder sold that depth again: 6 kWh of a tranche of 4.
+With `NETWORK_CHANGES` and `TRANCHES` in every seed and no exemption, 6 of 1,500 mixed seeds were insolvent. With share rounds, none of 5,000 is.
+
+Each signal now has a target beside the share. A feeder above its target reports that, and the root opens a **share round**, in which nobody makes offers. The feeder takes the excess out of its position at once, with the same
+part of the position's load. No price changes, so it needs no guard, and a parent that misses the answer returns both with its next signal. Parents pool what was released, and divide share and load in one proportion.
+
+| Question | Chosen | Rejected, on paper |
+|---|---|---|
+| Who bears the difference? | Nobody has to | Posting the donor's excess cost to a rent account, which hides that homes underpay |
+| Which messages? | A kind of round, whose answer reuses the column of the offers | Cumulative totals as for allowances: two more columns in every message, and their own recovery. Releases in an ordinary round: a substation could not tell their load from the result of its offers |
+| A tree on one shard | The division is direct, as before | A round there too, which leaves the position too shallow for a tick or more |
+| A shard with an open offer | It releases in a later round. Share rounds repeat at once, and alternate with the others while a feeder is cut off | Dividing as for a move, which also has to wait in some cases |
+| The new feeder meanwhile | It gets no headroom | The dearest price. A feeder whose siblings are all cut off used to pay that, and now waits |
+| A new feeder that is cut off | Its target goes to its siblings | Keeping it, so that they release in every round and get it back |
+| After lost entries | Children that hold more than their parent are cut directly | |
 
 ## The upgrade from slices
 

@@ -71,8 +71,8 @@ public final class SupplyAudit {
         final Long2ObjectMap<Slot> slots = new Long2ObjectOpenHashMap<>();
         final Set<String> marketIds = new HashSet<>();
         final List<Operation.NewLimit> limitChanges = new ArrayList<>();
-        /** The market times at which a feeder was added or a market moved. */
-        final Set<Long> regroupingsMillis = new HashSet<>();
+        /** The market times at which a market moved. */
+        final Set<Long> movesMillis = new HashSet<>();
 
         final Set<Long> removalsMillis = new HashSet<>();
 
@@ -127,7 +127,6 @@ public final class SupplyAudit {
             unopenedMarketIds.remove(market.marketId());
         } else if (operation instanceof Operation.AddChild child) {
             getBaseLoads(child.childId()).markJoined();
-            getTree(child.marketId()).regroupingsMillis.add(marketMillis);
         } else if (operation instanceof Operation.PublishSupply supply) {
             Tree tree = getTree(supply.marketId());
             supply.slots()
@@ -209,7 +208,7 @@ public final class SupplyAudit {
     public void acceptMove(List<String> pathIds) {
         addPath(pathIds);
         nodesByMarketId.remove(pathIds.get(pathIds.size() - 1));
-        getTree(pathIds.get(0)).regroupingsMillis.add(lastTickMillis);
+        getTree(pathIds.get(0)).movesMillis.add(lastTickMillis);
     }
 
     /** Receives the shard's state at the end of its log, if not every slot is final then. */
@@ -288,7 +287,7 @@ public final class SupplyAudit {
             Tree tree = treesByRootId.computeIfAbsent(rootId, id -> new Tree());
             tree.marketIds.addAll(otherTree.marketIds);
             tree.limitChanges.addAll(otherTree.limitChanges);
-            tree.regroupingsMillis.addAll(otherTree.regroupingsMillis);
+            tree.movesMillis.addAll(otherTree.movesMillis);
             tree.removalsMillis.addAll(otherTree.removalsMillis);
             tree.finalBeforeMillis = Math.min(tree.finalBeforeMillis, otherTree.finalBeforeMillis);
             tree.deviceChanges.addAll(otherTree.deviceChanges);
@@ -349,8 +348,8 @@ public final class SupplyAudit {
                         Collectors.toList()));
         Map<Long, List<BaseLoadChange>> changesByPeriod =
                 listBaseLoadChanges(tree, slotStartsByPeriod.navigableKeySet());
-        List<Transition> regroupings =
-                tree.regroupingsMillis.stream().map(this::findTransition).toList();
+        List<Transition> moves =
+                tree.movesMillis.stream().map(this::findTransition).toList();
         List<Comparison> comparisons = new ArrayList<>();
         slotStartsByPeriod.forEach((periodMillis, slotStarts) -> {
             for (long startMillis : slotStarts) {
@@ -360,7 +359,7 @@ public final class SupplyAudit {
                         startMillis,
                         slot,
                         slot.history.computeCost(changes, this::findTransition, slotMillis / 1000),
-                        slot.history.sumWhInTransitions(changes, regroupings, this::findTransition)));
+                        slot.history.sumWhInTransitions(changes, moves, this::findTransition)));
             }
         });
         return comparisons;
