@@ -86,12 +86,24 @@ class SupplyAuditTest {
         assertViolationCounts(0, expectedViolationCount);
     }
 
-    /** A shard may sell the 5 kWh in the wrong tranche only until a round has followed the change. */
+    @Test
+    void newFeederExplainsNoDeficit() {
+        rootShard.apply(new Operation.AddChild("gsp", "new"), TRADE_MILLIS);
+        postSpread(-1_000_000);
+        settleAndCheck(COST);
+
+        assertViolationCounts(0, 1);
+    }
+
+    /** A shard may sell the 5 kWh in the wrong tranche only until a round has followed the move. */
     @ParameterizedTest
-    @CsvSource({"0, 125000000, 0", "0, 126000000, 1", "600000, 1000000, 1", "-600000, 1000000, 1"})
-    void newFeederExplainsADeficitOnlyForTheTradesOfItsTime(
-            long delayMillis, long deficit, int expectedViolationCount) {
-        rootShard.apply(new Operation.AddChild("gsp", "new"), TRADE_MILLIS + delayMillis);
+    @CsvSource({"true, 125000000, 0", "true, 126000000, 1", "false, 1000000, 1"})
+    void moveExplainsADeficitOnlyForTheTradesOfItsTime(
+            boolean isAtTradeTime, long deficit, int expectedViolationCount) {
+        if (isAtTradeTime) {
+            feederShard.acceptTick(GridBuilder.describeFeeder(1).build().getQueries("feeder"));
+        }
+        feederShard.acceptMove(List.of("gsp", "feeder"));
         postSpread(-deficit);
         settleAndCheck(COST);
 
