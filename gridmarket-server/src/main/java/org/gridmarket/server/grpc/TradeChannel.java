@@ -1,7 +1,7 @@
 package org.gridmarket.server.grpc;
 
+import com.google.protobuf.ByteString;
 import io.grpc.Status;
-import org.gridmarket.protocol.v1.TradeResponse;
 
 /** The transport of one trading stream: a gRPC call, or a call that a relay carries. Any thread may call it. */
 public interface TradeChannel {
@@ -13,7 +13,12 @@ public interface TradeChannel {
     /** Asks for the next request. */
     void requestMessage();
 
-    void sendResponse(TradeResponse response);
+    /**
+     * Sends an encoded {@code TradeResponse}.
+     *
+     * @param isAnswer whether it answers a request, and so should not wait for other responses
+     */
+    void sendResponse(ByteString response, boolean isAnswer);
 
     void close(Status status);
 }
