@@ -158,6 +158,10 @@ public final class Clearing implements Allocator {
         return relief.isLocked(row);
     }
 
+    public SupplyBalancer getBalancer() {
+        return balancer;
+    }
+
     public ReliefExecutor getReliefExecutor() {
         return relief;
     }
@@ -262,6 +266,12 @@ public final class Clearing implements Allocator {
             if (child.getAllowance(row) != oldAllowance || child.getLink().isRecovering()) {
                 pledges.receiveRelease(child, row, rebuild.isRebuilding(row));
                 schedule.requestGrants(row);
+                long repaidWatts = boundary.getCapacity()
+                        .getSwitches()
+                        .repayBorrowedWatts(row, oldAllowance - child.getAllowance(row));
+                if (repaidWatts > 0) {
+                    boundary.releaseDownTo(row, boundary.getAllowance(row) - repaidWatts);
+                }
             }
             if (child.hasUnreservedFlow(row)) {
                 reservations.receiveUnreservedFlow(!wasUnreserved);
