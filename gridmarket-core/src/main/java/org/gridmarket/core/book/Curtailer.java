@@ -7,7 +7,9 @@ import java.util.function.IntToLongFunction;
 import org.gridmarket.core.IntegerMath;
 import org.gridmarket.core.Limits;
 import org.gridmarket.core.allowance.CurtailmentCauses;
+import org.gridmarket.core.allowance.Link;
 import org.gridmarket.core.allowance.RecoveryPhase;
+import org.gridmarket.core.allowance.Summary;
 import org.gridmarket.core.migration.DiscardedTurns;
 import org.gridmarket.core.order.EventType;
 import org.gridmarket.core.order.FillKind;
@@ -43,6 +45,9 @@ final class Curtailer {
     /** Ranking this many orders costs as much as curtailing one fill. */
     private static final int RANKED_ORDERS_PER_UNIT = 8;
 
+    /** A pledge that takes longer to return depends on an unreachable market, and must not delay a cut that needs no headroom. */
+    private static final long PLEDGE_RETURN_TIMEOUT_MILLIS = 2L * Link.MAX_AGE_MILLIS;
+
     private record Remainder(int order, int row, int watts) {}
 
     private final Book book;
@@ -52,6 +57,7 @@ final class Curtailer {
     private final Schedule schedule;
     private boolean due;
     private boolean blocked;
+    private long blockedSinceMillis;
 
     /** The rows in which a curtailment has left a remainder. */
     private final BitSet remainderRows = new BitSet();
@@ -90,6 +96,7 @@ final class Curtailer {
             return;
         }
         long[] remainderWatts = sumRemainderWatts(listRemainders());
+        blockedSinceMillis = blocked ? blockedSinceMillis : horizon.getClock().getRealMillis();
         blocked = false;
         for (int row = 0; row < horizon.getRowCount(); row++) {
             int remainingWatts = row < horizon.getFirstTradingRow()
@@ -132,9 +139,29 @@ final class Curtailer {
             curtailOrder(
                     order,
                     fill -> trader.reduce(
-                            order, fill, getExcessWatts(order, fill, remainderWatts), FillKind.CURTAILMENT));
+                            order,
+                            fill,
+                            getExcessWatts(order, fill, remainderWatts) - sumPledgedWattsBelow(order, fill),
+                            FillKind.CURTAILMENT));
         }
         return true;
+    }
+
+    /** Returns the power of lower levels whose cut precedes that of a part-slot fill, but waits for the return of a pledge. */
+    private long sumPledgedWattsBelow(int order, int fill) {
+        int row = getRow(order, fill);
+        if (schedule.givesRelief(fill)
+                || book.boundary.getAllowance(Horizon.toOppositeRow(row)) >= 0
+                || !book.boundary.canReachRoot()
+                || (blocked
+                        && horizon.getClock().getRealMillis() - blockedSinceMillis >= PLEDGE_RETURN_TIMEOUT_MILLIS)) {
+            return 0;
+        }
+        long watts = 0;
+        for (int level = orders.getLevel(order) + 1; level < Summary.SERVICE_LEVEL_COUNT; level++) {
+            watts += book.positions.getSoldWatts(row, level);
+        }
+        return Math.min(watts, book.positions.getReliefWatts(row));
     }
 
     /** Returns the power of {@code remainders} by row. */
@@ -392,6 +419,9 @@ final class Curtailer {
         blocked = codec.transfer(blocked);
         if (codec.getVersion() > 2) {
             codec.transferBits(remainderRows);
+        }
+        if (codec.getVersion() > 3) {
+            blockedSinceMillis = codec.transfer(blockedSinceMillis);
         }
         DiscardedTurns.skipRecentCurtailments(codec);
     }

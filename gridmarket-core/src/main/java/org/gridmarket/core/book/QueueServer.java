@@ -97,8 +97,10 @@ final class QueueServer {
             }
             if (canBook.test(order)) {
                 int position = index;
-                if (serveOrder(
-                        order, (row, watts) -> watts < maxMinWatts ? findNextMinimumWatts(position, row, watts) : 0)) {
+                if (isTooShortForRequest(order, openRows)
+                        || serveOrder(
+                                order,
+                                (row, watts) -> watts < maxMinWatts ? findNextMinimumWatts(position, row, watts) : 0)) {
                     yieldingOrders.add(order);
                 }
                 skippedCount = 0;
@@ -121,6 +123,16 @@ final class QueueServer {
                 trader.commitAndEmitChanges(order, EventType.FILLED);
             }
         }
+    }
+
+    /** Such an order has added nothing to the feeder's grant, so it follows the orders of its level that have. */
+    private boolean isTooShortForRequest(int order, int[] openRows) {
+        long deadlineSecond = orders.getDeadline(order);
+        long startSecond =
+                Math.max(book.getWindowStart(order), book.horizon.getStartSecond(Horizon.toSlot(openRows[0])));
+        // At the end of a slot every order is that short.
+        return deadlineSecond - startSecond < Matcher.MIN_REQUEST_SECONDS
+                && deadlineSecond < book.horizon.getEndSecond(book.getEndSlot(order) - 1);
     }
 
     /** Returns whether the order has left room for the minimum power of a later one. */

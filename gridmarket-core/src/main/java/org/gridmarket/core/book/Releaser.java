@@ -22,6 +22,9 @@ final class Releaser {
     /** The rows in which a release waits for headroom. */
     private final BitSet awaitedRows = new BitSet();
 
+    /** The free power that those rows had when a release first failed in them, summed. */
+    private long insufficientWatts;
+
     private boolean retryDue;
 
     Releaser(Book book, Trader trader) {
@@ -84,7 +87,10 @@ final class Releaser {
 
     private void awaitHeadroom(int order, int fill) {
         int row = getReleaseRow(order, fill);
-        awaitedRows.set(row);
+        if (!awaitedRows.get(row)) {
+            awaitedRows.set(row);
+            insufficientWatts += book.offers.getFreeWatts(row);
+        }
         if (!book.hasReportedQueue(row)) {
             book.curveTimer.request(ScanPriority.PROMPT);
         }
@@ -125,8 +131,21 @@ final class Releaser {
         return releases;
     }
 
+    /** Returns whether the feeder needs another visit. Any step after {@link #pollRetry} may have freed an awaited row. */
     boolean isRetryDue() {
-        return retryDue;
+        if (retryDue || orders.getReleasePendingCount() == 0) {
+            return retryDue;
+        }
+        long freeWatts = sumAwaitedFreeWatts();
+        return freeWatts > 0 && freeWatts != insufficientWatts;
+    }
+
+    private long sumAwaitedFreeWatts() {
+        long watts = 0;
+        for (int row = awaitedRows.nextSetBit(0); row >= 0; row = awaitedRows.nextSetBit(row + 1)) {
+            watts += book.offers.getFreeWatts(row);
+        }
+        return watts;
     }
 
     void retryAll() {
@@ -135,13 +154,11 @@ final class Releaser {
 
     /** Returns whether the pending releases are worth another attempt, which the caller must then make for all. */
     boolean pollRetry() {
-        boolean due = retryDue;
-        for (int row = awaitedRows.nextSetBit(0); row >= 0 && !due; row = awaitedRows.nextSetBit(row + 1)) {
-            due = book.offers.getFreeWatts(row) > 0;
-        }
+        boolean due = retryDue || sumAwaitedFreeWatts() > 0;
         if (due) {
             retryDue = false;
             awaitedRows.clear();
+            insufficientWatts = 0;
         }
         return due;
     }
@@ -194,5 +211,8 @@ final class Releaser {
     void transfer(Codec codec) {
         codec.transferBits(awaitedRows);
         retryDue = codec.transfer(retryDue);
+        if (codec.getVersion() > 3) {
+            insufficientWatts = codec.transfer(insufficientWatts);
+        }
     }
 }

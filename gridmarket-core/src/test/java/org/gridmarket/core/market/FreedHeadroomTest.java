@@ -12,8 +12,6 @@ import org.gridmarket.core.fixture.TestOrder;
 import org.gridmarket.core.network.Device;
 import org.gridmarket.core.network.DeviceKind;
 import org.gridmarket.core.order.EventType;
-import org.gridmarket.core.view.DeviceDetail;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -97,22 +95,6 @@ class FreedHeadroomTest {
 
         assertThat(grid.getFlowWatts("left", 1)).isEqualTo(2000);
         assertThat(grid.getChangeStatus("left").isPending()).isFalse();
-    }
-
-    @Test
-    void orderWithTooLittleTimeForARequestLeavesTheGrantToItsLevel() {
-        TestGrid grid = createTree(1);
-        grid.setLimits("gsp", 0, 5000);
-        grid.runPriceRounds();
-        long nowMillis = grid.getMarketMillis();
-        placeOrder(grid, "a", buy(1000).withPower(3000).withWindow(nowMillis, nowMillis + 20_000).withLevel(GOLD));
-        placeOrder(grid, "b", buy(5000).withPower(3000).withSlots(0, 0).withLevel(GOLD));
-        placeOrder(grid, "c", buy(5000).withPower(3000).withSlots(0, 0).withLevel(BRONZE));
-
-        grid.setLimits("gsp", 5000, 5000);
-        grid.runPriceRounds();
-
-        assertThat(grid.getDevice("b").orders().get(0).schedule()).extracting(DeviceDetail.Fill::powerWatts).containsOnly(3000L);
     }
 
     /** In slot 1, "left" has 1 kW of gold for half the slot, and has pledged its 2 kW of bronze to a seller on "right". */

@@ -91,12 +91,15 @@ class MixedSimulationTest {
 
     /** For the seeds that were found before the simulation had these features. */
     private static void assertCheckHolds(Check check, long... seeds) {
-        assertCheckHolds(check, Set.of(
-                                            Feature.MEASUREMENTS,
-                                            Feature.NETWORK_CHANGES,
-                                            Feature.DEVICE_CHANGES,
-                                            Feature.SWITCHES,
-                                            Feature.BUSY_SHARDS), seeds);
+        assertCheckHolds(
+                check,
+                Set.of(
+                        Feature.MEASUREMENTS,
+                        Feature.NETWORK_CHANGES,
+                        Feature.DEVICE_CHANGES,
+                        Feature.SWITCHES,
+                        Feature.BUSY_SHARDS),
+                seeds);
     }
 
     private static void assertCheckHolds(Check check, Set<Feature> disabledFeatures, long... seeds) {
