@@ -49,6 +49,10 @@ public record Device(
         this(id, homeId, feederId, kind, maxImportWatts, maxExportWatts, kind.getDefaultMinPowerWatts());
     }
 
+    public boolean hasLowerRatingThan(Device other) {
+        return maxImportWatts < other.maxImportWatts || maxExportWatts < other.maxExportWatts;
+    }
+
     public Device withAggregatorId(String newAggregatorId) {
         return new Device(id, homeId, feederId, kind, maxImportWatts, maxExportWatts, minPowerWatts, newAggregatorId);
     }

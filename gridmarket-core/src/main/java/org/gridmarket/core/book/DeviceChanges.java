@@ -70,6 +70,9 @@ public final class DeviceChanges {
             devices.setEquipment(device, attributes);
             book.policy.countDevice(device, deviceCount);
             reapplyTerms(device);
+        }
+        // Any other change leaves a release that an amendment has requested to wait for headroom.
+        if (attributes.hasLowerRatingThan(previous) || attributes.minPowerWatts() > previous.minPowerWatts()) {
             book.ratingChanges.pendingDevices.set(device);
             releaseExcess(device);
         }

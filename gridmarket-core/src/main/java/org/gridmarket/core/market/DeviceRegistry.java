@@ -66,7 +66,7 @@ final class DeviceRegistry {
         Feeder feeder = requireFeeder(market);
         Device previous = feeder.getDeviceChanges().getRequestedAttributes(row);
         Device next = change.applyTo(previous);
-        if (next.maxImportWatts() < previous.maxImportWatts() || next.maxExportWatts() < previous.maxExportWatts()) {
+        if (next.hasLowerRatingThan(previous)) {
             feeder.getDevices().setRestricted(row, true);
         }
         feeder.getDeviceChanges().changeDevice(row, next);

@@ -207,6 +207,8 @@ final class CheckedGrid {
         }
         boolean hasNewSettings = false;
         for (NodeLedger node : ledger.nodes) {
+            long[] oldReductionsWatts = node.isMetered ? node.listReductionsWatts() : null;
+            node.unconfirmedReductionsWatts = null;
             if (shard.getEngine().getQueries().hasMarket(node.id)) {
                 updateReductions(node, shard.getEngine().getQueries());
             }
@@ -218,6 +220,7 @@ final class CheckedGrid {
                 if (node.updateVersions(status.requestedVersion(), status.effectiveVersion())) {
                     findings.trace(() -> "  " + node + " is effective at " + status);
                     hasNewSettings = true;
+                    node.unconfirmedReductionsWatts = oldReductionsWatts;
                 }
             }
         }

@@ -120,7 +120,7 @@ final class LimitChecker {
                     .sum();
             if (addedWatts * watts > 0) {
                 Direction direction = watts > 0 ? Direction.IMPORT : Direction.EXPORT;
-                long capacityWatts = feeder.computeCapacityWatts(millis, direction);
+                long capacityWatts = feeder.computeTradingCapacityWatts(millis, direction);
                 findings.require(
                         Check.SALES_RESTRICTED,
                         Math.abs(watts) <= capacityWatts,

@@ -65,6 +65,9 @@ final class NodeLedger {
     /** The latest measurement, or null. Its reductions end at {@link #reducedUntilMillis}, which follows the node's shard. */
     MeasuredFlow measurement;
 
+    /** If the present input has confirmed a change of this metered node, the reductions before it, and otherwise null. */
+    long[] unconfirmedReductionsWatts;
+
     long reducedUntilMillis;
 
     /** What the last fresh measurement has shown, or null. */
@@ -185,6 +188,15 @@ final class NodeLedger {
                 - getSettings().marginWatts
                 - getReductionWatts(millis, direction)
                 - direction.getSign() * sumBaseWatts(Slots.toSlot(millis));
+    }
+
+    /** A lower forecast raises a reduction when it is confirmed, which can follow the trades of the same input. */
+    long computeTradingCapacityWatts(long millis, Direction direction) {
+        long risenWatts = unconfirmedReductionsWatts == null
+                ? 0
+                : getReductionWatts(millis, direction)
+                        - unconfirmedReductionsWatts[Horizon.toRow(Slots.toSlot(millis), direction)];
+        return computeCapacityWatts(millis, direction) + Math.max(0, risenWatts);
     }
 
     long getReductionWatts(long millis, Direction direction) {
