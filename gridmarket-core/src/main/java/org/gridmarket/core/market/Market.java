@@ -545,12 +545,13 @@ final class Market {
     /** Does the part of {@link #report} that a feeder never defers. */
     void answerSupplyRound() {
         if (mayHaveSupplyRequest && isAwake() && feederSupply != null) {
-            mayHaveSupplyRequest = false;
-            if (boundary.getLink().hasSupplyRequest()) {
+            Link link = boundary.getLink();
+            if (link.hasSupplyRequest()) {
                 prepareForDeferrableChange();
                 feederSupply.report();
-                boundary.getLink().flush(network);
+                link.flush(network);
             }
+            mayHaveSupplyRequest = link.hasSupplyRequest();
         }
     }
 
