@@ -58,6 +58,10 @@ final class DeviceRequests {
         }
     }
 
+    boolean hasFill(int slot) {
+        return heldWatts[slot] > 0;
+    }
+
     /** Returns the power that the loaded order can add in {@code slot} to its highest fill there. */
     long getUnusedWatts(Book book, int order, int slot) {
         int maxWatts = book.workspace.homeBookings.getMaxWatts(slot);

@@ -39,6 +39,9 @@ final class QueuedDemand {
     /** By ranked slot, the requests that their orders can book now. */
     private final long[] rankedBookableWatts = new long[Horizon.MAX_SLOT_COUNT];
 
+    /** By slot, the end of the scanned slots from it on that have the same advance limit. */
+    final int[] runEndSlots = new int[Horizon.MAX_SLOT_COUNT];
+
     private final long[] releaseWatts = new long[Horizon.MAX_SLOT_COUNT];
 
     /** By slot, the least power on which a release can execute, or 0. */
