@@ -20,6 +20,7 @@ public final class Curve {
     };
 
     private final long[] columns = new long[COLUMN_COUNT];
+    private final int[] rowValues = new int[Summary.COLUMN_COUNT];
     private final RankHistogram queue = new RankHistogram();
 
     public void clear() {
@@ -67,6 +68,32 @@ public final class Curve {
         }
     }
 
+    /**
+     * Moves the summary's queue onto the position that this curve holds, and writes both. The curve must have only its {@link Summary#CAPACITY},
+     * its {@link Summary#FLOOR}, and the columns from {@link Summary#SOLD} to {@link Summary#LOWEST_FLOOR}.
+     */
+    public void publishWithReportedQueue(Boundary boundary, int row) {
+        Link link = boundary.getLink();
+        long shiftWatts = columns[Summary.FLOOR] - link.getOutgoing(row, Summary.FLOOR);
+        for (int column = Summary.FLOOR - 1; column >= Summary.RENT_POINTS; column--) {
+            long watts = link.getOutgoing(row, column);
+            // A rent point that asks for no pledge must not begin to.
+            long minWatts = column < Summary.BAND_POINTS ? Math.min(0, watts) : Long.MIN_VALUE;
+            columns[column] = Math.max(columns[column + 1], Math.max(minWatts, watts + shiftWatts));
+        }
+        for (int column = Summary.BAND_RANKS; column < COLUMN_COUNT; column++) {
+            if (column < Summary.SOLD || column > Summary.LOWEST_FLOOR) {
+                columns[column] = link.getOutgoing(row, column);
+            }
+        }
+        columns[Summary.GROSS_POINT] = Math.max(0, columns[Summary.RENT_POINTS]);
+        applyCapacity(boundary, row);
+        for (int column = Summary.BAND_POINTS + 1; column < Summary.FLOOR; column++) {
+            columns[column] = Math.min(columns[column], columns[Summary.BAND_POINTS]);
+        }
+        link.setOutgoingRow(row, columns, rowValues);
+    }
+
     /** Caps every point at the market's capacity, or at the floor if that is higher. */
     public void applyCapacity(Boundary boundary, int row) {
         long usableWatts = Math.min(boundary.getCapacity().getWatts(row), columns[Summary.CAPACITY]);
@@ -93,7 +120,7 @@ public final class Curve {
     /** Cuts the queue of a capped curve into bands, and writes all columns to {@code link}. */
     public void writeSummary(Link link, int row) {
         queue.writeBands(columns, columns[Summary.BAND_POINTS] - columns[Summary.FLOOR]);
-        link.setOutgoingRow(row, columns);
+        link.setOutgoingRow(row, columns, rowValues);
     }
 
     /** Returns whether the powers of a capped curve differ enough from the summary for the parent to need them. */

@@ -202,12 +202,11 @@ public final class Link {
         }
     }
 
-    /** Sets the first columns of {@code row} to {@code columns}, saturated to ints. */
-    void setOutgoingRow(int row, long[] columns) {
-        int[] values = new int[outgoing.getColumnCount()];
-        for (int column = 0; column < values.length; column++) {
-            values[column] =
-                    column < columns.length ? IntegerMath.saturate(columns[column]) : outgoing.get(row, column);
+    /** Sets the first columns of {@code row} to {@code columns}, saturated to ints. {@code values} is scratch space for one row. */
+    void setOutgoingRow(int row, long[] columns, int[] values) {
+        outgoing.copyRowTo(row, values, 0);
+        for (int column = 0; column < columns.length; column++) {
+            values[column] = IntegerMath.saturate(columns[column]);
         }
         if (!outgoing.isRowEqual(row, values, 0)) {
             outgoing.copyRowFrom(row, values, 0);

@@ -69,6 +69,10 @@ final class Curtailer {
         return due || blocked;
     }
 
+    boolean isDue() {
+        return due;
+    }
+
     /** Curtails what is due if the shard's budget allows, and returns whether the parent needs a new summary at once. */
     boolean curtail() {
         if (!isActive() || book.workspace.curtailmentBudget.isExhausted()) {

@@ -185,14 +185,39 @@ final class CurveBuilder {
         curve.add(column, watts);
     }
 
-    private void publishCurve(int row) {
-        int slot = Horizon.toSlot(row);
+    /** Reports the exact position of each changed row without reading the queue, which keeps its reported shape. */
+    void publishChangedPositions() {
+        for (int row = book.changedRows.nextSetBit(0); row >= 0; row = book.changedRows.nextSetBit(row + 1)) {
+            shiftCurve(row);
+        }
+    }
+
+    private void shiftCurve(int row) {
+        loadPosition(row);
+        if (curve.get(Summary.FLOOR) != book.boundary.getLink().getOutgoing(row, Summary.FLOOR)) {
+            // The next scan can no longer tell from the summary that the row is outdated.
+            book.queueChanges[Horizon.toDirection(row).getIndex()].record(
+                    Horizon.toSlot(row), Horizon.toSlot(row) + 1, 0);
+        }
+        curve.publishWithReportedQueue(book.boundary, row);
+    }
+
+    private void loadPosition(int row) {
         curve.clear();
         curve.add(Summary.CAPACITY, Limits.MAX_FLEXIBLE_WATTS);
         curve.add(Summary.FLOOR, book.positions.getFloor(row));
         curve.add(Summary.POSITION, book.positions.getWatts(row));
         curve.add(Summary.REQUIRED, book.positions.getRequiredWatts(row));
         curve.add(Summary.LOWEST_FLOOR, book.computeLowestFloor(row));
+        curve.add(Summary.MEAN_WATTS, book.maker.getMeanWatts(row));
+        for (int level = 0; level < Summary.SERVICE_LEVEL_COUNT; level++) {
+            curve.add(Summary.SOLD + level, book.positions.getSoldWatts(row, level));
+        }
+    }
+
+    private void publishCurve(int row) {
+        int slot = Horizon.toSlot(row);
+        loadPosition(row);
         int stepWatts = demand.getMinStepWatts(slot);
         if (stepWatts > 0 && !demand.hasRelease(slot)) {
             stepWatts = Math.max(stepWatts, book.offers.getMinOpenWatts(slot));
@@ -200,10 +225,6 @@ final class CurveBuilder {
         curve.add(Summary.MIN_STEP, stepWatts);
         addClaim(slot, ServiceLevel.GOLD, Summary.GOLD_CLAIM);
         addClaim(slot, ServiceLevel.SILVER, Summary.SILVER_CLAIM);
-        curve.add(Summary.MEAN_WATTS, book.maker.getMeanWatts(row));
-        for (int level = 0; level < Summary.SERVICE_LEVEL_COUNT; level++) {
-            curve.add(Summary.SOLD + level, book.positions.getSoldWatts(row, level));
-        }
         demand.copyRanksTo(curve.getQueue(), slot, book);
         long queuedWatts = curve.getQueue().getTotalWatts();
         curve.add(Summary.BOOKABLE, demand.getBookableWatts(slot));

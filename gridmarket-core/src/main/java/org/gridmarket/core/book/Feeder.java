@@ -21,11 +21,16 @@ import org.gridmarket.core.state.Codec;
 import org.gridmarket.core.supply.FeederSupply;
 import org.gridmarket.core.time.Horizon;
 import org.gridmarket.core.time.ShardClock;
+import org.gridmarket.core.time.TickPace;
 
 /** The market of a leaf node. It decides commands inside its allowance at once, and serves its queue on ticks. */
 public final class Feeder implements Allocator {
+    /** About what the scans of both directions take from the budget. */
+    private static final int SCAN_UNITS_PER_ORDER = 4;
+
     private final Book book;
     private final Horizon horizon;
+    private final TickPace pace;
     private final ScanTimer curveTimer;
     private final ScanTimer queueTimer;
     private final Trader trader;
@@ -50,6 +55,8 @@ public final class Feeder implements Allocator {
     /** The real time before which stale curves wait, which bounds the rate of summaries. */
     private long nextCurveMillis;
 
+    private boolean hasUnreportedCurtailment;
+
     /** Whether a slot has closed since the last review. */
     private boolean hasClosedSlot;
 
@@ -59,8 +66,10 @@ public final class Feeder implements Allocator {
             Boundary boundary,
             QuoteHistory quotes,
             Workspace workspace,
+            TickPace pace,
             AllocationPolicy.Factory policyFactory) {
         book = new Book(pathIds, boundary, quotes, workspace, policyFactory);
+        this.pace = pace;
         horizon = boundary.getHorizon();
         curveTimer = book.curveTimer;
         queueTimer = book.queueTimer;
@@ -256,6 +265,10 @@ public final class Feeder implements Allocator {
         ShardClock clock = horizon.getClock();
         closer.expireOrders(clock.getMarketMillis() / 1000);
         book.fillCloser.closeFills(trader, clock.getMarketMillis() / 1000);
+        if (hasUnreportedCurtailment) {
+            hasUnreportedCurtailment = false;
+            curveBuilder.publishChangedPositions();
+        }
         for (int row = book.urgentRows.nextSetBit(0); row >= 0; row = book.urgentRows.nextSetBit(row + 1)) {
             book.boundary.releaseUnused(row, book.positions.getFloor(row));
             curveBuilder.publishPosition(row);
@@ -294,7 +307,7 @@ public final class Feeder implements Allocator {
         if (curtailer.curtail()) {
             // A cancelled order ends with its last fill.
             releaser.retryAll();
-            requestCurvesNow();
+            reportCurtailment();
         }
         queueServer.servePendingReleases();
         deviceChanges.continueChanges();
@@ -308,12 +321,23 @@ public final class Feeder implements Allocator {
         crosser.crossQueues();
     }
 
+    /** The parent needs the new position at once. A falling capacity curtails hundreds of feeders, so their queues may have to wait. */
+    private void reportCurtailment() {
+        if (!pace.isDeferring()
+                && book.workspace.curveBudget.tryConsumePrompt(SCAN_UNITS_PER_ORDER * book.orders.getRowCount())) {
+            requestCurvesNow();
+        } else {
+            hasUnreportedCurtailment = true;
+            crosser.recordChange();
+            curveTimer.request(ScanPriority.PROMPT);
+        }
+    }
+
     @Override
     public long getIdleUntilMillis() {
-        boolean busy = curtailer.isActive()
+        boolean busy = hasUrgentWork()
                 || book.supply.isReportDue()
                 || releaser.isRetryDue()
-                || deviceChanges.isPending()
                 || crosser.hasUnfinishedSweep()
                 || !book.urgentRows.isEmpty();
         return busy ? 0 : Math.min(closer.getNextExpiryMillis(), book.fillCloser.getNextEndMillis());
@@ -324,9 +348,13 @@ public final class Feeder implements Allocator {
         return Math.min(curveTimer.getDueMillis(), queueTimer.getDueMillis());
     }
 
+    public boolean isCurtailmentDue() {
+        return curtailer.isDue();
+    }
+
     /** Returns whether a limit or an operator waits for the next visit. */
     public boolean hasUrgentWork() {
-        return curtailer.isActive() || deviceChanges.isPending();
+        return curtailer.isActive() || hasUnreportedCurtailment || deviceChanges.isPending();
     }
 
     /** Returns whether a scan for which an order or another market waits can start. */
@@ -390,6 +418,7 @@ public final class Feeder implements Allocator {
         curveBuilder.transfer(codec);
         nextCurveMillis = codec.transfer(nextCurveMillis);
         hasClosedSlot = codec.transfer(hasClosedSlot);
+        hasUnreportedCurtailment = codec.getVersion() > 3 && codec.transfer(hasUnreportedCurtailment);
         if (codec.getVersion() > 1) {
             reliefTrader.transfer(codec);
         }

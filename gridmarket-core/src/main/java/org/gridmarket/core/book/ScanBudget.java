@@ -1,5 +1,6 @@
 package org.gridmarket.core.book;
 
+import java.util.Objects;
 import org.gridmarket.core.IntegerMath;
 import org.gridmarket.core.state.Codec;
 import org.gridmarket.core.time.ShardClock;
@@ -67,6 +68,16 @@ final class ScanBudget {
     boolean allows(ScanPriority priority, long waitedMillis) {
         Account account = accounts[priority.ordinal()];
         return account == null || (account.remainingUnits > 0 && waitedMillis >= account.backoffMillis);
+    }
+
+    /** Charges {@code units} of an immediate scan to the prompt ones, unless their budget is exhausted. Returns whether it did. */
+    boolean tryConsumePrompt(int units) {
+        Account account = Objects.requireNonNull(accounts[ScanPriority.PROMPT.ordinal()]);
+        if (account.remainingUnits <= 0) {
+            return false;
+        }
+        account.remainingUnits -= units;
+        return true;
     }
 
     void startScan(ScanPriority priority) {

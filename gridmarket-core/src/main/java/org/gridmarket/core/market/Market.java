@@ -45,9 +45,6 @@ import org.jspecify.annotations.Nullable;
  * root, from supply. Its {@link Allocator} hands that on, to orders or to children.
  */
 final class Market {
-    /** A change in the downward half of one tick needs the upward half of the next. */
-    private static final int URGENT_TICK_COUNT = 2;
-
     private List<String> ancestorIds;
     private final ShardContext context;
     private final Horizon horizon;
@@ -73,8 +70,8 @@ final class Market {
     /** A lower bound on {@link Link#getNextSendMillis} while the market sleeps. No snapshot holds it. */
     private long nextHeartbeatMillis;
 
-    /** The number of ticks that visit this feeder even if the shard {@linkplain TickPace defers} work, or until it sleeps. */
-    private int urgentTickCount;
+    /** Whether this feeder has a turn in each tick interval while the shard {@linkplain TickPace defers} work. */
+    private boolean urgent;
 
     /** A parent on this shard, and its end of the link. Both follow from placement. */
     private @Nullable Market localParent;
@@ -106,7 +103,7 @@ final class Market {
         List<String> pathIds = new ArrayList<>(ancestorIds);
         pathIds.add(node.id());
         allocator = node.kind() == NodeKind.FEEDER
-                ? new Feeder(pathIds, boundary, quotes, context.workspace, FairSharePolicy::new)
+                ? new Feeder(pathIds, boundary, quotes, context.workspace, context.pace, FairSharePolicy::new)
                 : new Clearing(boundary, quotes, context.pace, network);
         feederSupply = allocator instanceof Feeder feeder ? feeder.getSupply() : null;
         relief = new ReliefCoordinator(
@@ -217,7 +214,7 @@ final class Market {
     }
 
     boolean isUrgent() {
-        return urgentTickCount > 0 && isAwake();
+        return urgent && isAwake();
     }
 
     boolean canScan(Predicate<Feeder> canStart) {
@@ -234,7 +231,7 @@ final class Market {
     /** Must precede every change: saves the market for a running snapshot, and makes the next tick visit it. */
     void prepareForChange() {
         prepareForDeferrableChange();
-        urgentTickCount = URGENT_TICK_COUNT;
+        urgent = true;
     }
 
     /** Like {@link #prepareForChange}, but a busy shard visits a feeder only in its turn. */
@@ -437,7 +434,7 @@ final class Market {
                 || link.isPeerRecovering()
                 || link.hasReliefRequest()
                 || update.hasPromptRow(changedRows, horizon)) {
-            urgentTickCount = URGENT_TICK_COUNT;
+            urgent = true;
         }
         if (open && allocator instanceof Clearing) {
             allocator.allocate();
@@ -531,7 +528,6 @@ final class Market {
     void allocate() {
         runAllocator();
         quotes.record();
-        urgentTickCount = Math.max(0, urgentTickCount - 1);
         finishVisit();
     }
 
@@ -539,6 +535,11 @@ final class Market {
     void takeTurn() {
         runAllocator();
         report();
+        if (((Feeder) allocator).isCurtailmentDue()) {
+            // The report has found that the recall period of a new limit is over.
+            runAllocator();
+            report();
+        }
         finishVisit();
     }
 
@@ -587,14 +588,10 @@ final class Market {
         nextHeartbeatMillis = 0;
         wakeMillis = busy ? 0 : allocator.getIdleUntilMillis();
         nextScanMillis = allocator instanceof Feeder feeder ? feeder.getNextScanMillis() : Long.MAX_VALUE;
-        if (isChangePending
+        urgent = isChangePending
                 || relief.isInRound()
                 || getSwitches().getOwnSwitch() != null
-                || (allocator instanceof Feeder feeder && feeder.hasUrgentWork())) {
-            urgentTickCount = URGENT_TICK_COUNT;
-        } else if (!isAwake()) {
-            urgentTickCount = 0;
-        }
+                || (allocator instanceof Feeder feeder && feeder.hasUrgentWork());
     }
 
     /** Keeps the link to a parent on another shard alive while the market sleeps. */
@@ -689,6 +686,6 @@ final class Market {
             relief.transfer(codec);
             mayLackChildren = codec.transfer(mayLackChildren);
         }
-        urgentTickCount = codec.getVersion() > 3 ? codec.transfer(urgentTickCount) : URGENT_TICK_COUNT;
+        urgent = codec.getVersion() < 4 || codec.transfer(urgent);
     }
 }

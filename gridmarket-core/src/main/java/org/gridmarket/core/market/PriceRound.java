@@ -19,8 +19,8 @@ import org.gridmarket.core.time.TickPace;
  *       the reviews and scans of a phase when it ends. The tick runs the phases that are left.
  * </ul>
  *
- * <p>While the shard {@linkplain TickPace defers} work, a tick visits only the parents and the urgent feeders. Every feeder has one
- * <i>turn</i> a second instead, in its phase.
+ * <p>While the shard {@linkplain TickPace defers} work, a tick visits only the parents, and records the feeders' quotes. A feeder has one
+ * <i>turn</i> a second instead, in its phase, or one in each tick interval if it is urgent.
  */
 final class PriceRound {
     private static final int PHASE_COUNT = 10;
@@ -60,47 +60,42 @@ final class PriceRound {
         }
         // The budget follows market time, so that a fast simulation allocates as well as a real-time market.
         startPhases(PHASE_COUNT, Math.max(elapsedMillis, ShardClock.TICK_MILLIS));
+        int visitedCount = parentsFirst.length;
         if (context.pace.isDeferring()) {
+            visitedCount = markets.getParentCount();
             runTurns(PHASE_COUNT, clock.getQuoteVersion() - 1);
         }
-        for (int position = parentsFirst.length - 1; position >= 0; position--) {
+        for (int index = visitedCount; index < parentsFirst.length; index++) {
+            parentsFirst[index].answerSupplyRound();
+            parentsFirst[index].sendHeartbeat();
+        }
+        for (int position = visitedCount - 1; position >= 0; position--) {
             int index = toIndex(position);
             Market market = parentsFirst[index];
             if (needsVisit(index, Feeder::canBuildCurves)) {
                 answerReliefRequest(market);
                 market.report();
             } else {
-                if (isDeferred(index)) {
-                    market.answerSupplyRound();
-                }
                 market.sendHeartbeat();
             }
         }
-        for (int position = 0; position < parentsFirst.length; position++) {
+        for (int position = 0; position < visitedCount; position++) {
             int index = toIndex(position);
             Market market = parentsFirst[index];
             if (needsVisit(index, Feeder::canServeQueue)) {
-                if (isDeferred(index)) {
-                    market.fetchSignal();
-                }
                 answerReliefRequest(market);
                 market.allocate();
-            } else if (isDeferred(index)) {
-                market.recordQuote();
             }
+        }
+        for (int index = visitedCount; index < parentsFirst.length; index++) {
+            parentsFirst[index].recordQuote();
         }
         finishedPhaseCount = 0;
     }
 
-    private boolean isDeferred(int index) {
-        return context.pace.isDeferring() && index >= markets.getParentCount();
-    }
-
     private boolean needsVisit(int index, Predicate<Feeder> canStartScan) {
         Market market = markets.listParentsFirst()[index];
-        return isDeferred(index)
-                ? market.isUrgent()
-                : market.isAwake() || (isInPhases(index, PHASE_COUNT) && market.canScan(canStartScan));
+        return market.isAwake() || (isInPhases(index, PHASE_COUNT) && market.canScan(canStartScan));
     }
 
     /** Runs the turns of the unfinished phases before {@code endPhase}, in the interval that {@code tick} has started. */
@@ -111,6 +106,7 @@ final class PriceRound {
             Market market = parentsFirst[index];
             if (isInPhases(index, endPhase)
                     && ((index / PHASE_COUNT + tick) % TickPace.INTERVAL_TICKS == 0
+                            || market.isUrgent()
                             || (!context.pace.isSaturated() && market.canScan(Feeder::canStartPromptScan)))) {
                 market.fetchSignal();
                 if (market.isAwake() || market.canScan(PriceRound::canStartAnyScan)) {

@@ -27,6 +27,7 @@ import org.gridmarket.core.pricing.QuoteHistory;
 import org.gridmarket.core.pricing.Tranche;
 import org.gridmarket.core.time.Horizon;
 import org.gridmarket.core.time.ShardClock;
+import org.gridmarket.core.time.TickPace;
 import org.junit.jupiter.api.Test;
 
 class CrossingTest {
@@ -49,8 +50,13 @@ class CrossingTest {
             }
             return 0;
         });
-        Feeder feeder =
-                new Feeder(List.of("feeder"), boundary, new QuoteHistory(boundary), workspace, FairSharePolicy::new);
+        Feeder feeder = new Feeder(
+                List.of("feeder"),
+                boundary,
+                new QuoteHistory(boundary),
+                workspace,
+                new TickPace(),
+                FairSharePolicy::new);
         placeOrder(feeder, "buyer", Side.BUY, OrderTerms.NO_LIMIT_PRICE);
         placeOrder(feeder, "limited-seller", Side.SELL, -28);
 
