@@ -1,11 +1,15 @@
 package org.gridmarket.core.supply;
 
 import java.util.Arrays;
+import java.util.BitSet;
+import java.util.stream.IntStream;
 import org.gridmarket.core.IntegerMath;
+import org.gridmarket.core.allowance.Boundary;
 import org.gridmarket.core.allowance.CurvePeriods;
 import org.gridmarket.core.allowance.SupplyCurves;
 import org.gridmarket.core.allowance.SupplySignal.Round;
 import org.gridmarket.core.network.Direction;
+import org.gridmarket.core.time.Horizon;
 
 /**
  * The part of one root's supply curves on which the feeders of a shard trade. It holds only sums over their {@link FeederSupply} and the
@@ -31,6 +35,22 @@ public final class SupplyPosition {
     /** By direction and then as a ring, the depth that the feeders withhold after an upgrade. */
     private final long[][] withheldWh;
 
+    /** By ring index and then direction. */
+    private final NextTranche[] nextTranches;
+
+    /** The ring's indexes by descending price version. */
+    private final int[] indexesByVersion;
+
+    private final BitSet newPriceSlots = new BitSet();
+
+    /** By row of a horizon that starts at {@link #costsEpochSlot}, the result of {@link #getCosts}. */
+    private final int[] costs;
+
+    private long costsEpochSlot = NextTranche.NO_SLOT;
+
+    /** The {@link #version} at which the curves or the share last changed. */
+    private long curveVersion;
+
     private long version;
     private long totalShare;
     private int feederCount;
@@ -46,6 +66,10 @@ public final class SupplyPosition {
         priceVersions = new long[ringSize];
         turnoversWh = new long[Direction.BOTH.size()][ringSize];
         withheldWh = new long[Direction.BOTH.size()][ringSize];
+        nextTranches = new NextTranche[Direction.BOTH.size() * ringSize];
+        Arrays.setAll(nextTranches, index -> new NextTranche());
+        costs = new int[slotCount * Horizon.ROWS_PER_SLOT];
+        indexesByVersion = IntStream.range(0, ringSize).toArray();
     }
 
     private int toIndex(long epochSlot) {
@@ -61,18 +85,63 @@ public final class SupplyPosition {
         return version;
     }
 
+    long getCurveVersion() {
+        return curveVersion;
+    }
+
+    /** Returns the energy cost of the next Wh by row of the horizon from {@code firstEpochSlot}, or {@link Boundary#NO_PRICE}. */
+    int[] getCosts(long firstEpochSlot) {
+        if (firstEpochSlot != costsEpochSlot) {
+            costsEpochSlot = firstEpochSlot;
+            for (int slot = 0; slot < costs.length / Horizon.ROWS_PER_SLOT; slot++) {
+                updateCosts(slot);
+            }
+        }
+        return costs;
+    }
+
+    private void updateCosts(int slot) {
+        for (int row = slot * Horizon.ROWS_PER_SLOT; Horizon.toSlot(row) == slot; row++) {
+            NextTranche next = getNextTranche(costsEpochSlot + slot, Horizon.toDirection(row));
+            costs[row] = next.index == NextTranche.NO_SUPPLY
+                    ? Boundary.NO_PRICE
+                    : Horizon.toDirection(row).getSign() * next.price;
+        }
+    }
+
     boolean hasNewPrice(long epochSlot, long knownVersion) {
         return priceVersions[toIndex(epochSlot)] > knownVersion;
     }
 
-    /** Returns the first slot of {@code [epochSlot, endEpochSlot)} that {@link #hasNewPrice}, or {@code endEpochSlot}. */
-    long findNewPrice(long epochSlot, long endEpochSlot, long knownVersion) {
-        int offset = 0;
-        for (int count = (int) (endEpochSlot - epochSlot);
-                offset < count && !hasNewPrice(epochSlot + offset, knownVersion); ) {
-            offset++;
+    /** Returns the slots from {@code firstEpochSlot} on that {@link #hasNewPrice}, as offsets. The result is valid until the next call. */
+    BitSet findNewPrices(long firstEpochSlot, long knownVersion) {
+        newPriceSlots.clear();
+        for (int index : indexesByVersion) {
+            if (priceVersions[index] <= knownVersion) {
+                break;
+            }
+            newPriceSlots.set(toIndex(index - firstEpochSlot));
         }
-        return epochSlot + offset;
+        return newPriceSlots;
+    }
+
+    private void markPriceChanged(int index) {
+        priceVersions[index] = ++version;
+        int movedIndex = index;
+        for (int rank = 0; rank == 0 || movedIndex != index; rank++) {
+            int displacedIndex = indexesByVersion[rank];
+            indexesByVersion[rank] = movedIndex;
+            movedIndex = displacedIndex;
+        }
+    }
+
+    private void markAllPricesChanged() {
+        curveVersion = ++version;
+        Arrays.fill(priceVersions, version);
+        costsEpochSlot = NextTranche.NO_SLOT;
+        for (NextTranche tranche : nextTranches) {
+            tranche.epochSlot = NextTranche.NO_SLOT;
+        }
     }
 
     SupplyCurves getCurves() {
@@ -93,7 +162,7 @@ public final class SupplyPosition {
     void setCurves(SupplyCurves newCurves, CurvePeriods newPeriods) {
         curves = newCurves;
         periods = newPeriods;
-        Arrays.fill(priceVersions, ++version);
+        markAllPricesChanged();
     }
 
     /** Returns the shard's share. While a new division arrives, the sum can exceed the whole. */
@@ -109,7 +178,7 @@ public final class SupplyPosition {
     void addShare(int share, int addedFeederCount) {
         totalShare += share;
         feederCount += addedFeederCount;
-        Arrays.fill(priceVersions, ++version);
+        markAllPricesChanged();
     }
 
     long getLoadWh(long epochSlot) {
@@ -133,7 +202,13 @@ public final class SupplyPosition {
     }
 
     void addLoad(long epochSlot, long loadWh) {
-        addToSlot(loadsWh, epochSlot, loadWh);
+        long newLoadWh = loadsWh[toIndex(epochSlot)] + loadWh;
+        if (getNextTranche(epochSlot, Direction.IMPORT).holdsAt(newLoadWh)
+                && getNextTranche(epochSlot, Direction.EXPORT).holdsAt(newLoadWh)) {
+            loadsWh[toIndex(epochSlot)] = newLoadWh;
+        } else {
+            addToSlot(loadsWh, epochSlot, loadWh);
+        }
     }
 
     /** Adds an offer to give away {@code offeredWh}, or removes it if {@code sign} is -1. */
@@ -146,20 +221,52 @@ public final class SupplyPosition {
     }
 
     private void addToSlot(long[] sumsWh, long epochSlot, long energyWh) {
-        if (energyWh != 0) {
-            long oldTranches = packTranches(epochSlot);
-            sumsWh[toIndex(epochSlot)] += energyWh;
-            if (packTranches(epochSlot) != oldTranches) {
-                priceVersions[toIndex(epochSlot)] = ++version;
+        if (energyWh == 0) {
+            return;
+        }
+        NextTranche imported = getNextTranche(epochSlot, Direction.IMPORT);
+        NextTranche exported = getNextTranche(epochSlot, Direction.EXPORT);
+        int oldImportIndex = imported.index;
+        int oldExportIndex = exported.index;
+        sumsWh[toIndex(epochSlot)] += energyWh;
+        updateTranche(imported, epochSlot, Direction.IMPORT);
+        updateTranche(exported, epochSlot, Direction.EXPORT);
+        if (imported.index != oldImportIndex || exported.index != oldExportIndex) {
+            markPriceChanged(toIndex(epochSlot));
+            if (epochSlot >= costsEpochSlot && epochSlot < costsEpochSlot + costs.length / Horizon.ROWS_PER_SLOT) {
+                updateCosts((int) (epochSlot - costsEpochSlot));
             }
         }
     }
 
-    private long packTranches(long epochSlot) {
-        return curves.countTranches(epochSlot) < 2
-                ? 0
-                : (long) findTranche(epochSlot, Direction.IMPORT, 0) << Integer.SIZE
-                        | findTranche(epochSlot, Direction.EXPORT, 0);
+    private NextTranche getNextTranche(long epochSlot, Direction direction) {
+        NextTranche tranche = nextTranches[Horizon.toRow(toIndex(epochSlot), direction)];
+        if (tranche.epochSlot != epochSlot) {
+            updateTranche(tranche, epochSlot, direction);
+        }
+        return tranche;
+    }
+
+    private void updateTranche(NextTranche tranche, long epochSlot, Direction direction) {
+        tranche.epochSlot = epochSlot;
+        if (curves.countTranches(epochSlot) == 0) {
+            tranche.index = NextTranche.NO_SUPPLY;
+            tranche.minLoadWh = Long.MIN_VALUE;
+            tranche.maxLoadWh = Long.MAX_VALUE;
+            return;
+        }
+        // The next Wh exported is the one below the load.
+        long offsetWh = getPricedLoadWh(epochSlot, direction) - getLoadWh(epochSlot) - direction.getIndex();
+        tranche.index = findTranche(epochSlot, direction, 0);
+        tranche.price = curves.getPrice(tranche.index);
+        tranche.minLoadWh = curves.getLowerEdgeWh(epochSlot, getShare(), tranche.index) - offsetWh;
+        tranche.maxLoadWh = curves.getUpperEdgeWh(epochSlot, getShare(), tranche.index) - offsetWh - 1;
+    }
+
+    /** Returns the energy that can trade in {@code direction} at the price of {@code tranche}. */
+    private long computeDepthWh(NextTranche tranche, Direction direction) {
+        long loadWh = getLoadWh(tranche.epochSlot);
+        return (direction == Direction.IMPORT ? tranche.maxLoadWh - loadWh : loadWh - tranche.minLoadWh) + 1;
     }
 
     /**
@@ -233,7 +340,7 @@ public final class SupplyPosition {
     }
 
     boolean hasSupply(long epochSlot) {
-        return curves.countTranches(epochSlot) > 0;
+        return getNextTranche(epochSlot, Direction.IMPORT).index != NextTranche.NO_SUPPLY;
     }
 
     private int findTranche(long epochSlot, Direction direction, long tradedWh) {
@@ -244,17 +351,27 @@ public final class SupplyPosition {
 
     /** Returns the price of one Wh in {@code direction} after {@code tradedWh} more. */
     int findPrice(long epochSlot, Direction direction, long tradedWh) {
-        return curves.getPrice(findTranche(epochSlot, direction, tradedWh));
+        NextTranche next = getNextTranche(epochSlot, direction);
+        return next.holdsAt(getLoadWh(epochSlot) + direction.getSign() * tradedWh)
+                ? next.price
+                : curves.getPrice(findTranche(epochSlot, direction, tradedWh));
     }
 
     /** Returns the energy in {@code direction} at which the tranche of the Wh after {@code tradedWh} ends. */
     long findTrancheEndWh(long epochSlot, Direction direction, long tradedWh) {
+        if (tradedWh == 0) {
+            return computeDepthWh(getNextTranche(epochSlot, direction), direction);
+        }
         long endWh = curves.getEndWh(epochSlot, getShare(), findTranche(epochSlot, direction, tradedWh), direction);
         return direction.getSign() * (endWh - getPricedLoadWh(epochSlot, direction));
     }
 
     /** Returns what a device pays for {@code energyWh} in {@code direction}. */
     long computeAmount(long epochSlot, Direction direction, long energyWh) {
+        NextTranche next = getNextTranche(epochSlot, direction);
+        if (energyWh >= 0 && energyWh <= computeDepthWh(next, direction)) {
+            return direction.getSign() * energyWh * next.price;
+        }
         long loadWh = getPricedLoadWh(epochSlot, direction);
         return curves.computeCost(epochSlot, getShare(), loadWh, loadWh + direction.getSign() * energyWh);
     }
