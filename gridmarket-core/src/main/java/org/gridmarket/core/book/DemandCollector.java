@@ -201,7 +201,7 @@ final class DemandCollector {
             demand.addStep(slot, runEndSlot, stepWatts);
         } else {
             demand.addAtLevel(slot, runEndSlot, orders.getLevel(order), watts);
-            int level = getClaimingLevel(order, slot);
+            int level = watts == 0 ? QueuedDemand.UNCLAIMED : getClaimingLevel(order, slot);
             long claimWatts = level == QueuedDemand.UNCLAIMED ? 0 : computeClaimWatts(order, unusedWatts);
             demand.addClaim(
                     slot,
