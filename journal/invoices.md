@@ -61,3 +61,24 @@ but it read raw segments, where a month reads statement files and compressed one
 
 **Wrong guess:** a profile put about half of its samples in the lookups of devices, sequences and accounts. A `BitSet` in each device's entry, with an array from device to account, took 3.4 to 4.7 s
 against 3.3 to 4.0 s in alternating warm runs, and was dropped. The lookup of the device id remained. Untried: one thread for each shard's pages, and a device index that the leader assigns.
+
+## A month, measured
+
+The extrapolation above overstates the command's time. A mock served one recorded period of 20 hours (200,000 devices, 556,000 events, 0.8 million changes) 50 times, with shifted times and
+sequences: 40 million changes, and 2.2 GB of lines. It omits the network, the leaders and all but ten comparisons with settlement. The runs alternated on two cores of a busy machine.
+
+| Build | Reading and writing | CPU, with the recording |
+|---|---|---|
+| Before | 63 and 67 s | 83 and 85 s |
+| One lookup for each event, and the parallel collector | 46, 59 and 71 s | 59, 74 and 80 s |
+
+The lines were equal byte for byte. **The target of 60 s is met in two runs of three, and the gain is smaller than the spread.** The slowest run's cause was not found.
+
+| Change, alone; one run each | Before | After |
+|---|---|---|
+| A device's entry holds its last word of sequences and its account, and 64 lookups share a loop: reading 10 periods | 9.6 s | 7.5 s |
+| The parallel collector with huge pages: 10 periods, and 15 | 11.4 and 14.9 s | 9.6 and 8.4 s |
+| A young generation of 96 MB: 15 periods. Dropped | 8.4 s | 10.0 s |
+
+What stands in the way: one thread decodes all pages, and a profile puts 20% of all samples in decoding whole events, of which an invoice needs a few fields, 10% in the device's lookup and 16% in netting and writing.
+The leaders decode every event too, at about 0.95 s of CPU for each period on raw segments. Statement files are not measured. Next: pages of only the needed columns, and one decoder for each shard.

@@ -41,6 +41,7 @@ A raised one also freed export that the meter contradicted. The cause was that a
 | Shift a deviation of any age | With a dead meter, each lower forecast would add to the reduction for ever. Only a reading that was fresh in the running half hour contradicts its forecast |
 
 A switched feeder changes its ancestors' forecasts by a real load, so it shifts nothing. One cost remains: a lower forecast for the running slot alone also reduces the next slot, as a reading would.
+Open, and found by reading only: while a switch is open, both paths expect the feeder's flow, so a reading on the path that lacks it can hide as much unforecast load.
 
 The mixed simulation missed this, because it took each reduction from the market. Its `REDUCTION` check now bounds it from the reading, the latest forecast and the highest fills,
 and a revision follows 60% of the readings in seeds with forecasts. The old rule fails 46 of the first 60 such seeds.

@@ -30,7 +30,7 @@ case is [not impossible to fix](supply-position.md#a-tranche-that-is-sold-twice)
 | `SupplyAudit`, device change | Only if a release of that device follows. The audit has no earlier attributes, since the history omits enrolments | `RentPaymentsTest` |
 | `SupplyAudit`, measurement or network change | The slots that had a reduction. A margin, a lower rating, a switch or a retirement, for the slots that had not ended. A rating counts as lower if the market has moved since the last one | `RentPaymentsTest` |
 | `OrderChecker`, release | Only an order that existed at a removal, or at a change that restricts it | 5 of seeds 1 to 200, on a [real bug](access-and-ownership.md#a-lower-rating) |
-| `SafetyChecker` | Only a change that restricts an order, a reduction above 0, or a rating that may be lower. Any of them still permits curtailments for the rest of the run | `MeasurementTest`, if a stale reading curtails |
+| `SafetyChecker` | Only a change that restricts an order, a reduction above 0, or a rating that may be lower. Any of them still permits curtailments for the rest of the run | `MeasurementTest`, if a reading without a reduction curtails |
 | `DeviceChanger` | Only a change that restricts the order, in the slots where it has a fill | `FIRMNESS` in 4 of 60 seeds, if an empty change takes 5 kW |
 | `MeasurementInjector` | Only the slots in which a reduction rises. `REDUCTION` bounds its size | `FIRMNESS` in 8 of 60, if a reduction covers three slots. `REDUCTION` in 46 of 60, on a [real bug](measured-flow.md#a-new-forecast) |
 | `RATING`, `REMOVAL` | No exemption | 3 and 8 of 60, if a forced release cannot leave a negative capacity |
