@@ -1,5 +1,11 @@
 package org.gridmarket.cli;
 
+import static org.awaitility.Awaitility.await;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
+import java.util.stream.Stream;
+import java.util.Comparator;
+import com.google.common.base.Splitter;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.gridmarket.cli.TestCommandLine.runCommand;
 
@@ -132,6 +138,39 @@ class ClusterCommandTest {
 
         assertThat(Files.readString(Path.of(node.dataDirectory()).resolveSibling("node.log")))
                 .containsSubsequence("Transferred shard 2 to node-3", "node-2 is shutting down");
+    }
+
+    @Test
+    @EnabledOnOs(OS.LINUX)
+    void readyNodeLowersThePriorityOfOnlyItsOptimizingCompiler() throws Exception {
+        runCommand(
+                0,
+                "cluster",
+                "start",
+                "--scenario=" + scenario,
+                "--data-directory=" + data,
+                "--base-port=0",
+                "--jvm-option=-Xmx256m",
+                "--jvm-option=-XX:CICompilerCount=2",
+                "--jvm-option=-Dgridmarket.optimizingCompilerNice=19");
+        long pid = readClusterFile().nodes().get(0).pid();
+
+        await().untilAsserted(() -> assertThat(readNice(pid, "C2 Compiler")).isEqualTo(19));
+
+        assertThat(readNice(pid, "C1 Compiler")).isLessThan(19);
+    }
+
+    private static int readNice(long pid, String threadNamePrefix) throws IOException {
+        try (Stream<Path> tasks = Files.list(Path.of("/proc", Long.toString(pid), "task"))) {
+            for (Path task : tasks.sorted(Comparator.comparing(path -> Long.valueOf(path.getFileName().toString()))).toList()) {
+                String statistics = Files.readString(task.resolve("stat"));
+                if (statistics.contains("(" + threadNamePrefix)) {
+                    // The nice value is the 17th field after the name.
+                    return Integer.parseInt(Splitter.on(' ').splitToList(statistics.substring(statistics.lastIndexOf(')'))).get(17));
+                }
+            }
+        }
+        throw new AssertionError("process " + pid + " has no thread named " + threadNamePrefix);
     }
 
     @Test

@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
  * Decides when a shard's calls bypass the relay, because it is cut off from a leader that this client reaches. It is not thread-safe.
  *
  * <p>A shard that the relay cannot reach may have no leader. A direct call would then gain nothing, and all clients would open one at once.
+ * Nor does it help while a call waits at a leader that is slow to answer, so only the calls that the relay ends count as evidence.
  */
 final class RelayFallback {
     /** A relay that reaches a leader opens a call to it within this time. */
@@ -18,6 +19,7 @@ final class RelayFallback {
     private @Nullable Long claimNanos;
     private @Nullable Long attemptNanos;
     private long endNanos = System.nanoTime();
+    private long refusalNanos = endNanos;
 
     boolean isActive(long nowNanos) {
         return nowNanos - endNanos < 0;
@@ -34,6 +36,15 @@ final class RelayFallback {
         return isDue;
     }
 
+    /** Records that a call through the relay has ended as unavailable. */
+    void recordRefusal(long nowNanos) {
+        refusalNanos = nowNanos;
+    }
+
+    boolean hasRefusalAfter(long nanos) {
+        return refusalNanos - nanos > 0;
+    }
+
     void recordResponse() {
         claimNanos = null;
     }
@@ -44,7 +55,7 @@ final class RelayFallback {
             claimNanos = null;
         } else if (claimNanos == null) {
             claimNanos = nowNanos;
-        } else if (nowNanos - claimNanos > MIN_CLAIM_AGE_NANOS) {
+        } else if (hasRefusalAfter(claimNanos + MIN_CLAIM_AGE_NANOS)) {
             claimNanos = null;
             endNanos = nowNanos + ThreadLocalRandom.current().nextLong(MIN_DURATION_NANOS, 2 * MIN_DURATION_NANOS);
         }

@@ -144,7 +144,9 @@ final class ShardStream {
     }
 
     private void detectCutOffRelay(long nowNanos) {
-        if (prefersRelay(nowNanos) && !canSend() && getSilenceNanos(nowNanos) > Target.SILENCE_NANOS) {
+        if (prefersRelay(nowNanos)
+                && !canSend()
+                && fallback.hasRefusalAfter(unansweredSinceNanos + Target.SILENCE_NANOS)) {
             searchLeader();
             if (fallback.recordSearch(leader.hasClaimAfter(unansweredSinceNanos), nowNanos)) {
                 disconnect();
@@ -254,6 +256,8 @@ final class ShardStream {
         if (ClientException.isUnavailable(status) || (overloaded && connections.getOptions().retriesOverload)) {
             if (source instanceof DirectCall) {
                 leader.reportFailure(source.getAddress());
+            } else {
+                fallback.recordRefusal(System.nanoTime());
             }
             disconnect();
             flush();

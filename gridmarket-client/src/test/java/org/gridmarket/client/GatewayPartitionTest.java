@@ -51,6 +51,22 @@ class GatewayPartitionTest {
     }
 
     @Test
+    void clientStaysWithTheRelayWhileANewLeaderIsSlowToAnswer() throws InterruptedException {
+        try (GridClient client = GridClient.create(cluster.createOptions().withPath(ClientOptions.Path.GATEWAY))) {
+            cluster.isLeaderStalled = true;
+
+            CompletableFuture<CommandResult> result = sendCommand(client, 1);
+            waitUntil(() -> result.isDone() || client.getShardSilence().toMillis() > 2000);
+
+            assertThat(cluster.leaderSearchCount).hasValue(0);
+            assertThat(cluster.directCallCount).hasValue(0);
+            cluster.isLeaderStalled = false;
+            cluster.setLeader(1, 2);
+            assertThat(result.join()).isInstanceOf(CommandResult.Decided.class);
+        }
+    }
+
+    @Test
     void otherShardsLeaveARelayThatIsCutOffFromOne() throws InterruptedException {
         cluster.addedShardIds.add(2);
         cluster.cutOffShardIds.add(2);

@@ -112,6 +112,11 @@ final class ScriptedCluster implements AutoCloseable {
     /** The shards whose leader no relay reaches. */
     final Set<Integer> cutOffShardIds = ConcurrentHashMap.newKeySet();
 
+    /** Whether a relayed call waits at its leader, which answers nothing. */
+    volatile boolean isLeaderStalled;
+
+    final AtomicInteger leaderSearchCount = new AtomicInteger();
+
     final AtomicInteger relayStreamCount = new AtomicInteger();
 
     final AtomicInteger directCallCount = new AtomicInteger();
@@ -356,6 +361,7 @@ final class ScriptedCluster implements AutoCloseable {
             } else if (message.hasEnd()) {
                 streamsByCallId.remove(callId);
             } else if (stream != null
+                    && !isLeaderStalled
                     && !cutOffShardIds.contains(shardIdsByCallId.get(callId))
                     && stream.nodeIndex >= 0) {
                 TradeRequest request = assertDoesNotThrow(() -> TradeRequest.parseFrom(message.getPayload()));
@@ -388,6 +394,7 @@ final class ScriptedCluster implements AutoCloseable {
 
         @Override
         public void getLeader(GetLeaderRequest request, StreamObserver<GetLeaderResponse> observer) {
+            leaderSearchCount.incrementAndGet();
             synchronized (ScriptedCluster.this) {
                 if (nodeIndex != pausedIndex) {
                     sendResponse(

@@ -157,12 +157,14 @@ public final class Node {
 
         GridClient client = addComponent(createClient());
         startGrpcServer(transport, cache, control, nodeRequests, shards, client);
-        startHttpServer(cache, client, createMetrics(control, shards));
+        NodeMetrics metrics = createMetrics(control, shards);
+        startHttpServer(cache, client, metrics);
         while (!cache.isConfirmed()) {
             Thread.sleep(CONFIRMATION_POLL_MILLIS);
         }
         control.markServing();
         GatewayWarmUp.startThread(client);
+        CompilerPriority.startThread(() -> metrics.listReadinessProblems().isEmpty());
         return control;
     }
 

@@ -71,11 +71,12 @@ public record NodeBundle(Path directory, Settings settings, ControlState initial
             // steps.
             "-XX:MinHeapFreeRatio=20",
             // Maps Java's priorities to nice values, so that leaders yield to the network and the log, and
-            // followers, snapshots and the compiler yield to leaders.
+            // followers, snapshots and the optimizing compiler yield to leaders.
             "-XX:ThreadPriorityPolicy=1",
             "-XX:JavaPriority4_To_OSPriority=5",
             "-XX:JavaPriority1_To_OSPriority=19",
-            "-XX:CompilerThreadPriority=11");
+            "-XX:CompilerThreadPriority=0",
+            "-D" + CompilerPriority.NICE_PROPERTY + "=11");
 
     private static final ObjectMapper JSON = new ObjectMapper()
             .enable(SerializationFeature.INDENT_OUTPUT)
