@@ -257,10 +257,19 @@ final class Market {
     /** Decides a command at a feeder. Unlike other changes, most commands leave nothing for the next tick to do. */
     CommandOutcome decide(int device, Command command) {
         saveForSnapshot();
-        refreshPrices();
+        // A command reads the shard's prices. Only the caps on a rent need their copies in the rows.
+        if (context.rules.chargesCurveRent()) {
+            refreshPrices();
+        } else if (feederSupply != null && feederSupply.adoptCurves()) {
+            wake();
+        }
         context.pace.countCommand();
         Feeder feeder = (Feeder) allocator;
-        wakeMillis = Math.min(wakeMillis, feeder.decide(device, command));
+        feeder.decide(device, command);
+        // Under load the market is nearly always awake already, and the answer costs several cache misses.
+        if (wakeMillis > 0) {
+            wakeMillis = Math.min(wakeMillis, feeder.getWakeMillis());
+        }
         nextScanMillis = feeder.getNextScanMillis();
         return CommandOutcome.DECIDED;
     }
@@ -376,7 +385,7 @@ final class Market {
         }
     }
 
-    /** Adopts the prices that other feeders of the shard have moved. It must precede anything that trades or quotes. */
+    /** Adopts the prices that other feeders of the shard have moved. It must precede anything that quotes or scans. */
     void refreshPrices() {
         if (feederSupply != null && feederSupply.isOutdated()) {
             saveForSnapshot();
