@@ -1,16 +1,12 @@
 package org.gridmarket.cli;
 
-import static org.awaitility.Awaitility.await;
-import org.junit.jupiter.api.condition.EnabledOnOs;
-import org.junit.jupiter.api.condition.OS;
-import java.util.stream.Stream;
-import java.util.Comparator;
-import com.google.common.base.Splitter;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 import static org.gridmarket.cli.TestCommandLine.runCommand;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.google.common.base.Splitter;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import java.io.FileOutputStream;
@@ -22,16 +18,20 @@ import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.gridmarket.cli.demo.DemoScenario;
 import org.gridmarket.client.ClusterFile;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Runs the cluster commands with real node processes. */
@@ -162,11 +162,15 @@ class ClusterCommandTest {
 
     private static int readNice(long pid, String threadNamePrefix) throws IOException {
         try (Stream<Path> tasks = Files.list(Path.of("/proc", Long.toString(pid), "task"))) {
-            for (Path task : tasks.sorted(Comparator.comparing(path -> Long.valueOf(path.getFileName().toString()))).toList()) {
+            for (Path task : tasks.sorted(Comparator.comparing(
+                            path -> Long.valueOf(path.getFileName().toString())))
+                    .toList()) {
                 String statistics = Files.readString(task.resolve("stat"));
                 if (statistics.contains("(" + threadNamePrefix)) {
                     // The nice value is the 17th field after the name.
-                    return Integer.parseInt(Splitter.on(' ').splitToList(statistics.substring(statistics.lastIndexOf(')'))).get(17));
+                    return Integer.parseInt(Splitter.on(' ')
+                            .splitToList(statistics.substring(statistics.lastIndexOf(')')))
+                            .get(17));
                 }
             }
         }
