@@ -101,7 +101,7 @@ final class ApplyLoop {
             queue.waitForChange(Long.MAX_VALUE);
         } else if (deferralLimit > 0) {
             hasDeferredEntries = true;
-            catchUp.copyIfBehindBy(deferralLimit);
+            catchUp.copyIfBehindBy(deferralLimit, stateMachine.getMaxDeferredReplay());
             queue.waitForChange(DEFERRAL_POLL_NANOS);
         } else {
             catchUp.copyIfReplayIsSlow();

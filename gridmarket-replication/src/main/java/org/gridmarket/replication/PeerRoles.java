@@ -2,6 +2,7 @@ package org.gridmarket.replication;
 
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.gridmarket.replication.proto.ProbeReport;
 import org.gridmarket.replication.rejoin.PeerProber;
@@ -30,13 +31,17 @@ final class PeerRoles {
 
     private final PeerProber prober;
     private final Supplier<List<String>> peerIds;
+    private final LongSupplier baseIndex;
     private @Nullable Roles roles;
     private long resultNanos = System.nanoTime() - PROBE_INTERVAL_NANOS;
     private boolean probing;
+    private long replayBaseIndex;
+    private long replayNanos;
 
-    PeerRoles(PeerProber prober, Supplier<List<String>> peerIds) {
+    PeerRoles(PeerProber prober, Supplier<List<String>> peerIds, LongSupplier baseIndex) {
         this.prober = prober;
         this.peerIds = peerIds;
+        this.baseIndex = baseIndex;
     }
 
     /** Returns null unless both peers have recently reported, and either exactly one leads or both execute. */
@@ -48,11 +53,25 @@ final class PeerRoles {
                 return null;
             }
             probing = true;
-            prober.requestReport(ids.get(0))
-                    .thenCombine(prober.requestReport(ids.get(1)), (first, second) -> assignRoles(ids, first, second))
+            long index = baseIndex.getAsLong();
+            prober.requestReport(ids.get(0), index)
+                    .thenCombine(prober.requestReport(ids.get(1), index), (first, second) -> {
+                        recordReplay(index, Math.min(first.getReplayNanos(), second.getReplayNanos()));
+                        return assignRoles(ids, first, second);
+                    })
                     .whenComplete((result, error) -> recordResult(result));
         }
         return System.nanoTime() - resultNanos < MAX_RESULT_AGE_NANOS ? roles : null;
+    }
+
+    /** Returns the CPU time that the peers took for the entries after {@code index}, or 0 if the last probe asked about another. */
+    synchronized long getReplayNanos(long index) {
+        return index == replayBaseIndex ? replayNanos : 0;
+    }
+
+    private synchronized void recordReplay(long index, long cpuNanos) {
+        replayBaseIndex = index;
+        replayNanos = cpuNanos;
     }
 
     private synchronized void recordResult(@Nullable Roles result) {

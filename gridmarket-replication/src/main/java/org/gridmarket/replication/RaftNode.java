@@ -68,8 +68,10 @@ final class RaftNode<C> {
         this.pendingAppends = new PendingAppends<>(stateMachine);
         this.driver =
                 new StateMachineDriver<>(context, options, node, endpoint, stateMachine, pendingAppends, applyQueue);
-        PeerRoles peers =
-                new PeerRoles(new PeerProber(context.transport(), context.groupId()), endpoint::listFollowerIds);
+        PeerRoles peers = new PeerRoles(
+                new PeerProber(context.transport(), context.groupId()),
+                endpoint::listFollowerIds,
+                driver::getBaseIndex);
         this.applyLoop = new ApplyLoop(context, options, node, stateMachine, driver, applyQueue, peers);
         this.pacing = new FollowerPacing(context, endpoint, driver);
         context.storage().vote().setTermListener(driver::reportEndedTerm);
@@ -219,6 +221,7 @@ final class RaftNode<C> {
                 .setAppliedIndex(driver.readAppliedIndex())
                 .setApplyNanos(driver.getApplyNanos())
                 .setApplyCostNanos(driver.getApplyCostNanos())
+                .setReplayNanos(driver.getReplayCost().estimateNanos(request.getBaseIndex()))
                 .setHasDeferredEntries(applyLoop.hasDeferredEntries())
                 .setInLeadershipBackoff(transfers.isInBackoff());
         if (request.hasSnapshotInquiry() && !stateMachine.isDisputed()) {

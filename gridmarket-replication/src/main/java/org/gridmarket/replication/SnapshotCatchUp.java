@@ -53,19 +53,20 @@ final class SnapshotCatchUp {
 
     /** Returns whether a standby must apply its deferred entries, because it got no snapshot in their place. */
     boolean isReplayRequired() {
-        return getBaseIndex() < replayEndIndex;
+        return driver.getBaseIndex() < replayEndIndex;
     }
 
-    /** Advances the copy of a standby that defers up to {@code entryLimit} entries. */
-    void copyIfBehindBy(long entryLimit) throws IOException {
-        long baseIndex = getBaseIndex();
-        if (queue.getLastPosition().index() - baseIndex <= entryLimit) {
+    /** Advances the copy of a standby that defers up to {@code entryLimit} entries, whose replay takes up to {@code replayLimit}. */
+    void copyIfBehindBy(long entryLimit, Duration replayLimit) throws IOException {
+        long baseIndex = driver.getBaseIndex();
+        long entryCount = queue.getLastPosition().index() - baseIndex;
+        if (entryCount <= entryLimit && peers.getReplayNanos(baseIndex) <= replayLimit.toNanos()) {
             // It was started while the replica executed.
             attempt = null;
         } else if (attempt == null) {
-            startAttempt(baseIndex + entryLimit / 2);
+            startAttempt(baseIndex + Math.min(entryCount, entryLimit) / 2);
         }
-        if (attempt != null && tryFinishAttempt(attempt, 0) && getBaseIndex() == baseIndex) {
+        if (attempt != null && tryFinishAttempt(attempt, 0) && driver.getBaseIndex() == baseIndex) {
             replayEndIndex = queue.getLastPosition().index();
         }
     }
@@ -82,7 +83,7 @@ final class SnapshotCatchUp {
     }
 
     private long estimateReplayNanos(long lastIndex) {
-        return driver.estimateBacklog(lastIndex - getBaseIndex()).cpuNanos();
+        return driver.estimateBacklog(lastIndex - driver.getBaseIndex()).cpuNanos();
     }
 
     /** A leader's snapshot delays its clients, so only a replica that has no better source and could succeed it asks the leader. */
@@ -92,7 +93,7 @@ final class SnapshotCatchUp {
             return;
         }
         SnapshotPull pull = new SnapshotPull(context, roles, this::isCopyAllowed);
-        long baseIndex = getBaseIndex();
+        long baseIndex = driver.getBaseIndex();
         attempt = new Attempt(
                 pull,
                 CompletableFuture.supplyAsync(
@@ -126,7 +127,7 @@ final class SnapshotCatchUp {
             return;
         }
         try {
-            if (getBaseIndex() < index) {
+            if (driver.getBaseIndex() < index) {
                 pull.downloadSnapshot(index);
             }
         } finally {
@@ -155,12 +156,5 @@ final class SnapshotCatchUp {
         } else {
             save.run(new Status(RaftError.ECANCELED, "snapshot %d was not copied", index));
         }
-    }
-
-    /** Returns the index from which the replica would execute. */
-    private long getBaseIndex() {
-        return Math.max(
-                driver.getAppliedPosition().index(),
-                context.storage().snapshots().getLatestPosition().index());
     }
 }

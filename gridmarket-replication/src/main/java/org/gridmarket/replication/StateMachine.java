@@ -2,6 +2,7 @@ package org.gridmarket.replication;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import org.gridmarket.replication.storage.ExternalArchive;
 import org.jspecify.annotations.Nullable;
 
@@ -51,6 +52,11 @@ public interface StateMachine<C> {
      */
     default long getMaxDeferredEntries(boolean needsRestore) {
         return 0;
+    }
+
+    /** Returns the CPU time of deferred entries beyond which a standby stores a snapshot, however few they are. */
+    default Duration getMaxDeferredReplay() {
+        return Duration.ofSeconds(15);
     }
 
     /** Names the meaning of entries. Those of another version are neither replayed nor sent to a follower. */

@@ -122,6 +122,13 @@ final class StateMachineDriver<C> {
         return context.storage().snapshots().getLatestPosition().index() > applied.index();
     }
 
+    /** Returns the index from which the replica would execute. */
+    long getBaseIndex() {
+        return Math.max(
+                applied.index(),
+                context.storage().snapshots().getLatestPosition().index());
+    }
+
     /** Can block on the library's lock. */
     long readAppliedIndex() {
         libraryAppliedIndex.accumulateAndGet(node.getLastAppliedLogIndex(), Math::max);

@@ -8,6 +8,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -27,6 +28,7 @@ public final class ListStateMachine implements StateMachine<CompletableFuture<Lo
     volatile long applyCostNanos;
     volatile boolean batchesApply;
     volatile long maxDeferredEntries;
+    volatile Duration maxDeferredReplay = Duration.ofHours(1);
     final AtomicInteger deferralCheckCount = new AtomicInteger();
     final AtomicInteger restoreCount = new AtomicInteger();
     final AtomicInteger captureCount = new AtomicInteger();
@@ -92,6 +94,11 @@ public final class ListStateMachine implements StateMachine<CompletableFuture<Lo
     public long getMaxDeferredEntries(boolean needsRestore) {
         deferralCheckCount.incrementAndGet();
         return maxDeferredEntries;
+    }
+
+    @Override
+    public Duration getMaxDeferredReplay() {
+        return maxDeferredReplay;
     }
 
     @Override

@@ -94,6 +94,20 @@ class StandbyTest extends ClusterFixture {
     }
 
     @Test
+    void copiesASnapshotInPlaceOfFewButCostlyEntries() {
+        int applyCount = standby.applyCount.get();
+        long index = cluster.getStatus("b").appliedIndex();
+        standby.maxDeferredReplay = Duration.ofMillis(300);
+        cluster.getNode("a").stateMachine().applyCostNanos = 50_000_000;
+        cluster.getNode("b").stateMachine().applyCostNanos = 50_000_000;
+
+        cluster.commitValues(8);
+
+        cluster.waitFor(() -> cluster.getStatus("c").snapshotIndex() > index);
+        assertThat(standby.applyCount).hasValue(applyCount);
+    }
+
+    @Test
     void resumesFromTheCopiedSnapshotAndThenTakesItsOwn() throws IOException {
         copySnapshots(2);
 

@@ -3,14 +3,15 @@ package org.gridmarket.shard;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import org.gridmarket.core.Limits;
+import org.gridmarket.replication.StateMachine;
 import org.gridmarket.replication.SystemProperties;
 
 /** Decides whether a node has the CPU to execute its standby replicas. One thread samples, and any may record or read. */
 final class StandbyPolicy {
     private static final String PREFIX = "gridmarket.standby.";
 
-    /** About 30 s of entries under load, which is also the interval between a follower's snapshots. */
-    static final long MAX_DEFERRED_ENTRIES = readProperty("maxDeferredEntries", 1000, 1, 50_000);
+    /** About two minutes of entries. Costly ones reach {@link StateMachine#getMaxDeferredReplay} first. */
+    static final long MAX_DEFERRED_ENTRIES = readProperty("maxDeferredEntries", 6000, 1, 50_000);
 
     /** If the other replicas execute in a smaller share of the cores, execution is not what keeps the node busy. */
     private static final double MIN_APPLY_UTILIZATION = 0.1;

@@ -1,7 +1,9 @@
 package org.gridmarket.core.market;
 
 import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
+import java.lang.ref.WeakReference;
 import java.nio.ByteBuffer;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.gridmarket.core.allowance.Update;
 import org.gridmarket.core.book.Workspace;
@@ -22,6 +24,10 @@ final class ShardContext {
     private final ObjectLinkedOpenHashSet<Market> reliefQueue = new ObjectLinkedOpenHashSet<>();
 
     private Codec writer = Codec.createWriter();
+
+    /** The last snapshot's writer. Once promoted, its buffer stays until a full collection anyway, so the next snapshot reuses it. */
+    private WeakReference<Codec> snapshotWriter = new WeakReference<>(null);
+
     private Consumer<ByteBuffer> snapshotSink = chunk -> {};
 
     /** The memory that forecasts, supply and limits have added in this process. No output depends on it, and no snapshot holds it. */
@@ -55,6 +61,8 @@ final class ShardContext {
     /** Writes the header of a snapshot to {@code sink}, which also receives the markets. */
     void startSnapshot(Consumer<ByteBuffer> sink, Consumer<Codec> headerWriter) {
         snapshotSink = sink;
+        writer = Objects.requireNonNullElse(snapshotWriter.get(), writer);
+        snapshotWriter = new WeakReference<>(writer);
         headerWriter.accept(writer);
         sink.accept(writer.drain());
     }

@@ -42,6 +42,11 @@ public final class PeerProber {
         return sendProbe(peerId, request);
     }
 
+    /** Also asks what the entries after {@code baseIndex} have cost. */
+    public CompletableFuture<ProbeReport> requestReport(String peerId, long baseIndex) {
+        return sendProbe(peerId, request.toBuilder().setBaseIndex(baseIndex).build());
+    }
+
     public CompletableFuture<ProbeReport> requestSnapshot(String peerId, SnapshotInquiry inquiry) {
         return sendProbe(peerId, request.toBuilder().setSnapshotInquiry(inquiry).build());
     }
