@@ -50,6 +50,9 @@ public final class FeederSupply {
 
     private int share;
 
+    /** What the feeder has taken off its share in the open share round. Its load is in {@link #transferredWh}. */
+    private int releasedShare;
+
     // By slot.
     private long[] transferredWh;
     /** Load that other feeders bear, after relief or a {@linkplain #equalizeLoads move}. It sums to zero over the tree. */
@@ -203,30 +206,38 @@ public final class FeederSupply {
         return knownVersion != position.getVersion();
     }
 
-    /** Adopts the position's curves and prices, and returns whether the feeder changed. It must precede its trades after any sibling's. */
-    public boolean refresh(Boundary.PriceListener listener) {
+    /** Adopts the position's curves, and returns whether the feeder changed. It must precede the feeder's trades. */
+    public boolean adoptCurves() {
+        if (position.getCurveVersion() <= knownVersion) {
+            return false;
+        }
         curves = position.getCurves();
-        boolean updated = periodReporter.adoptPeriods(position.getPeriods());
-        long first = horizon.toEpochSlot(0);
-        long end = first + horizon.getSlotCount();
-        for (long epochSlot = position.findNewPrice(first, end, knownVersion);
-                epochSlot < end;
-                epochSlot = position.findNewPrice(epochSlot + 1, end, knownVersion)) {
-            updated |= updatePrices((int) (epochSlot - first), listener);
+        return periodReporter.adoptPeriods(position.getPeriods());
+    }
+
+    /** Adopts the curves, copies the position's prices into the rows, and returns whether the feeder changed. */
+    public boolean refresh(Boundary.PriceListener listener) {
+        boolean updated = adoptCurves();
+        BitSet slots = position.findNewPrices(horizon.toEpochSlot(0), knownVersion);
+        for (int slot = slots.nextSetBit(0);
+                slot >= 0 && slot < horizon.getSlotCount();
+                slot = slots.nextSetBit(slot + 1)) {
+            updated |= updatePrices(slot, listener);
         }
         knownVersion = position.getVersion();
         return updated;
     }
 
     private boolean updatePrices(int slot, Boundary.PriceListener listener) {
-        long epochSlot = horizon.toEpochSlot(slot);
-        return position.hasNewPrice(epochSlot, knownVersion)
-                && position.hasSupply(epochSlot)
-                && boundary.setEnergyPrices(
-                        slot,
-                        position.findPrice(epochSlot, Direction.IMPORT, 0),
-                        position.findPrice(epochSlot, Direction.EXPORT, 0),
-                        listener);
+        int[] costs = position.getCosts(horizon.toEpochSlot(0));
+        int importCost = costs[Horizon.toRow(slot, Direction.IMPORT)];
+        return importCost != Boundary.NO_PRICE
+                && boundary.setEnergyPrices(slot, importCost, -costs[Horizon.toRow(slot, Direction.EXPORT)], listener);
+    }
+
+    /** Loads what {@link #addTrade} reads of {@code slot} into the cache. */
+    public int prefetchSlot(int slot) {
+        return (int) turnoversWh[Horizon.toRow(slot, Direction.IMPORT)];
     }
 
     /** Adopts the link's curves and signal. It must follow every change of either. */
@@ -247,15 +258,18 @@ public final class FeederSupply {
 
     private void applyTransfers(SupplySignal signal) {
         appliedSignal = signal;
-        if (signal.round().isRecovery()) {
+        boolean offering = signal.round().isOpen(link.getSupplyReport().roundId());
+        if (signal.round().isRecovery() || (offering && releasedShare > 0)) {
             return;
         }
+        releasedShare = 0;
+        changed |=
+                signal.share() > signal.targetShare() != link.getSupplyReport().hasExcessShare();
         if (signal.share() != share) {
             position.addShare(signal.share() - share, 0);
             share = signal.share();
             changed = true;
         }
-        boolean offering = signal.round().isOpen(link.getSupplyReport().roundId());
         for (int slot = 0; slot < horizon.getSlotCount(); slot++) {
             long epochSlot = horizon.toEpochSlot(slot);
             long transferWh = signal.transferredWh().get(epochSlot) - transferredWh[slot];
@@ -286,7 +300,8 @@ public final class FeederSupply {
     }
 
     public void report() {
-        SupplySignal.Round round = link.getSupplySignal().round();
+        SupplySignal signal = link.getSupplySignal();
+        SupplySignal.Round round = signal.round();
         boolean answering = isAnswerDue();
         if (!answering && !changed) {
             return;
@@ -297,16 +312,48 @@ public final class FeederSupply {
         long firstEpochSlot = horizon.toEpochSlot(0);
         long[] importsWh = new long[horizon.getSlotCount()];
         Arrays.setAll(importsWh, boundary::getNetImportWh);
-        boolean requestsRound = !answering || round.isRecovery() || !makeOffers(round);
+        if (answering && round.movesShares()) {
+            releaseExcessShare(signal.targetShare());
+        }
+        boolean requestsRound = !answering || round.isRecovery() || round.movesShares() || !makeOffers(round);
+        boolean isReleasing = releasedShare > 0 && !round.isRecovery();
         link.setSupplyReport(new SupplyReport(
                 Math.max(1, boundary.getRatingWatts()),
                 share,
                 0,
                 SlotValues.copyOf(firstEpochSlot, importsWh),
                 answering ? round.id() : link.getSupplyReport().roundId(),
-                SlotValues.copyOf(firstEpochSlot, offeredWh),
+                SlotValues.copyOf(firstEpochSlot, isReleasing ? computeReleasedWh(signal) : offeredWh),
+                isReleasing ? releasedShare : 0,
+                share > signal.targetShare(),
                 round.isRecovery() ? SlotValues.copyOf(firstEpochSlot, transferredWh) : SlotValues.ZEROS,
                 requestsRound));
+    }
+
+    /**
+     * Takes the share above {@code targetShare} out of the position, with the same part of each load, which changes no price. An open offer
+     * of the shard could need that depth, so the release then waits for another round.
+     */
+    private void releaseExcessShare(int targetShare) {
+        if (share <= targetShare || position.hasOpenOffers()) {
+            return;
+        }
+        releasedShare = share - targetShare;
+        for (int slot = 0; slot < horizon.getSlotCount(); slot++) {
+            long epochSlot = horizon.toEpochSlot(slot);
+            long loadWh = IntegerMath.scale(position.getLoadWh(epochSlot), releasedShare, position.getShare());
+            transferredWh[slot] += loadWh;
+            position.addLoad(epochSlot, -loadWh);
+        }
+        position.addShare(-releasedShare, 0);
+        share = targetShare;
+    }
+
+    private long[] computeReleasedWh(SupplySignal signal) {
+        long[] releasedWh = new long[horizon.getSlotCount()];
+        Arrays.setAll(
+                releasedWh, slot -> transferredWh[slot] - signal.transferredWh().get(horizon.toEpochSlot(slot)));
+        return releasedWh;
     }
 
     /** Returns whether the offers cover the feeder's part of the whole imbalance. Otherwise a later round must move the rest. */
@@ -388,6 +435,7 @@ public final class FeederSupply {
         curves = curves.transfer(codec);
         periodReporter.setPeriods(periodReporter.getPeriods().transfer(codec));
         share = codec.transfer(share);
+        releasedShare = codec.transfer(releasedShare);
         transferredWh = codec.transfer(transferredWh);
         offsetsWh = codec.transfer(offsetsWh);
         offeredWh = codec.transfer(offeredWh);
