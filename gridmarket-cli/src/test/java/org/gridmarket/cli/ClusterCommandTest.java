@@ -1,10 +1,12 @@
 package org.gridmarket.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 import static org.gridmarket.cli.TestCommandLine.runCommand;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.google.common.base.Splitter;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import java.io.FileOutputStream;
@@ -16,16 +18,20 @@ import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.gridmarket.cli.demo.DemoScenario;
 import org.gridmarket.client.ClusterFile;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Runs the cluster commands with real node processes. */
@@ -132,6 +138,43 @@ class ClusterCommandTest {
 
         assertThat(Files.readString(Path.of(node.dataDirectory()).resolveSibling("node.log")))
                 .containsSubsequence("Transferred shard 2 to node-3", "node-2 is shutting down");
+    }
+
+    @Test
+    @EnabledOnOs(OS.LINUX)
+    void readyNodeLowersThePriorityOfOnlyItsOptimizingCompiler() throws Exception {
+        runCommand(
+                0,
+                "cluster",
+                "start",
+                "--scenario=" + scenario,
+                "--data-directory=" + data,
+                "--base-port=0",
+                "--jvm-option=-Xmx256m",
+                "--jvm-option=-XX:CICompilerCount=2",
+                "--jvm-option=-Dgridmarket.optimizingCompilerNice=19");
+        long pid = readClusterFile().nodes().get(0).pid();
+
+        await().untilAsserted(() -> assertThat(readNice(pid, "C2 Compiler")).isEqualTo(19));
+
+        assertThat(readNice(pid, "C1 Compiler")).isLessThan(19);
+    }
+
+    private static int readNice(long pid, String threadNamePrefix) throws IOException {
+        try (Stream<Path> tasks = Files.list(Path.of("/proc", Long.toString(pid), "task"))) {
+            for (Path task : tasks.sorted(Comparator.comparing(
+                            path -> Long.valueOf(path.getFileName().toString())))
+                    .toList()) {
+                String statistics = Files.readString(task.resolve("stat"));
+                if (statistics.contains("(" + threadNamePrefix)) {
+                    // The nice value is the 17th field after the name.
+                    return Integer.parseInt(Splitter.on(' ')
+                            .splitToList(statistics.substring(statistics.lastIndexOf(')')))
+                            .get(17));
+                }
+            }
+        }
+        throw new AssertionError("process " + pid + " has no thread named " + threadNamePrefix);
     }
 
     @Test
