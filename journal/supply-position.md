@@ -18,7 +18,7 @@ old two-phase commit, without demands or offsets for single edges. `core/supply/
 | Feeders with different curves on one shard | All use the newest, ordered by period id | One position for each version |
 | A move | The shard first divides its load by share, which changes no price | Taking only the feeder's own trades, which gives one side cheap depth that nobody paid for |
 | A new feeder | Its siblings [release a share](#a-share-for-a-new-feeder) first. A feeder that is cut off keeps its share | Moving a share at once with its part of the level, which was built first and sold depth twice |
-| Relief | It moves no load | Moving it, which gives the seller's shard cheap depth |
+| Relief across two inputs | It moves no load | Moving it, which gives the seller's shard cheap depth |
 | The supplier | Gets what homes paid. The root corrects that exactly, once for each curve | A correction in each round, which needed a second cost function at every feeder |
 | Depth in quotes | The price shows it | A field for it. It changes with every trade of the shard, and quote streams send differences |
 
@@ -68,7 +68,7 @@ rose by up to 6 points. The change removed about 2,300 lines from the core, net 
 | No balancing over a link with a round trip of 1 s | The round waited only for fresh links, and now waits for responsive ones |
 | A restored root lost a correction | A heartbeat showed the slot as final before the accounts were sent again |
 | A relief sale without a buyer left the slot short | Its energy had a flat price. The buyer who withdraws now pays for reversing it on the curve |
-| Mixed seed 920,106 was insolvent | Relief still moved the load on a shard with all feeders, on the assumption that both sides fill in one input. They do not if a parent is on another shard, and a trade between them got the seller's depth. A move between them left the loads off for good. Relief now moves no load anywhere, so the rounding of each side, under 1 Wh a fill, stays in the load on one shard too. **Wrong guess:** the substation that the seed adds, and its move, which was to the same shard |
+| Mixed seed 920,106 was insolvent | Relief still moved the load on a shard with all feeders, on the assumption that both sides fill in one input. They do not if a parent is on another shard, and a trade between them got the seller's depth. A move between them left the loads off for good. The round's market now decides for both sides, and they move load only in a feeder's own round or a tree on one shard. Never moving it left each side's rounding in the load, which failed the exact check of one shard in 1 of 7,000 seeds. **Wrong guess:** the substation that the seed adds, and its move, which was to the same shard |
 
 ## Why the spread accumulated
 

@@ -15,8 +15,8 @@ import org.gridmarket.core.state.Codec;
  * @param unusableLots in a {@link ReliefStep#BUY} request, the sold relief that is below its buyers' minimum powers because offers
  *     of the child's subtree were not sold
  * @param unfundedLots in such a request, the sold relief that an ancestor can pass on to neither a buyer nor a withdrawn seller
- * @param movesLoad whether the round's sale began under format version 3 or earlier. Such a sale moved load on the supply curve, so the rest
- *     of the round must too, or the loads would not sum to the net import
+ * @param movesLoad whether both sides move load on the supply curve, which keeps their rounding out of it. They do if they fill in one input,
+ *     or if the sale began under format version 3 or earlier
  */
 public record ReliefCall(
         long sequence,
@@ -35,6 +35,10 @@ public record ReliefCall(
 
     public ReliefCall withLots(ReliefStep newStep, List<ReliefLot> newLots) {
         return new ReliefCall(sequence, newStep, depth, newLots, exact, List.of(), List.of(), movesLoad);
+    }
+
+    public ReliefCall withMovedLoad() {
+        return new ReliefCall(sequence, step, depth, lots, exact, unusableLots, unfundedLots, true);
     }
 
     public ReliefCall withUnboughtLots(List<ReliefLot> newUnusableLots, List<ReliefLot> newUnfundedLots) {

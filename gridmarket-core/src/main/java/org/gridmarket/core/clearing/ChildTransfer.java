@@ -103,6 +103,13 @@ public final class ChildTransfer {
         link.scaleHeartbeat(clearing.getChildren().length);
         link.setOutgoingRelief(new ReliefMessage(link.getOutgoingRelief().call(), List.of(), announcedRowIds));
         relief.getQuotes().updateChild(child);
+        // The former parent's terms may allow sales in a row that is overloaded here, until this market has cleared it.
+        for (int row = 0; row < horizon.getRowCount(); row++) {
+            int terms = link.getOutgoing(row, Signal.TERMS);
+            if (terms != 0) {
+                child.setTerms(row, terms | Signal.OVERLOADED);
+            }
+        }
         clearing.rebuildSums();
     }
 

@@ -134,6 +134,11 @@ final class ReliefRouter implements ReliefExecutor {
     }
 
     @Override
+    public boolean tradesInOneInput() {
+        return clearing.getBalancer().isTreeLocal();
+    }
+
+    @Override
     public void checkTimeout() {
         if (isOverdue()) {
             invalidateLockedRows();

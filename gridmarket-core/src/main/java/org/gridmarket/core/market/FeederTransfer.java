@@ -91,7 +91,9 @@ final class FeederTransfer {
 
     private static boolean isEffective(Market market) {
         Capacity capacity = market.getBoundary().getCapacity();
-        return capacity.getEffectiveVersion() == capacity.getRequestedVersion() && !capacity.hasExcess();
+        return capacity.getEffectiveVersion() == capacity.getRequestedVersion()
+                && !capacity.hasExcess()
+                && capacity.computeExcessWatts(market::computeExcessWatts) <= 0;
     }
 
     /** Where {@code child} nets the feeder's flow against a sibling's pledge, {@code parent} must accept that pledge. */
@@ -136,6 +138,8 @@ final class FeederTransfer {
                 path.get(index).report();
             }
         }
+        Market parent = getLast(destination);
+        parent.flushLink(Objects.requireNonNull(parent.findLink(feederId)));
         return versionsByMarketId;
     }
 

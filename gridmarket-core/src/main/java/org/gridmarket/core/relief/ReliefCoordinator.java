@@ -271,7 +271,10 @@ public final class ReliefCoordinator {
 
     private void continueOwnRound(List<ReliefLot> executedLots) {
         switch (request.step()) {
-            case ASK, BID, COMMIT_ASK, COMMIT_BID -> startStep(planner.planNextStep(request, executedLots));
+            case ASK, BID, COMMIT_ASK, COMMIT_BID -> {
+                ReliefCall next = planner.planNextStep(request, executedLots);
+                startStep(next.step() == ReliefStep.SELL && executor.tradesInOneInput() ? next.withMovedLoad() : next);
+            }
             case SELL -> startStep(request.withLots(ReliefStep.BUY, executedLots));
             case BUY -> {
                 retryMillis = executedLots.isEmpty() ? clock.getRealMillis() + retryDelayMillis : 0;

@@ -36,4 +36,9 @@ public interface ReliefExecutor {
     /** Returns what {@code request} executed, or null while it is running. */
     @Nullable
     List<ReliefLot> pollResult(ReliefCall request);
+
+    /** Returns whether a sale of this market's own round and its purchase would fill in one input. */
+    default boolean tradesInOneInput() {
+        return true;
+    }
 }

@@ -95,10 +95,10 @@ public final class EnergyPricer {
     }
 
     /**
-     * Posts one side of a relief trade at {@code energyPrice}, and returns its amount. It does not move the load, even on a
-     * shard with all feeders: a trade between the two sides would get cheap energy that nobody has paid for.
+     * Posts one side of a relief trade at {@code energyPrice}, and returns its amount. If the other side fills in another input, it
+     * does not move the load: a trade between the two sides would get cheap energy that nobody has paid for.
      *
-     * @param movesLoad whether it moves the load regardless, because the other side does
+     * @param movesLoad whether both sides move the load
      */
     public long tradeRelief(int slot, int importWh, int energyPrice, boolean movesLoad) {
         long amount = (long) importWh * energyPrice;

@@ -70,6 +70,10 @@ public final class SupplyBalancer {
         isTreeLocal = check;
     }
 
+    public boolean isTreeLocal() {
+        return isTreeLocal.getAsBoolean();
+    }
+
     public boolean hasRemoteChild() {
         return Arrays.stream(children).anyMatch(Link::isRemote);
     }

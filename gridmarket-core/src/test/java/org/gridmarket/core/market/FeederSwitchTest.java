@@ -248,6 +248,24 @@ class FeederSwitchTest {
     }
 
     @Test
+    void feederThatReturnsToAnOutageMakesNoFillBeforeTheNextTick() {
+        TestGrid grid = describeNetwork(100_000, 50_000, 50_000).build();
+        grid.setLimits("old", 0, 0);
+        grid.runPriceRounds();
+        reserveSwitch(grid, NEW_PATH);
+        placeOrder(grid, "a", buy(1000));
+        placeOrder(grid, "b", sell(1000));
+        grid.apply(new Operation.AbandonSwitch("moving"));
+        grid.apply(grid.getQueries("moving").listDueTransfers().get(0));
+
+        grid.advanceClocks(0, MarketShard.TICK_MILLIS - 1);
+        grid.applyInput(grid.getShard("moving"), MarketShard::advancePriceRound);
+        grid.runPriceRounds();
+
+        assertThat(grid.listEvents("a")).allMatch(event -> event.changes().isEmpty());
+    }
+
+    @Test
     void rentStaysWithTheMarketThatEarnedIt() {
         TestGrid grid = describeNetwork(100_000, 12_000, 100_000)
                 .set(Parameter.MAX_CURVE_RENT, 5000)
