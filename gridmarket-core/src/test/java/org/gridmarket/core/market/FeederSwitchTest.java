@@ -20,6 +20,7 @@ import org.gridmarket.core.fixture.TestShard;
 import org.gridmarket.core.network.BaseLoad;
 import org.gridmarket.core.order.ServiceLevel;
 import org.gridmarket.core.settlement.SettlementRow;
+import org.gridmarket.core.time.TickPace;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -247,22 +248,25 @@ class FeederSwitchTest {
         finishAudit(grid);
     }
 
+    /** A busy shard clears each row of the old parent only in one tick of an interval. */
     @Test
-    void feederThatReturnsToAnOutageMakesNoFillBeforeTheNextTick() {
-        TestGrid grid = describeNetwork(100_000, 50_000, 50_000).build();
-        grid.setLimits("old", 0, 0);
-        grid.runPriceRounds();
-        reserveSwitch(grid, NEW_PATH);
-        placeOrder(grid, "a", buy(1000));
-        placeOrder(grid, "b", sell(1000));
-        grid.apply(new Operation.AbandonSwitch("moving"));
-        grid.apply(grid.getQueries("moving").listDueTransfers().get(0));
+    void feederThatReturnsToAnOutageMakesNoFill() {
+        for (int tickCount = 0; tickCount < TickPace.INTERVAL_TICKS; tickCount++) {
+            TestGrid grid = describeNetwork(100_000, 50_000, 50_000).build();
+            Paces.setMinLevel(grid, TickPace.Level.SATURATED);
+            grid.setLimits("old", 0, 0);
+            grid.runPriceRounds();
+            reserveSwitch(grid, NEW_PATH);
+            placeOrder(grid, "a", buy(1000));
+            placeOrder(grid, "b", sell(1000));
+            grid.runTicks(tickCount);
 
-        grid.advanceClocks(0, MarketShard.TICK_MILLIS - 1);
-        grid.applyInput(grid.getShard("moving"), MarketShard::advancePriceRound);
-        grid.runPriceRounds();
+            grid.apply(new Operation.AbandonSwitch("moving"));
+            runTransfers(grid);
 
-        assertThat(grid.listEvents("a")).allMatch(event -> event.changes().isEmpty());
+            assertThat(grid.getMarket("old").childIds()).contains("moving");
+            assertThat(grid.listEvents("a")).allMatch(event -> event.changes().isEmpty());
+        }
     }
 
     @Test
