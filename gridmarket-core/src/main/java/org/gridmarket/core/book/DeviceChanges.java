@@ -7,6 +7,7 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.gridmarket.core.network.Device;
+import org.gridmarket.core.network.Direction;
 import org.gridmarket.core.network.Ownership;
 import org.gridmarket.core.order.DeviceTable;
 import org.gridmarket.core.order.EventType;
@@ -69,12 +70,10 @@ public final class DeviceChanges {
             book.policy.countDevice(device, -deviceCount);
             devices.setEquipment(device, attributes);
             book.policy.countDevice(device, deviceCount);
-            reapplyTerms(device);
-        }
-        // Any other change leaves a release that an amendment has requested to wait for headroom.
-        if (attributes.hasLowerRatingThan(previous) || attributes.minPowerWatts() > previous.minPowerWatts()) {
-            book.ratingChanges.pendingDevices.set(device);
-            releaseExcess(device);
+            if (reapplyTerms(device, previous)) {
+                book.ratingChanges.pendingDevices.set(device);
+                releaseExcess(device);
+            }
         }
         completeTransfer(device);
     }
@@ -92,18 +91,32 @@ public final class DeviceChanges {
         }
     }
 
-    private void reapplyTerms(int device) {
+    /** Returns whether the change restricts an order. Otherwise no release is forced, even one that an amendment has requested. */
+    private boolean reapplyTerms(int device, Device previous) {
+        boolean isRestrictive = false;
         for (int order : listOrders(device)) {
+            Direction direction = orders.getDirection(order);
+            int ratingWatts = devices.getRatingWatts(device, direction);
+            long oldRatingWatts = direction == Direction.IMPORT ? previous.maxImportWatts() : previous.maxExportWatts();
+            isRestrictive |= ratingWatts < oldRatingWatts;
             if (orders.isCancelled(order) || orders.getDeadline(order) <= book.horizon.getTradingSecond()) {
                 continue;
             }
-            if (devices.getRatingWatts(device, orders.getDirection(order)) == 0) {
+            int oldMinWatts = orders.getMinWatts(order);
+            if (ratingWatts == 0) {
                 commandHandler.cancelForRemoval(order);
+            } else if (orders.getUsableWatts(order)
+                            == Math.min(ratingWatts, orders.getTerms(order).maxPowerWatts())
+                    && devices.getMinWatts(device) == previous.minPowerWatts()) {
+                // New terms would release the remainder of a curtailment, which is refunded.
+                book.markWindowImproved(order, ScanPriority.PROMPT);
             } else {
                 commandHandler.reapplyTerms(order);
+                isRestrictive |= orders.getMinWatts(order) > oldMinWatts;
                 commitReleases(order);
             }
         }
+        return isRestrictive;
     }
 
     /** Releases what exceeds the rating together with the device's other orders, and what a release has had to leave so far. */

@@ -69,15 +69,23 @@ class DeviceChangeTest {
         grid.finishAudit();
     }
 
-    @Test
-    void higherRatingForcesNoPendingRelease() {
+    @ParameterizedTest
+    @CsvSource({"1000, 0", "0, -1000"})
+    void ratingThatRestrictsNoOrderForcesNoPendingRelease(long addedImportWatts, long addedExportWatts) {
         TestGrid grid = GridBuilder.describeFeeder(1000).build();
         changeDevice(grid, "a", null, 2000L, null);
         grid.place("a", buy(500).withPower(1000));
         grid.place("b", sell(1000).withPower(2000));
         grid.amend("a", buy(1000).withSlots(2, 2).withPower(2000));
 
-        changeDevice(grid, "a", grid.getDevice("a").device().maxImportWatts() + 1000, null, null);
+        Device device = grid.getDevice("a").device();
+        grid.apply(new Operation.ChangeDevice(
+                "feeder",
+                "a",
+                device.maxImportWatts() + addedImportWatts,
+                device.maxExportWatts() + addedExportWatts,
+                null,
+                null));
         grid.runPriceRounds();
 
         assertThat(List.of(sumWatts(grid, "a", 1), sumWatts(grid, "b", 1))).containsExactly(1000L, -2000L);

@@ -89,6 +89,12 @@ class MixedSimulationTest {
         assertCheckHolds(Check.PENDING_RELEASE, Set.of(), 1_002_963, 1_004_850, 1_005_535);
     }
 
+    @Test
+    void deviceChangeReleasesNoRemainderOfAnotherSide() {
+        assertThat(new MixedSimulation(1_017_024, Set.of(), false).runPhases().getViolationsByKind())
+                .isEmpty();
+    }
+
     /** For the seeds that were found before the simulation had these features. */
     private static void assertCheckHolds(Check check, long... seeds) {
         assertCheckHolds(
