@@ -2,6 +2,7 @@ package org.gridmarket.protocol.access;
 
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicLongArray;
 
 /**
@@ -13,6 +14,7 @@ public final class CallerCounter {
     private final long roleLimit;
     private final Map<String, Long> countsByName = new ConcurrentHashMap<>();
     private final AtomicLongArray countsByRole = new AtomicLongArray(Role.values().length);
+    private final AtomicLong totalCount = new AtomicLong();
 
     public CallerCounter(long tokenLimit) {
         this(tokenLimit, Long.MAX_VALUE);
@@ -24,7 +26,7 @@ public final class CallerCounter {
     }
 
     public boolean isExhausted(Caller caller) {
-        return getRemaining(caller) <= 0;
+        return totalCount.get() >= Math.min(tokenLimit, roleLimit) && getRemaining(caller) <= 0;
     }
 
     /** Returns whether the caller's token has at least {@code tokenCount}, and its role at least {@code roleCount}. */
@@ -44,6 +46,7 @@ public final class CallerCounter {
 
     public void add(Caller caller, long amount) {
         if (amount != 0) {
+            totalCount.addAndGet(amount);
             countsByName.merge(caller.name(), amount, (count, change) -> count + change == 0 ? null : count + change);
             countsByRole.addAndGet(caller.role().ordinal(), amount);
         }

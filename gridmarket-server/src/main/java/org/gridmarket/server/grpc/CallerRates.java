@@ -45,7 +45,7 @@ public final class CallerRates implements ServerInterceptor {
             ServerCall<I, O> call, Metadata headers, ServerCallHandler<I, O> next) {
         Caller caller = Caller.getCurrent();
         metrics.recordCall(caller);
-        if (tryAcquire(requests, caller, 1)) {
+        if (caller.role() == Role.OPERATOR || requests.tryAcquire(caller.name(), 1, nanoClock.getAsLong())) {
             return next.startCall(call, headers);
         }
         return refuseCall(call, caller, "exceeds " + maxRequestsPerSecond + " requests per second");
@@ -60,15 +60,41 @@ public final class CallerRates implements ServerInterceptor {
         return new ServerCall.Listener<>() {};
     }
 
-    TrafficMetrics getMetrics() {
-        return metrics;
-    }
-
     public boolean admitBatch(Caller caller, int commandCount) {
-        return tryAcquire(requests, caller, 1) && tryAcquire(commands, caller, commandCount);
+        return new BatchMeter(caller).admitBatch(commandCount);
     }
 
-    private boolean tryAcquire(RateLimiter<String> limiter, Caller caller, int permitCount) {
-        return caller.role() == Role.OPERATOR || limiter.tryAcquire(caller.name(), permitCount, nanoClock.getAsLong());
+    BatchMeter createBatchMeter(Caller caller) {
+        return new BatchMeter(caller);
+    }
+
+    /** Limits and counts the batches of one stream, with no lookup for each. */
+    final class BatchMeter {
+        private final boolean isExempt;
+        private final RateLimiter<String>.Account requestAccount;
+        private final RateLimiter<String>.Account commandAccount;
+        private final TrafficMetrics.TokenCounters counters;
+
+        private BatchMeter(Caller caller) {
+            isExempt = caller.role() == Role.OPERATOR;
+            requestAccount = requests.openAccount(caller.name());
+            commandAccount = commands.openAccount(caller.name());
+            counters = metrics.getCounters(caller);
+        }
+
+        boolean admitBatch(int commandCount) {
+            long nowNanos = nanoClock.getAsLong();
+            return isExempt
+                    || (requestAccount.tryAcquire(1, nowNanos) && commandAccount.tryAcquire(commandCount, nowNanos));
+        }
+
+        void recordDecisions(int commandCount, long latencyNanos) {
+            counters.commands().increment(commandCount);
+            metrics.recordBatchLatency(latencyNanos);
+        }
+
+        void recordRefusals(int commandCount) {
+            counters.refusedCommands().increment(commandCount);
+        }
     }
 }

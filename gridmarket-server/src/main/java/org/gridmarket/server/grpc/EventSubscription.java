@@ -96,8 +96,13 @@ final class EventSubscription {
         position = newPosition;
     }
 
-    /** Returns the matching events before {@code endPosition}, and moves past them. The batch ends early at a move of markets, or soon after {@code budgetBytes} of history. */
-    EventBatch readEvents(HistoryReader reader, long endPosition, long budgetBytes) throws IOException {
+    /**
+     * Returns the matching events before {@code endPosition}, and moves past them. The batch ends early at a move of markets, or
+     * soon after {@code budgetBytes} of history. It is null if it would have only a watermark, unless {@code includesEmptyBatch}.
+     */
+    @Nullable
+    EventBatch readEvents(HistoryReader reader, long endPosition, long budgetBytes, boolean includesEmptyBatch)
+            throws IOException {
         long limitPosition = Math.min(endPosition, position + budgetBytes);
         if (!positionVerified && position < limitPosition) {
             if (!reader.isRecordPosition(position)) {
@@ -151,18 +156,19 @@ final class EventSubscription {
             nextPosition = reader.getNextPosition();
         }
         position = nextPosition;
+        if (!includesEmptyBatch && events.getEventCount() == 0 && unsentSourcePositions.isEmpty()) {
+            return null;
+        }
         return finishBatch(events).setWatermark(epochs.toPosition(nextPosition)).build();
     }
 
     private EventBatch.Builder finishBatch(EventBatchWriter events) {
-        EventBatch.Builder batch = events.finish().putAllArrivalSourcePositions(unsentSourcePositions);
-        unsentSourcePositions = Map.of();
+        EventBatch.Builder batch = events.finish();
+        if (!unsentSourcePositions.isEmpty()) {
+            batch.putAllArrivalSourcePositions(unsentSourcePositions);
+            unsentSourcePositions = Map.of();
+        }
         return batch;
-    }
-
-    /** Returns whether {@code batch} has more than a watermark, and must therefore be sent. */
-    static boolean hasContent(EventBatch batch) {
-        return batch.getPositionDeltasCount() > 0 || batch.hasMove() || batch.getArrivalSourcePositionsCount() > 0;
     }
 
     private boolean includesFeeder(String feederId) {

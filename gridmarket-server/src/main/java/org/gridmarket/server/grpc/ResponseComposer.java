@@ -180,7 +180,7 @@ final class ResponseComposer {
         long startPosition = events.getPosition();
         EventBatch batch;
         try {
-            batch = events.readEvents(reader, endPosition, subscriptionsPaused ? 0 : budgetBytes);
+            batch = events.readEvents(reader, endPosition, subscriptionsPaused ? 0 : budgetBytes, includesEmptyBatch);
         } catch (UnreadableArchiveException exception) {
             if (System.nanoTime() - lastReplyNanos > IDLE_TIMEOUT_NANOS) {
                 throw exception;
@@ -189,7 +189,7 @@ final class ResponseComposer {
             return;
         }
         budgetBytes -= events.getPosition() - startPosition;
-        if (includesEmptyBatch || EventSubscription.hasContent(batch)) {
+        if (batch != null) {
             response.addItems(TradeItem.newBuilder().setEvents(batch));
         }
     }

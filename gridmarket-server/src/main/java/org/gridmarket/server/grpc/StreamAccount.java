@@ -7,6 +7,9 @@ import org.gridmarket.shard.rpc.Statuses;
 final class StreamAccount {
     private static final long MAX_REPLY_BYTES = 2L << 20;
 
+    /** The node's counter is charged in whole blocks, so that the usual reply or two do not touch it. */
+    private static final long BLOCK_BYTES = 1024;
+
     private final Caller caller;
     private final StreamResources resources;
     private long totalBytes;
@@ -64,8 +67,9 @@ final class StreamAccount {
 
     private void addBytes(long bytes) {
         if (open) {
+            long previousBlockCount = totalBytes / BLOCK_BYTES;
             totalBytes += bytes;
-            resources.retainedBytes().add(caller, bytes);
+            resources.retainedBytes().add(caller, (totalBytes / BLOCK_BYTES - previousBlockCount) * BLOCK_BYTES);
         }
     }
 }

@@ -88,8 +88,8 @@ final class StreamFeeds {
                 if (events == null) {
                     throw Objects.requireNonNull(entry.getValue().failure());
                 }
-                EventBatch batch = events.readEvents(reader, endPosition, budgetBytes);
-                if (isTick || EventSubscription.hasContent(batch)) {
+                EventBatch batch = events.readEvents(reader, endPosition, budgetBytes, isTick);
+                if (batch != null) {
                     response.addItems(
                             TradeItem.newBuilder().setFeedId(entry.getKey()).setEvents(batch));
                 }

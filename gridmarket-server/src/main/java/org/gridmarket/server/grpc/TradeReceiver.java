@@ -20,16 +20,20 @@ final class TradeReceiver implements StreamObserver<TradeRequest>, TradeStream {
     private final ShardHost host;
     private final Caller caller;
     private final TradeSender sender;
-    private final CallerRates rates;
+    private final CallerRates.BatchMeter meter;
     private final Runnable batchListener;
     private @Nullable ShardLeader leader;
+
+    /** The caller's rights without commands, once it has been found to be a trader. */
+    private @Nullable ScopedCommandBatch emptyBatch;
+
     private boolean discardsRequests;
 
     TradeReceiver(ShardHost host, Caller caller, TradeSender sender, CallerRates rates, Runnable batchListener) {
         this.host = host;
         this.caller = caller;
         this.sender = sender;
-        this.rates = rates;
+        this.meter = rates.createBatchMeter(caller);
         this.batchListener = batchListener;
     }
 
@@ -93,18 +97,24 @@ final class TradeReceiver implements StreamObserver<TradeRequest>, TradeStream {
         }
     }
 
+    private ScopedCommandBatch getEmptyBatch() {
+        if (emptyBatch == null) {
+            caller.requireTrader();
+            CommandRights rights = caller.getCommandRights();
+            emptyBatch = ScopedCommandBatch.newBuilder()
+                    .addAllDeviceIdPrefixes(rights.scope().prefixes())
+                    .setAggregatorId(rights.scope().aggregatorId())
+                    .setForbiddenLevels(rights.forbiddenLevels())
+                    .build();
+        }
+        return emptyBatch;
+    }
+
     @SuppressWarnings("FutureReturnValueIgnored") // The callback only queues a reply.
     private void submitBatch(ShardLeader shardLeader, SubmitBatch batch) {
-        caller.requireTrader();
+        ScopedCommandBatch.Builder scopedBatch = getEmptyBatch().toBuilder().setCommands(batch.getCommands());
         batchListener.run();
         int commandCount = new CommandBatchReader(batch.getCommands()).getCount();
-        CommandRights rights = caller.getCommandRights();
-        ScopedCommandBatch scopedBatch = ScopedCommandBatch.newBuilder()
-                .setCommands(batch.getCommands())
-                .addAllDeviceIdPrefixes(rights.scope().prefixes())
-                .setAggregatorId(rights.scope().aggregatorId())
-                .setForbiddenLevels(rights.forbiddenLevels())
-                .build();
         long batchId = batch.getBatchId();
         long idealSendNanos = shardLeader.getRounds().getLeaderArrivals().computeIdealSendNanos(batch.getSendNanos());
         long arrivalNanos = System.nanoTime();
@@ -112,18 +122,18 @@ final class TradeReceiver implements StreamObserver<TradeRequest>, TradeStream {
         CompletableFuture<BatchOutcome> future = new CompletableFuture<>();
         future.whenComplete((outcome, failure) -> {
             if (failure == null) {
-                rates.getMetrics().recordDecisions(caller, commandCount, System.nanoTime() - arrivalNanos);
+                meter.recordDecisions(commandCount, System.nanoTime() - arrivalNanos);
                 sender.addReply(new Reply(batchId, idealSendNanos, outcome));
             } else {
                 sender.fail(failure);
             }
         });
         sender.expectReply();
-        if (!rates.admitBatch(caller, commandCount)
+        if (!meter.admitBatch(commandCount)
                 || sender.isMemoryExhausted()
-                || !shardLeader.offerCommands(caller.name(), scopedBatch, commandCount, future)) {
+                || !shardLeader.offerCommands(caller.name(), scopedBatch.build(), commandCount, future)) {
             shardLeader.countRefusal(commandCount);
-            rates.getMetrics().recordRefusals(caller, commandCount);
+            meter.recordRefusals(commandCount);
             sender.addReply(new Reply(batchId, idealSendNanos, null));
         }
     }

@@ -15,7 +15,7 @@ final class TrafficMetrics {
     private final Timer batchLatency;
     private final Map<String, TokenCounters> countersByName = new ConcurrentHashMap<>();
 
-    private record TokenCounters(Counter calls, Counter commands, Counter refusedCommands) {}
+    record TokenCounters(Counter calls, Counter commands, Counter refusedCommands) {}
 
     TrafficMetrics(MeterRegistry registry) {
         this.registry = registry;
@@ -29,16 +29,11 @@ final class TrafficMetrics {
         getCounters(caller).calls().increment();
     }
 
-    void recordDecisions(Caller caller, int commandCount, long latencyNanos) {
-        getCounters(caller).commands().increment(commandCount);
+    void recordBatchLatency(long latencyNanos) {
         batchLatency.record(latencyNanos, TimeUnit.NANOSECONDS);
     }
 
-    void recordRefusals(Caller caller, int commandCount) {
-        getCounters(caller).refusedCommands().increment(commandCount);
-    }
-
-    private TokenCounters getCounters(Caller caller) {
+    TokenCounters getCounters(Caller caller) {
         return countersByName.computeIfAbsent(
                 caller.name(),
                 token -> new TokenCounters(

@@ -73,19 +73,14 @@ final class NodeRelayHost implements RelayHost {
     }
 
     @Override
-    public boolean isValidToken(ByteString secretHash) {
-        return findCaller(secretHash) != null;
+    public TokenCheck createTokenCheck(ByteString secretHash) {
+        return new TokenCheck(secretHash, () -> cache.getView().getCallersBySecretHash(), cache::isConfirmed);
     }
 
     @Override
     public @Nullable TradeStream openStream(ByteString secretHash, TradeChannel channel) {
-        Caller caller = findCaller(secretHash);
+        Caller caller = createTokenCheck(secretHash).findCaller();
         return caller == null ? null : streams.openStream(caller, channel);
-    }
-
-    private @Nullable Caller findCaller(ByteString secretHash) {
-        Caller caller = cache.getView().getCallersBySecretHash().get(secretHash);
-        return caller != null && caller.describeExpiry().isEmpty() && cache.isConfirmed() ? caller : null;
     }
 
     private void receiveFrame(String senderId, ByteString payload) {

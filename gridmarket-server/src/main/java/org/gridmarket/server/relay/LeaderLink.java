@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 import org.gridmarket.protocol.v1.CallMessage;
 import org.gridmarket.protocol.v1.TradeRequest;
 import org.gridmarket.server.grpc.TradeChannel;
@@ -79,6 +80,7 @@ final class LeaderLink extends Link {
     private final class Call implements TradeChannel {
         private final long callId;
         private final ByteString secretHash;
+        private final BooleanSupplier tokenCheck;
         private final AtomicLong unreadByteCount = new AtomicLong();
         private final AtomicInteger queuedCount = new AtomicInteger();
         private @Nullable TradeStream stream;
@@ -86,6 +88,7 @@ final class LeaderLink extends Link {
         Call(long callId, ByteString secretHash) {
             this.callId = callId;
             this.secretHash = secretHash;
+            tokenCheck = host.createTokenCheck(secretHash);
         }
 
         void start() {
@@ -97,7 +100,7 @@ final class LeaderLink extends Link {
         }
 
         void handleRequest(ByteString payload) {
-            if (stream == null || !host.isValidToken(secretHash)) {
+            if (stream == null || !tokenCheck.getAsBoolean()) {
                 close(INVALID_TOKEN);
                 return;
             }
@@ -174,7 +177,7 @@ final class LeaderLink extends Link {
                 return;
             }
             CallMessage sent =
-                    message.hasEnd() || host.isValidToken(secretHash) ? message : createEnd(callId, INVALID_TOKEN);
+                    message.hasEnd() || tokenCheck.getAsBoolean() ? message : createEnd(callId, INVALID_TOKEN);
             sendMessage(sent);
             if (sent.hasEnd()) {
                 release();

@@ -1,6 +1,7 @@
 package org.gridmarket.server.relay;
 
 import com.google.protobuf.ByteString;
+import java.util.function.BooleanSupplier;
 import org.gridmarket.protocol.Rounds;
 import org.gridmarket.protocol.v1.RelayFrame;
 import org.gridmarket.server.grpc.TradeChannel;
@@ -21,8 +22,8 @@ public interface RelayHost {
     /** Sends a frame, perhaps to this node. It may be lost. */
     void sendFrame(String nodeId, RelayFrame frame);
 
-    /** Returns whether this node accepts the token now. */
-    boolean isValidToken(ByteString secretHash);
+    /** Returns a check of whether this node accepts the token at the time of each call. One thread at a time may use it. */
+    BooleanSupplier createTokenCheck(ByteString secretHash);
 
     /** Returns null unless this node accepts the token now. */
     @Nullable

@@ -18,6 +18,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.gridmarket.protocol.Rounds;
@@ -282,8 +283,8 @@ class RelayServiceTest {
         }
 
         @Override
-        public boolean isValidToken(ByteString secretHash) {
-            return acceptsToken;
+        public BooleanSupplier createTokenCheck(ByteString secretHash) {
+            return () -> acceptsToken;
         }
 
         @Override
