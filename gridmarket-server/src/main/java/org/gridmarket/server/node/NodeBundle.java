@@ -37,6 +37,8 @@ public record NodeBundle(Path directory, Settings settings, ControlState initial
             // Each growth of the heap costs a full collection. Untouched pages use no memory.
             "-Xms1536m",
             "-Xmn96m",
+            // A heap that ends below 4 GiB needs no shift to decode a reference; see journal/command-cost.md.
+            "-XX:HeapBaseMinAddress=512m",
             "-XX:MetaspaceSize=128m",
             // By default a full collection leaves up to 5% of the old generation as filler, which looks like live
             // arrays.
