@@ -5,6 +5,7 @@ import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
 import org.gridmarket.core.Units;
+import org.gridmarket.core.allowance.Capacity;
 import org.gridmarket.core.allowance.CurtailmentCauses;
 import org.gridmarket.core.order.CauseKind;
 import org.gridmarket.core.order.EventCause;
@@ -32,8 +33,13 @@ final class EventCauses {
     void recordDenial(int row) {
         int depth = book.maker.getBindingDepth(row);
         int ownDepth = book.boundary.getDepth();
-        denialDepths[Horizon.toDirection(row).getIndex()] =
-                depth != ownDepth && book.boundary.getCapacity().isOutage(row) ? ownDepth : depth;
+        denialDepths[Horizon.toDirection(row).getIndex()] = depth != ownDepth && isOutage(row) ? ownDepth : depth;
+    }
+
+    /** Most commands ask, so it searches the limits only if a capacity of the slot is negative. */
+    private boolean isOutage(int row) {
+        Capacity capacity = book.boundary.getCapacity();
+        return (capacity.getWatts(row) < 0 || !capacity.getPartSlotLimits(row).isEmpty()) && capacity.isOutage(row);
     }
 
     /** Notes the rows that exceed their capacity before a pass, in which one side of a crossed cut exceeds it until the other follows. */
