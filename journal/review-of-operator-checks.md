@@ -14,7 +14,7 @@ No fault test's limit or seed changed. [As applied](#as-applied) has the present
 | `SafetyChecker` | Any device change, measurement or network change permits curtailments in all trees for the rest of the run, as a limit already did | Only a restrictive change, or a measurement that raises a reduction |
 | Mixed simulation, `DeviceChanger` | Any change relaxes `REFUND` for the device's orders, and `FIRMNESS` and `RENT` for their slots | Only a restrictive change (run) |
 | Mixed simulation, `MeasurementInjector` | Any measurement turns off `FIRMNESS` in all slots, and `RENT` until the network is idle. The size of a reduction comes from the market | Only a fresh measurement that is the latest (run), and only in the slots that it reduces |
-| Mixed simulation, added feeder | `SOLVENCY` and `SUPPLIER` stop in all slots until the next exact publication, and the final cost is never checked, also on one shard | Only on several shards (run). Better, bound the deficit by the new feeder's share of the depth |
+| Mixed simulation, added feeder | `SOLVENCY` and `SUPPLIER` stop in all slots until the next exact publication, and the final cost is never checked, also on one shard | Only on several shards (run). Since [share rounds](supply-position.md#a-share-for-a-new-feeder) there is no exemption |
 | `TestGrid.moveMarket` | A deferred move is dropped, and only `TradeValueTest` reads the result. Another test can pass without its move | Throw, and give the random workloads a `tryMoveMarket` with a count of completed moves |
 
 The three forms marked "run" were applied together to seeds 900,001 to 902,000, and no further seed failed.
