@@ -91,6 +91,27 @@ final class Curtailer {
         return true;
     }
 
+    /** See {@link Feeder#curtailSlot}. */
+    void curtailSlot(int slot) {
+        book.causes.beginCurtailment();
+        for (int index = 0; index < orders.getRowCount(); index++) {
+            int order = index;
+            if (orders.isLive(order)
+                    && book.readSchedule(order).getPeakWatts(horizon.getStartSecond(slot), horizon.getEndSecond(slot))
+                            > 0) {
+                curtailOrder(order, fill -> {
+                    int watts = horizon.getSlot(schedule.getStart(fill)) == slot ? schedule.getWatts(fill) : 0;
+                    if (watts > 0) {
+                        trader.curtailCrossed(order, fill, watts);
+                    }
+                    return watts;
+                });
+            }
+        }
+        // The next pass withdraws the requests for headroom, and reports the cuts.
+        due = true;
+    }
+
     private void curtailRows() {
         due = !crossExcess()
                 || (hasRemainder() && !crossRemainders())

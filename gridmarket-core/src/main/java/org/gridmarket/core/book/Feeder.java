@@ -335,6 +335,11 @@ public final class Feeder implements Allocator {
         }
     }
 
+    /** Curtails every fill in {@code slot}, whatever the headroom. The same input must curtail the flow that relies on them. */
+    public void curtailSlot(int slot) {
+        curtailer.curtailSlot(slot);
+    }
+
     @Override
     public long getIdleUntilMillis() {
         boolean busy = hasUrgentWork()

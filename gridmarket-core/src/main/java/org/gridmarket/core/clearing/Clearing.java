@@ -154,6 +154,11 @@ public final class Clearing implements Allocator {
         return pledges;
     }
 
+    /** Returns the slots that have pledges in both rows, until their {@link PledgeRebuild} has finished. */
+    public List<Integer> listTwoSidedSlots() {
+        return rebuild.listTwoSidedSlots();
+    }
+
     boolean isLockedByRelief(int row) {
         return relief.isLocked(row);
     }

@@ -4,6 +4,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.function.ToLongFunction;
+import java.util.stream.IntStream;
 import org.gridmarket.core.allowance.Boundary;
 import org.gridmarket.core.allowance.RecoveryPhase;
 import org.gridmarket.core.allowance.Summary;
@@ -53,6 +54,21 @@ final class PledgeRebuild {
 
     boolean isRebuilding(int row) {
         return !retainedWattsByRowId.isEmpty() && retainedWattsByRowId.containsKey(horizon.toRowId(row));
+    }
+
+    List<Integer> listTwoSidedSlots() {
+        if (retainedWattsByRowId.isEmpty()) {
+            return List.of();
+        }
+        Pledges pledges = clearing.getPledges();
+        return IntStream.iterate(
+                        horizon.getFirstTradingRow(),
+                        row -> row < horizon.getRowCount(),
+                        row -> row + Horizon.ROWS_PER_SLOT)
+                .filter(row ->
+                        canSelectRow(row) && pledges.hasPledge(row) && pledges.hasPledge(Horizon.toOppositeRow(row)))
+                .mapToObj(Horizon::toSlot)
+                .toList();
     }
 
     /** Returns the sum of allowances in {@code row} that is safe whatever the capacity, or {@link Long#MIN_VALUE}. */

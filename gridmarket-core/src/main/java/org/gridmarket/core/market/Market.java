@@ -297,7 +297,8 @@ final class Market {
         if (!horizon.hasReachedGate(0) || horizon.hasCurrentSlotEnded()) {
             review();
         }
-        recordExpectedFlow();
+        // A shard that was down has not carried the ended slot's flow until now.
+        recordExpectedFlow(Math.min(horizon.getStartMillis(0), context.clock.getMarketMillis()));
     }
 
     /** Applies the present lead times and rules. */
@@ -350,6 +351,10 @@ final class Market {
 
     /** Samples the running slot. Commands do not, but each leads to a scan, which does. */
     private void recordExpectedFlow() {
+        recordExpectedFlow(context.clock.getMarketMillis());
+    }
+
+    private void recordExpectedFlow(long sinceMillis) {
         Capacity capacity = boundary.getCapacity();
         for (int row = 0; row < Horizon.ROWS_PER_SLOT; row++) {
             capacity.getMeter()
@@ -358,7 +363,7 @@ final class Market {
                             capacity.getBaseWatts(row)
                                     + allocator.getPosition(row)
                                     + getSwitches().sumReservedWatts(row),
-                            context.clock.getMarketMillis());
+                            sinceMillis);
         }
     }
 

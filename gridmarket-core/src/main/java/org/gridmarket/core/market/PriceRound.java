@@ -90,6 +90,7 @@ final class PriceRound {
         for (int index = visitedCount; index < parentsFirst.length; index++) {
             parentsFirst[index].recordQuote();
         }
+        JointOutage.curtailSlots(markets);
         finishedPhaseCount = 0;
     }
 

@@ -12,7 +12,6 @@ import java.time.Instant;
 import java.util.List;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
-import org.gridmarket.core.fixture.ExpectedFailure;
 import org.gridmarket.core.fixture.GridBuilder;
 import org.gridmarket.core.fixture.RecordedEvent;
 import org.gridmarket.core.fixture.ReleaseFixture;
@@ -218,14 +217,28 @@ class InterruptedTradesUpgradeTest {
 
     /** The file has the same fills and limits, with all markets on one shard. */
     @Test
-    @ExpectedFailure("one commit could curtail both feeders, but they are curtailed in turns, which need headroom")
     void outageCurtailsNettingOnBothSidesOnOneShard() throws IOException {
         ReleasedShards shards = ReleasedShards.readResource("two-sided-outage-one-shard-format-3.bin.gz");
 
-        shards.runTicks(SETTLING_TICK_COUNT);
+        for (int tick = 0; tick < SETTLING_TICK_COUNT; tick++) {
+            shards.runTicks(1);
+            assertThat(sumPowerWatts(shards, "a", 1) + sumPowerWatts(shards, "c", 1))
+                    .isZero();
+        }
 
         assertThat(List.of(sumPowerWatts(shards, "a", 1), sumPowerWatts(shards, "c", 1)))
                 .containsOnly(0L);
+        assertThat(shards.getEvents()).allMatch(event -> event.type() == EventType.CURTAILED);
+        assertThat(shards.sumSettlement(row -> row.money().charged().longValueExact()))
+                .isZero();
+        assertThat(shards.getChangeStatus("substation").excessWatts()).isZero();
+
+        shards.apply(new Operation.AddLimit(
+                "substation", "open", toSlotMillis(1), toSlotMillis(2), 2000, 2000, false, /* replace= */ true));
+        shards.runTicks(SETTLING_TICK_COUNT);
+
+        assertThat(shards.getChangeStatus("substation").isPending()).isFalse();
+        assertThat(sumPowerWatts(shards, "a", 1)).isPositive();
     }
 
     @ParameterizedTest
