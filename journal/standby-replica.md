@@ -99,6 +99,13 @@ who wrote its snapshot. Hashing every market between two copies would close the 
 The standby keeps three independent executions at ordinary load and through a short herd, and has the witness's capacity when that is needed.
 The witness saves CPU only where it is spare.
 
+## When to copy a snapshot
+
+The standby copied a snapshot of 170 MB after 1,000 entries. That was meant to be 30 s, but shorter rounds made it 18 s at 10,000 commands/s, and the copies became most of the traffic between nodes. Each also made the follower write a snapshot.
+
+The limit exists to bound the standby's replay, and 1,000 entries took about 3 s at that rate and about 20 s at saturation. A higher count alone would have allowed minutes. The peers' probe reports therefore carry the CPU time
+of the entries that the standby lacks, and it copies beyond 15 s. A limit of 6,000 entries bounds the log of a cheap shard.
+
 ## Needless execution
 
 `StandbyTest` and `StandbyShardTest` each failed in CI with a standby that had executed. Neither failure repeated in 141 and 66 runs, cold and warm, with up to four JVMs to a core,
