@@ -69,6 +69,28 @@ class DeviceChangeTest {
         grid.finishAudit();
     }
 
+    @ParameterizedTest
+    @CsvSource({"1000, 0", "0, -1000"})
+    void ratingThatRestrictsNoOrderForcesNoPendingRelease(long addedImportWatts, long addedExportWatts) {
+        TestGrid grid = GridBuilder.describeFeeder(1000).build();
+        changeDevice(grid, "a", null, 2000L, null);
+        grid.place("a", buy(500).withPower(1000));
+        grid.place("b", sell(1000).withPower(2000));
+        grid.amend("a", buy(1000).withSlots(2, 2).withPower(2000));
+
+        Device device = grid.getDevice("a").device();
+        grid.apply(new Operation.ChangeDevice(
+                "feeder",
+                "a",
+                device.maxImportWatts() + addedImportWatts,
+                device.maxExportWatts() + addedExportWatts,
+                null,
+                null));
+        grid.runPriceRounds();
+
+        assertThat(List.of(sumWatts(grid, "a", 1), sumWatts(grid, "b", 1))).containsExactly(1000L, -2000L);
+    }
+
     @Test
     void higherMinimumPowerLeavesNoFillBelowIt() {
         TestGrid grid = GridBuilder.describeFeeder(1000).build();

@@ -20,6 +20,7 @@ import org.gridmarket.core.fixture.TestShard;
 import org.gridmarket.core.network.BaseLoad;
 import org.gridmarket.core.order.ServiceLevel;
 import org.gridmarket.core.settlement.SettlementRow;
+import org.gridmarket.core.time.TickPace;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -245,6 +246,27 @@ class FeederSwitchTest {
         assertThat(grid.sumEnergyWh("c")).isZero();
         assertThat(grid.getFlowWatts("new", 1)).isEqualTo(10_000);
         finishAudit(grid);
+    }
+
+    /** A busy shard clears each row of the old parent only in one tick of an interval. */
+    @Test
+    void feederThatReturnsToAnOutageMakesNoFill() {
+        for (int tickCount = 0; tickCount < TickPace.INTERVAL_TICKS; tickCount++) {
+            TestGrid grid = describeNetwork(100_000, 50_000, 50_000).build();
+            Paces.setMinLevel(grid, TickPace.Level.SATURATED);
+            grid.setLimits("old", 0, 0);
+            grid.runPriceRounds();
+            reserveSwitch(grid, NEW_PATH);
+            placeOrder(grid, "a", buy(1000));
+            placeOrder(grid, "b", sell(1000));
+            grid.runTicks(tickCount);
+
+            grid.apply(new Operation.AbandonSwitch("moving"));
+            runTransfers(grid);
+
+            assertThat(grid.getMarket("old").childIds()).contains("moving");
+            assertThat(grid.listEvents("a")).allMatch(event -> event.changes().isEmpty());
+        }
     }
 
     @Test
