@@ -50,3 +50,42 @@ counter of admitted bytes omits devices and order rows. It takes **3.1 and 2.9 m
 estimate depends on the time.
 
 The price: below 80%, growth that no command or operation causes can stay unseen for 8 s instead of 1.
+
+## What is promoted
+
+A full collection takes about 0.4 s, against a target of 100 ms in 30 minutes of the peak. The serial collector has one whenever the old generation is full, so the question is what fills it.
+async-profiler's `alloc=1m,live` answers that, because an object that died in the old generation still looks live to it.
+
+`bench --tls --devices 1000000 --clients 100 --rate 10000 --seed 9103`, for 140 s after the warm-up. The figures are for all three nodes.
+
+| Source | MB | Change |
+|---|---|---|
+| The encoder's buffer, which grows to the largest market in each snapshot | 190 | The next snapshot reuses it |
+| Order tables, which grow by a fifth | 79 | None |
+| Schedule arenas | 66 | None |
+| Hash maps of unsettled ids and delivered floors | 28 | None |
+| Everything else | 51 | None |
+
+Two sources are rarer, and each is as large as a shard's state, 170 MB.
+
+| Source | Change |
+|---|---|
+| A leader's snapshot waits on the heap for its file. So does a follower's until its thread has opened the file | Later snapshots reuse the blocks |
+| A replica loads a snapshot, as a standby does after an overload | None. Filling the book causes one or two |
+
+Both pools hold **weak** references. A promoted buffer stays until the next full collection anyway, so reusing it costs nothing, and the live heap does not grow.
+
+### Young pauses
+
+Two thirds of a young pause scan dirty cards, and one third copies survivors. Nearly everything that survived two collections survived all fifteen, and was copied each time.
+`CellBenchmark 1000000 3 9110 peak:3333:240` with `-Xmn160m -XX:SurvivorRatio=1` ran once with each threshold, side by side.
+
+| `MaxTenuringThreshold` | Mean of the last 180 pauses, ms | Promoted meanwhile, MiB |
+|---|---|---|
+| 15 | 16.3 | 383 |
+| **2** | 13.3 | 396 |
+
+### A leader's snapshot
+
+The leader encoded all markets in one pause of its apply thread, because a low-priority thread that holds the state's lock can stall it. Encoding a shard took 51 to 84 ms. A thread of normal priority now
+encodes one market at a time, and entries encode only the markets that they change. A packed table that has not changed since its last compaction is no longer compacted again. Neither change was timed by itself.

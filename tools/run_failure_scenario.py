@@ -35,7 +35,7 @@ NORMAL_P99_MILLIS = 100
 NORMAL_SECONDS = 5
 MAX_QUOTE_AGE_MILLIS = 1000
 MAX_NODE_MEMORY_MIB = 4096
-# A node touches its 2 GiB heap at the start, so its resident memory would hide growth below that.
+# A node touches its initial heap at the start, so its resident memory would hide growth below that.
 MAX_RETAINED_HEAP_MIB = 512
 # A client that drops no command needs 10 s x 0.4 / (1 - 0.14) = 4.7 s at full capacity for this herd's backlog.
 HERD_TO_CAPACITY_RATIO = 1.4

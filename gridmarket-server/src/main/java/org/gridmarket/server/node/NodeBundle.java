@@ -64,8 +64,11 @@ public record NodeBundle(Path directory, Settings settings, ControlState initial
 
     /** Override {@link #JVM_OPTIONS} for a Linux node that shares neither its core nor its memory with other nodes. */
     public static final List<String> DEDICATED_JVM_OPTIONS = List.of(
-            "-Xms2g",
+            // A book that doubles in a peak leaves about 800 MiB of outgrown arrays; see journal/node-memory.md.
+            "-Xms2600m",
             "-Xmn512m",
+            // What survives two young collections is market state. Copying it 15 times only lengthens each pause.
+            "-XX:MaxTenuringThreshold=2",
             // Commands wait mostly for TLB misses. The first touch of a huge page must not fall into a collection.
             "-XX:+UseTransparentHugePages",
             "-XX:+AlwaysPreTouch",
