@@ -20,8 +20,10 @@ final class JointOutage {
         Market[] parentsFirst = markets.listParentsFirst();
         for (int index = 0; index < markets.getParentCount(); index++) {
             if (parentsFirst[index].getAllocator() instanceof Clearing clearing) {
-                for (int slot : clearing.listTwoSidedSlots()) {
-                    curtailSlot(markets, parentsFirst[index], slot);
+                List<Integer> slots = clearing.listTwoSidedSlots();
+                // An iterator would allocate in every tick.
+                for (int slotIndex = 0; slotIndex < slots.size(); slotIndex++) {
+                    curtailSlot(markets, parentsFirst[index], slots.get(slotIndex));
                 }
             }
         }
