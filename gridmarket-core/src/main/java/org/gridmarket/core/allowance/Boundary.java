@@ -341,8 +341,12 @@ public final class Boundary {
             // A curtailment or a gold order waits for a grant, or fills have lost their allowance.
             return true;
         }
-        if (watts <= 0 && reportedWatts <= 0 && target > 0 && getRentLevel(row) == 0) {
-            // Nobody needs this relief.
+        if (watts <= 0
+                && reportedWatts <= 0
+                && target > 0
+                && getRentLevel(row) == 0
+                && (column != Summary.POSITION || row >= Capacity.MEASURED_ROW_COUNT)) {
+            // Nobody needs this relief, and no ancestor's meter expects it.
             return false;
         }
         return horizon.isRanked(Horizon.toSlot(row))

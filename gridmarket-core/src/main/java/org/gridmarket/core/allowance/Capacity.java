@@ -226,6 +226,66 @@ public final class Capacity {
         return meter;
     }
 
+    /** Samples the expected flow of {@code row}, which is in the running slot. */
+    public void recordExpectedFlow(int row, long committedWatts) {
+        long watts = getBaseWatts(row) + committedWatts;
+        long switchedWatts = 0;
+        long explainedWatts = 0;
+        if (switches.hasReservations()) {
+            long rowId = horizon.toRowId(row);
+            watts += switches.sumOverMeteredFeeders(feeder -> feeder.getWatts(rowId));
+            switchedWatts = switches.sumOverMeteredFeeders(feeder -> Math.max(0, feeder.getWatts(rowId)));
+            explainedWatts = sumExplainedWatts(row);
+        }
+        meter.recordExpectedFlow(
+                Horizon.toDirection(row),
+                watts,
+                switchedWatts,
+                explainedWatts,
+                horizon.getClock().getMarketMillis());
+    }
+
+    /** Returns whether a reduction has changed. */
+    public boolean setMeteredFeeder(String feederId, MeteredFeeder meteredFeeder) {
+        switches.setMeteredFeeder(feederId, meteredFeeder);
+        boolean changed = false;
+        for (int row = 0; row < Horizon.ROWS_PER_SLOT; row++) {
+            changed |= meter.explainLastMeasurement(
+                    Horizon.toDirection(row),
+                    sumExplainedWatts(row),
+                    horizon.getClock().getMarketMillis());
+        }
+        return changed;
+    }
+
+    /** Returns the rise of the flow in {@code row} that feeders explain whose departure from the old parent has been measured. */
+    private long sumExplainedWatts(int row) {
+        long rowId = horizon.toRowId(row);
+        return switches.sumOverMeteredFeeders(
+                feeder -> IntegerMath.clamp(-feeder.getWatts(rowId), 0, feeder.departedWatts()));
+    }
+
+    /** Removes the reservation for a feeder whose switch is confirmed or has had no transfer. Returns whether a reduction has changed. */
+    public boolean endReservation(String feederId) {
+        if (!switches.listReservedFeederIds().contains(feederId)) {
+            return false;
+        }
+        boolean changed = false;
+        for (int row = 0; row < Horizon.ROWS_PER_SLOT; row++) {
+            changed |= meter.removeSwitchedFlow(
+                    Horizon.toDirection(row),
+                    Math.max(0, switches.getMeteredFeeder(feederId).getWatts(horizon.toRowId(row))),
+                    getPeriodMillis());
+        }
+        switches.removeReservation(feederId);
+        return changed;
+    }
+
+    /** Returns the start of the running half hour. */
+    private long getPeriodMillis() {
+        return horizon.getStartMillis(0) - horizon.getStartMillis(0) % BaseLoad.PERIOD_MILLIS;
+    }
+
     public long getMarginWatts() {
         return marginWatts;
     }
@@ -379,7 +439,7 @@ public final class Capacity {
             meter.reviseForecast(
                     direction,
                     newForecast.getFlowWatts(millis, direction) - oldForecast.getFlowWatts(millis, direction),
-                    millis - millis % BaseLoad.PERIOD_MILLIS);
+                    getPeriodMillis());
         }
     }
 

@@ -12,7 +12,10 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Meters and devices lag, so a measurement may show any expected flow of the last minute. A reduction therefore rises only to the
  * difference from the highest of those, and falls only to the difference from the lowest since its last rise. A new forecast changes
- * no real flow, so it replaces the old one in that minute too. See journal/measured-flow.md.
+ * no real flow, so it replaces the old one in that minute too.
+ *
+ * <p>A feeder in a switch is expected on its old path until the confirmation. Its absence frees nothing, and its presence on the new path
+ * is unforecast load, except for the flow that the old parent's meter lacks. See journal/measured-flow.md.
  */
 public final class FlowMeter {
     private static final long WINDOW_SECONDS = MeasuredFlow.MAX_AGE_MILLIS / 1000;
@@ -41,11 +44,40 @@ public final class FlowMeter {
 
         long changeSecond;
 
+        /** The fall of the flow that open switches may cause. A sample precedes each measurement, so no snapshot holds it or the next field. */
+        long switchedWatts;
+
+        /** The rise of the flow that open switches explain. */
+        long explainedWatts;
+
+        /** The deviation before the last measurement, and the lowest one that it shows without {@link #explainedWatts}. */
+        long previousDeviationWatts;
+
+        long lowestDeviationWatts;
+
+        /** The value of {@link #switchedWatts} at the last measurement, and the part of it that this measurement lacks. */
+        long measuredSwitchedWatts;
+
+        long departedWatts;
+
+        /** Returns whether the reduction has changed. */
+        boolean setDeviation(long watts) {
+            long oldReductionWatts = reductionWatts;
+            if (watts != deviationWatts) {
+                deviationWatts = watts;
+                reductionWatts = Math.max(0, watts);
+            }
+            return reductionWatts != oldReductionWatts;
+        }
+
         boolean updateReduction(long measuredWatts, long fromSecond, long deadbandWatts) {
-            deviationWatts = IntegerMath.clamp(
-                    deviationWatts,
-                    measuredWatts - expectedWatts.findMaximum(fromSecond),
-                    measuredWatts + negatedExpectedWatts.findMaximum(fromSecond));
+            previousDeviationWatts = deviationWatts;
+            lowestDeviationWatts = measuredWatts - expectedWatts.findMaximum(fromSecond);
+            long highestDeviationWatts = measuredWatts + negatedExpectedWatts.findMaximum(fromSecond);
+            deviationWatts =
+                    IntegerMath.clamp(deviationWatts, lowestDeviationWatts - explainedWatts, highestDeviationWatts);
+            measuredSwitchedWatts = switchedWatts;
+            departedWatts = Math.max(0, deviationWatts + switchedWatts - highestDeviationWatts);
             long watts = Math.max(0, deviationWatts);
             long ignoredFallWatts = fromSecond - changeSecond < DEADBAND_SECONDS ? deadbandWatts : 0;
             if (watts <= reductionWatts && watts >= reductionWatts - ignoredFallWatts) {
@@ -60,14 +92,21 @@ public final class FlowMeter {
         }
     }
 
-    /** Records the base load plus the committed flow of the running slot. The previous value counts until {@code nowMillis}. */
-    public void recordExpectedFlow(Direction direction, long watts, long nowMillis) {
+    /**
+     * Records the base load plus the committed flow of the running slot. The previous value counts until {@code nowMillis}.
+     *
+     * @param switchedWatts the fall from {@code watts} that open switches may cause
+     * @param explainedWatts the rise from {@code watts} that open switches explain
+     */
+    void recordExpectedFlow(Direction direction, long watts, long switchedWatts, long explainedWatts, long nowMillis) {
         DirectionState state = states[direction.getIndex()];
+        state.switchedWatts = switchedWatts;
+        state.explainedWatts = explainedWatts;
         long second = nowMillis / 1000;
         // The oldest usable measurement has a window of its own.
         long oldestSecond = second - 2 * WINDOW_SECONDS;
         state.expectedWatts.setValue(watts, second, oldestSecond);
-        state.negatedExpectedWatts.setValue(-watts, second, oldestSecond);
+        state.negatedExpectedWatts.setValue(switchedWatts - watts, second, oldestSecond);
     }
 
     /**
@@ -81,10 +120,47 @@ public final class FlowMeter {
         DirectionState state = states[direction.getIndex()];
         state.expectedWatts.shiftValues(addedWatts);
         state.negatedExpectedWatts.shiftValues(-addedWatts);
-        if (deviationMillis != NO_MEASUREMENT && !MeasuredFlow.isStale(deviationMillis, periodMillis)) {
-            state.deviationWatts -= addedWatts;
-            state.reductionWatts = Math.max(0, state.deviationWatts);
+        if (wasFreshAt(periodMillis)) {
+            state.previousDeviationWatts -= addedWatts;
+            state.lowestDeviationWatts -= addedWatts;
+            state.setDeviation(state.deviationWatts - addedWatts);
         }
+    }
+
+    /** Returns whether the measurement from which the deviations come was fresh at or after {@code millis}. */
+    private boolean wasFreshAt(long millis) {
+        return deviationMillis != NO_MEASUREMENT && !MeasuredFlow.isStale(deviationMillis, millis);
+    }
+
+    /** Returns the flow of the feeders in open switches that the last measurement lacks. */
+    public long getDepartedWatts(Direction direction) {
+        return states[direction.getIndex()].departedWatts;
+    }
+
+    /**
+     * Takes {@code explainedWatts} from the rise that the last measurement has caused, since the old parent's may have arrived after it.
+     * Returns whether the reduction has changed.
+     */
+    boolean explainLastMeasurement(Direction direction, long explainedWatts, long nowMillis) {
+        DirectionState state = states[direction.getIndex()];
+        long watts = Math.max(state.previousDeviationWatts, state.lowestDeviationWatts - explainedWatts);
+        return explainedWatts > 0 && wasFreshAt(nowMillis) && state.setDeviation(Math.min(state.deviationWatts, watts));
+    }
+
+    /**
+     * Stops expecting the {@code watts} of a feeder whose switch is confirmed. A measurement during the switch, in the half hour from {@code
+     * periodMillis}, may have lacked them already, so its whole flow stays reserved. Returns whether the reduction has changed.
+     */
+    boolean removeSwitchedFlow(Direction direction, long watts, long periodMillis) {
+        DirectionState state = states[direction.getIndex()];
+        state.expectedWatts.shiftValues(-watts);
+        long removedWatts = Math.min(watts, state.measuredSwitchedWatts);
+        state.measuredSwitchedWatts -= removedWatts;
+        state.departedWatts = Math.max(0, state.departedWatts - removedWatts);
+        state.lowestDeviationWatts += removedWatts;
+        return removedWatts > 0
+                && wasFreshAt(periodMillis)
+                && state.setDeviation(Math.max(state.deviationWatts, state.lowestDeviationWatts));
     }
 
     /** Keeps the latest measurement, and returns whether a reduction has changed. One that arrives stale changes none. */
@@ -137,6 +213,10 @@ public final class FlowMeter {
             state.deviationWatts = codec.transfer(state.deviationWatts);
             state.reductionWatts = codec.transfer(state.reductionWatts);
             state.changeSecond = codec.transfer(state.changeSecond);
+            state.previousDeviationWatts = codec.transfer(state.previousDeviationWatts);
+            state.lowestDeviationWatts = codec.transfer(state.lowestDeviationWatts);
+            state.measuredSwitchedWatts = codec.transfer(state.measuredSwitchedWatts);
+            state.departedWatts = codec.transfer(state.departedWatts);
         }
     }
 }

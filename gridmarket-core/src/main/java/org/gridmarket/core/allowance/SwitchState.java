@@ -5,6 +5,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.gridmarket.core.network.FeederSwitch;
 import org.gridmarket.core.state.Codec;
@@ -36,7 +37,7 @@ public final class SwitchState {
      * @param flow on the new path, its rows hold the allowance that has come with the feeder and does not fit an ancestor
      * @param isDetached whether the feeder has left this market's subtree, as it does on the old path
      */
-    private record Reservation(String feederId, FeederFlow flow, boolean isDetached) {}
+    private record Reservation(String feederId, FeederFlow flow, boolean isDetached, MeteredFeeder meteredFeeder) {}
 
     private final Horizon horizon;
     private List<Reservation> reservations = List.of();
@@ -108,17 +109,47 @@ public final class SwitchState {
                 .toList();
     }
 
-    public FeederFlow getReservedFlow(String feederId) {
+    private Reservation getReservation(String feederId) {
         return reservations.stream()
                 .filter(reservation -> reservation.feederId.equals(feederId))
                 .findAny()
-                .orElseThrow()
-                .flow;
+                .orElseThrow();
+    }
+
+    public FeederFlow getReservedFlow(String feederId) {
+        return getReservation(feederId).flow;
+    }
+
+    public void setReservedFlow(String feederId, FeederFlow flow) {
+        Reservation old = getReservation(feederId);
+        putReservation(new Reservation(feederId, flow, old.isDetached, old.meteredFeeder));
+    }
+
+    public MeteredFeeder getMeteredFeeder(String feederId) {
+        return getReservation(feederId).meteredFeeder;
+    }
+
+    void setMeteredFeeder(String feederId, MeteredFeeder meteredFeeder) {
+        Reservation old = getReservation(feederId);
+        putReservation(new Reservation(feederId, old.flow, old.isDetached, meteredFeeder));
+    }
+
+    /** Returns the sum of {@code function} over the feeders of all reservations. */
+    long sumOverMeteredFeeders(ToLongFunction<MeteredFeeder> function) {
+        return reservations.stream()
+                .map(Reservation::meteredFeeder)
+                .mapToLong(function)
+                .sum();
     }
 
     public void addReservation(String feederId, FeederFlow flow, boolean isDetached) {
-        reservations = Stream.concat(reservations.stream(), Stream.of(new Reservation(feederId, flow, isDetached)))
-                .toList();
+        putReservation(new Reservation(feederId, flow, isDetached, MeteredFeeder.NONE));
+    }
+
+    private void putReservation(Reservation reservation) {
+        removeReservation(reservation.feederId);
+        reservations =
+                Stream.concat(reservations.stream(), Stream.of(reservation)).toList();
     }
 
     /**
@@ -151,7 +182,7 @@ public final class SwitchState {
     }
 
     /** Returns by how much the flow in {@code row} may exceed that of the market's subtree, depending on where the feeders are connected. */
-    public long sumReservedWatts(int row) {
+    private long sumReservedWatts(int row) {
         long watts = 0;
         for (int index = 0; index < reservations.size(); index++) {
             Reservation reservation = reservations.get(index);
@@ -189,11 +220,12 @@ public final class SwitchState {
         lastVersionsByFormerChildId.putAll(transferVersions(codec, lastVersionsByFormerChildId));
         reservations = codec.transferList(
                 reservations,
-                new Reservation("", FeederFlow.NONE, false),
+                new Reservation("", FeederFlow.NONE, false, MeteredFeeder.NONE),
                 reservation -> new Reservation(
                         codec.transfer(reservation.feederId),
                         reservation.flow.transfer(codec),
-                        codec.transfer(reservation.isDetached)));
+                        codec.transfer(reservation.isDetached),
+ reservation.meteredFeeder.transfer(codec)));
         if (codec.transfer(ownSwitch != null)) {
             FeederSwitch stored = Objects.requireNonNullElse(
                     ownSwitch, new FeederSwitch(FeederSwitch.Phase.PREPARING, List.of(), List.of(), Map.of()));

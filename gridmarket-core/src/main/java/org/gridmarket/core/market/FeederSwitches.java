@@ -113,6 +113,7 @@ final class FeederSwitches {
                 markets,
                 feeder,
                 open.phase() == Phase.PREPARING ? open.withPhase(Phase.TRANSFERRED, versionsByMarketId) : null);
+        SwitchMeters.updateMeters(markets);
     }
 
     private static void confirmSwitch(MarketRegistry markets, Market feeder, FeederSwitch open, long fromMillis) {
@@ -137,7 +138,9 @@ final class FeederSwitches {
         for (String marketId : open.listInvolvedIds()) {
             Market market = markets.get(marketId);
             market.prepareForChange();
-            market.getSwitches().removeReservation(feeder.getNode().id());
+            if (market.getBoundary().getCapacity().endReservation(feeder.getNode().id())) {
+                market.applyMeasuredExcess();
+            }
             market.review();
         }
         setSwitch(markets, feeder, null);

@@ -339,7 +339,7 @@ final class Market {
         }
     }
 
-    private void applyMeasuredExcess() {
+    void applyMeasuredExcess() {
         prepareForChange();
         Capacity capacity = boundary.getCapacity();
         capacity.getCauses()
@@ -353,15 +353,8 @@ final class Market {
 
     /** Samples the running slot. Commands do not, but each leads to a scan, which does. */
     private void recordExpectedFlow() {
-        Capacity capacity = boundary.getCapacity();
         for (int row = 0; row < Horizon.ROWS_PER_SLOT; row++) {
-            capacity.getMeter()
-                    .recordExpectedFlow(
-                            Horizon.toDirection(row),
-                            capacity.getBaseWatts(row)
-                                    + allocator.getPosition(row)
-                                    + getSwitches().sumReservedWatts(row),
-                            context.clock.getMarketMillis());
+            boundary.getCapacity().recordExpectedFlow(row, allocator.getPosition(row));
         }
     }
 

@@ -67,9 +67,7 @@ final class SwitchReservations {
         }
         if (!reservedWattsByRowId.equals(reservedFlow.wattsByRowId())) {
             ancestor.prepareForChange();
-            switches.removeReservation(feederId);
-            switches.addReservation(
-                    feederId, new FeederFlow(reservedFlow.baseLoad(), reservedWattsByRowId), /* isDetached= */ true);
+            switches.setReservedFlow(feederId, new FeederFlow(reservedFlow.baseLoad(), reservedWattsByRowId));
             ancestor.review();
         }
     }

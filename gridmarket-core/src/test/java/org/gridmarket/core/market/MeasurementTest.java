@@ -108,6 +108,23 @@ class MeasurementTest {
         assertThat(getMeasurement(grid, "left").importReductionWatts()).isEqualTo(10_000);
     }
 
+    @ParameterizedTest
+    @CsvSource({"substation, IMPORT", "substation, EXPORT", "gsp, IMPORT"})
+    void parentExpectsACancelInBothDirections(String nodeId, Direction direction) {
+        TestGrid grid = GridBuilder.describeTree(100_000, 20_000, 100_000).build();
+        grid.place("a", (direction == Direction.IMPORT ? buy(10_000) : sell(10_000)).withPower(20_000));
+        grid.runPriceRounds();
+        grid.advanceTo(toSlotMillis(1));
+        advanceSeconds(grid, 70);
+        grid.cancel("a");
+        advanceSeconds(grid, 10);
+
+        reportFlow(grid, nodeId, 0, 0);
+
+        assertThat(getMeasurement(grid, nodeId).importReductionWatts()).isZero();
+        assertThat(getMeasurement(grid, nodeId).exportReductionWatts()).isZero();
+    }
+
     @Test
     void smallFallWaitsForFiveMinutes() {
         TestGrid grid = GridBuilder.describeTree(100_000, 30_000, 20_000)
