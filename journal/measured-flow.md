@@ -41,10 +41,29 @@ A raised one also freed export that the meter contradicted. The cause was that a
 | Shift a deviation of any age | With a dead meter, each lower forecast would add to the reduction for ever. Only a reading that was fresh in the running half hour contradicts its forecast |
 
 A switched feeder changes its ancestors' forecasts by a real load, so it shifts nothing. One cost remains: a lower forecast for the running slot alone also reduces the next slot, as a reading would.
-Open, and found by reading only: while a switch is open, both paths expect the feeder's flow, so a reading on the path that lacks it can hide as much unforecast load.
 
 The mixed simulation missed this, because it took each reduction from the market. Its `REDUCTION` check now bounds it from the reading, the latest forecast and the highest fills,
 and a revision follows 60% of the readings in seeds with forecasts. The old rule fails 46 of the first 60 such seeds.
+
+## A feeder in a switch
+
+The first version expected the feeder's flow on both paths, as the capacity reserves it. The path that lacked the feeder then hid that much unforecast load: with 5 kW of it, a switch
+stayed `reserved` for 25 kW on a 20 kW substation, and a confirmation sold the old path up to 25 kW for a minute. One meter cannot tell the feeder's arrival from unforecast load of the same size.
+
+| Option | Verdict |
+|---|---|
+| Expect the feeder on neither path | Safe, but every measured switch curtails the feeder's flow on the path that has it |
+| Expect it on the confirmed path only | Safe, but the new path curtails that flow from the switchgear's operation until two minutes after the confirmation, gold included |
+| Take the explanation that is nearer to the last deviation | It hides any step of over half the feeder's flow |
+| The confirmed path, and on the new one as much as the old parent's meter lacks | Chosen. A switch that both meters show curtails nothing, in either order of the two readings. Hiding load takes an equal unforecast fall below the old parent |
+
+The feeder's present flow counts, not the reserved one: with the latter, each curtailment of the feeder would raise the new path's reduction again. An ancestor on another shard keeps the last value.
+A confirmation treats the old path's last reading as if the feeder had already left, so its flow stays reserved until a reading shows that.
+
+These tests found a second fault, without any switch. A feeder did not report a negative position that nobody needed for relief, so after a cancel of 20 kW its ancestors
+still expected an export of -20 kW, and took a reading of 0 for 20 kW of unforecast export. The running and the next slot now report it.
+
+`REDUCTION` skipped every node that had been in a switch. It now skips only a reading that precedes a confirmation on one path, and also runs while a switch is open.
 
 ## Cost
 

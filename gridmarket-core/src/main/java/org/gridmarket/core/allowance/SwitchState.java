@@ -225,7 +225,7 @@ public final class SwitchState {
                         codec.transfer(reservation.feederId),
                         reservation.flow.transfer(codec),
                         codec.transfer(reservation.isDetached),
- reservation.meteredFeeder.transfer(codec)));
+                        reservation.meteredFeeder.transfer(codec)));
         if (codec.transfer(ownSwitch != null)) {
             FeederSwitch stored = Objects.requireNonNullElse(
                     ownSwitch, new FeederSwitch(FeederSwitch.Phase.PREPARING, List.of(), List.of(), Map.of()));

@@ -138,7 +138,9 @@ final class FeederSwitches {
         for (String marketId : open.listInvolvedIds()) {
             Market market = markets.get(marketId);
             market.prepareForChange();
-            if (market.getBoundary().getCapacity().endReservation(feeder.getNode().id())) {
+            if (market.getBoundary()
+                    .getCapacity()
+                    .endReservation(feeder.getNode().id())) {
                 market.applyMeasuredExcess();
             }
             market.review();

@@ -71,10 +71,7 @@ final class IdleChecker {
     }
 
     private void checkReductions(NodeLedger node) {
-        if (node.measuredLoad != null
-                && node.measuredLoad.slot() == Slots.toSlot(nowMillis)
-                && !node.isRetired
-                && !node.wasInSwitch) {
+        if (node.measuredLoad != null && node.measuredLoad.slot() == Slots.toSlot(nowMillis) && !node.isRetired) {
             results.add(new Result(
                     Check.REDUCTION,
                     Direction.BOTH.stream().allMatch(node::hasPlausibleReduction),

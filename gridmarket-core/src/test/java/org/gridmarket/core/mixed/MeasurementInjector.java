@@ -2,6 +2,8 @@ package org.gridmarket.core.mixed;
 
 import static org.gridmarket.core.fixture.TestGrid.toSlotMillis;
 
+import java.util.Map;
+import java.util.stream.Collectors;
 import org.gridmarket.core.fixture.TestGrid;
 import org.gridmarket.core.market.Operation;
 import org.gridmarket.core.network.Direction;
@@ -45,6 +47,13 @@ record MeasurementInjector(
                         && (keepsReductions || !isIgnored),
                 () -> node + " had " + old + ", and has " + stored);
         node.measuredLoad = isIgnored ? node.measuredLoad : boundLoad(node, watts, shardMillis);
+        // No switch is open on an idle network. With constant forecasts, every market knows them now too.
+        if (!isIgnored && node.isInSwitch && node.measuredLoad != null && !mayReviseForecast && hasConstantNodes()) {
+            findings.require(
+                    Check.REDUCTION,
+                    Direction.BOTH.stream().allMatch(node::hasPlausibleReduction),
+                    () -> node + " has " + stored + " for " + node.measuredLoad + " in a switch");
+        }
         if (mayReviseForecast && random.drawChance(60)) {
             NodeLedger revised = random.chooseElement(ledger.nodes.stream()
                     .filter(other -> other.path.contains(node))
@@ -53,17 +62,33 @@ record MeasurementInjector(
         }
     }
 
+    private boolean hasConstantNodes() {
+        return ledger.nodes.stream().noneMatch(node -> node.isRetired || node.isPending());
+    }
+
     /** Returns the base import that a measurement of {@code watts} shows, whichever fills the devices follow, or null if it is unknown. */
     private NodeLedger.MeasuredLoad boundLoad(NodeLedger node, long watts, long shardMillis) {
         int slot = Slots.toSlot(shardMillis);
         if (slot > 0 && shardMillis < toSlotMillis(slot) + SLOT_OVERLAP_MILLIS) {
             return null;
         }
+        Map<NodeLedger, Long> switchedWattsByOldParent = node.switches.stream()
+                .filter(change -> shardMillis - SLOT_OVERLAP_MILLIS < change.endMillis)
+                .collect(Collectors.toMap(
+                        change -> change.oldParent,
+                        change -> Math.abs(change.feeder.sumBaseWatts(slot))
+                                + sumPeakWatts(change.feeder, slot, Direction.IMPORT)
+                                + sumPeakWatts(change.feeder, slot, Direction.EXPORT),
+                        Long::sum));
         return new NodeLedger.MeasuredLoad(
                 slot,
                 watts - sumPeakWatts(node, slot, Direction.IMPORT),
                 watts + sumPeakWatts(node, slot, Direction.EXPORT),
-                Math.abs(watts) * MixedWorkload.DEADBAND_PERCENT / 100);
+                Math.abs(watts) * MixedWorkload.DEADBAND_PERCENT / 100
+                        + switchedWattsByOldParent.values().stream()
+                                .mapToLong(Long::longValue)
+                                .sum(),
+                switchedWattsByOldParent);
     }
 
     private long sumPeakWatts(NodeLedger node, int slot, Direction direction) {

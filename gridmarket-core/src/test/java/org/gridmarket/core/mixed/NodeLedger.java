@@ -5,6 +5,7 @@ import static org.gridmarket.core.fixture.TestGrid.toSlotMillis;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeSet;
@@ -39,8 +40,37 @@ final class NodeLedger {
         }
     }
 
-    /** The range of the base import that a measurement has shown in {@code slot}, and the fall that a reduction may ignore. */
-    record MeasuredLoad(int slot, long lowestWatts, long highestWatts, long deadbandWatts) {}
+    /**
+     * The range of the base import that a measurement has shown in {@code slot}.
+     *
+     * @param ignoredFallWatts the fall that a reduction may ignore: the deadband, and the flow of recently switched feeders
+     * @param switchedWattsByOldParent the flow of those feeders, which a measurement of their old parent may explain
+     */
+    record MeasuredLoad(
+            int slot,
+            long lowestWatts,
+            long highestWatts,
+            long ignoredFallWatts,
+            Map<NodeLedger, Long> switchedWattsByOldParent) {
+        long sumExplainedWatts() {
+            return switchedWattsByOldParent.entrySet().stream()
+                    .filter(entry -> entry.getKey().isMetered)
+                    .mapToLong(Map.Entry::getValue)
+                    .sum();
+        }
+    }
+
+    /** A switch of {@code feeder}, which is open until {@code endMillis}. */
+    static final class Switch {
+        final NodeLedger feeder;
+        final NodeLedger oldParent;
+        long endMillis = Long.MAX_VALUE;
+
+        Switch(NodeLedger feeder) {
+            this.feeder = feeder;
+            oldParent = feeder.path.get(1);
+        }
+    }
 
     private record Version(long number, Settings settings) {}
 
@@ -79,6 +109,9 @@ final class NodeLedger {
     boolean isInSwitch;
 
     boolean wasInSwitch;
+
+    /** The switches that have had the node on only one of their paths. */
+    final List<Switch> switches = new ArrayList<>();
 
     /** The effective version first, and the latest last. */
     private final List<Version> versions = new ArrayList<>();
@@ -220,7 +253,8 @@ final class NodeLedger {
         long lowestWatts = (isImport ? measuredLoad.lowestWatts : -measuredLoad.highestWatts) - baseWatts;
         long highestWatts = (isImport ? measuredLoad.highestWatts : -measuredLoad.lowestWatts) - baseWatts;
         long watts = getReductionWatts(toSlotMillis(measuredLoad.slot), direction);
-        return watts >= lowestWatts && watts <= Math.max(0, highestWatts) + measuredLoad.deadbandWatts;
+        return watts >= lowestWatts - measuredLoad.sumExplainedWatts()
+                && watts <= Math.max(0, highestWatts) + measuredLoad.ignoredFallWatts;
     }
 
     long computeLowestCapacityWatts(int slot, Direction direction) {

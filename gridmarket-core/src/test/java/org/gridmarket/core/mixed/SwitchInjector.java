@@ -22,6 +22,7 @@ final class SwitchInjector {
     private NodeLedger feeder;
 
     private NodeLedger newParent;
+    private NodeLedger.Switch openSwitch;
 
     SwitchInjector(RandomChoices random, TestGrid grid, CheckedGrid checkedGrid, GridLedger ledger, Findings findings) {
         this.random = random;
@@ -66,6 +67,10 @@ final class SwitchInjector {
         moveAncestors(FeederSwitch.create(feeder.id, feeder.path.get(1).listPathIds(), newParent.listPathIds()));
         Stream.concat(feeder.path.stream(), newParent.path.stream())
                 .forEach(other -> other.wasInSwitch = other.isInSwitch = true);
+        openSwitch = new NodeLedger.Switch(feeder);
+        ledger.nodes.stream()
+                .filter(other -> other != feeder && feeder.path.contains(other) != newParent.path.contains(other))
+                .forEach(other -> other.switches.add(openSwitch));
         markDerated();
         grid.apply(new Operation.BeginSwitch(feeder.id, newParent.listPathIds()));
     }
@@ -115,6 +120,10 @@ final class SwitchInjector {
         findings.trace(() -> "CONFIRM the switch of " + feeder);
         long fromMillis = (grid.getLatestMarketMillis() + 999) / 1000 * 1000;
         feeder.switchParent(newParent, fromMillis);
+        // Their last measurements have shown other subtrees.
+        ledger.nodes.stream()
+                .filter(node -> node.switches.contains(openSwitch))
+                .forEach(node -> node.measuredLoad = null);
         grid.apply(new Operation.ConfirmSwitch(feeder.id, fromMillis));
         checkedGrid.checkFlows();
         closeIfEnded("confirmed switches");
@@ -131,6 +140,7 @@ final class SwitchInjector {
         if (readSwitch() == null) {
             findings.addCount(countName);
             ledger.nodes.forEach(node -> node.isInSwitch = false);
+            openSwitch.endMillis = grid.getLatestMarketMillis();
             feeder = null;
         }
     }
