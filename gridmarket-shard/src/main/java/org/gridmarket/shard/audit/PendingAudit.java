@@ -57,11 +57,25 @@ final class PendingAudit {
     /** A market that has had the same effective version, and a later request, in consecutive samples. */
     private record Wait(long effectiveVersion, long startMillis, int sampleCount) {}
 
+    /** A market whose reductions have been pending in consecutive samples. Only a new slot or a new highest one starts the count again. */
+    private record ReductionWait(long endMillis, long maxImportWatts, long maxExportWatts, int sampleCount) {
+        static final ReductionWait NONE = new ReductionWait(0, 0, 0, 0);
+
+        ReductionWait addSample(MeasuredReduction reduction) {
+            ReductionWait next = new ReductionWait(
+                    reduction.endMillis(),
+                    Math.max(maxImportWatts, reduction.importWatts()),
+                    Math.max(maxExportWatts, reduction.exportWatts()),
+                    sampleCount);
+            return new ReductionWait(
+                    next.endMillis, next.maxImportWatts, next.maxExportWatts, next.equals(this) ? sampleCount + 1 : 0);
+        }
+    }
+
     private final Violations violations;
     private final Map<Integer, Map<String, Wait>> waitsByShardId = new HashMap<>();
 
-    /** For how many consecutive samples each reduction has been pending without a change. */
-    private final Map<Integer, Map<MeasuredReduction, Integer>> reductionSampleCountsByShardId = new HashMap<>();
+    private final Map<Integer, Map<String, ReductionWait>> reductionWaitsByShardId = new HashMap<>();
 
     PendingAudit(Violations violations) {
         this.violations = violations;
@@ -71,7 +85,7 @@ final class PendingAudit {
     void acceptSample(int shardId, Sample sample) {
         if (!sample.isConnected()) {
             waitsByShardId.clear();
-            reductionSampleCountsByShardId.clear();
+            reductionWaitsByShardId.clear();
             return;
         }
         checkReductions(shardId, sample);
@@ -95,12 +109,14 @@ final class PendingAudit {
     }
 
     private void checkReductions(int shardId, Sample sample) {
-        Map<MeasuredReduction, Integer> previousCounts = reductionSampleCountsByShardId.getOrDefault(shardId, Map.of());
-        Map<MeasuredReduction, Integer> sampleCounts = new HashMap<>();
+        Map<String, ReductionWait> previousWaits = reductionWaitsByShardId.getOrDefault(shardId, Map.of());
+        Map<String, ReductionWait> waits = new HashMap<>();
         for (MeasuredReduction reduction : sample.pendingReductions()) {
-            int sampleCount = previousCounts.getOrDefault(reduction, -1) + 1;
-            sampleCounts.put(reduction, sampleCount);
-            if (sampleCount == MAX_SAMPLE_COUNT) {
+            ReductionWait wait = previousWaits
+                    .getOrDefault(reduction.marketId(), ReductionWait.NONE)
+                    .addSample(reduction);
+            waits.put(reduction.marketId(), wait);
+            if (wait.sampleCount() == MAX_SAMPLE_COUNT) {
                 violations.add(
                         Check.PENDING_CHANGES,
                         "at " + Instant.ofEpochMilli(sample.marketMillis()) + ", node '" + reduction.marketId()
@@ -109,6 +125,6 @@ final class PendingAudit {
                                 + " W of import and " + reduction.exportWatts() + " W of export");
             }
         }
-        reductionSampleCountsByShardId.put(shardId, sampleCounts);
+        reductionWaitsByShardId.put(shardId, waits);
     }
 }

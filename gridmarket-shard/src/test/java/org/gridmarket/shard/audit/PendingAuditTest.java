@@ -59,6 +59,15 @@ class PendingAuditTest {
                 .contains("'north'", "4000 W");
     }
 
+    @Test
+    void noiseOfAPendingReductionDoesNotRestartTheCount() {
+        for (int index = 0; index <= PendingAudit.MAX_SAMPLE_COUNT; index++) {
+            addPendingReduction(4000 - index % 2 * 500);
+        }
+
+        assertThat(violations.getTotalCount()).isOne();
+    }
+
     private void addPendingReduction(long watts) {
         MeasuredReduction reduction = new MeasuredReduction("north", 0, 3_600_000, watts, 0, false);
         audit.acceptSample(1, new PendingAudit.Sample(0, true, Map.of(), List.of(reduction)));
