@@ -71,3 +71,24 @@ Each count is of seeds that have the feature. Without planted faults, the first 
 `SWITCH` accepts a blocked switch if any market on the old path has a pending change, and sets a limit of zero on a feeder whose flow is netted. The manual states both waits.
 The second does not verify that the market above nets in the opposite direction; it was used once in 2,000 seeds.
 `RATING` accepts any excess where a node above has a negative opposite capacity; the narrower form accepts only that deficit.
+
+## Second reading of the narrower checks
+
+Another model read the changes to tests and checks in 20d64258, 369c8f92, 20fbf059, c7ff72f8, 294d8a0f, 2ffd1a82, e74cd9b0, 23d3c8fe and bab40765. The verdicts come from reading, except where a run is stated.
+
+| Check | Finding | Now |
+|---|---|---|
+| The mixed simulation's completed move | **It could not fail.** The count existed only once a move had completed, and the test read only the counts that existed. Switches, added feeders, retirements and device changes had the same gap | The test names each count |
+| `PendingAudit`, reductions | **A live meter defeated it.** Any change restarted the wait, also a fall, so a reduction that never took effect passed. `FlowAudit` applies only effective ones | Only a new highest reduction or a new slot restarts it. At a clock speed above 30, slots still end within the 60 s |
+| `REDUCTION` | **Too wide.** It skipped every node that had been in a switch, the feeder and the common ancestors too, and hid a [wrong answer](measured-flow.md#a-feeder-in-a-switch) | See there |
+| `SupplyAuditTest`, moves | **One case was lost:** a move after the trade must explain no deficit | Restored (run) |
+| `RATING`, `REMOVAL`, `DeviceChanger`, `OrderChecker`, `SafetyChecker`, the cause `MEASUREMENT` | Stricter: each exemption is gone, or needs a restrictive change | |
+| `MEASUREMENT` | As strict. It judges staleness by the shard's clock, as the product does | |
+| `SupplyAudit` | Stricter for measurements, ratings, device changes and added feeders | |
+| `FlowAudit`, reductions | New. It trusts the market for the size, which `REDUCTION` bounds only in the simulation | |
+| `NetworkInjector`, `MoneyPropertiesTest`, `SupplyCostPropertiesTest` | Stricter: no exemption and no wait for an added feeder, and a tolerance only for completed moves | |
+| `tryMoveMarket` in three other random workloads | As before: they can lose a deferred move | |
+| `FeederSwitchTest` | Stricter. The former expected failure runs for four moved markets, and requires final slots | |
+| `reenrolledSellerRepaysItsPremium` | A direct case with the same assertions replaces the pinned seed. It was not rerun without its fix | |
+| Fault check, final switch | New, and it fails by a timeout. It runs after the faults, so no particular step must meet a leader's failure; `SwitchApiTest` kills one leader in each switch | |
+| Fault check, gateway stream | Stricter: its commands enter the same history, and an unexpected outcome ends the run. Relays keep three quarters of their share | |

@@ -97,11 +97,15 @@ class SupplyAuditTest {
 
     /** A shard may sell the 5 kWh in the wrong tranche only until a round has followed the move. */
     @ParameterizedTest
-    @CsvSource({"true, 125000000, 0", "true, 126000000, 1", "false, 1000000, 1"})
-    void moveExplainsADeficitOnlyForTheTradesOfItsTime(
-            boolean isAtTradeTime, long deficit, int expectedViolationCount) {
-        if (isAtTradeTime) {
-            feederShard.acceptTick(GridBuilder.describeFeeder(1).build().getQueries("feeder"));
+    @CsvSource({"0, 125000000, 0", "0, 126000000, 1", "600000, 1000000, 1", "-600000, 1000000, 1"})
+    void moveExplainsADeficitOnlyForTheTradesOfItsTime(long delayMillis, long deficit, int expectedViolationCount) {
+        if (delayMillis >= 0) {
+            TestGrid grid = GridBuilder.describeFeeder(1).build();
+            grid.advanceTo(TRADE_MILLIS + delayMillis);
+            // These span 4 s of real time, so the move follows every earlier trade on any shard's clock.
+            for (int tick = 0; tick < (delayMillis > 0 ? 16 : 1); tick++) {
+                feederShard.acceptTick(grid.getQueries("feeder"));
+            }
         }
         feederShard.acceptMove(List.of("gsp", "feeder"));
         postSpread(-deficit);

@@ -12,8 +12,10 @@ enum Check {
     OUTAGE,
     /** Only a slot whose capacity has fallen, or in which a removed device had fills, has curtailments. */
     FIRMNESS,
-    /** A curtailment names a market above its device, and a kind of change that this market has had. */
+    /** A curtailment names a market above its device, and a kind of change that this market has had. An expiry for no headroom names such a market too. */
     CAUSE,
+    /** On an idle network, a device lists each order that has not ended, with the terms and the schedule of its events. */
+    LIVE_ORDERS,
 
     /** A removed device gets no fill, and on an idle network holds none. */
     REMOVAL,

@@ -57,7 +57,7 @@ final class LimitChecker {
                             () -> "nothing has caused " + CheckedGrid.formatEvent(event));
                 }
             }
-            if (event.type() == EventType.CURTAILED) {
+            if (event.type() == EventType.CURTAILED || event.type() == EventType.EXPIRED) {
                 findings.require(
                         Check.CAUSE,
                         isPlausibleCause(event),
@@ -86,6 +86,16 @@ final class LimitChecker {
         EventCause cause = event.cause();
         NodeLedger node = ledger.getNode(Objects.requireNonNullElse(cause.bindingMarketId(), event.feederId()));
         NodeLedger feeder = ledger.getNode(event.feederId());
+        if (event.type() == EventType.EXPIRED) {
+            return switch (cause.kind()) {
+                case NO_HEADROOM ->
+                    cause.bindingMarketId() != null
+                            && (feeder.path.contains(node) || (feeder.isInSwitch && node.isInSwitch));
+                case LIMIT_PRICE -> ledger.ordersById.get(event.orderId()).terms.hasLimitPrice();
+                case TERMS, NO_SUPPLY -> cause.bindingMarketId() == null;
+                default -> false;
+            };
+        }
         return (feeder.path.contains(node) || (feeder.isInSwitch && node.isInSwitch))
                 && switch (cause.kind()) {
                     case LIMIT, OUTAGE -> node.changeKinds.contains(CauseKind.LIMIT);

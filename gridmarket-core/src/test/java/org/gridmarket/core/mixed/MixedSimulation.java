@@ -467,6 +467,7 @@ final class MixedSimulation {
                 busySeconds < 10 ? "idle within 10 s" : busySeconds < 60 ? "idle within 60 s" : "idle after 60 s");
         int oldViolationCount = findings.getViolationsByKind().size();
         results.forEach(result -> findings.require(result.check(), result.holds(), result.description()));
+        new LiveOrderChecker(grid, ledger, findings).checkOrders(checkedGrid.getNowMillis());
         checkedGrid.checkIdleSettlement(/* expectsBalancedRent= */ !findings.hasFailed(Check.DERATING));
         if (findings.getViolationsByKind().size() > oldViolationCount) {
             traceState();

@@ -117,7 +117,15 @@ class MixedSimulationTest {
         assumeTrue(report.getSeedCount() >= DEFAULT_SEED_COUNT && System.getProperty("disabledFeatures") == null);
 
         assertThat(report.getCountsByName())
-                .containsKeys("fills with a relief premium", "recoveries from a snapshot")
+                .containsKeys(
+                        "fills with a relief premium",
+                        "recoveries from a snapshot",
+                        "phases with a completed move",
+                        "confirmed switches",
+                        "switches that returned",
+                        "added feeders",
+                        "retired markets",
+                        "changes of a device")
                 .allSatisfy((name, count) -> assertThat(count).as(name).isPositive());
     }
 
