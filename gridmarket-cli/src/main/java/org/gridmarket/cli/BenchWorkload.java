@@ -78,6 +78,9 @@ final class BenchWorkload {
             description = "The offset of a 10 s storm that derates a tenth of the feeders and substations.")
     private @Nullable Integer stormStartSeconds;
 
+    @Option(names = "--measurements", description = "Report every node's flow every 10 s, with an error of up to 3%%.")
+    private boolean measuresFlows;
+
     @Option(
             names = "--quote-clients",
             paramLabel = "N",
@@ -111,7 +114,8 @@ final class BenchWorkload {
                 priceHerd,
                 Objects.requireNonNullElse(slotBoundarySeconds, defaultBoundarySeconds),
                 Objects.requireNonNullElse(windDropSeconds, Disturbances.NONE),
-                Objects.requireNonNullElse(stormStartSeconds, Disturbances.NONE));
+                Objects.requireNonNullElse(stormStartSeconds, Disturbances.NONE),
+                measuresFlows);
         return new Workload(
                 profile, disturbances, new ClientSettings(quoteClientCount, timeoutSeconds, maxPendingCommands));
     }

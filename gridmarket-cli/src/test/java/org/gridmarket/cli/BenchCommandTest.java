@@ -34,10 +34,10 @@ import org.junit.jupiter.api.io.TempDir;
 
 @Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class BenchCommandTest {
-    /** 1,600 commands on average, with a price herd and a wind drop. */
+    /** 1,600 commands on average, with a price herd, a wind drop and measurements. */
     private static final Workload WORKLOAD = new Workload(
             new LoadProfile(200, 0, 4, 5, 2, 1),
-            new Disturbances(true, Disturbances.NONE, 1, Disturbances.NONE),
+            new Disturbances(true, Disturbances.NONE, 1, Disturbances.NONE, true),
             ClientSettings.DEFAULTS);
 
     @TempDir
@@ -131,6 +131,8 @@ class BenchCommandTest {
         assertThat(merged.get("liveOrders").asInt()).isGreaterThan(400);
         assertThat(merged.get("energyServedPercent").asDouble()).isStrictlyBetween(0.0, 100.0);
         assertThat(merged.at("/herd/movedSchedulePercent").asDouble()).isPositive();
+        assertThat(merged.at("/measurements/count").asInt())
+                .isEqualTo(new BenchScenario(400, 5, 7).getNetwork().getNodes().size());
         assertThat(merged.get("timeSeries")).hasSize(4);
         assertThat(merged.fieldNames())
                 .toIterable()

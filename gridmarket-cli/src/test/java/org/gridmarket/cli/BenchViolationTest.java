@@ -30,7 +30,7 @@ import org.junit.jupiter.api.io.TempDir;
 class BenchViolationTest {
     private static final Workload WORKLOAD = new Workload(
             new LoadProfile(50, 0, 10, 1, 0, 0),
-            new Disturbances(false, Disturbances.NONE, Disturbances.NONE, Disturbances.NONE),
+            new Disturbances(false, Disturbances.NONE, Disturbances.NONE, Disturbances.NONE, false),
             ClientSettings.DEFAULTS);
 
     @Test

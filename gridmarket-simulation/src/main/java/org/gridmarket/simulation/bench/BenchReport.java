@@ -162,6 +162,12 @@ public final class BenchReport {
                             result.finalState.effectiveDeratings().size())
                     .put("curtailments", getTotal(Total.CURTAILMENTS));
         }
+        if (getTotal(Total.MEASUREMENTS) > 0) {
+            json.putObject("measurements")
+                    .put("count", getTotal(Total.MEASUREMENTS))
+                    .put("maxCallMillis", getTotal(Total.MAX_MEASUREMENT_CALL_MILLIS))
+                    .put("curtailments", getTotal(Total.CURTAILMENTS));
+        }
         json.put("failedOperations", getTotal(Total.FAILED_OPERATIONS));
     }
 

@@ -56,6 +56,7 @@ public final class Benchmark implements AutoCloseable {
     private final GridClient operator;
     private final List<OperatorScript.Step> script;
     private final OperatorDriver operatorDriver;
+    private final MeterDriver meterDriver;
     private final List<BenchClient> clients = new ArrayList<>();
     private final Violations violations;
     private final Map<Total, Long> totals = new EnumMap<>(Total.class);
@@ -75,6 +76,7 @@ public final class Benchmark implements AutoCloseable {
         operator = GridClient.create(ClientOptions.of(cluster).withTimeout(OPERATOR_TIMEOUT));
         script = OperatorScript.listSteps(scenario, workload);
         operatorDriver = new OperatorDriver(operator, partition.number() == 1 ? script : List.of(), progressListener);
+        meterDriver = new MeterDriver(operator, scenario.getSeed(), progressListener);
     }
 
     /**
@@ -156,7 +158,9 @@ public final class Benchmark implements AutoCloseable {
                 .flatMap(feederId -> scenario.listProfiles(feederId).stream())
                 .filter(profile -> tokensByIndex.containsKey(getOwner.apply(profile)))
                 .collect(Collectors.groupingBy(getOwner));
-        Set<String> curtailableIds = OperatorScript.findCurtailableFeederIds(scenario, script);
+        Set<String> curtailableIds = workload.disturbances().measuresFlows()
+                ? Set.copyOf(scenario.listFeederIds())
+                : OperatorScript.findCurtailableFeederIds(scenario, script);
         // No load machine may place an order before all have found the cluster empty.
         channel.awaitBarrier();
         FollowerLag.awaitControlState(operator);
@@ -212,6 +216,9 @@ public final class Benchmark implements AutoCloseable {
     private CompletableFuture<Void> startLoad(LoadDriver driver, long startNanos) {
         LoadProfile profile = workload.load();
         operatorDriver.start(startNanos + TimeUnit.SECONDS.toNanos(profile.warmUpSeconds()));
+        if (workload.disturbances().measuresFlows() && partition.number() == 1) {
+            meterDriver.start(startNanos, profile.computeTotalSeconds());
+        }
         long peakRate = IntStream.range(0, profile.computeTotalSeconds())
                 .mapToLong(profile::computeRate)
                 .max()
@@ -222,6 +229,7 @@ public final class Benchmark implements AutoCloseable {
     /** The markets keep serving their queues, so all load machines cut the flows at one time and the charges at one settlement. */
     private FinalState finishChecks(RunChecker checker, CheckerThread thread, PartitionChannel channel)
             throws InterruptedException {
+        meterDriver.finish(totals);
         List<Operation.NewLimit> effectiveDeratings = operatorDriver.finish(totals);
         checker.holdEvents();
         long cutMillis = channel.awaitBarrier() + CUT_DELAY_MILLIS;

@@ -13,6 +13,7 @@ enum Total {
     HERD_MOVES,
     FAILED_OPERATIONS,
     DERATINGS,
+    MEASUREMENTS,
     CURTAILMENTS,
     EVENTS,
     SCHEDULE_CHANGES,
@@ -32,6 +33,7 @@ enum Total {
     MAX_EXECUTED_QUOTE_AGE_MILLIS,
     MAX_EVENT_LAG_MILLIS,
     MAX_SEND_LAG_MICROS,
+    MAX_MEASUREMENT_CALL_MILLIS,
     MAX_BOOK_FILL_MILLIS,
     /** The market time at which the measured period started. */
     MAX_START_MILLIS,

@@ -390,7 +390,7 @@ class BenchChecksTest {
     private static Workload createWorkload(LoadProfile profile) {
         return new Workload(
                 profile,
-                new Disturbances(false, Disturbances.NONE, Disturbances.NONE, Disturbances.NONE),
+                new Disturbances(false, Disturbances.NONE, Disturbances.NONE, Disturbances.NONE, false),
                 ClientSettings.DEFAULTS);
     }
 
