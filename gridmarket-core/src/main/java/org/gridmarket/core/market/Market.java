@@ -337,7 +337,7 @@ final class Market {
         }
     }
 
-    private void applyMeasuredExcess() {
+    void applyMeasuredExcess() {
         prepareForChange();
         Capacity capacity = boundary.getCapacity();
         capacity.getCauses()
@@ -355,15 +355,8 @@ final class Market {
     }
 
     private void recordExpectedFlow(long sinceMillis) {
-        Capacity capacity = boundary.getCapacity();
         for (int row = 0; row < Horizon.ROWS_PER_SLOT; row++) {
-            capacity.getMeter()
-                    .recordExpectedFlow(
-                            Horizon.toDirection(row),
-                            capacity.getBaseWatts(row)
-                                    + allocator.getPosition(row)
-                                    + getSwitches().sumReservedWatts(row),
-                            sinceMillis);
+            boundary.getCapacity().recordExpectedFlow(row, allocator.getPosition(row), sinceMillis);
         }
     }
 
