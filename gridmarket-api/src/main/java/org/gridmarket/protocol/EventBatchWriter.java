@@ -2,12 +2,16 @@ package org.gridmarket.protocol;
 
 import org.gridmarket.protocol.v1.EventBatch;
 import org.gridmarket.protocol.v1.OrderProto;
+import org.jspecify.annotations.Nullable;
 
 /** Builds an {@link EventBatch} from events that are already encoded. It is reusable and not thread-safe. */
 public final class EventBatchWriter {
     private final HistoryEpochs epochs;
-    private final WireWriter writer = new WireWriter();
-    private EventBatch.Builder batch = EventBatch.newBuilder();
+    private final WireWriter writer = new WireWriter(0);
+
+    /** Created with the first event, because most subscriptions have none in an entry. */
+    private EventBatch.@Nullable Builder batch;
+
     private long previousPosition;
 
     public EventBatchWriter(HistoryEpochs epochs) {
@@ -31,12 +35,12 @@ public final class EventBatchWriter {
 
     void addAtPosition(long position, byte[] bytes, int offset, int length) {
         writer.writeBytesField(OrderProto.DeviceEventList.EVENTS_FIELD_NUMBER, bytes, offset, length);
-        batch.addPositionDeltas(position - previousPosition);
+        getBatch().addPositionDeltas(position - previousPosition);
         previousPosition = position;
     }
 
     public int getEventCount() {
-        return batch.getPositionDeltasCount();
+        return batch == null ? 0 : batch.getPositionDeltasCount();
     }
 
     public int getByteCount() {
@@ -45,10 +49,17 @@ public final class EventBatchWriter {
 
     /** Returns the events added so far, to which the caller may add a watermark, and starts an empty batch. */
     public EventBatch.Builder finish() {
-        EventBatch.Builder finished = batch.setEvents(writer.toByteString());
-        batch = EventBatch.newBuilder();
+        EventBatch.Builder finished = getBatch().setEvents(writer.toByteString());
+        batch = null;
         writer.clear();
         previousPosition = 0;
         return finished;
+    }
+
+    private EventBatch.Builder getBatch() {
+        if (batch == null) {
+            batch = EventBatch.newBuilder();
+        }
+        return batch;
     }
 }

@@ -12,8 +12,16 @@ import java.util.Arrays;
 final class WireWriter {
     private static final int MAX_VARINT_BYTES = 10;
 
-    private byte[] bytes = new byte[256];
+    private byte[] bytes;
     private int length;
+
+    WireWriter() {
+        this(256);
+    }
+
+    WireWriter(int initialCapacityBytes) {
+        bytes = new byte[initialCapacityBytes];
+    }
 
     void clear() {
         length = 0;

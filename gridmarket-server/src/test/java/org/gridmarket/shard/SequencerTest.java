@@ -124,23 +124,62 @@ class SequencerTest {
 
     @Test
     void roundThatStartsEarlyHasOneEntry() {
-        log.cpuUtilization = 0.9;
-        runLoad(2000, 4);
-        long nowNanos = time.getMonotonicNanos();
-        runLoad((int) TimeUnit.NANOSECONDS.toMillis(log.getRounds().findNextStart(nowNanos) - nowNanos) + 16, 1);
+        runUntilFourMillisBeforeABusyRound();
         int entryCountBefore = log.entryCount;
 
         for (int index = 0; index < 100; index++) {
             offerBatch("relayed", 50);
-            sequencer.startRoundEarly();
+            sequencer.releaseRound(/* mayStartEarly= */ true);
             runLoad(2, 0);
             offerBatch("late", 1);
-            sequencer.startRoundEarly();
+            sequencer.releaseRound(/* mayStartEarly= */ true);
             runLoad(18, 0);
         }
 
         assertThat(log.entryCount - entryCountBefore).isEqualTo(100);
         assertThat(maxLatencyMillis).containsEntry("relayed", COMMIT_MILLIS + 1);
+    }
+
+    @Test
+    void heldRoundWaitsForALateRelayButNotForASilentOne() {
+        runUntilFourMillisBeforeABusyRound();
+
+        offerBatch("before late relay", 1);
+        sequencer.holdRound();
+        runLoad(6, 0);
+        offerBatch("late relay", 1);
+        sequencer.releaseRound(/* mayStartEarly= */ true);
+        runLoad(14, 0);
+        offerBatch("before silent relay", 1);
+        sequencer.holdRound();
+        runLoad(3, 0);
+        sequencer.holdRound();
+        runLoad(17, 0);
+        offerBatch("beside direct clients", 1);
+        sequencer.holdRound();
+        sequencer.releaseRound(/* mayStartEarly= */ false);
+        runLoad(20, 0);
+
+        assertThat(maxLatencyMillis)
+                .containsEntry("late relay", COMMIT_MILLIS)
+                .containsEntry("before silent relay", 4 + 5 + COMMIT_MILLIS)
+                .containsEntry("beside direct clients", 4 + COMMIT_MILLIS);
+    }
+
+    @Test
+    void meanWaitLeavesOutTheEntriesOwnTicks() {
+        log.tickCostMillis = 200;
+
+        runLoad(30_000, 0);
+
+        assertThat(TimeUnit.NANOSECONDS.toMillis(sequencer.getMeanWaitNanos())).isBetween(1L, COMMIT_MILLIS);
+    }
+
+    private void runUntilFourMillisBeforeABusyRound() {
+        log.cpuUtilization = 0.9;
+        runLoad(2000, 4);
+        long nowNanos = time.getMonotonicNanos();
+        runLoad((int) TimeUnit.NANOSECONDS.toMillis(log.getRounds().findNextStart(nowNanos) - nowNanos) + 16, 1);
     }
 
     @Test

@@ -22,6 +22,7 @@ final class BatchingPolicy {
     private static final double COST_DECAY = 0.8;
     private static final double LATENCY_DECAY = 0.95;
     private double meanLatencyNanos;
+    private double meanWaitNanos;
     private long lastTickCostNanos;
     private long sustainedTickCostNanos;
     private long openPriceRoundNanos;
@@ -37,14 +38,23 @@ final class BatchingPolicy {
         recentApplyNanos = recentApplyNanos * COST_DECAY + applyNanos;
     }
 
-    /** Records the time from an entry's proposal until its commands started. One stall counts no more than a slow entry. */
-    void recordLatency(long latencyNanos) {
-        meanLatencyNanos = meanLatencyNanos * LATENCY_DECAY
-                + Math.min(latencyNanos, RoundClock.MAX_INTERVAL_NANOS) * (1 - LATENCY_DECAY);
+    /**
+     * Records an entry's time since its proposal. One stall counts no more than a slow entry.
+     *
+     * @param latencyNanos without the execution of its commands
+     * @param waitNanos without any of its execution
+     */
+    void recordLatency(long latencyNanos, long waitNanos) {
+        meanLatencyNanos = addSample(meanLatencyNanos, latencyNanos);
+        meanWaitNanos = addSample(meanWaitNanos, waitNanos);
     }
 
-    long getMeanLatencyNanos() {
-        return (long) meanLatencyNanos;
+    private static double addSample(double meanNanos, long sampleNanos) {
+        return meanNanos * LATENCY_DECAY + Math.min(sampleNanos, RoundClock.MAX_INTERVAL_NANOS) * (1 - LATENCY_DECAY);
+    }
+
+    long getMeanWaitNanos() {
+        return (long) meanWaitNanos;
     }
 
     /** Records the time that a tick took. One slow tick, as in a garbage collection, does not delay the next. */

@@ -35,7 +35,7 @@ final class SaturationDetector {
      * Records a sample, and returns whether the node is saturated.
      *
      * @param coreTimes is read only while the result depends on it
-     * @param latencyNanos the mean time from the proposal of an entry until its commands start
+     * @param latencyNanos the mean time from the proposal of an entry until its execution starts
      */
     boolean update(double processUtilization, Supplier<CpuCores.Times> coreTimes, long latencyNanos) {
         boolean isSlow = processUtilization > MIN_PROCESS_UTILIZATION

@@ -61,8 +61,8 @@ final class Sequencer {
     private @Nullable Future<?> wakeUp;
     private long wakeUpNanos = NEVER;
     private long nextEntryNanos;
-    /** The scheduled start of the last round that started early. */
-    private long earlyRoundNanos = Long.MIN_VALUE;
+    /** The scheduled start of the last round that was held or started early. */
+    private long movedRoundNanos = Long.MIN_VALUE;
 
     private long nextTickNanos;
     private long lastBatchNanos;
@@ -72,6 +72,7 @@ final class Sequencer {
     private int inFlightOperationBatchCount;
     private int inFlightMessageBatchCount;
     private int inFlightTickCount;
+    private boolean isRoundHeld;
     private boolean tickDeferred;
     private boolean stopped;
 
@@ -165,20 +166,38 @@ final class Sequencer {
         }
     }
 
-    /** Proposes the queued commands now, if their round is about to start. The round then has no second entry. */
-    synchronized void startRoundEarly() {
+    /** Lets a round that is about to start wait for {@link #releaseRound}, for up to a quarter of its interval. */
+    synchronized void holdRound() {
         long nowNanos = time.getMonotonicNanos();
-        long leadNanos = nextEntryNanos - nowNanos;
-        if (leadNanos > 0 && leadNanos <= environment.getRounds().getGatewayLeadNanos() && commands.hasReadyBatch()) {
-            earlyRoundNanos = nextEntryNanos;
-            nextEntryNanos = nowNanos;
-            scheduleNextEntry();
+        if (!isRoundHeld && isRoundImminent(nowNanos)) {
+            isRoundHeld = true;
+            movedRoundNanos = nextEntryNanos;
+            nextEntryNanos =
+                    Math.max(nextEntryNanos, nowNanos) + environment.getRounds().intervalNanos() / 4;
         }
     }
 
-    /** Returns the mean time from an entry's proposal until its commands start. */
-    synchronized long getMeanLatencyNanos() {
-        return policy.getMeanLatencyNanos();
+    /** Starts an imminent round now if {@code mayStartEarly}, and otherwise as scheduled. The round then has no second entry. */
+    synchronized void releaseRound(boolean mayStartEarly) {
+        long nowNanos = time.getMonotonicNanos();
+        if (isRoundHeld) {
+            isRoundHeld = false;
+            nextEntryNanos = movedRoundNanos;
+        }
+        if (mayStartEarly && nextEntryNanos > nowNanos && isRoundImminent(nowNanos) && commands.hasReadyBatch()) {
+            movedRoundNanos = nextEntryNanos;
+            nextEntryNanos = nowNanos;
+        }
+        scheduleNextEntry();
+    }
+
+    private boolean isRoundImminent(long nowNanos) {
+        return nextEntryNanos - nowNanos <= environment.getRounds().getGatewayLeadNanos();
+    }
+
+    /** Returns the mean time from an entry's proposal until its execution starts. */
+    synchronized long getMeanWaitNanos() {
+        return policy.getMeanWaitNanos();
     }
 
     /** Puts {@code hash} in the next entry. */
@@ -204,9 +223,10 @@ final class Sequencer {
     }
 
     synchronized void onApplied(Proposal proposal, EntryOutcome outcome) {
-        policy.recordLatency(time.getMonotonicNanos()
+        long latencyNanos = time.getMonotonicNanos()
                 - (proposal.entry.getMonotonicMillis() - suspensions.getSuspendedMillis()) * TimeSource.NANOS_PER_MILLI
-                - outcome.commandNanos());
+                - outcome.commandNanos();
+        policy.recordLatency(latencyNanos, latencyNanos - outcome.tickNanos() - outcome.priceRoundNanos());
         policy.recordPriceRoundCost(outcome.priceRoundNanos());
         if (proposal.entry.getTick()) {
             policy.recordTickCost(outcome.tickNanos());
@@ -322,9 +342,10 @@ final class Sequencer {
         // Commands are answered when their entry has been applied, so a long tick follows in an entry of its own.
         tickDeferred = isTickDue && !isTickRequired && !tickDeferred && commands.hasReadyBatch() && policy.isTickLong();
         Proposal proposal = buildProposal(marketMillis.getAsLong(), nowNanos, isTickDue && !tickDeferred);
+        isRoundHeld = false;
         Rounds rounds = environment.getRounds();
         // The margin allows for a correction of the rounds' phase since the early start.
-        long servedNanos = Math.max(nowNanos, earlyRoundNanos + rounds.intervalNanos() / 4);
+        long servedNanos = Math.max(nowNanos, movedRoundNanos + rounds.intervalNanos() / 4);
         nextEntryNanos = tickDeferred ? nowNanos : policy.findNextEntryNanos(rounds, servedNanos);
         countInFlight(proposal, 1);
         return proposal;

@@ -16,6 +16,7 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.gridmarket.protocol.Rounds;
@@ -169,12 +170,21 @@ public final class ShardHost implements AutoCloseable {
         return node.roundClock().getSystemRounds(node.time());
     }
 
-    /** Lets this node's leaders propose the coming round's entries now, because no more of its commands are expected. */
-    public void startRoundEarly() {
+    /** Lets this node's leaders wait briefly with the coming round's entries, because more of its commands are expected. */
+    public void holdRound() {
+        forEachSequencer(Sequencer::holdRound);
+    }
+
+    /** Reports that no more relayed commands of the coming round are expected. */
+    public void releaseRound(boolean mayStartEarly) {
+        forEachSequencer(sequencer -> sequencer.releaseRound(mayStartEarly));
+    }
+
+    private void forEachSequencer(Consumer<Sequencer> action) {
         for (ShardReplica replica : replicasByShardId.values()) {
             ShardLeader leader = replica.findLeader();
             if (leader != null) {
-                leader.getSequencer().startRoundEarly();
+                action.accept(leader.getSequencer());
             }
         }
     }
@@ -224,14 +234,14 @@ public final class ShardHost implements AutoCloseable {
         long commonMillis = (long) (node.clock().findMarketMillis().orElse(0) / clockSpeed);
         long commonNanos = node.time().getMonotonicNanos();
         boolean isSaturated =
-                saturation.update(node.cpu().getUtilization(), CpuCores::readTimes, findMaxEntryLatencyNanos());
+                saturation.update(node.cpu().getUtilization(), CpuCores::readTimes, findMaxEntryWaitNanos());
         node.roundClock().update(node.cpu().getUtilization(), isSaturated, commonMillis, commonNanos);
     }
 
-    private long findMaxEntryLatencyNanos() {
+    private long findMaxEntryWaitNanos() {
         return listReplicas().stream()
                 .flatMap(replica -> Stream.ofNullable(replica.findLeader()))
-                .mapToLong(leader -> leader.getSequencer().getMeanLatencyNanos())
+                .mapToLong(leader -> leader.getSequencer().getMeanWaitNanos())
                 .max()
                 .orElse(0);
     }

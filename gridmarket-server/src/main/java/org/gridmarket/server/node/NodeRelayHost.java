@@ -57,10 +57,13 @@ final class NodeRelayHost implements RelayHost {
     }
 
     @Override
-    public void startRoundEarly() {
-        if (!streams.hasRecentDirectBatch()) {
-            shards.startRoundEarly();
-        }
+    public void holdRound() {
+        shards.holdRound();
+    }
+
+    @Override
+    public void releaseRound() {
+        shards.releaseRound(/* mayStartEarly= */ !streams.hasRecentDirectBatch());
     }
 
     @Override

@@ -23,11 +23,10 @@ final class LeaderLink extends Link {
             Status.UNAVAILABLE.withDescription("the leader's node does not accept the token");
 
     private static final long MAX_FRAME_BYTES = 1 << 20;
-    private static final int RECENT_ROUND_COUNT = 4;
 
     private final EventExecutor loop;
     private final Map<Long, Call> callsById = new HashMap<>();
-    private long roundEndNanos = System.nanoTime();
+    private @Nullable Long nextRoundEndNanos;
 
     LeaderLink(long id, String relayId, RelayHost host, EventExecutor loop) {
         super(id, relayId, /* isLeaderEnd= */ true, host);
@@ -56,14 +55,13 @@ final class LeaderLink extends Link {
         Map.copyOf(callsById).values().forEach(Call::release);
     }
 
-    void recordRoundEnd(long nowNanos) {
-        roundEndNanos = nowNanos;
+    void expectRoundEndAt(long nanos) {
+        nextRoundEndNanos = nanos;
     }
 
-    /** Returns whether the relay has delivered requests in a recent round, but not yet in the present one. */
+    /** Returns whether the relay delivered requests in its last round, and its next one is the present round of this node. */
     boolean isRoundEndExpected(long intervalNanos, long nowNanos) {
-        long ageNanos = nowNanos - roundEndNanos;
-        return ageNanos > intervalNanos / 2 && ageNanos < RECENT_ROUND_COUNT * intervalNanos;
+        return nextRoundEndNanos != null && Math.abs(nowNanos - nextRoundEndNanos) < intervalNanos / 2;
     }
 
     /** The frame leaves after the loop's present task, which adds the responses of a whole entry. */

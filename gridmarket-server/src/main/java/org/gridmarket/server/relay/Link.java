@@ -83,20 +83,20 @@ abstract class Link {
         nanosSinceSend += intervalNanos;
         nanosSinceAcknowledgement += intervalNanos;
         if (pendingByteCount > 0 || nanosSinceSend >= HEARTBEAT_NANOS) {
-            sendFrame(/* endsRound= */ pendingByteCount > 0);
+            sendFrame(pendingByteCount > 0 ? intervalNanos : 0);
         }
     }
 
     final void flush() {
         if (pendingByteCount > 0) {
-            sendFrame(/* endsRound= */ false);
+            sendFrame(/* roundIntervalNanos= */ 0);
         }
     }
 
-    private void sendFrame(boolean endsRound) {
+    private void sendFrame(long roundIntervalNanos) {
         RelayFrame built = frame.setNumber(++sentFrameCount)
                 .setReceivedByteCount(receivedByteCount)
-                .setEndsRound(endsRound)
+                .setRoundIntervalNanos(roundIntervalNanos)
                 .build();
         frame.clearMessages();
         sentByteCount += built.getSerializedSize();

@@ -16,8 +16,11 @@ public interface RelayHost {
 
     Rounds getRounds();
 
+    /** Reports that a relay has delivered its requests of the coming round, and that another's are due. */
+    void holdRound();
+
     /** Reports that every relay has delivered its requests of the coming round. */
-    void startRoundEarly();
+    void releaseRound();
 
     /** Sends a frame, perhaps to this node. It may be lost. */
     void sendFrame(String nodeId, RelayFrame frame);

@@ -164,21 +164,22 @@ public final class RelayService extends RelayServiceGrpc.RelayServiceImplBase {
                             .setLinkId(frame.getLinkId())
                             .setIsFromLeader(true)
                             .build());
-        } else if (frame.getEndsRound()) {
-            recordRoundEnd(link);
+        } else if (frame.getRoundIntervalNanos() > 0) {
+            recordRoundEnd(link, frame.getRoundIntervalNanos());
         }
     }
 
-    private void recordRoundEnd(LeaderLink link) {
+    private void recordRoundEnd(LeaderLink link, long relayIntervalNanos) {
         long nowNanos = System.nanoTime();
         long intervalNanos = host.getRounds().intervalNanos();
-        link.recordRoundEnd(nowNanos);
+        link.expectRoundEndAt(nowNanos + relayIntervalNanos);
         for (LeaderLink other : linksByRelayId.values()) {
             if (other.isRoundEndExpected(intervalNanos, nowNanos)) {
+                host.holdRound();
                 return;
             }
         }
-        host.startRoundEarly();
+        host.releaseRound();
     }
 
     private void closeLeaderLink(String relayId) {

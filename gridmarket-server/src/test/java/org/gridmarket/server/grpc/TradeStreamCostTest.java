@@ -68,7 +68,7 @@ class TradeStreamCostTest {
             long largeBatchBytes = measureBytesPerBatch(streams, LARGE_BATCH_COMMANDS);
 
             assertThat(answerCount).hasValue(3 * ROUND_COUNT * CLIENT_COUNT);
-            assertThat(smallBatchBytes).isLessThan(6000);
+            assertThat(smallBatchBytes).isLessThan(4300);
             assertThat((largeBatchBytes - smallBatchBytes) / (LARGE_BATCH_COMMANDS - 1))
                     .isLessThan(550);
             streams.forEach(TradeStream::release);

@@ -61,7 +61,7 @@ class RelayServiceTest {
     private final List<RelayFrame> peerFrames = new CopyOnWriteArrayList<>();
     private final List<LeaderStream> leaderStreams = new CopyOnWriteArrayList<>();
     private volatile Predicate<RelayFrame> lossFilter = frame -> false;
-    private final List<String> earlyStartNodeIds = new CopyOnWriteArrayList<>();
+    private final List<String> roundSteps = new CopyOnWriteArrayList<>();
     private volatile boolean acceptsToken = true;
     private volatile int intervalMillis = 10;
 
@@ -107,18 +107,19 @@ class RelayServiceTest {
 
     @Test
     void roundStartsWhenEachActiveRelayHasDeliveredItsFrame() {
-        intervalMillis = 400;
+        intervalMillis = 1000;
         RelayService leader = servicesByNodeId.get("b");
-        RelayFrame.Builder frame = RelayFrame.newBuilder().setEndsRound(true);
+        RelayFrame.Builder frame =
+                RelayFrame.newBuilder().setRoundIntervalNanos(TimeUnit.MILLISECONDS.toNanos(intervalMillis));
         List.of("a", "b")
                 .forEach(id -> leader.receiveFrame(id, frame.setNumber(1).build()));
         Uninterruptibles.sleepUninterruptibly(intervalMillis, TimeUnit.MILLISECONDS);
-        runOnLoop(earlyStartNodeIds::clear);
+        runOnLoop(roundSteps::clear);
 
         leader.receiveFrame("a", frame.setNumber(2).build());
-        runOnLoop(() -> assertThat(earlyStartNodeIds).isEmpty());
+        runOnLoop(() -> assertThat(roundSteps).containsExactly("hold"));
         leader.receiveFrame("b", frame.build());
-        runOnLoop(() -> assertThat(earlyStartNodeIds).containsExactly("b"));
+        runOnLoop(() -> assertThat(roundSteps).containsExactly("hold", "release"));
     }
 
     @Test
@@ -268,8 +269,13 @@ class RelayServiceTest {
         }
 
         @Override
-        public void startRoundEarly() {
-            earlyStartNodeIds.add(nodeId);
+        public void holdRound() {
+            roundSteps.add("hold");
+        }
+
+        @Override
+        public void releaseRound() {
+            roundSteps.add("release");
         }
 
         @Override
