@@ -13,9 +13,9 @@ import org.gridmarket.protocol.v1.QuoteUpdate;
 /** Turns the updates of one stream into whole quotes. It remembers each market's last quote, and is not thread-safe. */
 public final class QuoteUpdateDecoder {
 
-    static final int VALUES_PER_SLOT = 4;
+    static final SlotPrice ZERO = new SlotPrice(0, 0, 0, 0);
 
-    private static final SlotPrice ZERO = new SlotPrice(0, 0, 0, 0);
+    private static final int VALUES_PER_SLOT = 4;
 
     private final Map<String, Slots> slotsByMarketId = new HashMap<>();
 

@@ -4,49 +4,37 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import org.gridmarket.core.view.Quote;
 import org.gridmarket.core.view.Quote.SlotPrice;
 import org.gridmarket.protocol.v1.QuoteBatch;
 import org.gridmarket.protocol.v1.QuoteUpdate;
 import org.gridmarket.protocol.v1.TradeItem;
 import org.gridmarket.protocol.v1.TradeResponse;
+import org.jspecify.annotations.Nullable;
 
 /** Encodes quotes for {@link QuoteUpdateDecoder}. A market's prices are encoded once, and then copied. It is not thread-safe. */
 public final class QuoteEncoder {
 
-    private static final int VALUES_PER_SLOT = QuoteUpdateDecoder.VALUES_PER_SLOT;
     private static final byte[] NO_CHANGE = new byte[0];
 
     private final WireWriter priceWriter = new WireWriter();
     private final WireWriter batchWriter = new WireWriter();
 
-    /** The prices of one market's latest quote. They are updated in place, so that no object outlives a tick. */
+    /** The prices that were last encoded for one market. */
     public static final class Prices {
-        private long[] values = new long[0];
-        private boolean isSet;
+        private @Nullable List<SlotPrice> slots;
     }
 
-    /** Replaces {@code prices} with {@code slots}, and returns the encoded difference. */
+    /** Replaces {@code prices} with the immutable {@code slots}, and returns the encoded difference. */
+    @SuppressWarnings("ReferenceEquality") // A market returns the same list while its prices are unchanged.
     public byte[] updatePrices(Prices prices, List<SlotPrice> slots) {
-        if (!prices.isSet || !hasSameStarts(prices.values, slots)) {
-            prices.values = new long[slots.size() * VALUES_PER_SLOT];
-            prices.isSet = true;
-            for (int index = 0; index < slots.size(); index++) {
-                setSlot(prices.values, index * VALUES_PER_SLOT, slots.get(index));
-            }
-            return encodeComplete(prices);
+        List<SlotPrice> lastSlots = prices.slots;
+        prices.slots = slots;
+        if (slots == lastSlots) {
+            return NO_CHANGE;
         }
-        priceWriter.clear();
-        int contentOffset = priceWriter.beginNested(QuoteUpdate.SLOTS_FIELD_NUMBER);
-        int previousOffset = -1;
-        for (int index = 0; index < slots.size(); index++) {
-            int offset = index * VALUES_PER_SLOT;
-            if (setSlot(prices.values, offset, slots.get(index))) {
-                writeSlot(prices.values, offset, previousOffset);
-                previousOffset = offset;
-            }
-        }
-        return previousOffset < 0 ? NO_CHANGE : finishPrices(contentOffset);
+        return encodeSlots(slots, lastSlots != null && hasSameStarts(lastSlots, slots) ? lastSlots : null);
     }
 
     /** As {@link #updatePrices}, for a stream that shares no bytes with another. */
@@ -66,13 +54,7 @@ public final class QuoteEncoder {
 
     /** Returns every slot of {@code prices}, encoded for a subscriber that lacks the previous quote. */
     public byte[] encodeComplete(Prices prices) {
-        priceWriter.clear();
-        priceWriter.writeVarintField(QuoteUpdate.COMPLETE_FIELD_NUMBER, 1);
-        int contentOffset = priceWriter.beginNested(QuoteUpdate.SLOTS_FIELD_NUMBER);
-        for (int offset = 0; offset < prices.values.length; offset += VALUES_PER_SLOT) {
-            writeSlot(prices.values, offset, offset - VALUES_PER_SLOT);
-        }
-        return finishPrices(contentOffset);
+        return encodeSlots(Objects.requireNonNull(prices.slots), null);
     }
 
     /** Adds an update to the batch. {@code encodedPrices} is a result of {@link #updatePrices} or {@link #encodeComplete}. */
@@ -97,34 +79,30 @@ public final class QuoteEncoder {
         return response.toByteString();
     }
 
-    private byte[] finishPrices(int contentOffset) {
+    /** Encodes the slots that differ from {@code lastSlots}, or all if that is null. */
+    private byte[] encodeSlots(List<SlotPrice> slots, @Nullable List<SlotPrice> lastSlots) {
+        priceWriter.clear();
+        priceWriter.writeVarintField(QuoteUpdate.COMPLETE_FIELD_NUMBER, lastSlots == null ? 1 : 0);
+        int contentOffset = priceWriter.beginNested(QuoteUpdate.SLOTS_FIELD_NUMBER);
+        SlotPrice previous = QuoteUpdateDecoder.ZERO;
+        for (int index = 0; index < slots.size(); index++) {
+            SlotPrice slot = slots.get(index);
+            if (lastSlots == null || !slot.equals(lastSlots.get(index))) {
+                priceWriter.writeSigned(slot.startMillis() - previous.startMillis());
+                priceWriter.writeSigned((long) slot.energyPrice() - previous.energyPrice());
+                priceWriter.writeSigned((long) slot.importRent() - previous.importRent());
+                priceWriter.writeSigned((long) slot.exportRent() - previous.exportRent());
+                previous = slot;
+            }
+        }
         priceWriter.endNested(contentOffset);
         return Arrays.copyOf(priceWriter.getBytes(), priceWriter.getLength());
     }
 
-    /** @param previousOffset is negative for the first slot that is listed */
-    private void writeSlot(long[] values, int offset, int previousOffset) {
-        for (int index = 0; index < VALUES_PER_SLOT; index++) {
-            priceWriter.writeSigned(values[offset + index] - (previousOffset < 0 ? 0 : values[previousOffset + index]));
-        }
-    }
-
-    /** Returns whether a price has changed. */
-    private static boolean setSlot(long[] values, int offset, SlotPrice slot) {
-        boolean isChanged = values[offset + 1] != slot.energyPrice()
-                || values[offset + 2] != slot.importRent()
-                || values[offset + 3] != slot.exportRent();
-        values[offset] = slot.startMillis();
-        values[offset + 1] = slot.energyPrice();
-        values[offset + 2] = slot.importRent();
-        values[offset + 3] = slot.exportRent();
-        return isChanged;
-    }
-
-    private static boolean hasSameStarts(long[] values, List<SlotPrice> slots) {
-        boolean isSame = values.length == slots.size() * VALUES_PER_SLOT;
-        for (int index = 0; isSame && index < slots.size(); index++) {
-            isSame = values[index * VALUES_PER_SLOT] == slots.get(index).startMillis();
+    private static boolean hasSameStarts(List<SlotPrice> first, List<SlotPrice> second) {
+        boolean isSame = first.size() == second.size();
+        for (int index = 0; isSame && index < first.size(); index++) {
+            isSame = first.get(index).startMillis() == second.get(index).startMillis();
         }
         return isSame;
     }

@@ -1,6 +1,5 @@
 package org.gridmarket.core.market;
 
-import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.gridmarket.core.IntegerMath;
@@ -43,20 +42,13 @@ final class MarketDescriber {
     }
 
     Quote describeQuote() {
-        List<Quote.SlotPrice> prices = new ArrayList<>();
-        for (int slot = 0; slot < horizon.getSlotCount(); slot++) {
-            Quote.SlotPrice price = market.getQuotes().findLatestPrice(slot);
-            if (price != null) {
-                prices.add(price);
-            }
-        }
         ShardClock clock = horizon.getClock();
         return new Quote(
                 market.getNode().id(),
                 clock.getQuoteVersion(),
                 clock.getQuoteAgeMillis(),
                 getBoundaryAgeMillis(),
-                prices);
+                market.getQuotes().listLatestPrices());
     }
 
     private long getBoundaryAgeMillis() {

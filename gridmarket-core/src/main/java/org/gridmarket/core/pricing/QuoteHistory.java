@@ -2,7 +2,9 @@ package org.gridmarket.core.pricing;
 
 import static org.gridmarket.core.allowance.Boundary.NO_PRICE;
 
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import org.gridmarket.core.allowance.Boundary;
 import org.gridmarket.core.network.Direction;
@@ -39,6 +41,11 @@ public final class QuoteHistory {
     private final int[] nextRents;
     private int latestEntry;
     private boolean changed;
+
+    /** Kept between queries, because subscribers read every market at each tick, and few prices change. It is no part of the state. */
+    private @Nullable List<Quote.SlotPrice> latestPrices;
+
+    private long latestPricesStartSecond;
 
     public QuoteHistory(Boundary boundary) {
         this.boundary = boundary;
@@ -77,6 +84,7 @@ public final class QuoteHistory {
     public void record() {
         if (changed) {
             changed = false;
+            latestPrices = null;
             latestEntry = (latestEntry + 1) % ENTRY_COUNT;
             entries.copyRowFrom(latestEntry, nextEntry, 0);
             entries.setLong(latestEntry, FIRST_VERSION, horizon.getClock().getQuoteVersion());
@@ -115,6 +123,22 @@ public final class QuoteHistory {
                 horizon.getStartMillis(slot), price - importRent + exportRent, importRent, exportRent);
     }
 
+    /** Returns the prices of the latest quote, in time order. It is the same immutable list until a price or the slots change. */
+    public List<Quote.SlotPrice> listLatestPrices() {
+        if (latestPrices == null || latestPricesStartSecond != horizon.getStartSecond(0)) {
+            List<Quote.SlotPrice> prices = new ArrayList<>(horizon.getSlotCount());
+            for (int slot = 0; slot < horizon.getSlotCount(); slot++) {
+                Quote.SlotPrice price = findLatestPrice(slot);
+                if (price != null) {
+                    prices.add(price);
+                }
+            }
+            latestPrices = Collections.unmodifiableList(prices);
+            latestPricesStartSecond = horizon.getStartSecond(0);
+        }
+        return latestPrices;
+    }
+
     private int toEntrySlot(int entry, int slot) {
         return slot - horizon.getSlot(entries.getUnsigned(entry, START_SECOND));
     }
@@ -125,6 +149,7 @@ public final class QuoteHistory {
     }
 
     public void transfer(Codec codec) {
+        latestPrices = null;
         entries.transfer(codec);
         for (int[] values : List.of(latestRents, nextEntry, nextRents)) {
             codec.transferInts(values, values.length);

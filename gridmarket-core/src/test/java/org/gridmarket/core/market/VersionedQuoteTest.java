@@ -21,6 +21,7 @@ import org.gridmarket.core.order.RefusalReason;
 import org.gridmarket.core.order.Side;
 import org.gridmarket.core.settlement.SettlementRow;
 import org.gridmarket.core.view.DeviceDetail;
+import org.gridmarket.core.view.Quote;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -41,6 +42,21 @@ class VersionedQuoteTest {
 
         assertThat(submitAtQuote(Action.PLACE, buy(1000), version).refusalReason())
                 .isEqualTo(expectedReason);
+    }
+
+    @Test
+    void quoteSharesItsPricesUntilAPriceOrTheSlotsChange() {
+        List<Quote.SlotPrice> firstSlots = grid.getQuote("feeder").slots();
+        grid.runTicks(1);
+        assertThat(grid.getQuote("feeder").slots()).isSameAs(firstSlots);
+
+        grid.setPrice("feeder", 1, 777);
+        grid.runTicks(2);
+        assertThat(grid.getQuote("feeder").slots().get(1).price()).isEqualTo(777);
+
+        grid.advanceClocks(30 * MINUTE_MILLIS, 1);
+        grid.place("a", buy(1000));
+        assertThat(grid.getQuote("feeder").slots().get(0).price()).isEqualTo(777);
     }
 
     @Test
