@@ -336,7 +336,7 @@ final class Market {
         }
     }
 
-    private void applyMeasuredExcess() {
+    void applyMeasuredExcess() {
         prepareForChange();
         Capacity capacity = boundary.getCapacity();
         capacity.getCauses()
@@ -350,15 +350,8 @@ final class Market {
 
     /** Samples the running slot. Commands do not, but each leads to a scan, which does. */
     private void recordExpectedFlow() {
-        Capacity capacity = boundary.getCapacity();
         for (int row = 0; row < Horizon.ROWS_PER_SLOT; row++) {
-            capacity.getMeter()
-                    .recordExpectedFlow(
-                            Horizon.toDirection(row),
-                            capacity.getBaseWatts(row)
-                                    + allocator.getPosition(row)
-                                    + getSwitches().sumReservedWatts(row),
-                            context.clock.getMarketMillis());
+            boundary.getCapacity().recordExpectedFlow(row, allocator.getPosition(row));
         }
     }
 

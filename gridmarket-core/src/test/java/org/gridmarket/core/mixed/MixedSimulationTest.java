@@ -89,6 +89,12 @@ class MixedSimulationTest {
         assertCheckHolds(Check.PENDING_RELEASE, Set.of(), 1_002_963, 1_004_850, 1_005_535);
     }
 
+    @Test
+    void deviceChangeReleasesNoRemainderOfAnotherSide() {
+        assertThat(new MixedSimulation(1_017_024, Set.of(), false).runPhases().getViolationsByKind())
+                .isEmpty();
+    }
+
     /** For the seeds that were found before the simulation had these features. */
     private static void assertCheckHolds(Check check, long... seeds) {
         assertCheckHolds(
@@ -117,7 +123,15 @@ class MixedSimulationTest {
         assumeTrue(report.getSeedCount() >= DEFAULT_SEED_COUNT && System.getProperty("disabledFeatures") == null);
 
         assertThat(report.getCountsByName())
-                .containsKeys("fills with a relief premium", "recoveries from a snapshot")
+                .containsKeys(
+                        "fills with a relief premium",
+                        "recoveries from a snapshot",
+                        "phases with a completed move",
+                        "confirmed switches",
+                        "switches that returned",
+                        "added feeders",
+                        "retired markets",
+                        "changes of a device")
                 .allSatisfy((name, count) -> assertThat(count).as(name).isPositive());
     }
 
