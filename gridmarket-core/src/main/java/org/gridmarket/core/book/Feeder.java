@@ -28,6 +28,9 @@ public final class Feeder implements Allocator {
     /** About what the scans of both directions take from the budget. */
     private static final int SCAN_UNITS_PER_ORDER = 4;
 
+    /** The further real time for which the drift of a long queue waits. A fast simulation would otherwise read it in every tick. */
+    private static final int DRIFT_DELAY_MILLIS = 1000;
+
     private final Book book;
     private final Horizon horizon;
     private final TickPace pace;
@@ -206,6 +209,8 @@ public final class Feeder implements Allocator {
 
     @Override
     public void review() {
+        book.prefetchOrders();
+        book.workspace.prefetchedSum += book.devices.prefetchAll();
         continueSlotClose();
         book.trimmedFills.removeExpired(horizon.getClock().getMarketMillis());
         for (int row = 0; row < horizon.getRowCount(); row++) {
@@ -370,7 +375,9 @@ public final class Feeder implements Allocator {
     }
 
     public boolean canBuildCurves() {
-        return curveTimer.canStart() && horizon.getClock().getRealMillis() >= nextCurveMillis;
+        return curveTimer.canStart()
+                && horizon.getClock().getRealMillis()
+                        >= nextCurveMillis + (curveTimer.isRoutineOnLongQueue() ? DRIFT_DELAY_MILLIS : 0);
     }
 
     public boolean canServeQueue() {

@@ -33,6 +33,10 @@ final class ScanTimer {
         return priority != ScanPriority.NONE;
     }
 
+    boolean isRoutineOnLongQueue() {
+        return priority == ScanPriority.ROUTINE && notBeforeMillis != 0;
+    }
+
     boolean isPrompt() {
         return priority.compareTo(ScanPriority.PROMPT) >= 0;
     }

@@ -217,6 +217,10 @@ public final class DeviceTable {
         return devices.prefetchRow(device);
     }
 
+    public int prefetchAll() {
+        return devices.prefetchAll();
+    }
+
     public int prefetchId(int device) {
         return deviceIds.prefetchRow(device);
     }
