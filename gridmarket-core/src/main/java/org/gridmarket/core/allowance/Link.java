@@ -436,7 +436,8 @@ public final class Link {
         update.heartbeatMillis = heartbeatMillis;
         update.needsAcknowledgement = lastChangeVersion > acknowledgedVersion;
         acknowledgementDue = false;
-        update.header = outgoingHeader.clone();
+        // A local peer copies the header before this end can change it.
+        update.header = isRemote() ? outgoingHeader.clone() : outgoingHeader;
         update.forecast = forecastChangeVersion > acknowledgedVersion ? outgoingForecast : null;
         update.curves = curvesChangeVersion > acknowledgedVersion ? curves : null;
         update.supplySignal = supplyChangeVersion > acknowledgedVersion && !toParent ? supplySignal : null;
@@ -481,7 +482,8 @@ public final class Link {
         peerStampMillis = update.stampMillis;
         echoedMillis = update.echoedMillis;
         // A summary of an older format version has a shorter header.
-        incomingHeader = Arrays.copyOf(update.header, incomingHeader.length);
+        Arrays.fill(incomingHeader, 0);
+        System.arraycopy(update.header, 0, incomingHeader, 0, Math.min(update.header.length, incomingHeader.length));
         acknowledgementDue |= update.needsAcknowledgement;
         heartbeatMillis = toParent ? Math.max(HEARTBEAT_MILLIS, update.heartbeatMillis) : heartbeatMillis;
         incomingForecast = Objects.requireNonNullElse(update.forecast, incomingForecast);

@@ -47,6 +47,9 @@ final class ScanBudget {
 
     private ScanPriority runningPriority = ScanPriority.NONE;
 
+    /** The scans in this process. No output depends on it, and no snapshot holds it. */
+    private long scanCount;
+
     ScanBudget(int unitsPerMarketAndSecond) {
         this.unitsPerMarketAndSecond = unitsPerMarketAndSecond;
         for (ScanPriority priority : PRIORITIES) {
@@ -82,6 +85,11 @@ final class ScanBudget {
 
     void startScan(ScanPriority priority) {
         runningPriority = priority;
+        scanCount++;
+    }
+
+    long getScanCount() {
+        return scanCount;
     }
 
     /** Charges the running scan. An immediate one is free. */

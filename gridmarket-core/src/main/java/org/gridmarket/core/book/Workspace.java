@@ -70,6 +70,10 @@ public final class Workspace {
         event = new EventBuffer(clock);
     }
 
+    public long getCurveScanCount() {
+        return curveBudget.getScanCount();
+    }
+
     public long getAdmittedFillCount() {
         return admittedFillCount;
     }

@@ -81,7 +81,7 @@ public final class Clearing implements Allocator {
         rebuild = new PledgeRebuild(boundary, this);
         reservations = new Reservations(boundary, this);
         schedule = new RowSchedule(horizon.getRowCount());
-        balancer = new SupplyBalancer(boundary);
+        balancer = new SupplyBalancer(boundary, pace);
 
         relief = new ReliefRouter(boundary, this, sums, network);
         linkChildren(List.of());

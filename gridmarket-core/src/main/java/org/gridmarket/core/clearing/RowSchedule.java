@@ -14,7 +14,7 @@ import org.gridmarket.core.time.TickPace;
  * only drifted are cleared round-robin, a bounded number per tick. A parent with thousands of children also
  * clears in batches, so that each child gets one message for several rows.
  *
- * <p>While the shard {@linkplain TickPace defers} work, the slots take turns over the ticks of a second. Only a <i>prompt</i> row, for which
+ * <p>While the shard {@linkplain TickPace defers} work, the slots take turns to be cleared over the ticks of a second. Only a <i>prompt</i> row, for which
  * a limit or a queued order waits, is handled in every tick.
  */
 final class RowSchedule {
@@ -117,7 +117,7 @@ final class RowSchedule {
     }
 
     /**
-     * Passes the requested rows that are due to {@code clearRow} and {@code grantRow}. An urgent row needs no batch, and the first {@code
+     * Passes the requested rows to {@code grantRow} and, if they are due, to {@code clearRow}. An urgent row needs no batch, and the first {@code
      * rankedRowCount} rows need no budget.
      */
     void runRequests(
@@ -126,14 +126,13 @@ final class RowSchedule {
         rows.or(rowsToClear);
         int firstBatchRow = nextBatchRow < rowsToClear.length() ? nextBatchRow : 0;
         for (int row = rows.nextSetBit(0); row >= 0; row = rows.nextSetBit(row + 1)) {
-            if (!isDue.test(row)) {
-                continue;
-            }
             boolean exempt = (batchDue && row < rankedRowCount) || isUrgent.test(row);
             if (!batchDue && !exempt) {
                 continue;
             }
-            if (rowsToClear.get(row) && (exempt || (row >= firstBatchRow && remainingRowCount > 0))) {
+            if (rowsToClear.get(row)
+                    && isDue.test(row)
+                    && (exempt || (row >= firstBatchRow && remainingRowCount > 0))) {
                 clearRow.accept(row);
                 rowsToClear.clear(row);
                 driftedRows.clear(row);

@@ -584,6 +584,7 @@ final class Market {
 
     /** Starts the relief that is due, and sets the time and the urgency of the next visit. */
     private void finishVisit() {
+        context.feederVisitCount += isFeeder() ? 1 : 0;
         if (relief.startTick()) {
             context.scheduleRelief(this);
         }

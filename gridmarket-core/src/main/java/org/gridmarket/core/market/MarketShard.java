@@ -17,7 +17,6 @@ import org.gridmarket.core.config.MemoryPressure;
 import org.gridmarket.core.order.Command;
 import org.gridmarket.core.state.Codec;
 import org.gridmarket.core.time.ShardClock;
-import org.gridmarket.core.time.TickPace;
 
 /**
  * A set of markets as one deterministic state machine, with no thread, clock, socket or disk. The same calls in the
@@ -303,8 +302,8 @@ public final class MarketShard {
                 .toList();
     }
 
-    TickPace getPace() {
-        return context.pace;
+    ShardContext getContext() {
+        return context;
     }
 
     public ShardQueries getQueries() {

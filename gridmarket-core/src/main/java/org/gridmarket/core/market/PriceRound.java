@@ -107,7 +107,7 @@ final class PriceRound {
             if (isInPhases(index, endPhase)
                     && ((index / PHASE_COUNT + tick) % TickPace.INTERVAL_TICKS == 0
                             || market.isUrgent()
-                            || (!context.pace.isSaturated() && market.canScan(Feeder::canStartPromptScan)))) {
+                            || market.canScan(Feeder::canStartPromptScan))) {
                 market.fetchSignal();
                 if (market.isAwake() || market.canScan(PriceRound::canStartAnyScan)) {
                     answerReliefRequest(market);

@@ -33,6 +33,9 @@ final class ShardContext {
     /** The memory that forecasts, supply and limits have added in this process. No output depends on it, and no snapshot holds it. */
     long admittedForecastBytes;
 
+    /** The visits of feeders in this process. No output depends on it, and no snapshot holds it. */
+    long feederVisitCount;
+
     ShardContext(ShardOutput output) {
         this.output = output;
         workspace = new Workspace(clock, output);

@@ -50,6 +50,11 @@ final class ShortfallRanker implements AllocationPolicy.Ranker {
 
         long startSecond = Long.MAX_VALUE;
         long endSecond;
+
+        void clear() {
+            energyWh = filledWh = feasibleWh = pacedWh = remainingWindowWh = watts = endSecond = 0;
+            startSecond = Long.MAX_VALUE;
+        }
     }
 
     private final Boundary boundary;
@@ -60,6 +65,7 @@ final class ShortfallRanker implements AllocationPolicy.Ranker {
     private final DemandCap demandCap;
     private final int lastRankedSlot;
 
+    private final Demand singleDemand = new Demand();
     private final IntArrayList deviceOrders = new IntArrayList();
     /** Empty until an order has siblings. */
     private @Nullable Demand[] demandsByOrder = {};
@@ -78,9 +84,9 @@ final class ShortfallRanker implements AllocationPolicy.Ranker {
     @Override
     public int computeRank(int order) {
         if (!orders.hasSiblings(order)) {
-            Demand demand = new Demand();
-            addOrder(demand, order);
-            return computeRank(order, demand);
+            singleDemand.clear();
+            addOrder(singleDemand, order);
+            return computeRank(order, singleDemand);
         }
         if (demandsByOrder.length == 0) {
             demandsByOrder = new Demand[orders.getRowCount()];
@@ -120,10 +126,10 @@ final class ShortfallRanker implements AllocationPolicy.Ranker {
         }
         deviceOrders.unstableSort(
                 (int left, int right) -> Long.compare(orders.getEarliestStart(left), orders.getEarliestStart(right)));
-        Demand demand = new Demand();
+        Demand demand = null;
         for (int index = 0; index < deviceOrders.size(); index++) {
             int part = deviceOrders.getInt(index);
-            if (orders.getEarliestStart(part) >= demand.endSecond) {
+            if (demand == null || orders.getEarliestStart(part) >= demand.endSecond) {
                 demand = new Demand();
             }
             addOrder(demand, part);

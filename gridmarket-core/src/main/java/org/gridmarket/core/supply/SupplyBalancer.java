@@ -19,6 +19,7 @@ import org.gridmarket.core.allowance.SupplySignal.Round;
 import org.gridmarket.core.migration.LegacySlices;
 import org.gridmarket.core.state.Codec;
 import org.gridmarket.core.time.Horizon;
+import org.gridmarket.core.time.TickPace;
 
 /**
  * A parent's part in the rounds: it sums its children's reports, and divides its share and its transfers between them. A root also opens
@@ -33,9 +34,13 @@ public final class SupplyBalancer {
     /** The least time between two rounds on the same curves. Open offers worsen prices near an edge; see journal/supply-position.md. */
     private static final int ROUND_INTERVAL_MILLIS = 2000;
 
+    /** The same while the root's shard defers work. Each round sends every feeder two signals. */
+    private static final int BUSY_ROUND_INTERVAL_MILLIS = 4000;
+
     private final Boundary boundary;
     private final Horizon horizon;
     private final Link link;
+    private final TickPace pace;
     private Link[] children = new Link[0];
 
     /** The link's signal as last passed on to the children. */
@@ -52,7 +57,8 @@ public final class SupplyBalancer {
     /** The id of the periods, and so of the curves, with which a root opened its last round. */
     private long roundPeriodId;
 
-    public SupplyBalancer(Boundary boundary) {
+    public SupplyBalancer(Boundary boundary, TickPace pace) {
+        this.pace = pace;
         this.boundary = boundary;
         horizon = boundary.getHorizon();
         link = boundary.getLink();
@@ -368,8 +374,9 @@ public final class SupplyBalancer {
         if (report.hasExcessShare() && (connected || !round.movesShares()) && nowMillis != round.id()) {
             return new Round(nowMillis, true, SlotValues.copyOf(horizon.toEpochSlot(0), levelsWh), connected, true);
         }
+        int minIntervalMillis = pace.isDeferring() ? BUSY_ROUND_INTERVAL_MILLIS : ROUND_INTERVAL_MILLIS;
         // New curves can put the loads into different tranches, so they carry the level without a delay.
-        long intervalMillis = link.getPeriods().lastId() == roundPeriodId ? ROUND_INTERVAL_MILLIS : 1;
+        long intervalMillis = link.getPeriods().lastId() == roundPeriodId ? minIntervalMillis : 1;
         if (roundDue && Math.abs(nowMillis - round.id()) >= intervalMillis) {
             roundPeriodId = link.getPeriods().lastId();
             roundDue = false;

@@ -24,7 +24,7 @@ public final class TickPace {
         QUIET,
         /** Only the work for which a limit or a queued order waits runs in every tick. */
         BUSY,
-        /** Only the work for which a limit waits does. */
+        /** A parent defers even the recall for a queued order, because there are too many. */
         SATURATED
     }
 

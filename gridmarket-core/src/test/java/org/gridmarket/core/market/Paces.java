@@ -10,7 +10,7 @@ public final class Paces {
     /** Applies to each shard of {@code grid} from its next tick on. */
     public static void setMinLevel(TestGrid grid, TickPace.Level level) {
         grid.getShards()
-                .forEach(shard ->
-                        grid.applyInput(shard, engine -> engine.getPace().setMinLevel(level)));
+                .forEach(shard -> grid.applyInput(
+                        shard, engine -> engine.getContext().pace.setMinLevel(level)));
     }
 }

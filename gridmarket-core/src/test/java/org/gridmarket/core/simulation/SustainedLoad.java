@@ -9,7 +9,9 @@ import org.gridmarket.core.fixture.GridBuilder;
 import org.gridmarket.core.fixture.TestGrid;
 import org.gridmarket.core.fixture.TestOrder;
 import org.gridmarket.core.market.MarketShard;
+import org.gridmarket.core.market.Paces;
 import org.gridmarket.core.order.ServiceLevel;
+import org.gridmarket.core.time.TickPace;
 
 /**
  * A stream of amendments that never lets the network become idle, while the demand moves between feeders. Each order asks for one
@@ -35,6 +37,7 @@ final class SustainedLoad {
     private final RandomChoices random = new RandomChoices(1);
     private final TestGrid grid;
     private final int commandsPerStep;
+    private final TickPace.Level minLevel;
     private final int[] slotsByDevice = new int[FEEDER_COUNT * DEVICES_PER_FEEDER];
     private final long[] energiesByDevice = new long[slotsByDevice.length];
     private final int[] maxEnergiesByFeeder = new int[FEEDER_COUNT];
@@ -42,7 +45,7 @@ final class SustainedLoad {
     private int readEventCount;
 
     /** {@code amendedPercent} is the share of the orders that is amended in each second. */
-    SustainedLoad(int shardCount, int amendedPercent) {
+    SustainedLoad(int shardCount, int amendedPercent, TickPace.Level minLevel) {
         commandsPerStep = Math.round(slotsByDevice.length * amendedPercent / 100f * STEP_MILLIS / 1000);
         GridBuilder builder = new GridBuilder().addNode("gsp", null, 2 * GSP_WH);
         IntStream.range(0, SUBSTATION_COUNT).forEach(index -> builder.addNode("s" + index, "gsp", 2 * SUBSTATION_WH));
@@ -56,6 +59,7 @@ final class SustainedLoad {
         }
         grid = builder.assignShards(shardCount).build();
         grid.setChecksEnabled(false);
+        this.minLevel = minLevel;
     }
 
     /** Returns the mean share of the bound that is booked, sampled before each tick. */
@@ -63,6 +67,7 @@ final class SustainedLoad {
         shiftDemand();
         IntStream.range(0, slotsByDevice.length).forEach(this::submitOrder);
         grid.runPriceRounds();
+        Paces.setMinLevel(grid, minLevel);
         long totalBookedWh = 0;
         long totalBoundWh = 0;
         for (int millis = STEP_MILLIS; millis <= SHIFT_COUNT * SECONDS_PER_SHIFT * 1000; millis += STEP_MILLIS) {

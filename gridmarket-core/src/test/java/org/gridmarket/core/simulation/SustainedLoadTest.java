@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
+import org.gridmarket.core.time.TickPace;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -16,9 +17,25 @@ class SustainedLoadTest {
     @ParameterizedTest
     @CsvSource({"1, 1, 0.98", "3, 1, 0.98", "1, 10, " + MIN_SHARE_IN_A_HERD, "3, 10, " + MIN_SHARE_IN_A_HERD})
     void bookedEnergyStaysNearTheMaximumFlow(int shardCount, int amendedPercent, double minShare) {
-        double share = new SustainedLoad(shardCount, amendedPercent).measureBookedShare();
+        double share = new SustainedLoad(shardCount, amendedPercent, TickPace.Level.QUIET).measureBookedShare();
 
         System.out.printf("%d shards, %d%% amended per second: %.3f booked%n", shardCount, amendedPercent, share);
+        assertThat(share).isBetween(minShare, 1.0);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "1, BUSY, 1, 0.975",
+        "3, BUSY, 1, 0.975",
+        "1, SATURATED, 10, " + MIN_SHARE_IN_A_HERD,
+        "3, SATURATED, 10, " + MIN_SHARE_IN_A_HERD
+    })
+    void deferredWorkKeepsBookedEnergyNearTheMaximumFlow(
+            int shardCount, TickPace.Level level, int amendedPercent, double minShare) {
+        double share = new SustainedLoad(shardCount, amendedPercent, level).measureBookedShare();
+
+        System.out.printf(
+                "%d %s shards, %d%% amended per second: %.3f booked%n", shardCount, level, amendedPercent, share);
         assertThat(share).isBetween(minShare, 1.0);
     }
 
@@ -31,7 +48,7 @@ class SustainedLoadTest {
     public static final class MeasureHerd implements Callable<Double> {
         @Override
         public Double call() {
-            return new SustainedLoad(1, 10).measureBookedShare();
+            return new SustainedLoad(1, 10, TickPace.Level.QUIET).measureBookedShare();
         }
     }
 }
