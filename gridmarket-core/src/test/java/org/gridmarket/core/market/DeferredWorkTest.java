@@ -39,7 +39,7 @@ class DeferredWorkTest {
             runTick(grid);
         }
 
-        assertThat(context.feederVisitCount - startCount).isEqualTo(secondCount * FEEDER_COUNT);
+        assertThat(context.feederVisitCount - startCount).isEqualTo((long) secondCount * FEEDER_COUNT);
     }
 
     @Test
