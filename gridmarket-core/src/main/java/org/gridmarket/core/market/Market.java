@@ -25,6 +25,7 @@ import org.gridmarket.core.network.NetworkNode;
 import org.gridmarket.core.network.NodeKind;
 import org.gridmarket.core.order.CauseKind;
 import org.gridmarket.core.order.Command;
+import org.gridmarket.core.order.OrderTerms;
 import org.gridmarket.core.policy.FairSharePolicy;
 import org.gridmarket.core.pricing.QuoteHistory;
 import org.gridmarket.core.pricing.RentCurve;
@@ -254,8 +255,10 @@ final class Market {
     /** Decides a command at a feeder. Unlike other changes, most commands leave nothing for the next tick to do. */
     CommandOutcome decide(int device, Command command) {
         saveForSnapshot();
-        // A command reads the shard's prices. Only the caps on a rent need their copies in the rows.
-        if (context.rules.chargesCurveRent()) {
+        // A command reads the shard's prices. Their copies in the rows cap a rent, and show when a price that an order
+        // has refused falls again.
+        OrderTerms terms = command.terms();
+        if (context.rules.chargesCurveRent() || (terms != null && terms.hasLimitPrice())) {
             refreshPrices();
         } else if (feederSupply != null && feederSupply.adoptCurves()) {
             wake();
