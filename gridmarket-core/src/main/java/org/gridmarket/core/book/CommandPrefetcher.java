@@ -15,7 +15,7 @@ import org.gridmarket.core.order.OrderTable;
  */
 public final class CommandPrefetcher {
     /** Enough commands to overlap, and few enough for their state to stay in the cache. */
-    public static final int WINDOW_SIZE = 32;
+    public static final int WINDOW_SIZE = 12;
 
     /** The orders of a home's other devices are loaded only if it has at most this many devices. */
     private static final int MAX_HOME_DEVICE_COUNT = 4;
