@@ -17,7 +17,6 @@ import org.gridmarket.core.config.MemoryPressure;
 import org.gridmarket.core.order.Command;
 import org.gridmarket.core.state.Codec;
 import org.gridmarket.core.time.ShardClock;
-import org.gridmarket.core.time.TickPace;
 
 /**
  * A set of markets as one deterministic state machine, with no thread, clock, socket or disk. The same calls in the
@@ -124,7 +123,7 @@ public final class MarketShard {
 
     /** Runs one price round and issues the next quote version. Call it every {@link #TICK_MILLIS}, and first in a term. */
     public void tick() {
-
+        SwitchMeters.updateMeters(markets);
         priceRound.runTick();
         SwitchReservations.lowerReservations(markets);
         context.runScheduledRelief();
@@ -303,8 +302,8 @@ public final class MarketShard {
                 .toList();
     }
 
-    TickPace getPace() {
-        return context.pace;
+    ShardContext getContext() {
+        return context;
     }
 
     public ShardQueries getQueries() {
