@@ -109,6 +109,8 @@ public final class ChildTransfer {
             if (terms != 0) {
                 child.setTerms(row, terms | Signal.OVERLOADED);
             }
+            // A busy shard must not defer the report that the row is no longer drained.
+            clearing.invalidate(row);
         }
         clearing.rebuildSums();
     }

@@ -248,6 +248,38 @@ class FeederSwitchTest {
         finishAudit(grid);
     }
 
+    /** The net flow is 0, so only the new parent's report that it has fills again can hold up the reservation. */
+    @Test
+    void offsetFillsAreCurtailedBeforeTheSwitchToAnOverloadIsReserved() {
+        for (int tickCount = 0; tickCount < TickPace.INTERVAL_TICKS; tickCount++) {
+            TestGrid grid = new GridBuilder()
+                    .addNode("gsp", null, 100_000)
+                    .addNode("old", "gsp", 50_000)
+                    .addNode("oldParent", "old", 50_000)
+                    .addNode("moving", "oldParent", 50_000)
+                    .addNode("new", "gsp", 50_000)
+                    .addNode("newParent", "new", 50_000)
+                    .addNode("host", "newParent", 50_000)
+                    .addDevices("moving", "a", "b")
+                    .addSetup(createBaseLoad("host", 4000))
+                    .addSetup(new Operation.SetLimit("new", toSlotMillis(1), toSlotMillis(2), 1000, 50_000))
+                    .build();
+            Paces.setMinLevel(grid, TickPace.Level.SATURATED);
+            placeOrder(grid, "a", buy(1000));
+            placeOrder(grid, "b", sell(1000));
+            grid.apply(new Operation.BeginSwitch("moving", List.of("gsp", "new", "newParent")));
+            grid.runTicks(20 + tickCount);
+            grid.apply(grid.getQueries("moving").listDueTransfers().get(0));
+
+            for (int tick = 0; tick < 60 && grid.getChangeStatus("new").isPending(); tick++) {
+                grid.runTicks(1);
+            }
+
+            assertThat(grid.sumEnergyWh("a")).isZero();
+            confirmSwitch(grid);
+        }
+    }
+
     /** A busy shard clears each row of the old parent only in one tick of an interval. */
     @Test
     void feederThatReturnsToAnOutageMakesNoFill() {

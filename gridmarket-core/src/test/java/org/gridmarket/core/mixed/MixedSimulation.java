@@ -72,6 +72,10 @@ final class MixedSimulation {
     private int readEventCount;
 
     MixedSimulation(long seed, Set<Feature> disabledFeatures, boolean tracing) {
+        this(seed, Set.of(), disabledFeatures, tracing);
+    }
+
+    MixedSimulation(long seed, Set<Feature> enabledFeatures, Set<Feature> disabledFeatures, boolean tracing) {
         random = new RandomChoices(seed);
         findings = new Findings(tracing);
         recoveryRandom = new RandomChoices(-seed);
@@ -82,6 +86,7 @@ final class MixedSimulation {
         Stream.of(Feature.values())
                 .filter(feature -> selectRandom(feature).drawChance(feature.percent))
                 .forEach(features::add);
+        features.addAll(enabledFeatures);
         features.removeAll(disabledFeatures);
     }
 

@@ -9,7 +9,7 @@ import org.junit.jupiter.api.Test;
 
 /**
  * Runs {@link MixedSimulation} for a range of seeds. With {@code -DseedCount=1} it prints a trace, and {@code
- * -DdisabledFeatures=RELIEF,MOVES} leaves out {@link Feature}s.
+ * -DdisabledFeatures=RELIEF,MOVES} leaves out {@link Feature}s. {@code -DenabledFeatures} adds them to every seed.
  *
  * <pre>
  * mvn -pl gridmarket-core -am test -Dtest=MixedSimulationTest -DfirstSeed=1 -DseedCount=100000 -DthreadCount=10

@@ -30,23 +30,29 @@ public final class SeedReport {
     static SeedReport runConfiguredSeeds(long defaultSeedCount) {
         long firstSeed = Long.getLong("firstSeed", 1);
         long seedCount = Long.getLong("seedCount", defaultSeedCount);
-        Set<Feature> disabledFeatures = Stream.of(
-                        System.getProperty("disabledFeatures", "").split(",", -1))
-                .filter(name -> !name.isEmpty())
-                .map(Feature::valueOf)
-                .collect(Collectors.toSet());
+        Set<Feature> enabledFeatures = readFeatures("enabledFeatures");
+        Set<Feature> disabledFeatures = readFeatures("disabledFeatures");
         SeedReport report = new SeedReport();
         ForkJoinPool pool = new ForkJoinPool(Integer.getInteger("threadCount", 2));
         try {
             pool.submit(() -> LongStream.range(firstSeed, firstSeed + seedCount)
                             .parallel()
                             .forEach(seed -> report.addFindings(
-                                    seed, new MixedSimulation(seed, disabledFeatures, seedCount == 1).runPhases())))
+                                    seed,
+                                    new MixedSimulation(seed, enabledFeatures, disabledFeatures, seedCount == 1)
+                                            .runPhases())))
                     .join();
         } finally {
             pool.shutdown();
         }
         return report;
+    }
+
+    private static Set<Feature> readFeatures(String propertyName) {
+        return Stream.of(System.getProperty(propertyName, "").split(",", -1))
+                .filter(name -> !name.isEmpty())
+                .map(Feature::valueOf)
+                .collect(Collectors.toSet());
     }
 
     private synchronized void addFindings(long seed, Findings findings) {
