@@ -37,6 +37,8 @@ public final class HistoryChecker implements Consumer<Observation> {
                 new CommandCheck(findings),
                 new EventCheck(findings),
                 new OwnershipCheck(findings),
+                new AccessCheck(findings),
+                new CauseCheck(findings, network),
                 new OrderSnapshotCheck(findings),
                 new ExpiryCheck(findings, retention),
                 new QuoteCheck(findings),

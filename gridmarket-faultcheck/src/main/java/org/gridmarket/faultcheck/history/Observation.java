@@ -52,6 +52,9 @@ public sealed interface Observation {
 
     /** The result of a command that an aggregator sent after its transfer was complete. */
     record FormerOwnerAnswered(CommandResult result) implements Observation {}
+
+    /** The token of {@code call} does not permit it. {@code failure} is null if it got another answer than an error. */
+    record ForbiddenCallAnswered(String call, @Nullable Throwable failure) implements Observation {}
     /** An event from the aggregator's second feed, on the gateway stream for other languages. */
     record EventStreamed(DecodedEvent event) implements Observation {}
 
@@ -86,6 +89,8 @@ public sealed interface Observation {
     record SettingsLoaded(Map<Setting, Long> values) implements Observation {}
 
     record FeederRequested(NetworkNode node) implements Observation {}
+
+    record SwitchRequested(String feederId, String parentId) implements Observation {}
 
     /** What the end of an operator's call says about its change. */
     enum Outcome {

@@ -103,7 +103,8 @@ final class FeederTraffic {
         }
     }
 
-    private static Change createSwitch(String parentId) {
+    private Change createSwitch(String parentId) {
+        recorder.addObservation(new Observation.SwitchRequested(SUBTREE_FEEDER_ID, parentId));
         return Change.callMarket("POST", SUBTREE_FEEDER_ID, "/switch", Map.of("parentId", parentId));
     }
 

@@ -135,6 +135,8 @@ public final class Workload implements AutoCloseable {
         startLoop(
                 Duration.ofMillis(500),
                 new MeasurementTraffic(client, recorder, scenario, new Random(~options.seed()))::reportMeasurements);
+        AccessTraffic access = new AccessTraffic(tradingClients, recorder, scenario, new Random(options.seed() + 1));
+        startLoop(Duration.ofMillis(500), () -> access.sendForbiddenCalls(clock.getMarketMillis()));
         if (options.extraWorkloads().contains(ExtraWorkload.TRANSFERS)) {
             // Its own sequence of random numbers leaves the other workloads' unchanged.
             TransferTraffic transfers =

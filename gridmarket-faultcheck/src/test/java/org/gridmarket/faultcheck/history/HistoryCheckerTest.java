@@ -10,6 +10,7 @@ import java.time.Instant;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.gridmarket.client.Charge;
@@ -20,6 +21,8 @@ import org.gridmarket.core.network.DeviceKind;
 import org.gridmarket.core.network.Network;
 import org.gridmarket.core.network.NetworkNode;
 import org.gridmarket.core.network.NodeKind;
+import org.gridmarket.core.order.CauseKind;
+import org.gridmarket.core.order.EventType;
 import org.gridmarket.core.order.FillKind;
 import org.gridmarket.core.view.DeviceDetail;
 import org.gridmarket.protocol.DecodedEvent;
@@ -109,6 +112,35 @@ class HistoryCheckerTest {
                         new Observation.ChargesReceived(Collections.nCopies(chargeCount, charge)),
                         new Observation.InvoiceEnded(SLOT_MILLIS + Slots.LENGTH_MILLIS)))
                 .isEqualTo(isValid ? Set.of() : Set.of(Promise.INVOICE));
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "CURTAILED, LIMIT, root, true",
+        "CURTAILED, LIMIT, b, false",
+        "CURTAILED, LIMIT, , false",
+        "CURTAILED, NO_HEADROOM, a, false",
+        "EXPIRED, NO_HEADROOM, a, true",
+        "EXPIRED, , , false"
+    })
+    void checksTheCauseOfACurtailmentOrExpiry(EventType type, CauseKind kind, String marketId, boolean isValid) {
+        OrderProto.DeviceEvent.Builder event =
+                createEvent("a", 1, 1, 0, 0).clearChanges().setType(OrderProto.EventType.valueOf("EVENT_TYPE_" + type));
+        if (kind != null) {
+            event.getCauseBuilder()
+                    .setKind(OrderProto.CauseKind.valueOf("CAUSE_KIND_" + kind))
+                    .setBindingMarketId(Objects.requireNonNullElse(marketId, ""));
+        }
+
+        assertThat(checkHistory(new Observation.EventDelivered(
+                        1, DecodedEvent.decode(event.build().toByteString()))))
+                .isEqualTo(isValid ? Set.of() : Set.of(Promise.CAUSES));
+    }
+
+    @Test
+    void findsAForbiddenCallThatSucceeds() {
+        assertThat(checkHistory(new Observation.ForbiddenCallAnswered("a gold order", null)))
+                .containsExactly(Promise.ACCESS);
     }
 
     @Test
