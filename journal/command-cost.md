@@ -117,12 +117,73 @@ A trade evaluates the rent level about twelve times and the tranche about nine. 
 An amendment that fills or releases in later slots allocates nothing, which `CommandAllocationTest` checks. Before its fixes all commands averaged 330 bytes, of which 70% were the growth and compaction of the order tables.
 `simulate` gains little: on `evening-peak` at scale 0.01, commands were 2% of its samples and curves 68%.
 
+## Counting instructions
+
+The virtual machines have no hardware counters, so a JNI agent single-stepped about 200 compiled commands, and resolved each address to its inlined Java frames.
+A command ran **about 21,000 instructions** in over 200 KB of code, and a trade about 3,500. The first trace ended early, so 21,000 is extrapolated.
+The earlier estimate of the work was several times too low: a `Table` getter is about 12 instructions, a `BitSet.set` 35 and a `String.charAt` 20.
+The same trace lists each cache line's first reader. The prefetch costs about 45 ns for each separate array that it reads, and 9 ns for each line of adjacent objects.
+
+For timing, the builds ran in one JVM in separate class loaders, and took turns entry by entry on one core of a busy AMD EPYC machine. Their ratio repeats within 3%,
+where two equal JVMs on two cores differed by 20%. Each range covers three seeds of `CellBenchmark 333333 1 SEED warm:50000:3 high:50000:7 herd:33333:5`.
+
+| Change | Filling | 50,000/s | Herd | Events |
+|---|---|---|---|---|
+| No rent level while `max_curve_rent` is 0, one headroom in a refresh, no price test without a limit price, flat sibling steps and trimmed fills | 0.88 to 0.89 | 0.87 to 0.90 | 0.83 to 0.84 | Equal |
+| The position keeps each slot's next tranche, and lists its slots by price version | 0.96 to 0.98 | 0.94 to 0.98 | 0.94 to 0.95 | Equal |
+| A command reads the shard's prices and copies none; one loop for the slots without a special constraint | 0.94 to 0.96 | 0.91 to 0.92 | 0.91 to 0.93 | Differ; served −0.03 to +0.18 points |
+| One row for a home's index, accounts and delivered floors; bookings summed once; no idle test of a waking market; prefetched unsettled ids | 0.94 to 0.99 | 0.92 to 0.93 | 0.94 to 0.96 | Equal |
+| A prefetch window of 12 | 0.95 to 0.99 | 0.96 to 0.99 | 0.97 to 0.99 | Equal |
+| A window of 5; of 64 (not kept) | 0.99; 1.04 | 1.01; 1.00 | 1.01; 1.01 | Equal |
+| Prefetch a feeder's objects directly before each command (not kept) | 1.01 | 1.00 | 1.01 | Equal |
+| Cheaper id comparison, ledger posting and wake priority (not kept) | 0.97 to 1.02 | 0.96 to 1.03 | 0.97 to 1.03 | Equal |
+| Those, with constant widths and one reference less in the row and order getters (not kept) | 0.98 to 1.02 | 1.00 to 1.03 | 1.01 to 1.02 | Equal |
+| **8600fdf6 to 4882c85f**, on new seeds, with the cheaper ticks of that period | **0.73 to 0.76** | **0.69 to 0.73** | **0.67 to 0.72** | Differ; served +0.00 to +0.60 points |
+
+In the last row, 7.1 to 8.2 µs became 5.4 to 6.0 while filling, 4.5 to 4.9 became 3.3 to 3.4 at 50,000/s, and 6.0 to 9.0 became 4.2 to 6.0 in the herd.
+Of 4,000 new mixed seeds, one failed, and it fails without these changes too.
+
+**Reading the shard's prices lost a wake-up.** An order refused a price that its feeder had not copied, the price fell again before the tick, and the tick saw no change.
+No seed of the suite found it. A command with a limit price therefore still copies the prices first, which the third row does not include. `SiblingPriceTest` has the case.
+
+A server's prefetch windows now span the batches of an entry, because a batch of one of 100 clients has 2 to 9 commands. I expected a large gain, but
+the window of 5 shows that it matters only for batches of one or two. On real nodes, decoding is 3% of a command's samples, and the prefetch 22%.
+
+## The compiler
+
+A node compiles about 4,000 methods with C2 in its first three minutes. The core is 46% of that code, no method is above 2%, and 40% is compiled again, mostly after a branch
+is taken for the first time. That also explains the cost of filling the book, which runs on profiling code. Each option below shared one core with the node's present options, once:
+
+| Option | C2 CPU | Compilers in the first herd | Warm command |
+|---|---|---|---|
+| `HeapBaseMinAddress=512m`, so references need no shift (kept) | 1.01 | 1.10 | 0.96 |
+| `PerMethodTrapLimit=0` and `PerBytecodeTrapLimit=0`, which compile the untaken branches | 0.63 | 0.30 | 1.12 |
+| Both limits 1 | 0.92 | 0.66 | 1.01 |
+| C2's thresholds times 4; times 16 | 0.92; 0.68 | 0.72; 0.67 | 0.99; 1.09 |
+| No unrolling, peeling, unswitching or range check elimination | 0.93 | 0.90 | 1.02 |
+| No escape analysis or type speculation | 0.99 | 0.92 | 0.97 |
+| Half the inlining limits; the JVM's default limits | 0.71; 2.18 | 0.52; 1.99 | 1.09; 1.03 |
+
+On three real nodes with different options, which shared three cores with the load generator for 90 s, limits of 1 with four times the thresholds cut the compilers from 24.8 to 19.1 CPU s.
+The node's total stayed at 74 s, and was 71 s with ten times the thresholds, because profiling code ran longer. No such option was kept. Limits of 0 would trade 12% of the warm engine for a cheaper first herd.
+
+## What stands in the way
+
+The targets of 2 µs, and 3 µs in a herd, are missed.
+
+- A command still runs about 14,000 instructions, and 19,000 in a herd, where a trade takes about 2,000. With 3,000 devices, all in the cache, it takes 2.4 µs against 3.2.
+  No layout can therefore reach the target. It needs a matcher and a trade with a third of the steps, since shorter getters gained nothing.
+- The prefetch is 26 to 29% of the time, and the traded slots' cache misses 6 to 9%. No other method has more than 8%.
+- While the book grows, commands allocate about 250 bytes each, over 80% of it in the growth and compaction of the order tables. That takes about 3% of their time. Young pauses were 10 to 18 ms,
+  but the old generation gains 34 bytes a command. Growing by a half instead of a fifth left 25 bytes and took more memory. Pages of rows would leave none, but add a dependent cache miss to every command, and were not built.
+
 ## Wrong guesses
 
 - That one pass could walk a feeder's whole object tree, because its loads are independent between commands. It ran at about 90 ns a
   line. Probably the instructions that wait for a miss fill the processor's scheduler, so only two commands overlap. A flat array of the objects needs
   three instructions per miss, and cut the prefetch by a quarter.
 - That grouping commands by feeder would help. An entry has about as many commands as the shard has feeders.
+- That removing instructions gains nothing. Removing whole evaluations did; shortening the getters did not.
 
 ## Not tried
 
