@@ -227,7 +227,7 @@ public final class Capacity {
     }
 
     /** Samples the expected flow of {@code row}, which is in the running slot. */
-    public void recordExpectedFlow(int row, long committedWatts) {
+    public void recordExpectedFlow(int row, long committedWatts, long sinceMillis) {
         long watts = getBaseWatts(row) + committedWatts;
         long switchedWatts = 0;
         long explainedWatts = 0;
@@ -237,12 +237,7 @@ public final class Capacity {
             switchedWatts = switches.sumOverMeteredFeeders(feeder -> Math.max(0, feeder.getWatts(rowId)));
             explainedWatts = sumExplainedWatts(row);
         }
-        meter.recordExpectedFlow(
-                Horizon.toDirection(row),
-                watts,
-                switchedWatts,
-                explainedWatts,
-                horizon.getClock().getMarketMillis());
+        meter.recordExpectedFlow(Horizon.toDirection(row), watts, switchedWatts, explainedWatts, sinceMillis);
     }
 
     /** Returns whether a reduction has changed. */
