@@ -87,6 +87,23 @@ on the slower node then seemed older than a change that had been acknowledged se
 That bound needs no agreed clock, and cannot cover a change that was sent after the call. A change is acknowledged only once every reachable node has it, so the clocks now decide only for a node that
 missed the announcement and has not caught up.
 
+### The age went out of date in a queue
+
+A fault check on starved nodes, with no fault, saw a revoked token return. The request for the version states the call's age, and the node read it only when its one
+thread for operator calls was free, here after an `AddFeeder`. The call then seemed younger by that wait. The client repeated a read that had taken over 250 ms, but
+only once, and used the second answer however late it was. A shard's read had the same error, for its wait for the read barrier. The run was not traced; `ChangeOrderTest` reproduces
+the queue and the two late reads separately.
+
+| Option | Why not |
+|---|---|
+| The node adds its own wait, and nothing else | Misses retries and time in a socket |
+| Repeat until a read is fast | Never ends on a slow link, or behind a busy thread |
+| Always add the whole round trip to the age | A caller's own previous change then conflicts whenever a read is slow |
+| **The node adds and reports its wait. The client repeats the read until the age covers the rest of the round trip** | Built |
+
+From the third read on, the age includes the shorter of the last two transit times, so a slow link costs three reads. The accepted error fell from 250 to 100 ms, because
+with an unnoticed stall of 300 ms and the clocks' tolerance of 100 ms it exceeded the promised half second.
+
 ### Uploading 9,000 forecasts
 
 The aim was 10 s. Three nodes, each with all 9,312 markets, and the client shared four cores. Nearly 90% of a node's samples were in ticks, not in applying the forecasts: a change of a

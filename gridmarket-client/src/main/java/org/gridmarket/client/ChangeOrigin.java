@@ -5,6 +5,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongFunction;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,21 +18,40 @@ public record ChangeOrigin(@Nullable Long startNanos, BooleanSupplier isAbandone
     /** A call that this program makes for itself. */
     public static final ChangeOrigin LOCAL = new ChangeOrigin(null, () -> false);
 
-    /** A read that took longer may have stated an age that was out of date on arrival. */
-    private static final long MAX_READ_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+    /** An unnoticed stall takes up to 300 ms, and the clocks' tolerance 100 ms, of the 500 ms after which two calls are ordered. */
+    private static final long MAX_AGE_ERROR_MILLIS = 100;
 
     /** Returns the origin of a call that starts now. */
     ChangeOrigin startCall() {
         return startNanos == null ? new ChangeOrigin(System.nanoTime(), isAbandoned) : this;
     }
 
-    /** Reads the version of the call's start. {@code reader} receives the call's age in milliseconds. */
-    <T> CompletableFuture<T> readVersion(LongFunction<CompletableFuture<T>> reader) {
-        long readNanos = System.nanoTime();
-        return reader.apply(computeAgeMillis())
-                .thenCompose(response -> System.nanoTime() - readNanos > MAX_READ_NANOS
-                        ? reader.apply(computeAgeMillis())
-                        : CompletableFuture.completedFuture(response));
+    /**
+     * Reads the version of the call's start. {@code reader} receives the call's age in milliseconds, which is out of date when the node
+     * uses it. The node adds the time for which it held the request, which {@code handlingReader} returns from the response. The rest of
+     * the round trip is transit time, and the read is repeated until the stated age covers it.
+     */
+    <T> CompletableFuture<T> readVersion(LongFunction<CompletableFuture<T>> reader, ToLongFunction<T> handlingReader) {
+        return readVersion(reader, handlingReader, 0, 0);
+    }
+
+    private <T> CompletableFuture<T> readVersion(
+            LongFunction<CompletableFuture<T>> reader,
+            ToLongFunction<T> handlingReader,
+            long paddingMillis,
+            long previousTransitMillis) {
+        long ageMillis = computeAgeMillis();
+        return reader.apply(ageMillis + paddingMillis).thenCompose(response -> {
+            long transitMillis = computeAgeMillis() - ageMillis - handlingReader.applyAsLong(response);
+            if (transitMillis - paddingMillis <= MAX_AGE_ERROR_MILLIS) {
+                return CompletableFuture.completedFuture(response);
+            }
+            checkNotAbandoned();
+            // Padding can date the call before an earlier change, and so cause a conflict. It takes two slow reads in a
+            // row.
+            long nextPaddingMillis = Math.min(transitMillis, previousTransitMillis) - MAX_AGE_ERROR_MILLIS / 2;
+            return readVersion(reader, handlingReader, Math.max(0, nextPaddingMillis), transitMillis);
+        });
     }
 
     private long computeAgeMillis() {

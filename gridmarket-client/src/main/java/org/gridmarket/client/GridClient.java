@@ -200,12 +200,14 @@ public final class GridClient implements AutoCloseable {
         OperationProto.ChangeHeader header = changeOptions.createHeader();
         CompletableFuture<Long> version = header.hasSeenVersion()
                 ? CompletableFuture.completedFuture(header.getSeenVersion())
-                : origin.readVersion(ageMillis -> routing.callAnyNode(new UnaryRequest<>(
-                                token,
-                                ControlGrpc.getGetVersionMethod(),
-                                GetVersionRequest.newBuilder()
-                                        .setAgeMillis(ageMillis)
-                                        .build())))
+                : origin.readVersion(
+                                ageMillis -> routing.callAnyNode(new UnaryRequest<>(
+                                        token,
+                                        ControlGrpc.getGetVersionMethod(),
+                                        GetVersionRequest.newBuilder()
+                                                .setAgeMillis(ageMillis)
+                                                .build())),
+                                ChangeResponse::getHandlingMillis)
                         .thenApply(ChangeResponse::getControlVersion);
         return version.thenApply(seenVersion -> {
             origin.checkNotAbandoned();

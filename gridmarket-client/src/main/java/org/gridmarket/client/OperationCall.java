@@ -23,6 +23,7 @@ import org.gridmarket.protocol.WireLimits;
 import org.gridmarket.protocol.v1.ApplyOperationsRequest;
 import org.gridmarket.protocol.v1.ChangeServiceGrpc;
 import org.gridmarket.protocol.v1.GetVersionsRequest;
+import org.gridmarket.protocol.v1.GetVersionsResponse;
 import org.gridmarket.protocol.v1.OperationProto;
 import org.gridmarket.protocol.v1.OperationProto.ChangeHeader;
 import org.gridmarket.protocol.v1.OperationServiceGrpc;
@@ -178,10 +179,12 @@ final class OperationCall {
                 .setShardId(shardId)
                 .addAllMarketIds(marketIds)
                 .build();
-        return origin.readVersion(ageMillis -> callLeader(
-                        shardId,
-                        ChangeServiceGrpc.getGetVersionsMethod(),
-                        request.toBuilder().setAgeMillis(ageMillis).build()))
+        return origin.readVersion(
+                        ageMillis -> callLeader(
+                                shardId,
+                                ChangeServiceGrpc.getGetVersionsMethod(),
+                                request.toBuilder().setAgeMillis(ageMillis).build()),
+                        GetVersionsResponse::getHandlingMillis)
                 .thenApply(response -> {
                     if (!response.getMarketMoved()) {
                         Set<String> changedIds = Set.copyOf(response.getChangedMarketIdsList());

@@ -1,5 +1,6 @@
 package org.gridmarket.control;
 
+import com.google.common.base.Stopwatch;
 import com.google.common.base.Suppliers;
 import io.grpc.Context;
 import io.grpc.Status;
@@ -97,11 +98,15 @@ public final class ControlService extends ControlGrpc.ControlImplBase implements
     public void getVersion(GetVersionRequest request, StreamObserver<ChangeResponse> observer) {
         // A simulated clock restarts at the last stamp, which may precede the last changes of its previous run.
         long minVersion = control.getView().getClock().simulated() ? startupVersion : 0;
-        runOperatorCall(
-                observer,
-                markets -> ChangeResponse.newBuilder()
-                        .setControlVersion(Math.max(minVersion, changes.readVersion(request.getAgeMillis())))
-                        .build());
+        Stopwatch handling = Stopwatch.createStarted();
+        runOperatorCall(observer, markets -> {
+            long version = changes.readVersion(
+                    request.getAgeMillis() + handling.elapsed().toMillis());
+            return ChangeResponse.newBuilder()
+                    .setControlVersion(Math.max(minVersion, version))
+                    .setHandlingMillis(handling.elapsed().toMillis())
+                    .build();
+        });
     }
 
     @Override

@@ -1,5 +1,6 @@
 package org.gridmarket.server.grpc;
 
+import com.google.common.base.Stopwatch;
 import io.grpc.stub.StreamObserver;
 import java.util.Comparator;
 import java.util.List;
@@ -39,6 +40,7 @@ final class ChangeService extends ChangeServiceGrpc.ChangeServiceImplBase {
 
     @Override
     public void getVersions(GetVersionsRequest request, StreamObserver<GetVersionsResponse> observer) {
+        Stopwatch handling = Stopwatch.createStarted();
         runner.runLinearizable(
                 request.getShardId(),
                 observer,
@@ -47,7 +49,8 @@ final class ChangeService extends ChangeServiceGrpc.ChangeServiceImplBase {
                     if (caller.token().getDeviceQuota() == 0) {
                         caller.requireAllDevices();
                     }
-                    CallPeriod period = CallPeriod.ofAge(request.getAgeMillis(), host.getClock());
+                    CallPeriod period = CallPeriod.ofAge(
+                            request.getAgeMillis() + handling.elapsed().toMillis(), host.getClock());
                     GetVersionsResponse.Builder response = GetVersionsResponse.newBuilder()
                             .setUploadMillis(Operation.Publication.toUploadMillis(
                                     view.queries().getMarketMillis()));
@@ -63,7 +66,8 @@ final class ChangeService extends ChangeServiceGrpc.ChangeServiceImplBase {
                             }
                         }
                     }
-                    return response.build();
+                    return response.setHandlingMillis(handling.elapsed().toMillis())
+                            .build();
                 }));
     }
 

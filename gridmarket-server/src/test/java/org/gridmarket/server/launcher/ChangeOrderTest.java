@@ -11,11 +11,15 @@ import io.grpc.ForwardingClientCall;
 import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
 import io.grpc.Status;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BiPredicate;
 import java.util.stream.IntStream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
@@ -32,8 +36,10 @@ import org.gridmarket.core.config.Parameter;
 import org.gridmarket.core.market.Operation;
 import org.gridmarket.core.network.Device;
 import org.gridmarket.core.network.DeviceKind;
+import org.gridmarket.protocol.control.ChangeResponse;
 import org.gridmarket.protocol.control.ControlGrpc;
 import org.gridmarket.protocol.control.CreateTokenResponse;
+import org.gridmarket.protocol.control.GetVersionRequest;
 import org.gridmarket.protocol.control.MaintenanceGrpc;
 import org.gridmarket.protocol.control.NodeRequest;
 import org.gridmarket.protocol.control.NodeStatus;
@@ -61,6 +67,9 @@ class ChangeOrderTest {
 
     /** Longer than a restart, so that the restarted clock is still behind the time of the pause's end. */
     private static final Duration PAUSE_DURATION = Duration.ofSeconds(15);
+
+    /** Overlapping calls that start this far apart are ordered. */
+    private static final Duration ORDERING_INTERVAL = Duration.ofMillis(500);
 
     @TempDir
     static Path directory;
@@ -170,6 +179,70 @@ class ChangeOrderTest {
         assertSuperseded(() -> runAroundLaterChange(setting, obstruction, Duration.ofSeconds(2)));
 
         assertThat(setting.readValue()).isEqualTo(30);
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void changeWhoseVersionReadsAreAllDelayedDoesNotReverseALaterOne(Setting setting) throws InterruptedException {
+        VersionReadDelay delay = new VersionReadDelay();
+        try (GridClient client = GridClient.create(ClientOptions.of(cluster.getClusterFile())
+                .withChannelCustomizer(channel -> channel.intercept(delay)))) {
+            CompletableFuture<?> earlier = setting.writeValue(client, 100);
+            delay.firstRead.await();
+            Thread.sleep(ORDERING_INTERVAL.toMillis());
+            setting.writeValue(operator, 30).join();
+
+            assertSuperseded(() -> Futures.await(earlier));
+            assertThat(setting.readValue()).isEqualTo(30);
+
+            setting.writeValue(client, 100).join();
+            assertThat(setting.readValue()).isEqualTo(100);
+        }
+    }
+
+    @Test
+    void versionReadThatWaitsBehindAnotherCallPrecedesALaterChange(@TempDir Path queueDirectory) throws Exception {
+        try (LocalCluster queued =
+                        InProcessCluster.start(queueDirectory, 3, TestClusters.SCENARIO, TestClusters.CLOCK);
+                GridClient client = GridClient.create(queued.getClusterFile());
+                ServerSocket silentPeer = new ServerSocket()) {
+            int peerPort =
+                    new ClusterMaintenance(client).readState().getMembers(2).getPeerPort();
+            queued.stopNode("node-3");
+            silentPeer.setReuseAddress(true);
+            silentPeer.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), peerPort));
+            GetVersionRequest request = GetVersionRequest.getDefaultInstance();
+            client.callNode("node-1", ControlGrpc.getGetVersionMethod(), request)
+                    .join();
+
+            // Each creation occupies the node's executor until its announcement to the silent peer times out.
+            List<CompletableFuture<?>> creations =
+                    List.of(createToken(client, "node-1", "first"), createToken(client, "node-1", "second"));
+            CompletableFuture<ChangeResponse> read =
+                    client.callNode("node-1", ControlGrpc.getGetVersionMethod(), request);
+            Thread.sleep(2 * ORDERING_INTERVAL.toMillis());
+            assertThat(read).isNotDone();
+            createToken(client, "node-2", "later").join();
+            creations.forEach(CompletableFuture::join);
+
+            ListChangesRequest changes =
+                    ListChangesRequest.newBuilder().setMaxCount(10).build();
+            assertThat(client.callNode("node-2", ControlGrpc.getListChangesMethod(), changes)
+                            .join()
+                            .getChangesList())
+                    .filteredOn(change -> change.toString().contains("later"))
+                    .singleElement()
+                    .satisfies(
+                            later -> assertThat(read.join().getControlVersion()).isLessThan(later.getVersion()));
+        }
+    }
+
+    private static CompletableFuture<?> createToken(GridClient client, String nodeId, String name) {
+        TokenScope scope = TokenScope.newBuilder()
+                .setName(name)
+                .setRole(TokenScope.Role.READ_ONLY)
+                .build();
+        return client.callNode(nodeId, ControlGrpc.getCreateTokenMethod(), scope);
     }
 
     @ParameterizedTest
@@ -360,6 +433,30 @@ class ChangeOrderTest {
 
     private static boolean isWrite(String method) {
         return method.equals("ApplyOperations") || method.equals("SetParameters");
+    }
+
+    /** Delays each request for a version by {@link #DELAY_MILLIS}, as a slow link would. */
+    private static final class VersionReadDelay implements ClientInterceptor {
+        private static final long DELAY_MILLIS = 2000;
+
+        final CountDownLatch firstRead = new CountDownLatch(1);
+
+        @Override
+        public <Q, R> ClientCall<Q, R> interceptCall(MethodDescriptor<Q, R> method, CallOptions options, Channel next) {
+            ClientCall<Q, R> call = next.newCall(method, options);
+            if (!method.getFullMethodName().contains("/GetVersion")) {
+                return call;
+            }
+            return new ForwardingClientCall.SimpleForwardingClientCall<>(call) {
+                @Override
+                public void halfClose() {
+                    // A unary handler starts at the end of the request stream.
+                    CompletableFuture.delayedExecutor(DELAY_MILLIS, TimeUnit.MILLISECONDS)
+                            .execute(call::halfClose);
+                    firstRead.countDown();
+                }
+            };
+        }
     }
 
     /** Fails the selected attempts as unavailable, before or after the node has executed them. */
