@@ -80,6 +80,7 @@ and check both at that instant.
 | 2910, 3900 | Never reserved | The feeder's fill relied on a sibling's, which relied on the feeder's base load. After the transfer neither could go. The old ancestors now stop relying on that base load in the first phase |
 | 2832 | The feeder never returned | The return waited for a recovery, which waited for an excess that only the return could end |
 | 10176, 12725, 16814, with switches in every seed | Fills in an outage | A returned feeder crossed orders on the other parent's terms, while a busy shard deferred its parent's rows. The transfer now stops its sales until its parent has cleared each row |
+| 1,039,351 | Firm fills below an overloaded new ancestor | Their net flow was 0, and a busy parent deferred the report that its row was no longer drained. A transfer now makes those rows prompt |
 | 7240 | Never transferred | A new, empty substation on an idle network had seen no supply round |
 
 Three more seeds had been left undiagnosed. On 8600fdf6, 4764 passes. 2841 fails only the check of measurements, which ignored clock skew. In 4822 a limit order on a shard with a small share

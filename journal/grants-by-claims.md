@@ -82,13 +82,23 @@ I suspected the rules for minimum powers of the city's worst homes on seed 7101,
 [six seeds](../docs/allocation-quality.md#fairness) the means differ by under a point. The figure is that noisy between builds too: the last few changes above, with those
 made beside them, moved bronze on seed 7101 from 64.4% to 57.9%. The table has that later run, and the earlier build for the other seeds.
 
+## Short orders and pledged fills
+
+Seeds 300,001 to 340,000 broke the order of levels twice in serving, and both pass with the last change. They broke it twice in curtailing.
+
+| Seeds | Cause | Fix |
+|---|---|---|
+| 238,264 | An order with under 36 s in the slot makes no request, but booked from the grant that its feeder got for other gold | It is served last in its level. Letting it request was rejected, because it would start relief for a few Wh |
+| 306,779, 320,632 and 345,557 | A bronze fill is pledged, although no sell has filled. Its cut waited for the pledge's return, and the cut of a part-slot gold fill did not. In the third seed, gold lost 265 Wh | Gold counts the waiting cut as made, while the feeder is connected and for at most 3 s |
+
+The wait has a bound because no rule has both a strict order and a derating that always finishes. The pledge may be held by a sibling that is cut off, and may have sold it. The derated feeder
+cannot tell that from a slow answer, and its only cut that needs no headroom is gold's. After twice a link's maximum age it therefore counts the sibling as unreachable, and levels hold only among reachable feeders.
+
 ## What remains
 
-Before the last change, seeds 300,001 to 340,000 broke the order of levels twice in serving, and both pass with it. They broke it twice in curtailing.
+These are 3 of seeds 1,000,001 to 1,069,000.
 
-| Seeds | Cause |
-|---|---|
-| 238,264 | An order with under 36 s in the slot makes no request, but books from the grant that its feeder got for other gold |
-| 306,779, 320,632 and 345,557 | A bronze fill is pledged, although no sell has filled. Its cut waits for the pledge's return, and gold's does not. In the first two, gold's minimum power would have cost it the whole fill anyway. In the third, gold lost 265 Wh |
-
-Gold could count a waiting cut as made. A derating of a feeder that is cut off would then stay pending, where it now finishes, so that was not tried.
+| Seeds | Cause | Why it is open |
+|---|---|---|
+| 1,027,529, and probably 1,055,314 | Gold whose limit price is below the highest rent makes no claim, but books from the headroom that was kept for other gold | Its claim would keep headroom that it stops wanting once the rent rises |
+| 1,061,451 | A gold minimum exceeds the unsold headroom of its own feeder too, so no step is reported. A cancel frees enough at both markets, and bronze books before the grant arrives | The feeder keeps a row only while its target covers the minimum. Keeping it for the maximum flow was not tried |

@@ -119,14 +119,16 @@ Not tested: 200,000 devices, the dashboard, the Java client, and the firing of a
 
 | Find | Trigger | Now |
 |---|---|---|
-| A confirmation completed another operator's switch to another parent, and so freed the path that the feeder was on | The call named neither the switch nor a version | Another token needs `If-Match`, which `switch --to MARKET --confirm` sends. A call with neither still works for the token that began the switch |
+| A confirmation completed another operator's switch to another parent, and so freed the path that the feeder was on | The call named neither the switch nor a version | Another token needs `If-Match`, which `switch --to MARKET --confirm` sends. A call with neither still works for the token that began the switch. The Java client at first passed the check with a version that it had read itself |
 | A repeated import restored a removed device, and its summary did not show that | Any bulk enrolment with that row | Refused. An enrolment on the feeder restores it |
 | An expiry in an outage named an ancestor, and no change | Base load overloads the ancestor, whose allowance is then below the outage's 0 kW | It names the feeder |
-| A repeat of a switch with its key got 400 | The switch had been confirmed, and the gateway checked it before the shard saw the key | It succeeds. A repeat of an added market still gets 400 after a rerating or a retirement, as the manual now says |
+| A repeat of a switch with its key got 400 | The switch had been confirmed, and the gateway checked it before the shard saw the key | It succeeds, as does that of an added market after a rerating or a retirement |
 | `confirm-recovery` did not ask for lost ratings, switches or retirements | A restore | It asks for them, but cannot list them |
 | The fleet failed on 27 January, although every shard had a leader | One device had 160 commands a day, each behind the last, and fell 10 minutes behind | Documented. A rerun continued, with the overdue rows |
 
-With 48 concurrent transfers on the overloaded cluster, half got 429 for 1,024 queries in progress. With 6, all succeeded. The cause was not found.
+With 48 concurrent transfers on the overloaded cluster, half got 429 for 1,024 queries in progress. With 6, all succeeded. That run was not repeated, but a cause was found:
+a lookup asks every shard and ends with the first answer, so nothing bounded the requests at a slow one. In a test, 300 sequential lookups left 300 there. The client now delays each batch by 2 ms for each unanswered one.
+About 100 of those transfers had executed, and got the 429 from the read that follows. A repeat is harmless.
 
 ### Further attempts to lift a restriction
 
@@ -140,4 +142,7 @@ The first two finds above lifted one. These did not:
 | Concurrent operators | 25 rounds in which four ratings and a limit race through three nodes |
 | Restores | With a switch open: earlier tokens and versions, and, before the confirmation, a switch to a newly added substation |
 
-A removal does not bar the device's owner: with a quota, it can enrol that device on its feeder again, with any rating, as it could a new id.
+An aggregator with a quota could also restore, with any rating, a device that an operator had removed or derated. The device now keeps one bit for that, and only an operator restores it.
+Refusing every restore by an aggregator was rejected, because a customer who returns would use up its quota.
+
+A second reader accepted the change to `AccessApiTest.bulkEnrolmentWithABadDeviceChangesNothing`. It keeps every assertion, but restores the device on its feeder first. It did not check that the refused call enrols no other device, and now does.

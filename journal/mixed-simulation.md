@@ -48,7 +48,32 @@ A [second reading](review-of-operator-checks.md) lists what the checks excuse fo
 | `MEASUREMENT` | 900,601, 910,097, 910,471, 913,875 | The check was wrong, and now uses the shard's clock. With a skew of -40 s, a measurement of 100 s ago is 60 s old and still fresh |
 | `EXCEPTION` | 905,205, 912,952 | The harness was wrong. A slot boundary defers a due transfer, which the server's driver repeats. The harness now advances the shard's clock first, and still fails on any refusal |
 
-Planted faults, with the failing seeds of 300. `PlantedFaultTest` keeps the first three.
+### During the speed work
+
+Each batch of 3,000 fresh seeds ran on the newest commit, with all features.
+
+| Seeds | Commits | Failing seeds |
+|---|---|---|
+| 1,000,001 to 1,027,000 | ca405a9d to 5d0a8af2 | 21 |
+| 1,027,001 to 1,069,000 | 9f1618f1 to 56b76747 | 7 |
+
+| Kind | Seeds | Finding |
+|---|---|---|
+| `PENDING_RELEASE` | 6, such as 1,002,963 | Fixed. A feeder slept although its own visit had freed a row that a release awaited. The 44,000 seeds above had none, so it probably came with turns, which end with the report |
+| `SALES_RESTRICTED` | 9, such as 1,001,706 | The check was wrong. A lower forecast raises a reduction when it is confirmed, and a turn trades first. Trades of that input are now checked against the earlier reduction |
+| `FIRMNESS`, `FIRM_FILLS` | 1,006,317, 1,016,828, 1,017,024, 1,036,793 | Fixed. A change of a device that restricted no order forced an amendment's pending release, or released a curtailment's remainder at the market price |
+| `FLOW_WITHIN_LIMITS` | 1,021,262, 1,039,351 | Fixed. Both followed a [transfer on a busy shard](feeder-switch.md) |
+| `REDUCTION` | 1,021,784 | Fixed. After a jump across a slot boundary, the ended slot's forecast counted as expected flow for another minute |
+| `SUPPLIER` | 1,020,367 | Open. A fill met a feeder's share in flight |
+| `LEVEL_ORDER` | 3 | [Open](grants-by-claims.md#what-remains) |
+| `PROGRESS` | 1,053,472 | Open. Silver left room for another minimum power and still claimed it. A later fill made that room too small, which wakes no queue. Waking it on each fall of headroom would add scans |
+| `SWITCH` | 1,065,169 | The documented wait for the netting direction. The check does not recognize it, because it nets the feeder's part-slot fills, and the engine does not |
+
+Seed 21,588, with `-DenabledFeatures=NETWORK_CHANGES,TRANCHES,SWITCHES,MOVES`, also fails `PROGRESS`. A feeder with two opposite pending releases holds a grant above its own capacity. It was not traced further.
+
+### Planted faults
+
+The table has the failing seeds of 300. `PlantedFaultTest` keeps the first three.
 
 | Fault | Check | Seeds |
 |---|---|---|

@@ -124,3 +124,19 @@ pending and firm seeds above. In seed 641, `I + E` is 1 W.
 that was pending at the upgrade counts as in effect, apart from the allowances that were still out. Feeders on one shard also take turns, although one commit could cut both sides. A safe step can exist in
 these three cases, so they stay a known issue. Seeds 1,001 to 3,000 exceeded no limit. Six kept fills in an outage, and five of those a pending derating. Each of the six had fills below limits of 0 both ways that
 0.2.0 had confirmed.
+
+### An outage on one shard
+
+An outage cuts every fill, so it needs no plan. If the parent's whole subtree is on its shard, `JointOutage` curtails all of the slot's fills in one input, and the flow is then 0 at every market below.
+The parent must have pledged nothing itself. The allowances follow as they do after a recovery. Restoring `JointReduction` was rejected: it also planned partial cuts, and that was most of its code.
+
+The first fuzzer was not kept. A second one filled 3,000 random trees of 3 to 8 markets on the classes of 0.2.0, set limits of 0 or 500 W in half of them, and continued from their snapshots.
+
+| Trees | Before | With `JointOutage` |
+|---|---|---|
+| Above a limit that was in effect | 0 | 0 |
+| Firm fills in an outage whose subtree is on one shard | 38 | 4, each below an ancestor's outage across shards |
+| A pending change, with all markets on one shard | 2 | 0 |
+| Firm fills in an outage across shards | 34 | 34 |
+
+Of the 1,519 trees without a new limit, 73 had a curtailment, each in a slot with pledges on both sides. The first fuzzer's seed 201 failed `FIRMNESS`, and can no longer be run. It is probably one of these.
