@@ -175,7 +175,9 @@ The targets of 2 µs, and 3 µs in a herd, are missed.
   No layout can therefore reach the target. It needs a matcher and a trade with a third of the steps, since shorter getters gained nothing.
 - The prefetch is 26 to 29% of the time, and the traded slots' cache misses 6 to 9%. No other method has more than 8%.
 - While the book grows, commands allocate about 250 bytes each, over 80% of it in the growth and compaction of the order tables. That takes about 3% of their time. Young pauses were 10 to 18 ms,
-  but the old generation gains 34 bytes a command. Growing by a half instead of a fifth left 25 bytes and took more memory. Pages of rows would leave none, but add a dependent cache miss to every command, and were not built.
+  but the old generation gains 34 bytes a command. Growing by a half instead of a fifth left 25 bytes and took more memory.
+  A shard's pool of up to 4 MB of outgrown arrays, in four size classes for each doubling, halved the allocation while filling, from 44 to 24 MB/s. After about 120 s at 50,000/s the heap held 462 MB against 524, with no faster command, so it was not kept.
+  Pages of rows would leave none, but add a dependent cache miss to every command, and were not built.
 
 ## Wrong guesses
 
