@@ -143,9 +143,10 @@ public final class Link {
 
     /** Returns whether the unsent changes can wait until the child fetches them. */
     public boolean canDeferUpdate() {
-        // Open offers worsen the prices of the whole shard.
+        // Open offers worsen the prices of the whole shard, and new supply curves belong in the next quote.
         return isPeerLocalFeeder
                 && supplyChangeVersion <= sentVersion
+                && curvesChangeVersion <= sentVersion
                 && canSendBetweenTicks()
                 && !changedRows.intersects(promptRows);
     }

@@ -126,6 +126,17 @@ class DeferredWorkTest {
         assertThat(grid.getQuote("right").slots().get(2).energyPrice()).isEqualTo(30_000);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2, 3})
+    void quoteFollowsARepublicationAtTheNextTick(int offsetTicks) {
+        TestGrid grid = buildTree(TickPace.Level.SATURATED, offsetTicks);
+
+        grid.publishSupply("gsp", TestGrid.toSlotMillis(2), TestGrid.toSlotMillis(3), new Tranche(30_000, 100_000));
+        runTick(grid);
+
+        assertThat(grid.getQuote("right").slots().get(2).energyPrice()).isEqualTo(30_000);
+    }
+
     private static TestGrid buildTree(TickPace.Level level, int offsetTicks) {
         TestGrid grid = GridBuilder.describeTree(10_000, 10_000, 10_000).build();
         Paces.setMinLevel(grid, level);

@@ -1,6 +1,7 @@
 package org.gridmarket.core.market;
 
 import org.gridmarket.core.fixture.TestGrid;
+import org.gridmarket.core.fixture.TestShard;
 import org.gridmarket.core.time.TickPace;
 
 /** Makes small shards defer work as if they were under load. */
@@ -9,8 +10,10 @@ public final class Paces {
 
     /** Applies to each shard of {@code grid} from its next tick on. */
     public static void setMinLevel(TestGrid grid, TickPace.Level level) {
-        grid.getShards()
-                .forEach(shard -> grid.applyInput(
-                        shard, engine -> engine.getContext().pace.setMinLevel(level)));
+        grid.getShards().forEach(shard -> setMinLevel(grid, shard, level));
+    }
+
+    public static void setMinLevel(TestGrid grid, TestShard shard, TickPace.Level level) {
+        grid.applyInput(shard, engine -> engine.getContext().pace.setMinLevel(level));
     }
 }

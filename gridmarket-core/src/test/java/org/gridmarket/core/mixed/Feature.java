@@ -37,7 +37,9 @@ enum Feature {
     /** New ratings, minimum powers and owners. */
     DEVICE_CHANGES(25),
     /** Shards that defer work, as they do under load. */
-    BUSY_SHARDS(35);
+    BUSY_SHARDS(35),
+    /** Each shard's load rises and falls by itself. No seed draws it, so that pinned seeds keep their inputs. */
+    UNEVEN_LOAD(0);
 
     final int percent;
 

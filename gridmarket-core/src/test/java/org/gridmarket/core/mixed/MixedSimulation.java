@@ -60,6 +60,7 @@ final class MixedSimulation {
 
     private final RandomChoices measurementRandom;
     private final RandomChoices paceRandom;
+    private final RandomChoices unevenLoadRandom;
     private final Set<Feature> features = EnumSet.noneOf(Feature.class);
     private final GridLedger ledger = new GridLedger();
     private final Findings findings;
@@ -82,6 +83,7 @@ final class MixedSimulation {
         measurementRandom = new RandomChoices(Hashing.combine(0, seed));
         networkRandom = new RandomChoices(Long.MIN_VALUE + seed);
         paceRandom = new RandomChoices(Hashing.combine(1, seed));
+        unevenLoadRandom = new RandomChoices(Hashing.combine(2, seed));
         deviceRandom = new RandomChoices(~seed << 20);
         Stream.of(Feature.values())
                 .filter(feature -> selectRandom(feature).drawChance(feature.percent))
@@ -97,6 +99,7 @@ final class MixedSimulation {
             case NETWORK_CHANGES, SWITCHES -> networkRandom;
             case DEVICE_CHANGES -> deviceRandom;
             case BUSY_SHARDS -> paceRandom;
+            case UNEVEN_LOAD -> unevenLoadRandom;
             default -> random;
         };
     }
@@ -221,6 +224,9 @@ final class MixedSimulation {
             if (features.contains(Feature.RECOVERIES)) {
                 recoveries.runStep();
             }
+            if (features.contains(Feature.UNEVEN_LOAD)) {
+                changeLoadLevels();
+            }
             runUnevenTicks(random.drawInt(0, maxGapMillis));
         }
         findings.trace(() -> "FAULTS END");
@@ -246,6 +252,17 @@ final class MixedSimulation {
                             case MOVE -> Feature.MOVES;
                         }))
                 .toList();
+    }
+
+    private void changeLoadLevels() {
+        for (TestShard shard : grid.getShards()) {
+            if (unevenLoadRandom.drawChance(15)) {
+                TickPace.Level level = unevenLoadRandom.chooseElement(List.of(TickPace.Level.values()));
+                findings.trace(
+                        () -> "LOAD " + level + " on shard " + grid.getShards().indexOf(shard));
+                Paces.setMinLevel(grid, shard, level);
+            }
+        }
     }
 
     /** Advances both clocks. Each shard ticks about every 250 ms, at times of its own. */
