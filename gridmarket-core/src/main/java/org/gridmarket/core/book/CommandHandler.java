@@ -1,5 +1,6 @@
 package org.gridmarket.core.book;
 
+import java.util.function.BooleanSupplier;
 import org.gridmarket.core.config.MemoryPressure;
 import org.gridmarket.core.config.Parameter;
 import org.gridmarket.core.order.Action;
@@ -158,11 +159,23 @@ final class CommandHandler {
 
     /** Begins the order's transaction, and releases what no longer fits its device's rating and minimum power. */
     void reapplyTerms(int order) {
-        applyTerms(order, orders.getTerms(order), true);
+        int oldUsableWatts = orders.getUsableWatts(order);
+        int oldMinWatts = orders.getMinWatts(order);
+        // Wider powers must not release the remainder of a curtailment, which is refunded.
+        applyTerms(
+                order,
+                orders.getTerms(order),
+                true,
+                () -> orders.getUsableWatts(order) < oldUsableWatts || orders.getMinWatts(order) > oldMinWatts);
     }
 
     /** Begins the order's transaction, and releases what no longer fits. Null {@code terms} cancel the order. */
     private void applyTerms(int order, @Nullable OrderTerms terms, boolean isRevision) {
+        applyTerms(order, terms, isRevision, () -> true);
+    }
+
+    /** @param mayRelease is evaluated with the new terms */
+    private void applyTerms(int order, @Nullable OrderTerms terms, boolean isRevision, BooleanSupplier mayRelease) {
         book.reliefReservations.markChanged(order);
         closer.accrueDenial(order, book.horizon.getTradingSecond());
         trader.begin(order);
@@ -176,7 +189,9 @@ final class CommandHandler {
             orders.setDeferred(order, false);
         }
         book.workspace.admittedFillCount += (terms == null ? 0 : estimateFillCount(order)) - oldFillCount;
-        releaser.releaseExcess(order);
+        if (mayRelease.getAsBoolean()) {
+            releaser.releaseExcess(order);
+        }
         if (isRevision) {
             book.policy.finishRevision(order, oldClaimedWh);
         } else {

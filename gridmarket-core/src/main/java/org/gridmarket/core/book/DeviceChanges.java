@@ -105,11 +105,6 @@ public final class DeviceChanges {
             int oldMinWatts = orders.getMinWatts(order);
             if (ratingWatts == 0) {
                 commandHandler.cancelForRemoval(order);
-            } else if (orders.getUsableWatts(order)
-                            == Math.min(ratingWatts, orders.getTerms(order).maxPowerWatts())
-                    && devices.getMinWatts(device) == previous.minPowerWatts()) {
-                // New terms would release the remainder of a curtailment, which is refunded.
-                book.markWindowImproved(order, ScanPriority.PROMPT);
             } else {
                 commandHandler.reapplyTerms(order);
                 isRestrictive |= orders.getMinWatts(order) > oldMinWatts;

@@ -95,6 +95,12 @@ class MixedSimulationTest {
                 .isEmpty();
     }
 
+    @Test
+    void deviceChangeReleasesNoRemainderOfAnOrderThatItDoesNotRestrict() {
+        assertThat(new MixedSimulation(1_500_296, Set.of(), false).runPhases().getViolationsByKind())
+                .isEmpty();
+    }
+
     /** For the seeds that were found before the simulation had these features. */
     private static void assertCheckHolds(Check check, long... seeds) {
         assertCheckHolds(
