@@ -81,4 +81,13 @@ The wrong guess was that most readings change nothing. With export treated like 
 The first two noisy rows are no fair load: those meters ignored the curtailments, so the reductions grew.
 
 With 200,000 devices a call with all markets takes 20 to 45 ms, and with 1,000 devices 17 to 25 ms. A device has its `curtailed` event 0.8 to 1.0 s after
-the call, at both sizes, for a feeder's or a substation's meter. The cost beside a peak of commands is not measured.
+the call, at both sizes, for a feeder's or a substation's meter.
+
+### Beside commands
+
+`CellBenchmark` with a call added every 10 s ran one shard of the full size: 333,000 devices, 777 markets, 10,000 commands a second, and readings within ±3% of the scheduled flow.
+In two profiles of 150 s, side by side and scaled to equal time for commands, the readings added 4% to the engine, or about 5 ms a second. Accepting them takes 0.5 ms a second. The rest is the curtailments,
+refills and curves that changed reductions need. By the median of nine cycles, the 3 s after a call cost 140 ms more than the quietest part of the cycle, and the first two calls of a process make ticks of up to 80 ms.
+
+**Wrong guess:** a changed reduction makes its feeder urgent, so one call seemed to defeat the deferral of all feeders. With only those urgent that must curtail, the 3 s cost 155 ms and the longest tick stayed at 45 ms. That was dropped.
+What stands in the way is the rule: every rise applies at once, and a full feeder curtails for it. `bench --measurements` times the whole cluster.
