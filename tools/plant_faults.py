@@ -47,7 +47,7 @@ BUGS = {
     ),
     "no-rejoin-gate": PlantedBug(
         "replication.rejoin.ReportSet",
-        r"return listMissingMembers\(\)\.isEmpty\(\);",
+        r"return listMissingMembers\(\)\.isEmpty\(\) && !lacksRecoveredLog\(\);",
         "return true;",
         "--nodes 3 --kinds old_disk_partitioned",
         LOST_DATA,
@@ -99,10 +99,12 @@ BUGS = {
     ),
     "fairness-history-not-in-snapshots": PlantedBug(
         "core.policy.HomeAccounts",
-        r"homes\.transfer\(codec\)",
-        r"""\g<0>;
+        r"void transfer\(Codec codec\) \{",
+        r"""\g<0>
         for (int row = 0; codec.isReading() && row < homes.getRowCount(); row++) {
-            homes.copyRowFrom(row, new int[homes.getColumnCount()], 0);
+            for (int column = 0; column < HomeRow.ACCOUNT_COUNT; column++) {
+                homes.set(row, HomeRow.ACCOUNTS + column, 0);
+            }
         }""",
         "--nodes 3 --kinds kill_leader",
         ("DETERMINISM",),
