@@ -48,6 +48,8 @@ No run had a violation or a refusal, and the energy served was equal to 0.01 poi
 
 ## What remains
 
+[The stages of a round](round-stages.md) has since built item 3 and the first half of item 4, and measured most of the others.
+
 A profile of the relay at 10,000/s, on contended cores, gave 141 ms/s: TLS and socket writes 40, reads 30, composing responses 15, submitting batches 7, and the relay's own code under 10.
 The cost follows messages, at 33 clients in each direction and round, and not commands.
 
