@@ -133,6 +133,7 @@ final class CellStream {
     private void handleResponse(Connection source, RelayResponse response) {
         synchronized (this) {
             source.delivering = true;
+            source.hasResponded = true;
             pacer.adoptRounds(response.getBatchIntervalMillis(), response.getIdealSendNanos());
         }
         try {
@@ -204,6 +205,7 @@ final class CellStream {
         boolean delivering;
         boolean hasBatch;
         boolean isCutOff;
+        volatile boolean hasResponded;
 
         Connection(String address) {
             this.address = address;
@@ -256,6 +258,11 @@ final class CellStream {
         /** Returns whether a leader has answered. Batches wait for that, so that an outage does not repeat them at each attempt. */
         boolean isAccepted() {
             return accepted;
+        }
+
+        /** Returns whether the relay has sent anything on this call's stream. */
+        boolean hasRelayResponded() {
+            return carrier.hasResponded;
         }
 
         void copyRoundsTo(SendPacer shardPacer) {

@@ -36,7 +36,7 @@ final class RelayFallback {
         return isDue;
     }
 
-    /** Records that a call through the relay has ended as unavailable. */
+    /** Records that a call through the relay has ended as unavailable, or waits for a relay that has never responded. */
     void recordRefusal(long nowNanos) {
         refusalNanos = nowNanos;
     }

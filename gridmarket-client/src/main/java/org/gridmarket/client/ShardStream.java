@@ -144,6 +144,9 @@ final class ShardStream {
     }
 
     private void detectCutOffRelay(long nowNanos) {
+        if (call instanceof CellStream.Call relayedCall && !relayedCall.hasRelayResponded()) {
+            fallback.recordRefusal(nowNanos);
+        }
         if (prefersRelay(nowNanos)
                 && !canSend()
                 && fallback.hasRefusalAfter(unansweredSinceNanos + Target.SILENCE_NANOS)) {

@@ -67,6 +67,16 @@ class GatewayPartitionTest {
     }
 
     @Test
+    void clientBypassesARelayThatNeverRespondsBeforeItsSecondTimeout() {
+        cluster.areRelaysSilent = true;
+        try (GridClient client = GridClient.create(cluster.createOptions().withPath(ClientOptions.Path.GATEWAY))) {
+            assertThat(sendCommand(client, 1).join()).isInstanceOf(CommandResult.Decided.class);
+
+            assertThat(cluster.relayStreamCount).hasValueLessThanOrEqualTo(2);
+        }
+    }
+
+    @Test
     void otherShardsLeaveARelayThatIsCutOffFromOne() throws InterruptedException {
         cluster.addedShardIds.add(2);
         cluster.cutOffShardIds.add(2);

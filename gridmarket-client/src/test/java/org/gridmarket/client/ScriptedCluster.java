@@ -115,6 +115,9 @@ final class ScriptedCluster implements AutoCloseable {
     /** Whether a relayed call waits at its leader, which answers nothing. */
     volatile boolean isLeaderStalled;
 
+    /** Whether the relays accept streams, but neither read nor write them. */
+    volatile boolean areRelaysSilent;
+
     final AtomicInteger leaderSearchCount = new AtomicInteger();
 
     final AtomicInteger relayStreamCount = new AtomicInteger();
@@ -339,7 +342,7 @@ final class ScriptedCluster implements AutoCloseable {
         public void onNext(RelayRequest request) {
             synchronized (ScriptedCluster.this) {
                 request.getMessagesList().stream()
-                        .filter(message -> nodeIndex != pausedIndex)
+                        .filter(message -> nodeIndex != pausedIndex && !areRelaysSilent)
                         .forEach(this::handleMessage);
             }
         }
@@ -373,7 +376,7 @@ final class ScriptedCluster implements AutoCloseable {
         }
 
         private void send(RelayResponse.Builder response) {
-            if (nodeIndex != pausedIndex) {
+            if (nodeIndex != pausedIndex && !areRelaysSilent) {
                 observer.onNext(response.build());
             }
         }
