@@ -53,3 +53,38 @@ every few seconds: at 1,000 nodes, 200 requests a second on the control shard's 
 | The same on the node that leads the supply point | 423 | 485 | 10 for each node |
 
 Every client still asks its first seed for the routing table, so that node has a connection from each.
+
+## A tree for control traffic
+
+At 969 nodes, loading, `SetParameters` and backup [failed](real-machines.md#a-thousand-machines). Reading the code gave five places in which one node talks to all.
+Each first contact costs a TLS handshake on the event loop that also runs Raft.
+
+| Path | Before | Now |
+|---|---|---|
+| Status, and the announcement of a version | One node asks N | Up to 16 groups, each through a delegate that splits its group again |
+| The long poll | Each node of the control shard sends every change to N/3 nodes. `BeginLoad` lists every market | Each node polls its parent, which has at most 16 children |
+| After a change of parameters | Every leader reads the control shard at once, with an entry each | The reads go through the parent, and its children share them |
+| Backup, pause and resume | The first seed forwards a call to each node | The operator's host calls each node, after 32 handshakes at a time. It falls back to forwarding for a node that it cannot reach |
+
+Three details were needed:
+
+- A delegate is probed before it gets its group, because the group's timeout must cover every level below. After a failed probe the next attempt probes eight times as many nodes.
+- A node refuses its children's polls once its own have not reached the control shard for 10 s. Otherwise one node that is cut off would hide a revocation from its whole subtree.
+- A delegate waits for an announced version before it passes the announcement on, because a node that has missed the version fetches it from the announcer.
+
+`ControlTreeTest` counts 300 nodes with real sockets and no shards: no node has over 36 peers for a status, an announcement, a change or simultaneous reads.
+
+51 processes with TLS on five cores, `examples/small-network` and an election timeout of 3 s, in one run each. `ss` counted the peer connections that carried data during each command, on the node that had most.
+
+| Command | Before | Now | Time now, s |
+|---|---|---|---|
+@MANY@
+
+### What still grows
+
+- A starting node asks all three nodes of the control shard, so each keeps an idle connection from every node. Asking the parent would let a node start with an older list of tokens.
+- A status has a row for each node, and a routing table one for each node and market.
+- An enrolment after the load asks every shard's leader whether it has the device. So does the census after a forced recovery.
+- `audit`, `bench` and a gateway hold a connection to each shard, as any client of the whole cluster does.
+
+None of this has run on over 51 processes.

@@ -1,0 +1,61 @@
+# Failures at the peak
+
+## Problem
+
+A cell with a million devices, 100 clients and 10,000 commands/s had not been measured under faults since [backlogs](backlogs.md) were bounded.
+[The manual](../docs/performance.md#failures-at-the-peak) has the present figures and their commands.
+
+Every run had three pinned nodes with TLS, and two cores for the load generator, on a 32-core machine with a load average of 30 to 75. Equal restarts differed by
+up to 15 s. Other changes to the engine and the relay arrived between the builds, so only the alternated runs isolate one change.
+
+| Event, at `8600fdf6` | Result of one run |
+|---|---|
+| SIGKILL | The election took 0.14 s, but commands waited up to 7.6 s |
+| The node restarts | Ready after 58 s |
+| SIGTERM to each node in turn | Waits of 1.2, 3.3 and 5.7 s. Ready after 49 s, 46 s, and not in 60 s |
+| The leadership returns to a restarted node | Waits of 1.2 to 2.7 s |
+| The whole cell restarts | Leaders after 21, 32 and 34 s. Two shards had the same node |
+
+Raft was never the cause. Each miss came from code that ran for the first time, or from what the clients did about the resulting silence.
+
+## Changes
+
+| Cause | Change | Gain |
+|---|---|---|
+| After 500 ms without an answer, each client probed all replicas over new TLS connections. It then found a leader, and took the relay for cut off, so it opened a direct stream for 10 to 20 s. The handshakes ran on the slow leader's event loop | A client searches only while the relay keeps ending its calls. A call that waits at a leader is no evidence | The waits after SIGKILL were 0.15 to 0.66 s in five trials, against 0.15, 0.76, 1.5, 1.8 and 7.6 s in earlier runs. Not alternated. A relay that really is cut off is left up to 250 ms later |
+| On SIGTERM a node closed its clients' streams first, and Raft 0.7 s later. The reconnections and the elections then delayed each other | The node transfers its shards first | Not measured alone. With all changes, the waits at the three stops were 0.40, 0.90 and 0.74 s, and the last two coincided with the previous node's return |
+| Both compilers had a low priority, and got 8% of a restarting node's core each. Hot code stayed interpreted for half a minute, and a replica needed 40% of the core instead of 15% | Both start at nice 0. The node lowers the optimizing one once it is ready | Alternated: it first led after 26, 23 and 30 s, against 30 and 34 s. It was ready after 26, 46 and over 30 s, against 59 and 69 s; those times include the next row |
+| A new leader encoded complete quotes for each subscriber, in the interpreter, for 1.2 s of CPU. The slow-leader rules then took its shard away, in 6 of 8 returns, and the backoff added 18 to 33 s | Quotes are encoded once for all subscribers, which was done for [the steady state](cell-relay.md) | No such transfer in the next five returns, whose waits were 0.6 to 0.9 s instead of 1.1 to 2.4 s |
+| After a cell's restart, any replica could win. In one run all three standbys did, so each node executed three shards until the leaders had returned | An elected standby yields to a follower with an equal backlog | @CELL@ |
+
+## Wrong guesses
+
+- **That the compiler's priority explained the whole restart.** A first comparison gave 45 s at nice 0, 31 s at nice −10 and 32 s at nice 6. The differences came from the machine's load and from
+  the transfers of the fourth row, which only the logs showed.
+- **That TLS handshakes were expensive in themselves.** BoringSSL was already in use. Their number mattered, on a node that had run none.
+- **That the load generator was innocent.** A failover invalidates its compiled code too, and its compiler then took 2.8 s of a core in 4 s. Later runs gave it `-XX:CompilerThreadPriority=10`,
+  which is a second difference in the first row.
+
+## What stands in the way
+
+A restart is bound by one core's work. In a profiled restart of 30 s:
+
+| Seconds | Work |
+|---|---|
+| 0 to 3 | Touching the heap |
+| 3 to 8 | Loading classes, and starting the servers |
+| 8 to 16 | Copying and loading three snapshots. The standby's is a third of that, and could wait |
+| 16 to 30 | Two replicas apply the entries that arrived meanwhile, on a third of the core. The optimizing compiler takes half, and has not finished |
+
+The optimizing compiler needs about 15 s of CPU, and the start 12 s, so 20 s are out of reach on Java 17. A code cache that survives a restart would remove the larger term.
+
+A whole cell also has to replay the entries after its newest snapshots: up to 5 s of compiled code, and several times that in a new process. Its first leader cannot come before
+about 12 s, so deciding after 15 s needs snapshots so frequent that they would cost capacity.
+
+A herd with a node down is bound by the survivor that leads two shards. If the leader dies 4 s into a herd, its successor first applies its backlog beside its own shard:
+2.2 and 7.8 s in two runs. That is not fixed.
+
+Twice the capacity could not be offered. At 160,000 commands/s the two cores of the load generator were saturated, and the cell decided 131,000 to 167,000/s in each 10 s until the generator stalled.
+
+Clients stay with the relay to which a failure has moved them, so a restarted node's event loop took 10% of its core, and the others' 28%. A gradual return would even that out, and
+would compile the relay before the node needs it. It was not built.
