@@ -25,6 +25,7 @@ import org.gridmarket.core.network.NetworkNode;
 import org.gridmarket.core.network.NodeKind;
 import org.gridmarket.core.order.CauseKind;
 import org.gridmarket.core.order.Command;
+import org.gridmarket.core.order.OrderTerms;
 import org.gridmarket.core.policy.FairSharePolicy;
 import org.gridmarket.core.pricing.QuoteHistory;
 import org.gridmarket.core.pricing.RentCurve;
@@ -254,8 +255,10 @@ final class Market {
     /** Decides a command at a feeder. Unlike other changes, most commands leave nothing for the next tick to do. */
     CommandOutcome decide(int device, Command command) {
         saveForSnapshot();
-        // A command reads the shard's prices. Only the caps on a rent need their copies in the rows.
-        if (context.rules.chargesCurveRent()) {
+        // A command reads the shard's prices. Their copies in the rows cap a rent, and show when a price that an order
+        // has refused falls again.
+        OrderTerms terms = command.terms();
+        if (context.rules.chargesCurveRent() || (terms != null && terms.hasLimitPrice())) {
             refreshPrices();
         } else if (feederSupply != null && feederSupply.adoptCurves()) {
             wake();
@@ -297,7 +300,8 @@ final class Market {
         if (!horizon.hasReachedGate(0) || horizon.hasCurrentSlotEnded()) {
             review();
         }
-        recordExpectedFlow();
+        // A shard that was down has not carried the ended slot's flow until now.
+        recordExpectedFlow(Math.min(horizon.getStartMillis(0), context.clock.getMarketMillis()));
     }
 
     /** Applies the present lead times and rules. */
@@ -336,7 +340,7 @@ final class Market {
         }
     }
 
-    private void applyMeasuredExcess() {
+    void applyMeasuredExcess() {
         prepareForChange();
         Capacity capacity = boundary.getCapacity();
         capacity.getCauses()
@@ -350,15 +354,12 @@ final class Market {
 
     /** Samples the running slot. Commands do not, but each leads to a scan, which does. */
     private void recordExpectedFlow() {
-        Capacity capacity = boundary.getCapacity();
+        recordExpectedFlow(context.clock.getMarketMillis());
+    }
+
+    private void recordExpectedFlow(long sinceMillis) {
         for (int row = 0; row < Horizon.ROWS_PER_SLOT; row++) {
-            capacity.getMeter()
-                    .recordExpectedFlow(
-                            Horizon.toDirection(row),
-                            capacity.getBaseWatts(row)
-                                    + allocator.getPosition(row)
-                                    + getSwitches().sumReservedWatts(row),
-                            context.clock.getMarketMillis());
+            boundary.getCapacity().recordExpectedFlow(row, allocator.getPosition(row), sinceMillis);
         }
     }
 
@@ -584,6 +585,7 @@ final class Market {
 
     /** Starts the relief that is due, and sets the time and the urgency of the next visit. */
     private void finishVisit() {
+        context.feederVisitCount += isFeeder() ? 1 : 0;
         if (relief.startTick()) {
             context.scheduleRelief(this);
         }

@@ -90,6 +90,7 @@ final class PriceRound {
         for (int index = visitedCount; index < parentsFirst.length; index++) {
             parentsFirst[index].recordQuote();
         }
+        JointOutage.curtailSlots(markets);
         finishedPhaseCount = 0;
     }
 
@@ -107,7 +108,7 @@ final class PriceRound {
             if (isInPhases(index, endPhase)
                     && ((index / PHASE_COUNT + tick) % TickPace.INTERVAL_TICKS == 0
                             || market.isUrgent()
-                            || (!context.pace.isSaturated() && market.canScan(Feeder::canStartPromptScan)))) {
+                            || market.canScan(Feeder::canStartPromptScan))) {
                 market.fetchSignal();
                 if (market.isAwake() || market.canScan(PriceRound::canStartAnyScan)) {
                     answerReliefRequest(market);
