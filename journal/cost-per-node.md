@@ -78,7 +78,14 @@ Three details were needed:
 
 | Command | Before | Now | Time now, s |
 |---|---|---|---|
-@MANY@
+| Idle for 12 s | 45 | 27 | |
+| `cluster status` | 75 | 28 | 5.3 |
+| `cluster load` | 100 | 40 | 12.1 |
+| `parameters` | 100 | 37 | 4.5 |
+| `cluster backup` | 85 | 33 | 8.7 |
+| `cluster pause` | 84 | 32 | 5.6 |
+
+The counts include both directions, so 100 is every peer. The median node had 12 to 15 with either build. No command became clearly faster at this size: before, the five took 3.5, 8.7, 3.3, 11.6 and 7.1 s.
 
 ### What still grows
 

@@ -24,14 +24,16 @@ Raft was never the cause. Each miss came from code that ran for the first time, 
 |---|---|---|
 | After 500 ms without an answer, each client probed all replicas over new TLS connections. It then found a leader, and took the relay for cut off, so it opened a direct stream for 10 to 20 s. The handshakes ran on the slow leader's event loop | A client searches only while the relay keeps ending its calls. A call that waits at a leader is no evidence | The waits after SIGKILL were 0.15 to 0.66 s in five trials, against 0.15, 0.76, 1.5, 1.8 and 7.6 s in earlier runs. Not alternated. A relay that really is cut off is left up to 250 ms later |
 | On SIGTERM a node closed its clients' streams first, and Raft 0.7 s later. The reconnections and the elections then delayed each other | The node transfers its shards first | Not measured alone. With all changes, the waits at the three stops were 0.40, 0.90 and 0.74 s, and the last two coincided with the previous node's return |
-| Both compilers had a low priority, and got 8% of a restarting node's core each. Hot code stayed interpreted for half a minute, and a replica needed 40% of the core instead of 15% | Both start at nice 0. The node lowers the optimizing one once it is ready | Alternated: it first led after 26, 23 and 30 s, against 30 and 34 s. It was ready after 26, 46 and over 30 s, against 59 and 69 s; those times include the next row |
-| A new leader encoded complete quotes for each subscriber, in the interpreter, for 1.2 s of CPU. The slow-leader rules then took its shard away, in 6 of 8 returns, and the backoff added 18 to 33 s | Quotes are encoded once for all subscribers, which was done for [the steady state](cell-relay.md) | No such transfer in the next five returns, whose waits were 0.6 to 0.9 s instead of 1.1 to 2.4 s |
-| After a cell's restart, any replica could win. In one run all three standbys did, so each node executed three shards until the leaders had returned | An elected standby yields to a follower with an equal backlog | @CELL@ |
+| Both compilers had a low priority, and got 8% of a restarting node's core each. Hot code stayed interpreted for half a minute, and a replica needed 40% of the core instead of 15% | Both start at nice 0. The node lowers the optimizing one once it is ready | Alternated: it first led after 26, 23 and 30 s, against 30 and 34 s. It was ready after 26, 46 and over 30 s, against 58 and 66 s; those times include the next row |
+| A new leader encoded complete quotes for each subscriber, in the interpreter, for 1.2 s of CPU. The slow-leader rules then took its shard away, in 6 of 8 returns, and the backoff added 18 to 33 s | Quotes are encoded once for all subscribers, which was done for [the steady state](cell-relay.md) | No such transfer in the next nine returns, whose waits were 0.6 to 1.6 s instead of 1.1 to 2.4 s |
+| That first change left a client waiting when its next relay was a paused node, which ends no call | A relay that has never responded counts as evidence too | A pause of 3 s cost 2.9 s before and 2.1 s after, in one run each. The path was inferred from the code, and a test reproduces it |
 
 ## Wrong guesses
 
 - **That the compiler's priority explained the whole restart.** A first comparison gave 45 s at nice 0, 31 s at nice −10 and 32 s at nice 6. The differences came from the machine's load and from
   the transfers of the fourth row, which only the logs showed.
+- **That the wrong winners slow a cell's restart.** In one run all three standbys were elected, so each node executed three shards: leaders after 31 s, ready after 74 s. With a rule by which
+  a standby yields to an equal backlog, the three successors led: 33 and 68 s. The rule's own test also failed, for a reason that was not found. It was not kept.
 - **That TLS handshakes were expensive in themselves.** BoringSSL was already in use. Their number mattered, on a node that had run none.
 - **That the load generator was innocent.** A failover invalidates its compiled code too, and its compiler then took 2.8 s of a core in 4 s. Later runs gave it `-XX:CompilerThreadPriority=10`,
   which is a second difference in the first row.
@@ -55,7 +57,14 @@ about 12 s, so deciding after 15 s needs snapshots so frequent that they would c
 A herd with a node down is bound by the survivor that leads two shards. If the leader dies 4 s into a herd, its successor first applies its backlog beside its own shard:
 2.2 and 7.8 s in two runs. That is not fixed.
 
+In a rolling restart, the next node stops as soon as the last one leads again. Its clients then arrive at a node whose relay has never run, which gave the waits of 1.0 and 1.6 s.
+
 Twice the capacity could not be offered. At 160,000 commands/s the two cores of the load generator were saturated, and the cell decided 131,000 to 167,000/s in each 10 s until the generator stalled.
 
 Clients stay with the relay to which a failure has moved them, so a restarted node's event loop took 10% of its core, and the others' 28%. A gradual return would even that out, and
 would compile the relay before the node needs it. It was not built.
+
+## The herding scenario's heap
+
+It held 536 MiB against a limit of 512, at a capacity of 81,797 commands/s. One later run passed, with 411 and 461 MiB at 185,097/s. None of the changes above concerns the heap, and which of the engine's
+and the snapshots' changes lowered it was not isolated.

@@ -65,3 +65,18 @@ seed 1110 the library's transfer timed out twice.
 would not have that delay, and [came next](failure-detection.md).
 
 The six herds of seeds 1105, 1106 and 1114, all beyond capacity, caused no transfer.
+
+## Open: transfers on saturated machines
+
+On twelve one-core virtual machines at `c8a2aa22`, the rules moved a shard 14 times in six minutes, with no fault, from the book's fill onwards. Shards returned after 25 s to two minutes,
+and some left again. In the herd, the nodes that led two shards finished after up to 61 s, against a median of 35 s.
+
+In 10 of the 14 the follower was 2 to 6 entries ahead. In the two logs that were read, the node had entries of 0.6 to 2.4 s shortly before. That suggests a stall of 400 ms under the lag rule, but the log did not name
+the rule. It does now, with the stored and the applied index of both replicas.
+
+No rule was changed, because the same 400 ms bound the failover from a slow disk. Two candidates remain:
+
+- Where only the applied index lags, and the apply thread has been using CPU, allow a longer window. That leader is busy, not blocked.
+- Let a report carry its node's spare CPU, and transfer for a busy leader only to a node that can carry a second shard. Every successor in a cell already leads one.
+
+The backoff lengthens each mistake: it restarts whenever one of the node's followers is 1 s behind, which is normal while the node is busy.

@@ -160,15 +160,21 @@ final class LeadershipTransfers {
         Progress leader = getProgress();
         if (hasMuchLongerBacklog(report)) {
             endpoint.requestCampaign(followerId, term);
-        } else if (detector.isFollowerMuchFaster(followerId, report.getInLeadershipBackoff(), leader, nowNanos)
-                && isCaughtUp(report, node.getLastLogIndex())
-                && canFollowersElect()) {
+            return;
+        }
+        SlowLeaderDetector.Rule rule =
+                detector.findMatchingRule(followerId, report.getInLeadershipBackoff(), leader, nowNanos);
+        if (rule != null && isCaughtUp(report, node.getLastLogIndex()) && canFollowersElect()) {
             LOG.warn(
-                    "Transferring group {} to {}, which is much faster. It reported index {}, and this leader is at {}",
+                    "Transferring group {} to {}, which is much faster by the rule {}. It reported the stored index {} and"
+                            + " the applied index {}, and this leader has {} and {}",
                     context.groupId(),
                     followerId,
+                    rule,
+                    report.getLastLogIndex(),
                     report.getAppliedIndex(),
-                    leader.completedIndex());
+                    leader.storedIndex(),
+                    leader.appliedIndex());
             backoff.start(nowNanos);
             forceTransfer(followerId, term);
         }

@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides whether a follower would serve clients much better than its leader. All rules compare the two replicas, so an
@@ -74,6 +75,15 @@ final class SlowLeaderDetector {
         }
     }
 
+    enum Rule {
+        LAG,
+        GROWING_LAG,
+        BLOCKED_WRITES,
+        SLOW_ENTRIES,
+        SATURATION,
+        SLOW_MACHINE
+    }
+
     private record Comparison(Progress leader, Progress follower) {}
 
     SlowLeaderDetector(Duration maxLag) {
@@ -103,33 +113,42 @@ final class SlowLeaderDetector {
         getComparisons(followerId, nowNanos).put(nowNanos, new Comparison(leader, follower));
     }
 
-    /** Returns whether the follower should lead. It needs no new report, which a slow leader takes long to get. */
-    boolean isFollowerMuchFaster(String followerId, boolean isInBackoff, Progress leader, long nowNanos) {
+    /** Returns the rule by which the follower should lead, or null. It needs no new report, which a slow leader takes long to get. */
+    @Nullable
+    Rule findMatchingRule(String followerId, boolean isInBackoff, Progress leader, long nowNanos) {
         NavigableMap<Long, Comparison> history = getComparisons(followerId, nowNanos);
         // An older comparison would stretch a window over a pause or an earlier term.
         NavigableMap<Long, Comparison> comparisons =
                 history.tailMap(nowNanos - (SATURATION_WINDOW + 1) * BACKOFF_WINDOW_FACTOR * maxLagNanos, true);
         if (areEntriesSlow(comparisons, leader, nowNanos)) {
-            return true;
+            return Rule.SLOW_ENTRIES;
         }
         long windowNanos = isInBackoff ? BACKOFF_WINDOW_FACTOR * maxLagNanos : maxLagNanos;
         Map.Entry<Long, Comparison> lagStart = comparisons.floorEntry(nowNanos - windowNanos);
         if (lagStart == null) {
-            return false;
+            return null;
         }
         Map.Entry<Long, Comparison> end = comparisons.lastEntry();
         Progress follower = lagStart.getValue().follower();
         boolean areWritesBlocked = follower.storedIndex() > Math.max(leader.storedIndex(), leader.appliedIndex())
                 && end.getValue().follower().appliedIndex() >= leader.appliedIndex();
-        if (follower.completedIndex() > leader.completedIndex()
-                || areWritesBlocked
-                || (!isInBackoff && (isLagGrowing(comparisons, leader, nowNanos) || isMachineSlow(history)))) {
-            return true;
+        if (areWritesBlocked) {
+            return Rule.BLOCKED_WRITES;
+        }
+        if (follower.completedIndex() > leader.completedIndex()) {
+            return Rule.LAG;
+        }
+        if (!isInBackoff && isLagGrowing(comparisons, leader, nowNanos)) {
+            return Rule.GROWING_LAG;
+        }
+        if (!isInBackoff && isMachineSlow(history)) {
+            return Rule.SLOW_MACHINE;
         }
         Map.Entry<Long, Comparison> start = comparisons.floorEntry(end.getKey() - SATURATION_WINDOW * windowNanos);
-        return start != null
+        boolean isOnlyLeaderSaturated = start != null
                 && isSaturated(start.getValue().leader(), end.getValue().leader(), end.getKey() - start.getKey())
                 && hasMuchShorterApplyTime(start.getValue(), end.getValue());
+        return isOnlyLeaderSaturated ? Rule.SATURATION : null;
     }
 
     /** A stall affects only one half of the window, or stops the leader for a whole half. It is left to the lag rule. */

@@ -161,8 +161,8 @@ class SlowLeaderDetectorTest {
         detector.recordFollower("b", HEALTHY_FOLLOWER.apply(0), SATURATED.apply(0), 0);
         detector.recordFollower("b", HEALTHY_FOLLOWER.apply(5000), SATURATED.apply(5000), resumeNanos);
 
-        assertThat(detector.isFollowerMuchFaster("b", false, SATURATED.apply(5000), resumeNanos))
-                .isFalse();
+        assertThat(detector.findMatchingRule("b", false, SATURATED.apply(5000), resumeNanos))
+                .isNull();
     }
 
     @Test
@@ -216,7 +216,7 @@ class SlowLeaderDetectorTest {
         for (long millis = 0; millis < 20_000; millis += 100) {
             long nanos = TimeUnit.MILLISECONDS.toNanos(millis);
             detector.recordFollower("b", follower.apply(millis), leader.apply(millis), nanos);
-            if (detector.isFollowerMuchFaster("b", isInBackoff, leader.apply(millis), nanos)) {
+            if (detector.findMatchingRule("b", isInBackoff, leader.apply(millis), nanos) != null) {
                 return Optional.of(millis);
             }
         }
