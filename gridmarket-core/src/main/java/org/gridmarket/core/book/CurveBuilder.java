@@ -82,9 +82,15 @@ final class CurveBuilder {
         book.curveTimer.request(ScanPriority.ROUTINE);
     }
 
-    void publishCurves() {
+    /** Rebuilds the changed rows of the slots before {@code endSlot}, and requests another scan for the rest. */
+    void publishCurves(int endSlot) {
         for (Direction direction : Direction.BOTH) {
             BitSet slots = selectSlots(direction);
+            if (slots.length() > endSlot) {
+                book.queueChanges[direction.getIndex()].record(slots.nextSetBit(endSlot), slots.length(), 0);
+                book.curveTimer.request(ScanPriority.ROUTINE);
+                slots.clear(endSlot, slots.length());
+            }
             if (!slots.isEmpty()) {
                 collector.collectDemand(direction, slots);
                 for (int slot = slots.nextSetBit(0); slot >= 0; slot = slots.nextSetBit(slot + 1)) {

@@ -28,8 +28,8 @@ public final class Feeder implements Allocator {
     /** About what the scans of both directions take from the budget. */
     private static final int SCAN_UNITS_PER_ORDER = 4;
 
-    /** The further real time for which the drift of a long queue waits. A fast simulation would otherwise read it in every tick. */
-    private static final int DRIFT_DELAY_MILLIS = 1000;
+    /** The real time for which a long queue's drift waits in unranked slots. A fast simulation would otherwise report it in every tick. */
+    private static final int UNRANKED_DRIFT_MILLIS = 1375;
 
     private final Book book;
     private final Horizon horizon;
@@ -57,6 +57,8 @@ public final class Feeder implements Allocator {
 
     /** The real time before which stale curves wait, which bounds the rate of summaries. */
     private long nextCurveMillis;
+
+    private long nextUnrankedCurveMillis;
 
     private boolean hasUnreportedCurtailment;
 
@@ -287,14 +289,22 @@ public final class Feeder implements Allocator {
         book.urgentRows.clear();
         book.supply.report();
         if (canBuildCurves()) {
-            curveTimer.start(book.orders.getQueuedCount());
-            nextCurveMillis = clock.getRealMillis()
-                    + horizon.getRules().get(Parameter.CURVE_INTERVAL_MILLIS)
-                    - ShardClock.TICK_MILLIS / 2;
-            curveBuilder.publishCurves();
+            buildCurves();
         }
         if (!curveTimer.isRequested()) {
             reportTotals(book.boundary.getLink());
+        }
+    }
+
+    private void buildCurves() {
+        long nowMillis = horizon.getClock().getRealMillis();
+        boolean isRankedOnly = curveTimer.isRoutineOnLongQueue() && nowMillis < nextUnrankedCurveMillis;
+        curveTimer.start(book.orders.getQueuedCount());
+        nextCurveMillis =
+                nowMillis + horizon.getRules().get(Parameter.CURVE_INTERVAL_MILLIS) - ShardClock.TICK_MILLIS / 2;
+        curveBuilder.publishCurves(isRankedOnly ? horizon.countRankedSlots() : horizon.getSlotCount());
+        if (!isRankedOnly) {
+            nextUnrankedCurveMillis = nowMillis + UNRANKED_DRIFT_MILLIS;
         }
     }
 
@@ -380,9 +390,7 @@ public final class Feeder implements Allocator {
     }
 
     public boolean canBuildCurves() {
-        return curveTimer.canStart()
-                && horizon.getClock().getRealMillis()
-                        >= nextCurveMillis + (curveTimer.isRoutineOnLongQueue() ? DRIFT_DELAY_MILLIS : 0);
+        return curveTimer.canStart() && horizon.getClock().getRealMillis() >= nextCurveMillis;
     }
 
     public boolean canServeQueue() {
@@ -432,6 +440,7 @@ public final class Feeder implements Allocator {
         curveBuilder.transfer(codec);
         nextCurveMillis = codec.transfer(nextCurveMillis);
         hasClosedSlot = codec.transfer(hasClosedSlot);
+        nextUnrankedCurveMillis = codec.getVersion() > 3 ? codec.transfer(nextUnrankedCurveMillis) : 0;
         hasUnreportedCurtailment = codec.getVersion() > 3 && codec.transfer(hasUnreportedCurtailment);
         if (codec.getVersion() > 1) {
             reliefTrader.transfer(codec);

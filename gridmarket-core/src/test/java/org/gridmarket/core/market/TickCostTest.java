@@ -6,6 +6,9 @@ import static org.gridmarket.core.fixture.TestOrder.sell;
 
 import com.sun.management.ThreadMXBean;
 import java.lang.management.ManagementFactory;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.gridmarket.core.config.Parameter;
 import org.gridmarket.core.fixture.GridBuilder;
 import org.gridmarket.core.fixture.TestGrid;
 import org.gridmarket.core.order.ServiceLevel;
@@ -33,6 +36,40 @@ class TickCostTest {
         assertThat((threads.getCurrentThreadAllocatedBytes() - startBytes) / tickCount)
                 .as("bytes per tick")
                 .isZero();
+    }
+
+    @Test
+    void longQueueReportsDriftAtOnceInRankedSlotsAndWithinTwoSecondsElsewhere() {
+        String[] deviceIds =
+                IntStream.range(0, 100).mapToObj(index -> "d" + index).toArray(String[]::new);
+        TestGrid grid = new GridBuilder()
+                .set(Parameter.DEADBAND_PERMILLE, 0)
+                .addNode("gsp", null, 0, 1000)
+                .addNode("feeder", "gsp", 10_000_000)
+                .addDevices("feeder", deviceIds)
+                .build();
+        Stream.of(deviceIds)
+                .forEach(id -> grid.place(id, buy(50_000).withPower(1000).withSlots(0, 5)));
+        grid.runTicks(20);
+        grid.cancel("d0");
+        grid.runTicks(2);
+
+        grid.cancel("d1");
+
+        grid.runTicks(2);
+        assertThat(getQueuedWatts(grid, 0)).isEqualTo(98_000);
+        assertThat(getQueuedWatts(grid, 4)).isEqualTo(99_000);
+        grid.runTicks(6);
+        assertThat(getQueuedWatts(grid, 4)).isEqualTo(98_000);
+    }
+
+    private static long getQueuedWatts(TestGrid grid, int slot) {
+        return grid.getMarket("feeder")
+                .slots()
+                .get(slot)
+                .importFlow()
+                .curveWatts()
+                .get(0);
     }
 
     /** Idle headroom in a closed row makes each pass over a queue rebuild the feeder's curves. */
