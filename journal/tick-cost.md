@@ -60,9 +60,9 @@ At 50,000/s allocation rose from 31 to 37 MB/s.
 | Clear four drifted rows in every fourth tick, so that one signal carries them | 86 against 84. Ranked rows, supply rounds and price changes wake the feeders anyway |
 | Prefetch all children's rows before a clearing, with loops in place of streams | About 5% of the ticks, which the runs cannot resolve. Only the loops were kept |
 
-## What remains
+## What remained after those
 
-At 3,333/s, after all changes:
+At 3,333/s:
 
 | Part | Share, % |
 |---|---|
@@ -79,3 +79,103 @@ allocated. Only an idle tick allocates nothing. Distant slots report as often as
 
 Raising every base load by 1%, at 160 forecasts a second (the phase `forecasts`), cost 860 ms a second, in entries of up to 340 ms. Repricing was only 6% of that.
 Over half was curves, which a curtailment rebuilds at once and outside the budget, and 13% was the curtailments. A falling capacity curtails a little on many feeders in each tick.
+
+## Deferring work under load
+
+### Problem
+
+Counts showed that dirty flags no longer selected anything. At 3,333 commands/s, a shard of 749 feeders made 2,900 visits, 2,500 signals and 2,100 summaries a second,
+for 126 fills and releases from its queues. Six independent causes woke a feeder: drifted rows, ranked rows, supply rounds, price changes, its own commands, and relief.
+Removing one of them changes nothing, which is why the attempts above failed.
+
+### Options
+
+`CellBenchmark 333000 1 7`, single runs on a busy machine, each change alone. Figures are ms/s without commands, and the percentage served at the end of the phase.
+
+| Change | 3,333/s | 50,000/s | Herd |
+|---|---|---|---|
+| None | 87, 49.15 | 169, 50.24 | 280, 40.59 |
+| Summaries and signals in every second tick | 56, 49.13 | 126, 50.20 | 175, 40.46 |
+| In every fourth | 46, 49.15 | 95, 50.20 | 140, 40.48 |
+| A quarter of the curve budget | 150, 49.14 | 167, 49.67 | 176, 39.06 |
+| A third of the queue budget | 78, 49.14 | 165, 50.06 | 239, 39.08 |
+| A drifted row in every fourth tick | 83, 49.14 | 172, 50.23 | 203, 40.60 |
+
+Only the frequency of the exchange is nearly free. Skipping whole ticks would slow deratings and keep their length, so `TickPace` gives each feeder one turn a second in one of 40 phases,
+and each slot one clearing a second. A parent marks the rows for which a limit or a large order waits as prompt, and those keep the old timing. The trigger is the command rate, so a quiet shard is unchanged.
+
+| Step | Gain alone |
+|---|---|
+| Turns and prompt rows | 98 to 60, 178 to 127, and 257 to 145 in a herd, with the next row |
+| A relief round without a trade delays the next by 4 s, and rounds and pledges mark no row prompt | After a herd, 218 to 143. Twelve futile rounds a second had made a parent of 600 clear 108,000 children's rows a second, because the backoff compares inputs that always differ under load |
+| One rule for each run of slots, and one load of each order (`DemandCollector`) | Curves 26 to 18 |
+| Beyond the budget, a curtailment reports its position under the old queue | With the row above, 873 to 342 while every base load rises by 1% |
+| Urgent feeders are visited in their phase, not in the tick | The longest entry during those forecasts, 187 to 40 ms |
+| Supply rounds every 4 s | Not resolved in CPU time. The spread was no higher than at 2 s |
+| Ranks and local updates reuse their memory | 9 to 6 MB/s |
+
+`CellBenchmark 1000000 3 SEED warm:15000:10 warm:3333:20 low:3333:20 high:50000:8 herd:33333:8 settle:0:10 forecasts:3333:5 close`, against `8600fdf6`, at a load average of 50 to 70.
+Seeds 11 and 12 ran side by side, and 14 in turn. Two runs of one build differed by up to a third. The new build also has a faster matcher, which queue passes use.
+
+| Phase | ms/s before | After | Longest entry before, ms | After | Served, change in points |
+|---|---|---|---|---|---|
+| 3,333/s | 70, 91, 112 | 57, 54, 52 | 27, 34, 35 | 17, 20, 13 | −0.01 in each |
+| 50,000/s | 165, 144, 177 | 100, 97, 102 | 45, 42, 47 | 24, 25, 21 | −0.02, −0.02, −0.01 |
+| Herd | 221, 204, 252 | 128, 111, 122 | 64, 63, 82 | 30, 43, 29 | +0.11, +0.16, +0.12 |
+| Forecasts | 535, 450, 476 | 259, 247, 268 | 220, 272, 195 | 56, 46, 52 | −0.13, −0.03, −0.10 |
+
+The targets of 25 and 60 ms/s, and of 20 ms for an entry, are missed. One shard that has run at 3,333/s for a minute takes 35 to 43 ms/s.
+
+### What it costs
+
+| Measure | Quiet rules | Deferred |
+|---|---|---|
+| Supply spread of the three runs above, % | 0.50, 0.45, 0.40 | 0.70, 0.61, 0.91 |
+| `SustainedLoadTest`, booked share with 1% amended a second, on one and three shards | 98.6, 98.8 | 98.0, 98.2 |
+| The same with 10% | 94.6, 94.6 | 93.0, 92.3 |
+
+Most of that spread arises while the book is filled. The likely cause is that a round's level is up to a second old. A long run under load has not been measured.
+
+### Failures and wrong guesses
+
+| Attempt | Result |
+|---|---|
+| Supply rounds wait for turns too | Offers stayed open nearly always, and the spread tripled. Sending only the commit at once recovered a quarter of that |
+| Any unmet demand makes a row prompt | 1,600 urgent visits a second. Most children still held far more unsold allowance than they lacked |
+| Prompt recalls at every command rate | About 40% more CPU in a herd, and no more served |
+| Grants and prompt scans wait for turns | 10% less CPU in a herd, and 2.3 points less booked in `SustainedLoadTest` |
+| Slots beyond the fourth are cleared every 2 s | No measurable gain |
+| Shift a curve by its releases at each turn, and cut the curve budget | No more served at the full budget. Half the budget lost 0.9 point in a herd, as it does without the shift |
+| Prefetch all 300 objects of a feeder before its turn | 35 against 36 ms/s. I had taken the misses on object headers for the main cost |
+| Rank siblings without a sort | No gain |
+| Incremental curves | Not built. At 50,000/s nearly every order changes between two scans of its feeder, and each command would pay |
+| The first `DemandCollector` | It let an order claim power that its siblings had requested. Only one pinned seed noticed. Running both versions on each scan of the mixed simulation found the line |
+| A turn allocates and then reports | A release that freed the row of an earlier one was never retried, in 3 of 6,000 mixed seeds |
+
+### Why a herd slowed down
+
+Twelve nodes decided 340,000 commands/s at the start of a herd and 110,000 five seconds later. In the benchmark, a command costs no more at the slot boundary. Two other costs rise, and both are per second,
+so they come out of a saturated core first. Ticks rose from about 110 to between 200 and 320 ms/s on each of two or three replicas. And the herd and the boundary each discarded 20 to 30 compiled methods, after which the compiler
+was active for 100 to 700 ms of each second (`jit` in `CellBenchmark`). This was not confirmed on the cluster.
+
+### Simulation
+
+`simulate --no-comparison` of `evening-peak`, CPU time on one core, single runs.
+
+| Change, each on top of the last | 40,000 devices | 200,000 |
+|---|---|---|
+| Release `96732221` | 76 s | 231 s |
+| `DemandCollector` | 60 s | |
+| A node's limits on inlining; the compiler had half the time | 42 s | |
+| A long queue's drift waits 1 s of real time | 31 s | 102 s |
+| Only in unranked slots (chosen) | 36 s | 113 s |
+
+The target of 0.3 is missed. With the delay in every slot, the worst 1% of bronze homes in `shortage-20` got 94.6% of their feeder's mean, over seeds 9301 to 9303. They get 95.2% with the chosen rule or with no delay,
+and got 95.8% at `8600fdf6`. Single seeds differ by up to 1.6 points. Reviews, which rebuild every row each five minutes, cause the largest part of the remaining scans.
+
+### What stands in the way
+
+At 45,000/s, of 89 ms/s: curves 33, passes over queues 19, signals and summaries 9, parents 9, relief 4, and price changes 3. The two scans use their whole budgets, and less budget serves less energy.
+A curve costs about 1 µs for each queued order, and a pass ranks about 150 orders for each fill. Both need state that commands maintain, such as stored ranks, and so trade against the command's cost.
+
+Closing a slot takes 43 to 60 ms in one entry, the first time mostly in the interpreter. A busy tick still allocates, about 6 MB/s at 3,333/s, for updates, supply reports and relief.

@@ -64,12 +64,7 @@ class TickCostTest {
     }
 
     private static long getQueuedWatts(TestGrid grid, int slot) {
-        return grid.getMarket("feeder")
-                .slots()
-                .get(slot)
-                .importFlow()
-                .curveWatts()
-                .get(0);
+        return grid.getMarket("feeder").slots().get(slot).importFlow().queuedWatts();
     }
 
     /** Idle headroom in a closed row makes each pass over a queue rebuild the feeder's curves. */
