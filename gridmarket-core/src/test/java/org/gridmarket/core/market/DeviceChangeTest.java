@@ -69,6 +69,21 @@ class DeviceChangeTest {
         grid.finishAudit();
     }
 
+    @Test
+    void orderThatGaveWayToItsSiblingBooksAheadAgain() {
+        TestGrid grid = GridBuilder.describeFeeder(100_000).build();
+        grid.submit("a", Action.PLACE, "first", buy(1000).withSlots(10, 10).withPower(2000), Command.NO_QUOTE);
+        grid.submit("a", Action.PLACE, "second", buy(1000).withSlots(10, 10).withPower(2000), Command.NO_QUOTE);
+        changeDevice(grid, "a", 3000L, null, null);
+        grid.runPriceRounds();
+        assertThat(sumWatts(grid, "a", 10)).isEqualTo(3000);
+
+        grid.submit("a", Action.CANCEL, "first", null, Command.NO_QUOTE);
+        grid.runPriceRounds();
+
+        assertThat(sumWatts(grid, "a", 10)).isEqualTo(2000);
+    }
+
     @ParameterizedTest
     @CsvSource({"1000, 0", "0, -1000"})
     void ratingThatRestrictsNoOrderForcesNoPendingRelease(long addedImportWatts, long addedExportWatts) {
