@@ -89,3 +89,18 @@ Two thirds of a young pause scan dirty cards, and one third copies survivors. Ne
 
 The leader encoded all markets in one pause of its apply thread, because a low-priority thread that holds the state's lock can stall it. Encoding a shard took 51 to 84 ms. A thread of normal priority now
 encodes one market at a time, and entries encode only the markets that they change. A packed table that has not changed since its last compaction is no longer compacted again. Neither change was timed by itself.
+
+### Thirty minutes of the peak
+
+`bench --tls --devices 1000000 --clients 100 --rate 10000 --duration-seconds 1800 --seed 9108`, once, on three pinned nodes of a busy machine, with `-Xms2700m` and the changes above. The book grew to 1.9 million orders.
+
+| Node | Old generation after the warm-up, MiB | Passes 1,536 MiB, the earlier size, after | At the end, MiB | Median young pause, ms | Longest pause, ms |
+|---|---|---|---|---|---|
+| First | 873 | 15 minutes | Full at 2,188, after 29.5 minutes | 29 | **531** |
+| Second | 912 | 17 minutes | 2,143 | 31 | 53 |
+| Third | 1,014 | 16 minutes | 2,029 | 31 | 79 |
+
+**The target is missed.** The default is now `-Xms2600m`, which a machine of 4 GB allows. Its old generation of 2,088 MiB would have filled on two nodes, after 25 minutes or more. That only postpones the collection.
+
+A second profile of 150 s found the encoder's buffer down from 190 MB to 2. **What stands in the way** is 102 MB of order tables, 43 of arenas and 23 of unsettled ids, out of 319: an array that grows by a fifth leaves five times its growth behind.
+The snapshot's blocks were another 87, which happens once. Tables in fixed pages would leave nothing, but add a dependent load to each access. Growing by half would save about 190 MB of the 1,200, and cost 13 bytes for each device. Neither was built.

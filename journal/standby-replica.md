@@ -106,6 +106,11 @@ The standby copied a snapshot of 170 MB after 1,000 entries. That was meant to b
 The limit exists to bound the standby's replay, and 1,000 entries took about 3 s at that rate and about 20 s at saturation. A higher count alone would have allowed minutes. The peers' probe reports therefore carry the CPU time
 of the entries that the standby lacks, and it copies beyond 15 s. A limit of 6,000 entries bounds the log of a cheap shard.
 
+At 90,000 commands/s (`bench --tls --devices 1000000 --clients 100 --seed 9111`, 120 s on a busy machine) each standby then copied every 27 to 39 s. **The copies still show:** the three periods with a p99 above 500 ms each began
+within 5 s of one. Snapshots took 7.3% of a core in the worst of them, against 2.0% between them, and followers fell far enough behind to get the leader's priority.
+
+Limiting a deferring standby's download to 25 MB/s was tried in one run with that seed. Its p99 was 3,326 ms against 639, but it had waits of 4 s before any copy, so the host decided the result. It was not kept, and deserves a run on an idle machine.
+
 ## Needless execution
 
 `StandbyTest` and `StandbyShardTest` each failed in CI with a standby that had executed. Neither failure repeated in 141 and 66 runs, cold and warm, with up to four JVMs to a core,
