@@ -114,6 +114,7 @@ final class FeederSwitches {
                 feeder,
                 open.phase() == Phase.PREPARING ? open.withPhase(Phase.TRANSFERRED, versionsByMarketId) : null);
         SwitchMeters.updateMeters(markets);
+        open.listInvolvedIds().forEach(id -> markets.get(id).recordExpectedFlow());
     }
 
     private static void confirmSwitch(MarketRegistry markets, Market feeder, FeederSwitch open, long fromMillis) {
@@ -143,6 +144,7 @@ final class FeederSwitches {
                     .endReservation(feeder.getNode().id())) {
                 market.applyMeasuredExcess();
             }
+            market.recordExpectedFlow();
             market.review();
         }
         setSwitch(markets, feeder, null);

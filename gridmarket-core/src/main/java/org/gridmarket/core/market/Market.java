@@ -353,7 +353,7 @@ final class Market {
     }
 
     /** Samples the running slot. Commands do not, but each leads to a scan, which does. */
-    private void recordExpectedFlow() {
+    void recordExpectedFlow() {
         recordExpectedFlow(context.clock.getMarketMillis());
     }
 

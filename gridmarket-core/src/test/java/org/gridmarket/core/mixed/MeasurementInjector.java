@@ -2,6 +2,7 @@ package org.gridmarket.core.mixed;
 
 import static org.gridmarket.core.fixture.TestGrid.toSlotMillis;
 
+import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import org.gridmarket.core.fixture.TestGrid;
@@ -91,9 +92,16 @@ record MeasurementInjector(
                 switchedWattsByOldParent);
     }
 
+    /** A measurement may still show the fills of a feeder that has just left {@code node}. */
     private long sumPeakWatts(NodeLedger node, int slot, Direction direction) {
+        long shardMillis = grid.getQueries(node.id).getMarketMillis();
+        List<NodeLedger> formerFeeders = node.switches.stream()
+                .filter(change -> change.oldPath.contains(node) && shardMillis - SLOT_OVERLAP_MILLIS < change.endMillis)
+                .map(change -> change.feeder)
+                .toList();
         return ledger.ordersById.values().stream()
-                .filter(order -> order.getDirection() == direction && order.feeder.path.contains(node))
+                .filter(order -> order.getDirection() == direction
+                        && (order.feeder.path.contains(node) || formerFeeders.contains(order.feeder)))
                 .mapToLong(order -> order.peakWatts[slot])
                 .sum();
     }

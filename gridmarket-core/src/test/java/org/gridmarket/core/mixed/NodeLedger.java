@@ -64,11 +64,13 @@ final class NodeLedger {
     static final class Switch {
         final NodeLedger feeder;
         final NodeLedger oldParent;
+        final List<NodeLedger> oldPath;
         long endMillis = Long.MAX_VALUE;
 
         Switch(NodeLedger feeder) {
             this.feeder = feeder;
             oldParent = feeder.path.get(1);
+            oldPath = List.copyOf(feeder.path);
         }
     }
 
