@@ -7,23 +7,33 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInfo;
 
 /** Node a leads, b executes, and c defers its entries. */
 class StandbyTest extends ClusterFixture {
     /** Spans a whole bucket of {@link ReplayCost}, or the source would estimate no cost and offer no snapshot. */
     private static final int MAX_DEFERRED_ENTRIES = 32;
 
+    /** Tags a test in which no replica may catch up by a snapshot, which could leave c with no entry after its latest one. */
+    private static final String REPLAY_ONLY = "replay-only";
+
     private ListStateMachine standby;
 
     @BeforeEach
-    void startDeferring() throws IOException {
+    void startDeferring(TestInfo test) throws IOException {
         cluster.options = ReplicationOptions.DEFAULTS
                 .withElectionTimeout(Duration.ofSeconds(2))
                 .withSnapshotThresholds(2000, 1000)
-                .withMaxCatchUpReplay(Duration.ofMillis(1));
+                .withMaxCatchUpReplay(
+                        test.getTags().contains(REPLAY_ONLY) ? Duration.ofHours(1) : Duration.ofMillis(1));
         startMembers();
         cluster.moveLeadership("a");
+        // An election entry that follows c's last applied value counts in its appliedIndex, but not in its snapshot's
+        // index.
+        cluster.commitValues(1);
+        cluster.assertNoValueLost("c");
         standby = cluster.getNode("c").stateMachine();
         standby.maxDeferredEntries = Integer.MAX_VALUE;
         commitUntil(() -> cluster.getStatus("c").hasDeferredEntries());
@@ -151,6 +161,7 @@ class StandbyTest extends ClusterFixture {
     }
 
     @Test
+    @Tag(REPLAY_ONLY)
     void savesTheAppliedStateUnderItsOwnIndex() throws IOException {
         cluster.commitValues(5);
         long appliedIndex = cluster.getStatus("c").appliedIndex();
