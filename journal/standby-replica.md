@@ -111,6 +111,29 @@ within 5 s of one. Snapshots took 7.3% of a core in the worst of them, against 2
 
 Limiting a deferring standby's download to 25 MB/s was tried in one run with that seed. Its p99 was 3,326 ms against 639, but it had waits of 4 s before any copy, so the host decided the result. It was not kept, and deserves a run on an idle machine.
 
+## Load outside the process
+
+The policy first compared only the process's CPU with 60%. On [separate machines](where-time-goes.md) the cores were 90 to 98% busy at the peak, and 36 to 48 points of that were the kernel, a tunnel and
+steal time. We infer that standbys kept executing there. The policy now takes the greater of the process's and the cores' utilization, less the standbys' own.
+The cores' figure is ignored while a whole core is spare, because a replica executes on one thread, and under a container's quota, where the host's counters say nothing.
+
+Three pinned one-core nodes on a busy 32-core host, old and new alternately. A process on each node's core asked for 2 ms of every 5. It got about 25% in the first pair, and 30 to 37% at nice -10 in the second.
+
+```sh
+./gridmarket bench --nodes 3 --generator-cores 4 --tls --devices 300000 --clients 100 --rate 10000 --seed 9411 --warm-up-seconds 30 --duration-seconds 30
+```
+
+| Seed | Policy reads | p50, ms | p99, ms | p99 of the median second, ms | Longest wait, ms | Node CPU per command, µs | Standby's final lag, entries |
+|---|---|---|---|---|---|---|---|
+| 9411 | The process | 26.2 | 61.7 | 49.9 | 148 | 210 | 217 |
+| | The cores | 27.4 | 57.3 | 52.4 | 115 | 177 | 3,104 |
+| 9412 | The process | 27.0 | 59.1 | 56.1 | 111 | 186 | 0 |
+| | The cores | 28.9 | 62.0 | 60.5 | 108 | 175 | 3,147 |
+
+The old standbys did execute on cores that were 95 to 98% busy. Deferring saved 16% and 6% of the nodes' CPU, with no violation and equal energy served.
+**We expected lower latency, and got none:** p99 moved both ways, and p50 and the median second's p99 rose by 1 to 5 ms in both pairs. The cause was not isolated. Standbys run at a low priority, so they probably took little from the leader.
+The runs were too short to show the cost of periodic snapshot copies. Throughput at saturation and separate machines were not measured.
+
 ## Needless execution
 
 `StandbyTest` and `StandbyShardTest` each failed in CI with a standby that had executed. Neither failure repeated in 141 and 66 runs, cold and warm, with up to four JVMs to a core,

@@ -1,5 +1,6 @@
 package org.gridmarket.replication;
 
+import java.util.OptionalDouble;
 import java.util.concurrent.TimeUnit;
 
 /** The share of one core that other processes and the hypervisor have recently left to this process. It is thread-safe. */
@@ -28,9 +29,9 @@ final class CoreAvailability {
     }
 
     synchronized void recordSample(CpuCores.Times times, long processCpuNanos, long nowNanos) {
-        long totalTicks = times.totalTicks() - sampledTimes.totalTicks();
-        if (totalTicks > 0 && times.coreIds().equals(sampledTimes.coreIds())) {
-            double idleShare = 1 - (double) (times.busyTicks() - sampledTimes.busyTicks()) / totalTicks;
+        OptionalDouble utilization = times.computeUtilizationSince(sampledTimes);
+        if (utilization.isPresent()) {
+            double idleShare = 1 - utilization.getAsDouble();
             double ownCores = (double) (processCpuNanos - sampledCpuNanos) / (nowNanos - sampleNanos);
             share = Math.max(
                     MIN_SHARE,

@@ -7,6 +7,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.OptionalDouble;
 import java.util.stream.IntStream;
 import org.slf4j.LoggerFactory;
 
@@ -27,6 +28,14 @@ public final class CpuCores {
     /** The kernel's counters, summed over {@code coreIds}. Steal time counts as busy. */
     public record Times(List<Integer> coreIds, long busyTicks, long totalTicks) {
         public static final Times UNKNOWN = new Times(List.of(), 0, 0);
+
+        /** Returns the busy share of the cores since {@code earlier}, or nothing if no tick has passed or the cores differ. */
+        public OptionalDouble computeUtilizationSince(Times earlier) {
+            long elapsedTicks = totalTicks - earlier.totalTicks;
+            return elapsedTicks > 0 && coreIds.equals(earlier.coreIds)
+                    ? OptionalDouble.of((double) (busyTicks - earlier.busyTicks) / elapsedTicks)
+                    : OptionalDouble.empty();
+        }
     }
 
     private CpuCores() {}

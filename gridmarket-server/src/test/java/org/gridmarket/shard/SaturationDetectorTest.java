@@ -2,15 +2,12 @@ package org.gridmarket.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.List;
 import java.util.concurrent.TimeUnit;
-import org.gridmarket.replication.CpuCores;
 import org.junit.jupiter.api.Test;
 
 class SaturationDetectorTest {
 
     private final SaturationDetector detector = new SaturationDetector();
-    private CpuCores.Times times = new CpuCores.Times(List.of(0), 0, 0);
 
     @Test
     void countsTheKernelsAndTheHypervisorsShareOfTheCore() {
@@ -44,9 +41,8 @@ class SaturationDetectorTest {
     private boolean runSamples(int sampleCount, int processPercent, int corePercent, int latencyMillis) {
         boolean isSaturated = false;
         for (int index = 0; index < sampleCount; index++) {
-            times = new CpuCores.Times(times.coreIds(), times.busyTicks() + corePercent, times.totalTicks() + 100);
-            isSaturated =
-                    detector.update(processPercent / 100.0, () -> times, TimeUnit.MILLISECONDS.toNanos(latencyMillis));
+            isSaturated = detector.update(
+                    processPercent / 100.0, corePercent / 100.0, TimeUnit.MILLISECONDS.toNanos(latencyMillis));
         }
         return isSaturated;
     }

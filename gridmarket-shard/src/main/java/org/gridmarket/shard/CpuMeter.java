@@ -19,10 +19,16 @@ final class CpuMeter {
         this.sampledCpuNanos = totalCpuNanos.getAsLong();
     }
 
+    /** Returns the moving average after {@code sample}. Utilizations that are subtracted from each other must all use it. */
+    static double smoothUtilization(double average, double sample) {
+        return (average + sample) / 2;
+    }
+
     @SuppressWarnings("NonAtomicVolatileUpdate")
     void takeSample(long nowNanos) {
         long cpuNanos = totalCpuNanos.getAsLong();
-        utilization = (utilization + (double) (cpuNanos - sampledCpuNanos) / (nowNanos - sampleNanos) / coreCount) / 2;
+        utilization = smoothUtilization(
+                utilization, (double) (cpuNanos - sampledCpuNanos) / (nowNanos - sampleNanos) / coreCount);
         sampleNanos = nowNanos;
         sampledCpuNanos = cpuNanos;
     }

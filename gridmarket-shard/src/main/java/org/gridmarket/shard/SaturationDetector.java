@@ -1,8 +1,6 @@
 package org.gridmarket.shard;
 
 import java.util.concurrent.TimeUnit;
-import java.util.function.Supplier;
-import org.gridmarket.replication.CpuCores;
 
 /**
  * Decides whether entries wait so long for a node's cores that longer rounds, with fewer packets, would answer sooner. It is not
@@ -27,22 +25,19 @@ final class SaturationDetector {
     /** One pause changes nothing. */
     static final int REQUIRED_SAMPLE_COUNT = 3;
 
-    private CpuCores.Times sampledTimes = CpuCores.Times.UNKNOWN;
     private boolean isSaturated;
     private int contrarySampleCount;
 
     /**
      * Records a sample, and returns whether the node is saturated.
      *
-     * @param coreTimes is read only while the result depends on it
+     * @param coreUtilization the busy share of the node's cores since the last sample, or 0 if it is unknown
      * @param latencyNanos the mean time from the proposal of an entry until its execution starts
      */
-    boolean update(double processUtilization, Supplier<CpuCores.Times> coreTimes, long latencyNanos) {
+    boolean update(double processUtilization, double coreUtilization, long latencyNanos) {
         boolean isSlow = processUtilization > MIN_PROCESS_UTILIZATION
                 && latencyNanos > (isSaturated ? EXIT_LATENCY_NANOS : ENTRY_LATENCY_NANOS);
-        CpuCores.Times times = isSlow ? coreTimes.get() : CpuCores.Times.UNKNOWN;
-        double utilization = Math.max(processUtilization, computeCoreUtilization(times));
-        sampledTimes = times;
+        double utilization = Math.max(processUtilization, coreUtilization);
         double savedUtilization = isSaturated ? PROCESS_SAVING + utilization - processUtilization : 0;
         boolean isSampleSaturated = isSlow && utilization + savedUtilization > MAX_UTILIZATION;
         contrarySampleCount = isSampleSaturated == isSaturated ? 0 : contrarySampleCount + 1;
@@ -51,12 +46,5 @@ final class SaturationDetector {
             contrarySampleCount = 0;
         }
         return isSaturated;
-    }
-
-    private double computeCoreUtilization(CpuCores.Times times) {
-        long totalTicks = times.totalTicks() - sampledTimes.totalTicks();
-        return totalTicks > 0 && times.coreIds().equals(sampledTimes.coreIds())
-                ? (double) (times.busyTicks() - sampledTimes.busyTicks()) / totalTicks
-                : 0;
     }
 }

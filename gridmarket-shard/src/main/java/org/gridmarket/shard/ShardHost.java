@@ -58,6 +58,7 @@ public final class ShardHost implements AutoCloseable {
     private final double clockSpeed;
     private volatile long memoryLimitBytes = MarketMemory.computeLimitBytes();
     private final Map<Integer, ShardReplica> replicasByShardId = new ConcurrentSkipListMap<>();
+    private CpuCores.Times sampledCoreTimes = CpuCores.Times.UNKNOWN;
 
     /** Creates a host with replaceable machine clocks, disk space and rules version, and an observer of every replica's entries. */
     public ShardHost(
@@ -230,11 +231,14 @@ public final class ShardHost implements AutoCloseable {
     private void sampleCpu() {
         long nowNanos = System.nanoTime();
         node.cpu().takeSample(nowNanos);
-        node.standbyPolicy().takeSample(node.cpu().getUtilization(), nowNanos);
+        CpuCores.Times coreTimes = CpuCores.readTimes();
+        double coreUtilization =
+                coreTimes.computeUtilizationSince(sampledCoreTimes).orElse(0);
+        sampledCoreTimes = coreTimes;
+        node.standbyPolicy().takeSample(node.cpu().getUtilization(), coreUtilization, nowNanos);
         long commonMillis = (long) (node.clock().findMarketMillis().orElse(0) / clockSpeed);
         long commonNanos = node.time().getMonotonicNanos();
-        boolean isSaturated =
-                saturation.update(node.cpu().getUtilization(), CpuCores::readTimes, findMaxEntryWaitNanos());
+        boolean isSaturated = saturation.update(node.cpu().getUtilization(), coreUtilization, findMaxEntryWaitNanos());
         node.roundClock().update(node.cpu().getUtilization(), isSaturated, commonMillis, commonNanos);
     }
 

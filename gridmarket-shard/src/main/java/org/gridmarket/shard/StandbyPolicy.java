@@ -21,11 +21,15 @@ final class StandbyPolicy {
 
     private static final double RESTORE_UTILIZATION_MARGIN = 0.1;
 
+    /** A replica executes on one thread, so other processes do not compete with it while they leave a whole core. */
+    private static final double SUFFICIENT_SPARE_CORES = 1;
+
     private final double maxUtilization;
     private final LongAdder standbyNanos = new LongAdder();
     private final LongAdder otherApplyNanos = new LongAdder();
     private final CpuMeter standbyCpu;
     private final CpuMeter otherApplyCpu;
+    private double meanCoreUtilization;
     private long restoreTimeNanos;
     private volatile boolean defersEntries;
     private volatile boolean defersRestore;
@@ -46,10 +50,15 @@ final class StandbyPolicy {
         (isStandby ? standbyNanos : otherApplyNanos).add(cpuNanos);
     }
 
-    void takeSample(double processUtilization, long nowNanos) {
+    /**
+     * @param coreUtilization the busy share of the node's cores since the last sample, or 0 if it is unknown. It includes the kernel's
+     *     network processing, steal time and other processes, which {@code processUtilization} does not.
+     */
+    void takeSample(double processUtilization, double coreUtilization, long nowNanos) {
         standbyCpu.takeSample(nowNanos);
         otherApplyCpu.takeSample(nowNanos);
-        double utilization = processUtilization - standbyCpu.getUtilization();
+        meanCoreUtilization = CpuMeter.smoothUtilization(meanCoreUtilization, coreUtilization);
+        double utilization = computeUtilizationWithoutStandbys(processUtilization);
         if (isBusy(utilization + RESTORE_UTILIZATION_MARGIN)) {
             restoreTimeNanos = nowNanos + RESTORE_DELAY_NANOS;
         }
@@ -60,6 +69,13 @@ final class StandbyPolicy {
     /** @param needsRestore whether the replica must load a copied snapshot before it can apply an entry */
     boolean shouldDefer(boolean needsRestore) {
         return needsRestore ? defersRestore : defersEntries;
+    }
+
+    private double computeUtilizationWithoutStandbys(double processUtilization) {
+        double ownUtilization = processUtilization - standbyCpu.getUtilization();
+        double totalUtilization = meanCoreUtilization - standbyCpu.getUtilization();
+        double spareCores = (1 - totalUtilization) * standbyCpu.getCoreCount();
+        return spareCores >= SUFFICIENT_SPARE_CORES ? ownUtilization : Math.max(ownUtilization, totalUtilization);
     }
 
     private boolean isBusy(double utilization) {
