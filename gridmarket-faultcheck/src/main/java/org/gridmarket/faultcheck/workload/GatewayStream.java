@@ -44,6 +44,7 @@ final class GatewayStream implements AutoCloseable {
     private final ClusterFile cluster;
     private final String token;
     private final Consumer<DecodedEvent> listener;
+    private final Consumer<String> log;
     private final Map<Integer, Long> positionsByShardId = new HashMap<>();
     private final StreamedCommands commands = new StreamedCommands();
     private String cursor = "start";
@@ -52,11 +53,13 @@ final class GatewayStream implements AutoCloseable {
     private @Nullable Status failure;
     private long deadlineNanos = System.nanoTime();
     private int nodeIndex;
+    private @Nullable GatewayResponse lastResponse;
 
-    GatewayStream(ClusterFile cluster, String token, Consumer<DecodedEvent> listener) {
+    GatewayStream(ClusterFile cluster, String token, Consumer<DecodedEvent> listener, Consumer<String> log) {
         this.cluster = cluster;
         this.token = token;
         this.listener = listener;
+        this.log = log;
     }
 
     /** Queues {@code command} for the next call of {@link #maintain}. */
@@ -79,9 +82,14 @@ final class GatewayStream implements AutoCloseable {
         close();
         commands.resetStream();
         deadlineNanos = System.nanoTime() + MAX_SILENCE_NANOS;
-        String address =
-                cluster.nodes().get(nodeIndex++ % cluster.nodes().size()).grpcAddress();
-        channel = Grpc.newChannelBuilder(address, createCredentials())
+        ClusterFile.Node node =
+                cluster.nodes().get(nodeIndex++ % cluster.nodes().size());
+        log.accept("Gateway stream opened: " + node.id() + ", after "
+                + (lastResponse == null
+                        ? "no response"
+                        : "unreachable shards " + lastResponse.getUnreachableShardIdsList()));
+        lastResponse = null;
+        channel = Grpc.newChannelBuilder(node.grpcAddress(), createCredentials())
                 .intercept(MetadataUtils.newAttachHeadersInterceptor(Tokens.createHeaders(token)))
                 .build();
         requests = GatewayServiceGrpc.newStub(channel).trade(new Receiver(channel));
@@ -136,6 +144,10 @@ final class GatewayStream implements AutoCloseable {
         if (source != channel) {
             return;
         }
+        if (lastResponse == null) {
+            log.accept("Gateway stream responded");
+        }
+        lastResponse = response;
         try {
             commands.handleResponse(response);
         } catch (RuntimeException exception) {

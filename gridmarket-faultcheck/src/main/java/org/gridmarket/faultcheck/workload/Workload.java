@@ -93,7 +93,8 @@ public final class Workload implements AutoCloseable {
         gatewayStream = new GatewayStream(
                 cluster,
                 tradingClients.getAggregatorToken(),
-                event -> recorder.addObservation(new Observation.EventStreamed(event)));
+                event -> recorder.addObservation(new Observation.EventStreamed(event)),
+                recorder::writeLine);
         relayedQuotes = aggregator.subscribeQuotes(
                 scenario.listFeederIds(),
                 quote -> recorder.addObservation(new Observation.QuoteReceived(quote, System.nanoTime())));
