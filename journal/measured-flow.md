@@ -66,6 +66,7 @@ still expected an export of -20 kW, and took a reading of 0 for 20 kW of unforec
 `REDUCTION` skipped every node that had been in a switch. It now skips only a reading that precedes a confirmation on one path, and also runs while a switch is open.
 With the feeder expected on both paths again, it fails 1 of 1,500 seeds, so `MeasuredSwitchTest` is the main guard. Seed 1,069,603 showed that a confirmation must take a sample: the flow from before it
 otherwise counted until the next tick, after a jump of the clock too. Another seed showed that the check must allow for the last minute's fills of a feeder that has left, as it does for a node's own.
+The feeder's flow was first read at the start of a tick. In seed 1,081,096 a busy shard then curtailed and reported 6 kW inside that tick, so one sample was 6 kW too high and hid load for a minute. It is now read between the tick's halves.
 
 ## Cost
 

@@ -79,6 +79,7 @@ final class PriceRound {
                 market.sendHeartbeat();
             }
         }
+        SwitchMeters.updateMeters(markets);
         for (int position = 0; position < visitedCount; position++) {
             int index = toIndex(position);
             Market market = parentsFirst[index];

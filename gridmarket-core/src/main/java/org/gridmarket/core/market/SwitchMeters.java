@@ -12,7 +12,7 @@ import org.gridmarket.core.time.Horizon;
 final class SwitchMeters {
     private SwitchMeters() {}
 
-    /** Must start each tick, and follow a transfer. An ancestor that is not on its feeder's shard keeps the last values. */
+    /** Must follow a transfer and the upward half of each tick, when the ancestors have the feeder's present flow. An ancestor that is not on its feeder's shard keeps the last values. */
     static void updateMeters(MarketRegistry markets) {
         for (int index = 0; index < markets.getParentCount(); index++) {
             Market ancestor = markets.listParentsFirst()[index];

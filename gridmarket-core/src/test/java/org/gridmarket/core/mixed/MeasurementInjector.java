@@ -77,7 +77,9 @@ record MeasurementInjector(
                 .filter(change -> shardMillis - SLOT_OVERLAP_MILLIS < change.endMillis)
                 .collect(Collectors.toMap(
                         change -> change.oldParent,
-                        change -> Math.abs(change.feeder.sumBaseWatts(slot))
+                        change -> Math.max(
+                                        Math.abs(change.feeder.sumBaseWatts(slot)),
+                                        Math.abs(change.baseWatts.get(slot)))
                                 + sumPeakWatts(change.feeder, slot, Direction.IMPORT)
                                 + sumPeakWatts(change.feeder, slot, Direction.EXPORT),
                         Long::sum));

@@ -96,6 +96,12 @@ class MixedSimulationTest {
     }
 
     @Test
+    void curtailmentOfASwitchingFeederHidesNoMeasuredLoad() {
+        assertThat(new MixedSimulation(1_081_096, Set.of(), false).runPhases().getViolationsByKind())
+                .isEmpty();
+    }
+
+    @Test
     void deviceChangeReleasesNoRemainderOfAnOrderThatItDoesNotRestrict() {
         assertThat(new MixedSimulation(1_500_296, Set.of(), false).runPhases().getViolationsByKind())
                 .isEmpty();

@@ -65,12 +65,17 @@ final class NodeLedger {
         final NodeLedger feeder;
         final NodeLedger oldParent;
         final List<NodeLedger> oldPath;
+
+        /** The feeder's base load by slot when the switch began. A later forecast or a retirement moves no power. */
+        final List<Long> baseWatts;
+
         long endMillis = Long.MAX_VALUE;
 
         Switch(NodeLedger feeder) {
             this.feeder = feeder;
             oldParent = feeder.path.get(1);
             oldPath = List.copyOf(feeder.path);
+            baseWatts = feeder.getSettings().baseWatts();
         }
     }
 
