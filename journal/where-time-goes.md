@@ -64,3 +64,8 @@ Twelve pinned nodes on an idle 32-core machine, seed 8101, with a slot boundary 
 | Herd | p50 3.4 s, p99 17.7 s | 47; 13 | 17 | 4 | 12 | 0 |
 
 **Wrong guess:** that loopback shows the order of the costs. There the markets lead, and on separate machines the packets do.
+
+## After the cuts
+
+The question: on loopback, a cell's capacity has doubled. Loopback hid the cost of packets before, so does the gain hold on separate machines? If the peak is near its target there,
+does it stay so through a wind drop, a storm, the gate and a slot boundary, with measurements from every node?
