@@ -230,7 +230,7 @@ public final class Benchmark implements AutoCloseable {
     private FinalState finishChecks(RunChecker checker, CheckerThread thread, PartitionChannel channel)
             throws InterruptedException {
         meterDriver.finish(totals);
-        List<Operation.NewLimit> effectiveDeratings = operatorDriver.finish(totals);
+        List<Operation.AddLimit> effectiveDeratings = operatorDriver.finish(totals);
         checker.holdEvents();
         long cutMillis = channel.awaitBarrier() + CUT_DELAY_MILLIS;
         Settlement own = partition.number() == 1

@@ -19,7 +19,7 @@ record FinalState(
         long cutMillis,
         NodeSeries flowSteps,
         NodeSeries unsettledCharges,
-        List<Operation.NewLimit> effectiveDeratings) {
+        List<Operation.AddLimit> effectiveDeratings) {
     static FinalState merge(List<FinalState> parts) {
         FinalState sum = new FinalState(
                 parts.get(0).cutMillis,

@@ -60,7 +60,7 @@ final class LimitAudit {
     /** Checks every instant at every node. {@code state} must cover all clients. */
     static void checkFinalSchedule(Scenario scenario, FinalState state, Violations violations) {
         FlowAudit audit = createFlowAudit(scenario, Set.of(), violations);
-        for (Operation.NewLimit derating : state.effectiveDeratings()) {
+        for (Operation.AddLimit derating : state.effectiveDeratings()) {
             audit.apply(derating);
             audit.markEffective(derating.marketId(), state.cutMillis());
         }

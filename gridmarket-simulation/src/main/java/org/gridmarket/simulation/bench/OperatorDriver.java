@@ -42,13 +42,13 @@ final class OperatorDriver {
     }
 
     /** Waits for all answers, adds to {@code totals}, and returns the deratings that their markets report as effective. */
-    List<Operation.NewLimit> finish(Map<Total, Long> totals) throws InterruptedException {
+    List<Operation.AddLimit> finish(Map<Total, Long> totals) throws InterruptedException {
         calls.forEach(Futures::await);
-        List<Operation.NewLimit> deratings = appliedOperations.stream()
-                .filter(Operation.NewLimit.class::isInstance)
-                .map(Operation.NewLimit.class::cast)
+        List<Operation.AddLimit> deratings = appliedOperations.stream()
+                .filter(Operation.AddLimit.class::isInstance)
+                .map(Operation.AddLimit.class::cast)
                 .toList();
-        List<Operation.NewLimit> effective = List.of();
+        List<Operation.AddLimit> effective = List.of();
         long deadlineNanos = System.nanoTime() + DERATING_TIMEOUT_NANOS;
         while (effective.size() < deratings.size() && System.nanoTime() - deadlineNanos < 0) {
             Thread.sleep(POLL_INTERVAL_MILLIS);
@@ -70,7 +70,7 @@ final class OperatorDriver {
                 });
     }
 
-    private List<Operation.NewLimit> selectEffective(List<Operation.NewLimit> deratings) {
+    private List<Operation.AddLimit> selectEffective(List<Operation.AddLimit> deratings) {
         Set<String> pendingIds = Futures.await(operator.getQueries().listMarkets()).stream()
                 .filter(market -> market.changeStatus().isPending())
                 .map(market -> market.node().id())

@@ -59,7 +59,7 @@ final class RunChecker {
     synchronized FinalState finish(
             long cutMillis,
             Settlement settlement,
-            List<Operation.NewLimit> effectiveDeratings,
+            List<Operation.AddLimit> effectiveDeratings,
             Map<Total, Long> totals) {
         checkArrivals();
         recorder = null;

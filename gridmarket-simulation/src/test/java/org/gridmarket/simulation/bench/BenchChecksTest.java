@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
 import com.google.common.collect.Lists;
+import java.io.IOException;
 import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -146,12 +148,15 @@ class BenchChecksTest {
     }
 
     @Test
-    void detectsAFlowAboveAnEffectiveDerating() {
+    void detectsAFlowAboveADeratingInAStoredResult() throws IOException {
         FinalState state = runChecks(EVENTS, DEVICES, SETTLEMENT);
-        Operation.SetLimit derating = new Operation.SetLimit(FEEDER_IDS.get(0), 0, Limits.MAX_TIME_MILLIS, 0, 0);
+        Operation.AddLimit derating =
+                new Operation.AddLimit(FEEDER_IDS.get(0), "storm", 0, Limits.MAX_TIME_MILLIS, 0, 0);
 
-        new FinalState(state.cutMillis(), state.flowSteps(), state.unsettledCharges(), List.of(derating))
-                .checkLimitsAndCharges(SCENARIO, violations);
+        ObjectMapper mapper = new ObjectMapper();
+        String json = mapper.writeValueAsString(
+                new FinalState(state.cutMillis(), state.flowSteps(), state.unsettledCharges(), List.of(derating)));
+        mapper.readValue(json, FinalState.class).checkLimitsAndCharges(SCENARIO, violations);
 
         assertViolation("node '" + FEEDER_IDS.get(0) + "'");
     }
