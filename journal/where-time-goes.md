@@ -69,3 +69,47 @@ Twelve pinned nodes on an idle 32-core machine, seed 8101, with a slot boundary 
 
 The question: on loopback, a cell's capacity has doubled. Loopback hid the cost of packets before, so does the gain hold on separate machines? If the peak is near its target there,
 does it stay so through a wind drop, a storm, the gate and a slot boundary, with measurements from every node?
+
+### The same run at `c8a2aa22`
+
+Other machines of the same kind, with a round trip of at least 1 ms. No violation and no undecided command.
+
+| Phase | Limit | Half finished | 90% | Last | Computing: markets; JIT and GC; other | Sending: the node; kernel and tunnel | Disk | Waiting: hypervisor; input |
+|---|---|---|---|---|---|---|---|---|
+| Fill the book | 1 s | 53 s | 53 s | 56 s | 36; 17; 7 | 11; 16 | 3 | 7; 3 |
+| Peak, 40,000/s | 4.4 ms | p50 72 ms | | p99 176 ms | 24; 5; 6 | 16; 26 | 3 | 10; 10 |
+| Herd, 400,000/s for 10 s | 10 s | 35 s | 60 s | 61 s | 31; 6; 5 | 14; 26 | 3 | 14; 0 |
+
+The peak's worst second had a p99 of 0.8 s. The herd's commands had a p50 of 7.0 s and a p99 of 39 s. The rows cover the ten nodes that led a shard during the peak.
+A node that lost its leadership counts as finished, so the herd's median is too early by an unknown amount.
+
+**The gain holds only in part, and the peak still misses 100 ms.** The herd now has a tail: 26 s from the median to the last. The [slow-leader rules](slow-leader.md) moved shards off
+at least three nodes, from the book's filling on, and the preferred leaders took them back, two or three times each. Three nodes led two shards for most of the peak. The two nodes that finished
+last led no more commands than others, and had 14 and 16% steal time. Why they were last is not established.
+
+### Pushed further
+
+The same machines and commit, for 700 s at 40,000/s, seed 8103, with `--measurements --wind-drop-seconds 200 --storm-start-seconds 350`, across a gate and a slot boundary.
+All 28 million commands were decided, and all 930 deratings became effective. The merge checked limits and settlement; `audit` did not run.
+
+| Measure | Result |
+|---|---|
+| Median second | p50 120 ms, p99 885 ms |
+| Worst 10 s, in the storm | p99 37 s |
+| Oldest quote at a client | 8.5 s; none over 1 s executed |
+| Use of a core | Markets 24; JIT and GC 4; other 5; the node's sending 15; kernel and tunnel 34; disk 2; steal 14; idle 2 |
+
+One load host sent too many commands late, by at most 66 ms. The run was slower than the one before from its warm-up on. No run separated the measurements from the machines' own variation.
+
+It found two faults that no smaller run had. `bench merge` could not read a result with a storm. And one cancelled order, which had never traded, was charged £0.0002 with no change of power.
+
+## What stands in the way
+
+| Obstacle | Measurement on these machines |
+|---|---|
+| Packets and wake-ups take half a core at any rate | At 20,000/s a node handled 1,300 to 1,650 packets a second each way, and about 10,000 context switches. The node's sending, the kernel, the tunnel and steal time are 52 to 63 points. A node has about 33 clients, and answers each in every round |
+| Ticks, not commands | In two profiles of 25 s the apply threads took 32 and 35% of a core. Commands were 4 to 5 points, and the markets' turns 15 to 18, of which curves were 6 to 7 |
+| Compilation | 7 and 14% in those profiles, three minutes after the start, and 17% while the book fills |
+| No reserve | With 2 to 10% idle, a storm or a change of leader queues commands for tens of seconds |
+
+The herd is six times its limit, the median command sixteen times, and filling the book over fifty times. Runs on 48 and 1,000 machines wait until twelve clear the peak.
