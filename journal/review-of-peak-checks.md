@@ -1,6 +1,6 @@
 # Second reading of the checks that changed with the work on the peak
 
-A model that wrote none of these changes read the tests, fault checks and audit rules up to `639cf17b`, apart from those in
+A model that wrote none of these changes read the tests, fault checks and audit rules up to `13ea9bc3`, apart from those in
 [the previous review](review-of-operator-checks.md). The verdicts come from reading, except where a run is stated. Files that only gain tests or follow a signature are omitted.
 No fault test's limit or timing changed.
 
@@ -24,6 +24,7 @@ It also failed without either feature, and it passes at `639cf17b`.
 |---|---|---|
 | `SALES_RESTRICTED` | Trades of an input that confirms a change of a metered feeder are checked against its earlier reduction | Accepted. It lasts one input, and a lower forecast raises a reduction only once it is confirmed |
 | `REDUCTION` | It also counts the fills of a feeder that has left the node | Accepted. Only nodes of the old path count them, and only as long as a lagging meter may show them |
+| `REDUCTION`, in a switch | Its tolerance has the larger of the feeder's forecast now and at the start of the switch | Accepted. A later forecast moves no power, and the tolerance ends with the meter's lag |
 | `SwitchInjector` | It applies the clock before it lists the due transfers | Accepted. A leader's entry does the same |
 | `TradeStreamCostTest`, which is new | It takes the cheapest round, and not the mean | It bounds what every batch allocates, and cannot see an allocation in only some rounds |
 | The standby | It defers up to 6,000 entries or 15 s of CPU time, and formerly 1,000 entries | The manual states it. `StandbyTest` covers the copy by cost, and no test the time of so long a replay |
@@ -39,6 +40,7 @@ It also failed without either feature, and it passes at `639cf17b`.
 | Pinned seed 204 of `ReliefFundingPropertiesTest` | Its replacement in `InterruptedReliefTest` fails if a repayment again requires that the device is still removed, and the case without a new enrolment then passes (run) |
 | `SequencerTest`, `RoundClockTest`, `RelayServiceTest` | The former assertions stand. New tests cover early and held rounds, on virtual time in the sequencer |
 | `SlowLeaderDetectorTest`, `StandbyTest`, `TickCostTest` | The same assertions, and further cases |
+| `BenchChecksTest`, derating | The same violation, from a result that has passed through JSON |
 | `MessageCodecTest` | Stricter: it parses the hand-encoded response with the generated classes, and also decodes a complete quote |
 | `FreedHeadroomTest`, `InterruptedTradesUpgradeTest`, `shortOrderLeavesTheGrantToItsClaim` | Expected failures now pass. The first two assert more |
 | Pinned mixed seeds | `BUSY_SHARDS` has its own sequence, and the earlier seeds disable it |
