@@ -122,5 +122,20 @@ CLOSE_CONNECTIONS,CLOCK_JUMP,SLOW_WRITES,CUT_ONE_LINK,STALLED_DISK,POWER_LOSS,BL
 ```
 
 At `45a02e41` this failed `FAILOVER` only, with 2,077 ms against 2,000 under `slow_writes`, while the other cell was recovering from a power loss. The new leader served after 0.74 s. Direct commands waited
-0.96 s and relayed ones 1.21 s; only the gateway stream passed the limit. The check's client changes its node every 2 s while any shard is unreachable, and its events then stopped for 1 s. That is the
-likely cause, and it is **not proven or fixed.** With the same seed and only `slow_writes` and `kill_leader`, six faults waited at most 1.34 s.
+0.96 s and relayed ones 1.21 s; only the gateway stream passed the limit.
+With the same seed and only `slow_writes` and `kill_leader`, six faults waited at most 1.34 s.
+
+The record shows the cause as gaps in the stream's events. It did not name the stream's node, which follows from the client's round robin; it now does.
+
+| ms after the fault's start | Observation |
+|---|---|
+| −4,989 to −4,495 | The power loss ends the stream. It reopens on node-5, and shards 1, 3 and 5 are unreachable from here on |
+| −2,114 to −1,791 | The client changes to node-6, because no response has listed zero unreachable shards for 2 s |
+| 0 to 623 | Writes slow down on node-5. The stream is healthy: shard 6, which has no fault, answers in under 200 ms |
+| 623 to 1,628 | The client changes to node-7, a spare that has had no such stream. No shard's events arrive, and shard 6's commands wait 1,263 ms, against under 450 ms on the other paths |
+| 737 | Shard 4 has its new leader, on the node that the client has just left |
+| 1,949 | Shard 4's events resume, and its commands have waited up to 2,076 ms |
+
+So the failover took 0.74 s, and a reconnection of 1.0 s began at its end. The [manual](../docs/grpc-api.md#the-gateway-stream) tells a client to leave only if `GetLeader` finds a leader
+for the listed shard, and the check's client omits that call. But the other cell had elected its leaders at 190 ms, and they applied their logs until 2.4 to 3.4 s. `GetLeader` names such a leader
+with term 0, so a client that follows the manual could have left too. **It is not fixed,** and the client is unchanged. Why the spare took 1.0 s, against 0.3 and 0.5 s for the other nodes, was not measured.
