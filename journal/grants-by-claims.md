@@ -96,7 +96,7 @@ cannot tell that from a slow answer, and its only cut that needs no headroom is 
 
 ## What remains
 
-These are 3 of seeds 1,000,001 to 1,069,000.
+These are 3 of seeds 1,000,001 to 1,111,000.
 
 | Seeds | Cause | Why it is open |
 |---|---|---|

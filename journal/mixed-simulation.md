@@ -56,6 +56,7 @@ Each batch of 3,000 fresh seeds ran on the newest commit, with all features.
 |---|---|---|
 | 1,000,001 to 1,027,000 | ca405a9d to 5d0a8af2 | 21 |
 | 1,027,001 to 1,069,000 | 9f1618f1 to 56b76747 | 7 |
+| 1,069,001 to 1,111,000 | cccbd277 to d139983a | 13 |
 
 | Kind | Seeds | Finding |
 |---|---|---|
@@ -64,6 +65,12 @@ Each batch of 3,000 fresh seeds ran on the newest commit, with all features.
 | `FIRMNESS`, `FIRM_FILLS` | 1,006,317, 1,016,828, 1,017,024, 1,036,793 | Fixed. A change of a device that restricted no order forced an amendment's pending release, or released a curtailment's remainder at the market price |
 | `FLOW_WITHIN_LIMITS` | 1,021,262, 1,039,351 | Fixed. Both followed a [transfer on a busy shard](feeder-switch.md) |
 | `REDUCTION` | 1,021,784 | Fixed. After a jump across a slot boundary, the ended slot's forecast counted as expected flow for another minute |
+| `PENDING_RELEASE` | 1,096,632 | Fixed. The first fix slept if the free power equalled the amount that had been too little, although another release had used that amount since |
+| `PROGRESS`, `FIRM_FILLS` | 1,069,097, 1,081,397 | Fixed. The first fix for changes of devices skipped unchanged orders, which left one deferred, and still released a remainder when the device's minimum changed |
+| `REDUCTION` | 1,069,603, 1,076,454, 1,081,096 | Fixed. Each had a switch. In the second, the check was wrong |
+| `REDUCTION` | 1,097,159, 1,101,329 | Open, and not traced. Each is a reading during a switch |
+| `TERMINATION` | 1,070,183, 1,099,094, 1,100,312 | Open. One order fills by 1 to 3 Wh in each 4 s. It is probably the [geometric convergence](supply-position.md#a-level-that-was-one-round-old) of a small share. Two are without busy shards |
+| `PROGRESS`, `PROGRESS_BY_NETTING` | 1,087,282, 1,105,261 | Open, and not traced. Both are without busy shards |
 | `SUPPLIER` | 1,020,367 | Open. A fill met a feeder's share in flight |
 | `LEVEL_ORDER` | 3 | [Open](grants-by-claims.md#what-remains) |
 | `PROGRESS` | 1,053,472 | Open. Silver left room for another minimum power and still claimed it. A later fill made that room too small, which wakes no queue. Waking it on each fall of headroom would add scans |

@@ -12,6 +12,8 @@ import org.gridmarket.core.time.Horizon;
 
 /** Releases the fills that no longer fit an order's terms. What others rely on stays firm and waits for headroom. */
 final class Releaser {
+    /** Stays negative whatever is added, and so equals no sum of free power. */
+    private static final long UNEQUAL_WATTS = Long.MIN_VALUE;
 
     private final Book book;
     private final Trader trader;
@@ -63,8 +65,12 @@ final class Releaser {
     private boolean releaseFill(int order, int fill) {
         boolean shortened = plan.isShortened(schedule, fill);
         int watts = schedule.getWatts(fill) - plan.getKeptWatts(fill);
-        return trader.reduce(order, fill, watts, FillKind.RELEASE) >= watts
-                && (!shortened || trader.shorten(order, fill, plan.getKeptSeconds(fill)));
+        int releasedWatts = trader.reduce(order, fill, watts, FillKind.RELEASE);
+        if (releasedWatts > 0 && releasedWatts < watts) {
+            // This release can use any free power, even the amount that was too little for an earlier one.
+            insufficientWatts = UNEQUAL_WATTS;
+        }
+        return releasedWatts >= watts && (!shortened || trader.shorten(order, fill, plan.getKeptSeconds(fill)));
     }
 
     private long computeValue(int row, long releasedWh, long energyWh) {

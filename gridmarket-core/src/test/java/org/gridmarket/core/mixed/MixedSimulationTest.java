@@ -86,7 +86,7 @@ class MixedSimulationTest {
 
     @Test
     void releaseUsesTheHeadroomThatTheSameVisitHasFreed() {
-        assertCheckHolds(Check.PENDING_RELEASE, Set.of(), 1_002_963, 1_004_850, 1_005_535);
+        assertCheckHolds(Check.PENDING_RELEASE, Set.of(), 1_002_963, 1_004_850, 1_005_535, 1_096_632);
     }
 
     @Test
