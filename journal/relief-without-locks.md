@@ -102,6 +102,9 @@ because a curtailment refunds exactly what was paid. So a removal counts as a de
 
 - I expected the premium to be the whole loss. A sale of relief moves no load on the supply curve, so without its purchase the homes paid less than the
   merit-order cost. The mixed simulation found that once in about 4,000 seeds. The withdrawn order now also pays for reversing the energy.
+- I expected readers of events to need no change for a release of no power. The benchmark's audit dropped an order at a cancel with no pending release, and reported
+  one charge in 28 million commands as a change of an order that is not live. The charge was right, and the audit now bounds it. The cancel's decision still has no field for a
+  possible charge: only the list of live orders shows it. Reporting it as a pending release would claim firm energy that does not exist.
 - I expected only bids to need a rule.
 - I expected only the seller's removal to prevent a purchase, so the property test credited what removed sellers repaid. That missed third devices, and
   sellers that were enrolled again before their release. It also credited repayments for sales that had a buyer, which could hide another deficit.

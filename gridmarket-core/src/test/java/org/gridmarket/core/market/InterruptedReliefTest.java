@@ -623,6 +623,43 @@ class InterruptedReliefTest {
         assertThat(chargedCount).as("timings with a charge").isPositive();
     }
 
+    /** Export is congested, so the queued seller "b" bids for the relief of "c". No fault delays the round. */
+    @Test
+    void cancelledSellOrderIsListedUntilItPaysAPremiumWithinItsLimitPrice() {
+        int premiumPrice = 2000;
+        int chargedCount = 0;
+        for (int tickCount = 1; tickCount <= ROUND_TICK_COUNT; tickCount++) {
+            TestGrid grid = GridBuilder.describeTree(400_000, 10_000, 20_000)
+                    .set(Parameter.MAX_RELIEF_RENT, PREMIUM_PRICE)
+                    .assignShards(4)
+                    .build();
+            for (String deviceId : List.of("a", "b")) {
+                grid.place(deviceId, sell(5000).withLimitPrice(ENERGY_PRICE - premiumPrice));
+                grid.runPriceRounds();
+            }
+            grid.getNetwork().setPolicy(message -> List.of(MarketShard.TICK_MILLIS));
+            grid.place("c", buy(5000).withLimitPrice(ENERGY_PRICE - premiumPrice));
+            grid.runTicks(tickCount);
+            grid.cancel("b");
+            boolean isListed = !grid.getDevice("b").orders().isEmpty();
+            grid.runTicks(TICKS_PER_MINUTE);
+
+            if (!listCharges(grid, "b").isEmpty()) {
+                chargedCount++;
+                assertThat(grid.listEvents("b"))
+                        .map(RecordedEvent::type)
+                        .containsExactly(EventType.ACCEPTED, EventType.CANCELLED, EventType.RELEASED);
+                assertThat(grid.listEvents("b")).allMatch(event -> event.pendingReleaseWh() == 0);
+                assertThat(listCharges(grid, "b")).containsExactly(-sumPremiums(grid, "c"));
+                assertThat(sumPremiums(grid, "b")).isEqualTo(grid.sumEnergyWh("c") * premiumPrice);
+                assertThat(isListed).as("tickCount %d", tickCount).isTrue();
+                assertThat(grid.getDevice("b").orders()).isEmpty();
+            }
+            grid.finishAudit();
+        }
+        assertThat(chargedCount).as("timings with a charge").isPositive();
+    }
+
     /** "b" queues. A sale lowers the import into the cheap tranche, so its energy is worth less than the seller got. */
     private static TestGrid createCongestedTreeWithCheapTranche() {
         TestGrid grid = GridBuilder.describeTree(400_000, 10_000, 20_000)

@@ -82,6 +82,10 @@ final class OrderAudit {
         long maxPowerWatts;
         int limitPrice;
         long filledWh;
+        boolean isQueued;
+
+        /** The latest deadline with which the order was queued before a command changed it, or 0. */
+        long withdrawnDeadlineMillis;
 
         Order(String id, @Nullable Order next) {
             this.id = id;
@@ -101,6 +105,7 @@ final class OrderAudit {
     private final Predicate<String> isCurtailableFeeder;
     private final Violations violations;
     private final Map<String, DeviceOrders> ordersByDeviceId = new HashMap<>();
+    private final WithdrawnOrders withdrawnOrders = new WithdrawnOrders();
 
     OrderAudit(List<Device> devices, Predicate<String> isCurtailableFeeder, Violations violations) {
         this.isCurtailableFeeder = isCurtailableFeeder;
@@ -119,12 +124,16 @@ final class OrderAudit {
         }
         Order order = device.find(event.getOrderId());
         if (order == null || event.getType() == EventType.REFUSED) {
-            if (event.getChangeCount() > 0) {
+            if (event.getChangeCount() > 0 && !withdrawnOrders.acceptPremium(event)) {
                 report(Check.SCHEDULE, event, "changes the schedule of an order that is not live");
             }
             return;
         }
         Command command = event.getCommand();
+        if (command != null && order.isQueued) {
+            order.withdrawnDeadlineMillis = Math.max(order.withdrawnDeadlineMillis, order.deadlineMillis);
+        }
+        order.isQueued = event.getQueuedWh() > 0;
         if (command != null && command.terms() != null) {
             order.setTerms(command.terms());
         } else if (command != null) {
@@ -136,6 +145,9 @@ final class OrderAudit {
                 && event.getPendingReleaseWh() == 0
                 && order.schedule.isWithin(0, 0, event.getTimeMillis() + NOTICE_MILLIS)) {
             device.remove(order);
+            if (order.withdrawnDeadlineMillis > 0) {
+                withdrawnOrders.addOrder(event, order.withdrawnDeadlineMillis, order.maxPowerWatts);
+            }
         }
     }
 

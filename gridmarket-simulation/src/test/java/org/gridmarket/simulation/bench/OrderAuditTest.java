@@ -1,0 +1,191 @@
+package org.gridmarket.simulation.bench;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.lang.reflect.Proxy;
+import java.util.HashMap;
+import java.util.IntSummaryStatistics;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.gridmarket.core.audit.Violations;
+import org.gridmarket.core.config.MarketParameters;
+import org.gridmarket.core.config.Parameter;
+import org.gridmarket.core.market.Operation;
+import org.gridmarket.core.network.Device;
+import org.gridmarket.core.network.DeviceKind;
+import org.gridmarket.core.order.Action;
+import org.gridmarket.core.order.Command;
+import org.gridmarket.core.order.DeviceEvent;
+import org.gridmarket.core.order.EventType;
+import org.gridmarket.core.order.FillKind;
+import org.gridmarket.core.order.OrderTerms;
+import org.gridmarket.core.order.ServiceLevel;
+import org.gridmarket.core.order.Side;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** A sell order is queued, cancelled, and then charged the premium of the relief to which it had committed. */
+class OrderAuditTest {
+    private static final long CANCEL_MILLIS = BenchScenario.toMarketMillis(18.25);
+    private static final long SLOT_END_MILLIS = BenchScenario.toMarketMillis(18.5);
+    private static final long MAX_AMOUNT = 2500 * WithdrawnOrders.MAX_CHARGE_PRICE;
+
+    private final Violations violations = new Violations();
+    private final OrderAudit audit = new OrderAudit(
+            List.of(new Device("d", "h", "f", DeviceKind.BATTERY, 5000, 5000)), feederId -> false, violations);
+
+    @Test
+    void acceptsThePremiumOfACancelledOrder() {
+        placeAndCancel("o1", 7302, CANCEL_MILLIS);
+
+        audit.accept(createPremium(Map.of("getChangeAmount", MAX_AMOUNT)));
+
+        assertThat(violations.listExamples()).isEmpty();
+    }
+
+    @Test
+    void acceptsAPremiumAfterLaterOrdersHaveEnded() {
+        placeAndCancel("o0", 7302, CANCEL_MILLIS - 299_000);
+        placeAndCancel("o1", 7302, CANCEL_MILLIS);
+        placeAndCancel("o2", 7302, CANCEL_MILLIS + 1000);
+
+        audit.accept(createPremium(Map.of()));
+
+        assertThat(violations.listExamples()).isEmpty();
+    }
+
+    static Stream<Map<String, Object>> listPremiumDefects() {
+        return Stream.of(
+                Map.of("getType", EventType.FILLED),
+                Map.of("getType", EventType.REFUSED),
+                Map.of("getOrderId", "o2"),
+                Map.of("getFilledWh", 1L),
+                Map.of("getQueuedWh", 1L),
+                Map.of("getPendingReleaseWh", 1L),
+                Map.of("getChangeCount", 2),
+                Map.of("getChangeKind", FillKind.CURTAILMENT),
+                Map.of("getChangePowerWatts", 1),
+                Map.of("getChangeEnergyWh", 1),
+                Map.of("getChangeAmount", 0L),
+                Map.of("getChangeAmount", MAX_AMOUNT + 1),
+                Map.of("getChangeEndMillis", BenchScenario.toMarketMillis(22.5)),
+                Map.of("getTimeMillis", SLOT_END_MILLIS));
+    }
+
+    @ParameterizedTest
+    @MethodSource("listPremiumDefects")
+    void detectsAnyOtherChangeOfAnEndedOrder(Map<String, Object> overrides) {
+        placeAndCancel("o1", 7302, CANCEL_MILLIS);
+
+        audit.accept(createPremium(overrides));
+
+        assertOneViolation();
+    }
+
+    @Test
+    void detectsASecondPremiumForASlot() {
+        placeAndCancel("o1", 7302, CANCEL_MILLIS);
+
+        audit.accept(createPremium(Map.of()));
+        audit.accept(createPremium(Map.of()));
+
+        assertOneViolation();
+    }
+
+    @Test
+    void detectsAPremiumOfAnOrderThatHadNothingQueued() {
+        placeAndCancel("o1", 0, CANCEL_MILLIS);
+
+        audit.accept(createPremium(Map.of()));
+
+        assertOneViolation();
+    }
+
+    @Test
+    void premiumBoundFitsTheScenario() {
+        BenchScenario scenario = new BenchScenario(400, 3, 3);
+        IntSummaryStatistics prices = new IntSummaryStatistics();
+        scenario.getTimedOperations().forEach(entry -> {
+            if (entry.operation() instanceof Operation.PublishSupply supply) {
+                supply.slots().forEach(slot -> slot.tranches().forEach(tranche -> prices.accept(tranche.price())));
+            }
+        });
+
+        assertThat(scenario.getParameters().getSlotMillis()).isEqualTo(MarketParameters.DEFAULTS.getSlotMillis());
+        assertThat(prices.getCount()).isPositive();
+        assertThat((long) scenario.getParameters().get(Parameter.MAX_RELIEF_RENT) + prices.getMax() - prices.getMin())
+                .isLessThanOrEqualTo(WithdrawnOrders.MAX_CHARGE_PRICE);
+    }
+
+    private void assertOneViolation() {
+        assertThat(violations.listExamples()).singleElement().asString().contains("an order that is not live");
+    }
+
+    private void placeAndCancel(String orderId, long queuedWh, long timeMillis) {
+        OrderTerms terms =
+                new OrderTerms(Side.SELL, 7302, 0, BenchScenario.toMarketMillis(22), 5000, ServiceLevel.SILVER, 7295);
+        Map<String, Object> values = new HashMap<>(Map.of(
+                "getType",
+                EventType.ACCEPTED,
+                "getOrderId",
+                orderId,
+                "getTimeMillis",
+                timeMillis,
+                "getQueuedWh",
+                queuedWh,
+                "getCommand",
+                new Command("d", 1, Action.PLACE, orderId, terms, Command.NO_QUOTE),
+                "getChangeCount",
+                0));
+        audit.accept(createPremium(values));
+        values.putAll(Map.of(
+                "getType",
+                EventType.CANCELLED,
+                "getQueuedWh",
+                0L,
+                "getCommand",
+                new Command("d", 2, Action.CANCEL, orderId, null, Command.NO_QUOTE)));
+        audit.accept(createPremium(values));
+    }
+
+    /** @param overrides return values by getter name */
+    private static DeviceEvent createPremium(Map<String, Object> overrides) {
+        Map<String, Object> values = new HashMap<>(Map.of(
+                "getDeviceId",
+                "d",
+                "getOrderId",
+                "o1",
+                "getSequence",
+                3L,
+                "getType",
+                EventType.RELEASED,
+                "getTimeMillis",
+                CANCEL_MILLIS + 1661,
+                "getFilledWh",
+                0L,
+                "getQueuedWh",
+                0L,
+                "getPendingReleaseWh",
+                0L));
+        values.putAll(Map.of(
+                "getChangeCount",
+                1,
+                "getChangeKind",
+                FillKind.RELEASE,
+                "getChangeEndMillis",
+                SLOT_END_MILLIS,
+                "getChangePowerWatts",
+                0,
+                "getChangeEnergyWh",
+                0,
+                "getChangeAmount",
+                23_230L));
+        values.putAll(overrides);
+        return (DeviceEvent) Proxy.newProxyInstance(
+                DeviceEvent.class.getClassLoader(),
+                new Class<?>[] {DeviceEvent.class},
+                (proxy, method, arguments) -> values.get(method.getName()));
+    }
+}
