@@ -40,7 +40,7 @@ final class WithdrawnOrders {
             termsByKey = new Long2LongOpenHashMap(olderTermsByKey.size());
         }
         long deadlineSeconds = (deadlineMillis - BenchScenario.START_MILLIS) / 1000;
-        termsByKey.put(computeKey(lastEvent), deadlineSeconds << Integer.SIZE | maxPowerWatts);
+        termsByKey.put(computeKey(lastEvent), (deadlineSeconds << Integer.SIZE) | maxPowerWatts);
     }
 
     /** Returns whether {@code event} is an order's first premium for a slot before its deadline, and at most what its power can owe. */
