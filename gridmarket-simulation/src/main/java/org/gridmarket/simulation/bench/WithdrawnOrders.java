@@ -51,10 +51,11 @@ final class WithdrawnOrders {
         long key = computeKey(event);
         long terms = termsByKey.getOrDefault(key, olderTermsByKey.get(key));
         long deadlineMillis = BenchScenario.START_MILLIS + (terms >> Integer.SIZE) * 1000;
+        long maxPowerWatts = terms & 0xFFFF_FFFFL;
         long endMillis = event.getChangeEndMillis(0);
         return endMillis > event.getTimeMillis()
                 && endMillis <= deadlineMillis
-                && event.getChangeAmount(0) <= Units.computeEnergyWh((int) terms, SLOT_SECONDS) * MAX_CHARGE_PRICE
+                && event.getChangeAmount(0) <= Units.computeEnergyWh(maxPowerWatts, SLOT_SECONDS) * MAX_CHARGE_PRICE
                 && chargedSlotKeys.add(Hashing.combine(key, endMillis));
     }
 
