@@ -7,6 +7,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
+import org.gridmarket.client.ClientException;
 import org.gridmarket.client.CommandRequest;
 import org.gridmarket.client.CommandResult;
 import org.gridmarket.client.Futures;
@@ -42,6 +43,7 @@ final class LossyRecovery {
     private static final int LEAD_SLOT_COUNT = 68;
 
     private static final int MAX_FEEDER_COUNT = 200;
+    private static final int MAX_PUBLICATION_ATTEMPT_COUNT = 10;
     private static final long SUPPLY_WATTS = 100_000_000;
 
     private final Target target;
@@ -122,7 +124,7 @@ final class LossyRecovery {
                 .mapToObj(index -> new SlotSupply(
                         currentSlotMillis + index * Slots.LENGTH_MILLIS, List.of(new Tranche(5000, SUPPLY_WATTS))))
                 .toList();
-        Futures.await(client.getOperations().apply(new Operation.PublishSupply(rootId, slots)));
+        publishSupply(new Operation.PublishSupply(rootId, slots));
         // The recovery of another cell may have sold the supply point's headroom in a slot.
         return Futures.await(client.getQueries().getMarket(rootId)).slots().stream()
                 .filter(slot -> slot.importFlow().positionWatts() == 0)
@@ -130,6 +132,21 @@ final class LossyRecovery {
                 .filter(startMillis -> startMillis <= slots.get(LEAD_SLOT_COUNT).startMillis())
                 .max()
                 .orElseThrow();
+    }
+
+    /** The workload publishes concurrently, and the cluster refuses a publication that a later one has overtaken. */
+    private void publishSupply(Operation.PublishSupply supply) {
+        for (int attemptCount = 1; ; attemptCount++) {
+            try {
+                Futures.await(client.getOperations().apply(supply));
+                return;
+            } catch (ClientException exception) {
+                if (exception.getKind() != ClientException.Kind.SUPERSEDED
+                        || attemptCount == MAX_PUBLICATION_ATTEMPT_COUNT) {
+                    throw exception;
+                }
+            }
+        }
     }
 
     /** A new feeder joins its parent's shard until that is overloaded. Returns the first that is placed in another cell. */
