@@ -86,12 +86,18 @@ class MixedSimulationTest {
 
     @Test
     void releaseUsesTheHeadroomThatTheSameVisitHasFreed() {
-        assertCheckHolds(Check.PENDING_RELEASE, Set.of(), 1_002_963, 1_004_850, 1_005_535);
+        assertCheckHolds(Check.PENDING_RELEASE, Set.of(), 1_002_963, 1_004_850, 1_005_535, 1_096_632);
     }
 
     @Test
     void deviceChangeReleasesNoRemainderOfAnotherSide() {
         assertThat(new MixedSimulation(1_017_024, Set.of(), false).runPhases().getViolationsByKind())
+                .isEmpty();
+    }
+
+    @Test
+    void curtailmentOfASwitchingFeederHidesNoMeasuredLoad() {
+        assertThat(new MixedSimulation(1_081_096, Set.of(), false).runPhases().getViolationsByKind())
                 .isEmpty();
     }
 
