@@ -113,3 +113,11 @@ It found two faults that no smaller run had. `bench merge` could not read a resu
 | No reserve | With 2 to 10% idle, a storm or a change of leader queues commands for tens of seconds |
 
 The herd is six times its limit, the median command sixteen times, and filling the book over fifty times. Runs on 48 and 1,000 machines wait until twelve clear the peak.
+
+### Three pinned nodes
+
+`8600fdf6` and `7ed4801c` ran alternately on an idle machine, three times each, at 90,000 commands/s for 120 s. p99 fell from 65, 46 and 25 s to 0.7, 1.5 and 3.2 s. The third of the newer
+runs waited 63 core-seconds for its host. In the other two, most seconds had a p99 of 45 to 85 ms. All three stalled for several seconds after 85 to 100 s, and one also after 50 s.
+No profile covers those stalls. On a busy machine, such stalls [coincided with a standby's copy](standby-replica.md) of a snapshot.
+
+**Wrong guess:** that steps of 14 s show the capacity. They passed 105,000/s in two runs of three.
