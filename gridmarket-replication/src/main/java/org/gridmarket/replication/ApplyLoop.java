@@ -15,6 +15,7 @@ import org.gridmarket.replication.storage.SegmentedLog;
  */
 final class ApplyLoop {
     private static final long DEFERRAL_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+    private static final long RESULTS_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
     private static final long DURABILITY_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
 
     private final ReplicaContext context;
@@ -99,12 +100,25 @@ final class ApplyLoop {
             hasDeferredEntries = true;
             catchUp.copyIfBehindBy(deferralLimit);
             queue.waitForChange(DEFERRAL_POLL_NANOS);
-        } else {
+        } else if (!storeResults(committed)) {
             catchUp.copyIfReplayIsSlow();
             if (!driver.restoreNewerSnapshot(queue.getLastPosition().index()) && !applyNextEntry(committed)) {
                 queue.waitForChange(DURABILITY_POLL_NANOS);
             }
         }
+    }
+
+    /** Returns false if the replica must apply the next entry itself. */
+    private boolean storeResults(LogPosition committed) throws IOException {
+        StoredResults results = driver.isLeading() || driver.needsRestore() ? null : driver.storeResults(committed);
+        if (results == null || results.entryCount() > 0) {
+            return results != null;
+        }
+        if (queue.hasTasks()) {
+            return false;
+        }
+        queue.waitForChange(RESULTS_POLL_NANOS);
+        return true;
     }
 
     /** Returns how many entries this replica may leave in its log, or 0 if it must execute. */

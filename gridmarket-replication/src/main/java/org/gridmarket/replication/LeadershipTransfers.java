@@ -160,7 +160,8 @@ final class LeadershipTransfers {
         Progress leader = getProgress();
         if (hasMuchLongerBacklog(report)) {
             endpoint.requestCampaign(followerId, term);
-        } else if (detector.isFollowerMuchFaster(followerId, report.getInLeadershipBackoff(), leader, nowNanos)
+        } else if (!report.getHasStoredResults()
+                && detector.isFollowerMuchFaster(followerId, report.getInLeadershipBackoff(), leader, nowNanos)
                 && isCaughtUp(report, node.getLastLogIndex())
                 && canFollowersElect()) {
             LOG.warn(

@@ -220,6 +220,7 @@ final class RaftNode<C> {
                 .setApplyNanos(driver.getApplyNanos())
                 .setApplyCostNanos(driver.getApplyCostNanos())
                 .setHasDeferredEntries(applyLoop.hasDeferredEntries())
+                .setHasStoredResults(driver.hasRecentlyStoredResults())
                 .setInLeadershipBackoff(transfers.isInBackoff());
         if (request.hasSnapshotInquiry() && !stateMachine.isDisputed()) {
             snapshotOffer.answerInquiry(request.getSnapshotInquiry(), report);

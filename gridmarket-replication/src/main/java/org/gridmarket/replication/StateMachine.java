@@ -3,6 +3,7 @@ package org.gridmarket.replication;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import org.gridmarket.replication.storage.ExternalArchive;
+import org.gridmarket.replication.storage.LogPosition;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,6 +30,14 @@ public interface StateMachine<C> {
      * @param context the proposer's context; null on other replicas, after a restart, or if the append was reported failed
      */
     void apply(long index, long term, ByteBuffer data, @Nullable C context) throws IOException;
+
+    /**
+     * Lets a follower advance by the leader's results, up to {@code committed}. Returns null if it must apply the entry after
+     * {@code applied} itself. The log can also do so after {@link StoredResults#PENDING}.
+     */
+    default @Nullable StoredResults storeResults(LogPosition applied, LogPosition committed) throws IOException {
+        return null;
+    }
 
     /**
      * Returns whether a follower should apply entries only a few times a second. Long runs find code and data in the

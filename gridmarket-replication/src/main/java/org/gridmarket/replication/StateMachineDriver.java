@@ -35,6 +35,9 @@ final class StateMachineDriver<C> {
     /** Until then, compilation and page faults make the CPU time of an entry say nothing about the machine. */
     private static final long WARM_UP_NANOS = TimeUnit.MINUTES.toNanos(1);
 
+    /** The longest period over which a leader compares its speed with a follower's. */
+    private static final long SPEED_MEASUREMENT_NANOS = TimeUnit.SECONDS.toNanos(10);
+
     private static final SnapshotTask NO_SNAPSHOT = sink -> {};
 
     private final ReplicaContext context;
@@ -53,6 +56,7 @@ final class StateMachineDriver<C> {
     private final ApplyQueue queue;
     private volatile SnapshotTask runningSnapshot = NO_SNAPSHOT;
     private volatile boolean isSnapshotUrgent;
+    private volatile long storedResultsEndNanos = System.nanoTime();
     private volatile boolean leading;
     private volatile long leaderTerm;
     private volatile LogPosition applied = LogPosition.EMPTY;
@@ -111,6 +115,10 @@ final class StateMachineDriver<C> {
 
     ReplayCost getReplayCost() {
         return replayCost;
+    }
+
+    boolean hasRecentlyStoredResults() {
+        return System.nanoTime() - storedResultsEndNanos < 0;
     }
 
     boolean isStandby() {
@@ -234,6 +242,27 @@ final class StateMachineDriver<C> {
         replayCost.recordEntry(position.index(), cpuNanos);
         applied = position;
         requestSnapshotIfDue();
+    }
+
+    /** Stored entries count at the leader's cost. They lengthen a replay as much. */
+    @Nullable
+    StoredResults storeResults(LogPosition committed) throws IOException {
+        StoredResults results = stateMachine.storeResults(applied, committed);
+        if (results != null) {
+            storedResultsEndNanos = System.nanoTime() + SPEED_MEASUREMENT_NANOS;
+        }
+        if (results != null && results.entryCount() > 0) {
+            long index = results.position().index();
+            int count = results.entryCount();
+            for (int offset = count - 1; offset >= 0; offset--) {
+                snapshotTrigger.recordEntry((int) (results.entryBytes() / count), results.leaderCpuNanos() / count);
+                replayCost.recordEntry(index - offset, results.leaderCpuNanos() / count);
+            }
+            applied = results.position();
+            queue.skipEntries(index);
+            requestSnapshotIfDue();
+        }
+        return results;
     }
 
     /** Saves the present state. A standby's can be older than the one that the library expects. */

@@ -45,7 +45,7 @@ public final class EntryApplier {
     private int recoveryEpoch;
     private long monotonicMillis;
 
-    private EntryApplier(
+    EntryApplier(
             SnapshotHeader header,
             @Nullable Iterable<ByteBuffer> chunks,
             SkippedInputs skippedInputs,
@@ -138,6 +138,14 @@ public final class EntryApplier {
 
     SnapshotHeader startSnapshot(Consumer<ByteBuffer> sink) {
         markets.startSnapshot(sink);
+        return createSnapshotHeader();
+    }
+
+    int encodeChunks(MarketShard.ChunkVisitor visitor) {
+        return markets.encodeChunks(visitor);
+    }
+
+    SnapshotHeader createSnapshotHeader() {
         return guard.addToSnapshotHeader(output.createSnapshotHeader())
                 .setFormatVersion(FormatVersions.SNAPSHOT)
                 .setTickCount(tickCount)

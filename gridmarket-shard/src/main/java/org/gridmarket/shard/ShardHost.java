@@ -18,6 +18,7 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.gridmarket.protocol.Rounds;
+import org.gridmarket.protocol.v1.log.CheckpointRequest;
 import org.gridmarket.protocol.v1.log.PeerMessage;
 import org.gridmarket.replication.ReplicationException;
 import org.gridmarket.replication.ReplicationHost;
@@ -79,6 +80,7 @@ public final class ShardHost implements AutoCloseable {
         int coreCount = Runtime.getRuntime().availableProcessors();
         this.node = new NodeContext(
                 transport.getNodeId(),
+                transport,
                 routing,
                 replicasByShardId.values(),
                 router,
@@ -93,6 +95,10 @@ public final class ShardHost implements AutoCloseable {
                 observer,
                 rulesVersion);
         transport.setMessageHandler(ChannelType.SHARD, this::parseAndReceive);
+        transport.setRequestHandler(ChannelType.CHECKPOINT, (senderId, payload) -> {
+            CheckpointRequest request = CheckpointRequest.parseFrom(payload);
+            return requireLeader(request.getShardId()).getReplica().requestCheckpointPiece(request);
+        });
         schedulePeriodically(CLOCK_POLL_MILLIS, clockExchange::pollPeers);
         schedulePeriodically(UNCONFIRMED_CLOCK_POLL_MILLIS, this::confirmClock);
         schedulePeriodically(CpuMeter.SAMPLE_INTERVAL_MILLIS, this::sampleCpu);

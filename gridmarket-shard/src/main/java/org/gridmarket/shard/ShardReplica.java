@@ -1,7 +1,9 @@
 package org.gridmarket.shard;
 
 import com.google.common.collect.Comparators;
+import com.google.protobuf.ByteString;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
@@ -12,10 +14,12 @@ import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.atomic.LongAdder;
 import org.gridmarket.protocol.control.DiskState;
 import org.gridmarket.protocol.control.MemoryState;
 import org.gridmarket.protocol.control.NodeResponse;
+import org.gridmarket.protocol.v1.log.CheckpointRequest;
 import org.gridmarket.protocol.v1.log.LogEntry;
 import org.gridmarket.protocol.v1.log.StateHash;
 import org.gridmarket.protocol.v1.log.StateHashReport;
@@ -27,7 +31,9 @@ import org.gridmarket.replication.ReplicationHost;
 import org.gridmarket.replication.SnapshotSource;
 import org.gridmarket.replication.SnapshotTask;
 import org.gridmarket.replication.StateMachine;
+import org.gridmarket.replication.StoredResults;
 import org.gridmarket.replication.storage.ExternalArchive;
+import org.gridmarket.replication.storage.LogPosition;
 import org.gridmarket.replication.storage.RecoveryEpochs;
 import org.gridmarket.shard.handoff.Arrivals;
 import org.gridmarket.shard.history.History;
@@ -62,6 +68,7 @@ public final class ShardReplica {
     private final LongAdder refusedCommandCount = new LongAdder();
     private volatile @Nullable ShardState state;
     private volatile @Nullable ShardLeader leader;
+    private final AtomicReference<@Nullable CheckpointSender> checkpointSender = new AtomicReference<>();
     private volatile boolean diverged;
     private volatile boolean paused;
     private volatile DiskState diskState = DiskState.DISK_OK;
@@ -244,6 +251,30 @@ public final class ShardReplica {
         }
     }
 
+    CompletableFuture<ByteString> requestCheckpointPiece(CheckpointRequest request) throws IOException {
+        if (request.getPieceNumber() == 0 && hasMemoryForImages()) {
+            replaceCheckpointSender(new CheckpointSender(request));
+        }
+        CheckpointSender sender = checkpointSender.get();
+        if (sender == null) {
+            throw new IOException("the leader of shard " + shardId + " sends no results");
+        }
+        return sender.requestPiece(request);
+    }
+
+    private void replaceCheckpointSender(@Nullable CheckpointSender sender) {
+        CheckpointSender previous = checkpointSender.getAndSet(sender);
+        if (previous != null) {
+            previous.close();
+        }
+    }
+
+    /** Each replica's image is as large as its markets. */
+    private boolean hasMemoryForImages() {
+        MarketMemory memory = node.memory().get();
+        return 2 * memory.usedBytes() < memory.limitBytes();
+    }
+
     void close() {
         getLog().close();
         try {
@@ -291,7 +322,9 @@ public final class ShardReplica {
     private final class LogCallbacks implements StateMachine<Proposal> {
         private final long historySegmentBytes;
         private final BackgroundRunner backgroundRunner = new BackgroundRunner("background-apply");
+        private final ResultsPolicy resultsPolicy = new ResultsPolicy();
         private SkippedInputs skippedInputs = new SkippedInputs();
+        private @Nullable CheckpointReceiver checkpointReceiver;
 
         LogCallbacks(long historySegmentBytes) {
             this.historySegmentBytes = historySegmentBytes;
@@ -300,6 +333,7 @@ public final class ShardReplica {
         @Override
         public void restore(@Nullable SnapshotSource snapshot) throws IOException {
             long startCpuNanos = BackgroundRunner.getThreadCpuNanos();
+            stopStoringResults();
             closeState();
             // The heap has no room for both states.
             state = null;
@@ -340,7 +374,71 @@ public final class ShardReplica {
         }
 
         @Override
+        public @Nullable StoredResults storeResults(LogPosition applied, LogPosition committed) throws IOException {
+            long nowNanos = System.nanoTime();
+            double utilization = node.cpu().getUtilization();
+            CheckpointReceiver receiver = checkpointReceiver;
+            if (receiver == null) {
+                String leaderId = mayStoreResults() ? getLog().getLeaderHint() : null;
+                if (leaderId != null
+                        && hasMemoryForImages()
+                        && resultsPolicy.shouldStart(utilization, isLaggingSuccessor(), nowNanos)) {
+                    resumeExecution();
+                    checkpointReceiver =
+                            new CheckpointReceiver(node.transport(), leaderId, shardId, committed.index() + 1);
+                }
+                return null;
+            }
+            StoredResults results = receiver.storeResults(Objects.requireNonNull(state), applied, committed);
+            if (results != null && results.entryCount() > 0) {
+                resultsPolicy.recordResults(results.leaderCpuNanos(), node.cpu().getCoreCount(), nowNanos);
+                return results;
+            }
+            if (mayStoreResults() && resultsPolicy.shouldContinue(utilization, nowNanos)) {
+                return results;
+            }
+            stopStoringResults();
+            return null;
+        }
+
+        private boolean mayStoreResults() {
+            return log.isDone()
+                    && !isStandby()
+                    && !isPreferredLeader()
+                    && !isElected()
+                    && !paused
+                    && !divergenceDetector.isDisputed()
+                    && !divergenceDetector.doPeersDisagree();
+        }
+
+        private void stopStoringResults() {
+            if (checkpointReceiver != null) {
+                checkpointReceiver.close();
+                checkpointReceiver = null;
+            }
+        }
+
+        /** A state from the leader's results repeats the leader's faults, so its hash is no independent vote. */
+        private void resumeExecution() throws IOException {
+            stopStoringResults();
+            ShardState currentState = Objects.requireNonNull(state);
+            if (currentState.loadImage(skippedInputs, node.observer())) {
+                LOGGER.info("Shard {} resumes execution from the leader's results", shardId);
+                if (skippedInputs.getCount() > 0) {
+                    skippedInputs.save(directory.getSkippedInputsFile());
+                }
+                divergenceDetector.reset();
+                divergenceDetector.recordCopiedState(currentState.query(
+                        view -> view.queries().listMarketIds().size()));
+            }
+        }
+
+        @Override
         public void apply(long index, long term, ByteBuffer data, @Nullable Proposal proposal) throws IOException {
+            if (checkpointReceiver == null || !checkpointReceiver.precedesBase(index)) {
+                resumeExecution();
+            }
+            int entryBytes = data.remaining();
             long startNanos = System.nanoTime();
             long startCpuNanos = BackgroundRunner.getThreadCpuNanos();
             LogEntry entry =
@@ -374,6 +472,12 @@ public final class ShardReplica {
             recordLoad(index, outcome, System.nanoTime() - startNanos);
             long cpuNanos = BackgroundRunner.getThreadCpuNanos() - startCpuNanos;
             node.standbyPolicy().recordApply(isStandby(), cpuNanos);
+            CheckpointSender sender = checkpointSender.get();
+            if (sender != null
+                    && currentLeader != null
+                    && !sender.recordEntry(currentLeader.getState(), index, term, entryBytes, outcome, cpuNanos)) {
+                checkpointSender.compareAndSet(sender, null);
+            }
         }
 
         /**
@@ -470,6 +574,12 @@ public final class ShardReplica {
 
         @Override
         public void onLeaderStart(long term) {
+            try {
+                resumeExecution();
+            } catch (IOException exception) {
+                throw new UncheckedIOException(exception);
+            }
+            replaceCheckpointSender(null);
             ShardLeader newLeader =
                     new ShardLeader(ShardReplica.this, node, Objects.requireNonNull(state), term, refusedCommandCount);
             newLeader.detectMissingMarkets();
@@ -494,6 +604,7 @@ public final class ShardReplica {
                 }
                 leader = null;
             }
+            replaceCheckpointSender(null);
             oldLeader.stop();
         }
 

@@ -56,9 +56,9 @@ final class SnapshotWriter implements SnapshotTask {
         this.statementsFromMillis =
                 state.query(view -> view.queries().getMarketMillis()) - statementRetention.toMillis();
         state.getDecisionIndex().expireEntries(state.getHistory().getRetainedPosition());
-        this.header = state.callLocked(applier -> applier.startSnapshot(this::acceptChunk).toBuilder()
+        this.header = state.startSnapshot(this::acceptChunk).toBuilder()
                 .setDecisionIndex(state.getDecisionIndex().captureState())
-                .build());
+                .build();
         while (isLeader && !complete) {
             encodeNextMarket();
         }
@@ -166,7 +166,7 @@ final class SnapshotWriter implements SnapshotTask {
     private void encodeNextMarket() {
         complete = state.callLocked(applier -> {
             isEncodingInTask = true;
-            boolean isLastMarket = applier.continueSnapshot(1);
+            boolean isLastMarket = state.continueSnapshot();
             isEncodingInTask = false;
             return isLastMarket;
         });

@@ -1,5 +1,7 @@
 package org.gridmarket.core.market;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -274,6 +276,30 @@ public final class MarketShard {
             snapshotQueue.add(market);
         }
         context.startSnapshot(sink, codec -> transferHeader(codec, snapshotQueue.size()));
+    }
+
+    /** Receives one chunk of a snapshot, and the offsets at which its arrays start and end. Both are valid only during the call. */
+    public interface ChunkVisitor {
+        void visit(int chunkIndex, ByteBuffer chunk, IntList sectionEnds);
+    }
+
+    /** Encodes all chunks of a snapshot now, and returns their number. A running snapshot is not affected. */
+    public int encodeChunks(ChunkVisitor visitor) {
+        IntList sectionEnds = new IntArrayList();
+        Codec writer = Codec.createWriter(sectionEnds);
+        Market[] allMarkets = markets.listParentsFirst();
+        for (int chunkIndex = 0; chunkIndex <= allMarkets.length; chunkIndex++) {
+            if (chunkIndex == 0) {
+                transferHeader(writer, allMarkets.length);
+            } else {
+                allMarkets[chunkIndex - 1].write(writer);
+            }
+            ByteBuffer chunk = writer.drain();
+            sectionEnds.add(chunk.limit());
+            visitor.visit(chunkIndex, chunk, sectionEnds);
+            sectionEnds.clear();
+        }
+        return allMarkets.length + 1;
     }
 
     /** Transfers the shard's own state, and returns the number of markets. */

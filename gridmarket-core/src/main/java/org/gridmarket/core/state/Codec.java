@@ -1,5 +1,6 @@
 package org.gridmarket.core.state;
 
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
@@ -9,6 +10,7 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.function.Function;
 import org.gridmarket.core.InvalidInputException;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Writes or reads binary state through one set of calls, so that a class lists its fields once:
@@ -27,6 +29,7 @@ public final class Codec {
     private final boolean reading;
     private final int version;
     private ByteBuffer buffer;
+    private @Nullable IntList arrayEdges;
 
     private Codec(ByteBuffer buffer, boolean reading) {
         this.buffer = buffer.order(ByteOrder.LITTLE_ENDIAN);
@@ -40,6 +43,13 @@ public final class Codec {
 
     public static Codec createWriter() {
         return new Codec(ByteBuffer.allocate(256), false);
+    }
+
+    /** Creates a writer that adds the start and end offset of each {@link #transferInts} to {@code arrayEdges}. */
+    public static Codec createWriter(IntList arrayEdges) {
+        Codec writer = createWriter();
+        writer.arrayEdges = arrayEdges;
+        return writer;
     }
 
     public static Codec createReader(ByteBuffer bytes) {
@@ -140,6 +150,10 @@ public final class Codec {
         } else {
             reserve(count * Integer.BYTES);
             buffer.asIntBuffer().put(values, 0, count);
+            if (arrayEdges != null) {
+                arrayEdges.add(buffer.position());
+                arrayEdges.add(buffer.position() + count * Integer.BYTES);
+            }
         }
         buffer.position(buffer.position() + count * Integer.BYTES);
     }

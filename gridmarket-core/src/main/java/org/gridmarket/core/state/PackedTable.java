@@ -22,6 +22,9 @@ public final class PackedTable implements RowStore {
 
     private int cellCount = HEADER_LENGTH;
 
+    /** Whether no row has changed since {@link #compactRecords}. */
+    private boolean isCompact;
+
     /** Creates {@code rowCount} rows of zeros. */
     public PackedTable(int rowCount, int columnCount, int period) {
         if (columnCount >= Long.SIZE) {
@@ -101,6 +104,7 @@ public final class PackedTable implements RowStore {
         cells[cellCount] = (int) mask;
         cells[cellCount + 1] = (int) (mask >>> Integer.SIZE);
         storeStagedRecord(row);
+        isCompact = false;
     }
 
     /** Gives {@code row} the record that starts at {@link #cellCount}. */
@@ -146,12 +150,14 @@ public final class PackedTable implements RowStore {
                 : new int[minLength + cellCount / 8];
         System.arraycopy(cells, 0, newCells, 0, cellCount);
         cells = newCells;
+        isCompact = true;
     }
 
     @Override
     public void shiftRows(int count) {
         System.arraycopy(offsets, count, offsets, 0, offsets.length - count);
         Arrays.fill(offsets, offsets.length - count, offsets.length, 0);
+        isCompact = false;
     }
 
     @Override
@@ -165,7 +171,9 @@ public final class PackedTable implements RowStore {
             }
             return;
         }
-        compactRecords();
+        if (!isCompact) {
+            compactRecords();
+        }
         cellCount = codec.transfer(cellCount);
         cells = IntArrays.ensureCapacity(cells, cellCount);
         codec.transferInts(cells, cellCount);

@@ -14,5 +14,7 @@ public enum ChannelType {
     /** For the application: an operator's requests to one node. */
     MAINTENANCE,
     /** For the application: clients' calls, between the node that a client talks to and a leader. */
-    RELAY
+    RELAY,
+    /** For the application: a leader's results, for a follower that does not execute. */
+    CHECKPOINT
 }

@@ -1,5 +1,6 @@
 package org.gridmarket.shard.history;
 
+import com.google.protobuf.ByteString;
 import java.nio.ByteBuffer;
 
 /** The records of the log entry that is being applied. It assigns their positions, and does no I/O. */
@@ -19,6 +20,14 @@ public final class RecordBuffer {
     RecordBuffer(long startPosition, int capacityBytes) {
         this.buffer = ByteBuffer.allocate(capacityBytes);
         this.startPosition = startPosition;
+    }
+
+    /** Returns a copy of the {@link #getBytes} of another replica's buffer. */
+    public static RecordBuffer copyOf(long startPosition, ByteString bytes) {
+        RecordBuffer records = new RecordBuffer(startPosition, bytes.size());
+        bytes.copyTo(records.buffer);
+        records.checksummedBytes = bytes.size();
+        return records;
     }
 
     /** Appends a record whose payload is the first {@code length} bytes of {@code payload}, and returns its position. */
