@@ -79,7 +79,7 @@ class StoredResultsTest {
     @Test
     void faultOfTheLeaderIsCopiedUnnoticed() {
         Operation operation = new Operation.EnrolDevices(
-                "far", List.of(new Device("unlogged", "unlogged-home", "far", DeviceKind.EV, 7000, 0)));
+                "far", List.of(new Device("far-unlogged", "unlogged-home", "far", DeviceKind.EV, 7000, 0)));
         cluster.stopNode("c");
         ShardLeader leader = cluster.getHost("a").requireLeader(FAR_SHARD);
         leader.getState()
@@ -94,11 +94,11 @@ class StoredResultsTest {
                                 .setMonotonicMillis(applier.getView().monotonicMillis())
                                 .build()));
 
-        client.submit(createCommands("unlogged", 1, 1));
+        client.submit(createCommands("far-unlogged", 1, 1));
         cluster.awaitHistory("b", FAR_SHARD);
         ShardRecoveryTest.moveLeader(cluster, "b");
 
-        assertThat(client.listEvents("unlogged", 0, 10)).isNotEmpty();
+        assertThat(client.listEvents("far-unlogged", 0, 10)).isNotEmpty();
         assertThat(Files.exists(
                         cluster.getDirectory("a", FAR_SHARD).getLogDirectory().resolve("quarantine")))
                 .isFalse();
