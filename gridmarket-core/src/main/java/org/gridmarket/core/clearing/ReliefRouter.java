@@ -73,6 +73,11 @@ final class ReliefRouter implements ReliefExecutor {
                 && boundary.allowsRelief(row, clearing);
     }
 
+    void removeChild(String childId) {
+        quotes.removeChild(childId);
+        participantsById.remove(childId);
+    }
+
     boolean hasParticipants() {
         return !participantsById.isEmpty();
     }
@@ -482,8 +487,8 @@ final class ReliefRouter implements ReliefExecutor {
         for (long rowId : lockedRowIds) {
             int row = horizon.findTradingRow(rowId);
             if (row >= 0) {
-                clearing.invalidate(row);
-                clearing.invalidate(Horizon.toOppositeRow(row));
+                clearing.requestRow(row);
+                clearing.requestRow(Horizon.toOppositeRow(row));
             }
         }
     }
