@@ -28,3 +28,9 @@ This came from reading the code, and was not timed.
 One run of nine local processes on a busy 32-core machine: two cells and a spare in each site, 20,000 devices, no load and no added delay.
 After SIGKILL of one site's three nodes, every shard had three replicas again in 35 s, of which 30 s are the replacement delay.
 The cells were in three sites again 15 s after `cluster start` had returned with the restarted nodes. The audit passed.
+
+## On separate machines, at the peak
+
+The question: processes on one machine share a page cache, so killing them loses no unsynced write, and their peers get a reset at once. With the relay, standbys and shorter rounds,
+does a cell at its peak survive a site that falls silent 10 ms away, and then a real loss of power on every machine, with every acknowledged command?
+The smallest cluster that answers it is one cell and a spare in each site: six one-core machines, and one load host.

@@ -1,9 +1,10 @@
 #!/usr/bin/env bash
 # Runs the benchmark on several machines. docs/benchmark.md has an example.
 #
-#   cluster_benchmark.sh prepare DEPLOYMENT_DIRECTORY SERVER_HOST,... LOAD_HOST,... [CLOCK_START]
+#   cluster_benchmark.sh prepare DEPLOYMENT_DIRECTORY SERVER_HOST,... LOAD_HOST,... [CLOCK_START [INIT_OPTION...]]
 #     Writes the program, this script and a new cluster's bundles, keys included. Copy the directory to every host.
 #     CLOCK_START defaults to the scenario's start. A later time brings the first slot boundary nearer.
+#     Each INIT_OPTION, such as --sites, goes to `cluster init`.
 #
 #   DEPLOYMENT_DIRECTORY/cluster_benchmark.sh run HOST WORK_DIRECTORY [BENCH_OPTION...]
 #     On a server host, runs its node in the foreground, on new data if WORK_DIRECTORY has none.
@@ -30,7 +31,7 @@ exit_with_error() {
 prepare_deployment() {
   local deployment_directory=$1 server_hosts=$2 load_hosts=$3 clock_start=${4:-$scenario_start}
   "$script_directory/../gridmarket" cluster init --hosts "$server_hosts" --clock-start "$clock_start" \
-    --output-directory "$deployment_directory/cluster"
+    --output-directory "$deployment_directory/cluster" "${@:5}"
   # The bundles of 900 nodes are 15,000 files and 280 MB, and their archive is 30 MB.
   (umask 077 && tar --create --gzip --remove-files --file "$deployment_directory/cluster/nodes.tar.gz" \
     --directory "$deployment_directory/cluster" nodes)
@@ -84,12 +85,12 @@ rebalance_during_warm_up() {
   done
 }
 
-if [ "${1:-}" = prepare ] && [ $# -ge 4 ] && [ $# -le 5 ]; then
+if [ "${1:-}" = prepare ] && [ $# -ge 4 ]; then
   prepare_deployment "${@:2}"
 elif [ "${1:-}" = run ] && [ $# -ge 3 ]; then
   run_host "${@:2}"
 elif [ "${1:-}" = rebalance ] && [ $# -ge 3 ]; then
   rebalance_during_warm_up "${@:2}"
 else
-  exit_with_error "expected 'prepare DEPLOYMENT_DIRECTORY SERVER_HOSTS LOAD_HOSTS [CLOCK_START]', 'run HOST WORK_DIRECTORY [BENCH_OPTION...]' or 'rebalance LOG_FILE DELAY_SECONDS...'"
+  exit_with_error "expected 'prepare DEPLOYMENT_DIRECTORY SERVER_HOSTS LOAD_HOSTS [CLOCK_START [INIT_OPTION...]]', 'run HOST WORK_DIRECTORY [BENCH_OPTION...]' or 'rebalance LOG_FILE DELAY_SECONDS...'"
 fi
