@@ -36,6 +36,9 @@
   </fileSets>
   <files>
     <file>
+      <source>../gridmarket-gateway/src/main/resources/org/gridmarket/gateway/api/openapi.yaml</source>
+    </file>
+    <file>
       <source>${project.build.directory}/gridmarket.jar</source>
     </file>
     <file>

@@ -152,6 +152,7 @@ the [manual](../README.md#documentation) describes the present product. [bugs/](
 | [failure-scenarios](failure-scenarios.md) | How are the three failure scenarios measured? | Around `bench`, `fleet` and `audit`, with a herd sized from the capacity | Yes |
 | [benchmark-method](benchmark-method.md) | How is load measured? | Open-loop arrivals, timed from when each was due | Yes |
 | [many-clients](many-clients.md) | What is a benchmark's client? | A whole Java client with its own token and connections | Yes |
+| [short-manual](short-manual.md) | Where do details go that the manual omits? | To `--help`, the API schemas, and this file | Yes |
 | [test-time](test-time.md) | How does the suite fit two cores? | Only the C1 compiler, and the serial collector | Yes |
 
 ## Measurements and reviews
@@ -164,6 +165,7 @@ These record no decision of their own.
 | [real-machines](real-machines.md) | The baseline, the roofline and runs on separate machines |
 | [data-plane-study](data-plane-study.md) | Why the number of clients decides the capacity |
 | [cost-per-node](cost-per-node.md) | What grows on one node with the cluster |
+| [operation-times](operation-times.md) | The times of operator calls and tools |
 | [one-client-figures](one-client-figures.md) | Former figures, with one client for each shard |
 | [cost-of-0.2.0](cost-of-0.2.0.md), [cost-of-0.3.0](cost-of-0.3.0.md) | Each release beside its predecessor |
 | [stall-comparison](stall-comparison.md) | Two builds on a saturated machine |

@@ -53,7 +53,7 @@ a slot that ends while the supply point is between two shards. A device takes th
 
 ## Times
 
-They are in `docs/invoices.md`. In both runs the total equalled the sum of the fleet's `fills.csv` exactly. The small month ran at clock speed 24,000, and has fewer
+They are in [operation-times.md](operation-times.md#invoices). In both runs the total equalled the sum of the fleet's `fills.csv` exactly. The small month ran at clock speed 24,000, and has fewer
 changes a day than the large run for its size.
 
 **The target of 60 s for a month of 200,000 devices is probably missed:** 31 times the warm 3.4 s is 105 s. That counts the one-time numbering and sorting of accounts 31 times,

@@ -40,7 +40,7 @@ Each shard's settlement still covers exactly its own events, so `replay` only ha
 With 200,000 devices at 10,000 commands/s, the slowest answer for a moved feeder was 108 to 215 ms when it moved alone and
 197 to 401 ms in a move of 32, against 46 to 187 ms with no move. Bystanders on the destination waited up to 259 ms in
 the large moves. The limits of 32 markets and 16,000 devices per move were set beforehand and not tuned, like the planner's
-weight of 100 devices per event per second. The conditions are in `docs/rebalancing.md`.
+weight of 100 devices per event per second. The conditions are in [operation-times.md](operation-times.md#the-pause-of-a-move).
 
 Two `fleet` runs of `evening-peak` (20,000 devices, seed 51, 105,321 commands) used six node processes at clock speed 900.
 Random moves and rebalances ran throughout, and a random node got SIGKILL about every 15 s.

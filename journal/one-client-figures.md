@@ -29,7 +29,7 @@ what a night delivers. A single figure is a single run. Figures are from VMs at 
 | Memory per device replica with one order | ≤ 500 bytes, flat over a week | 462 bytes of live heap and 9 of direct buffers. At `d3b20ca`, the markets' share grew 2% in a week | Met, [without the JVM and free heap](#memory) |
 | Capacity per core at 99 machines against 3 | ≥ 80% | At `9559577`, 15,500 per core after rebalancing: 74% of the median cell | **Missed** |
 | 1,000 machines | Peak, herd, 10 killed, clean audit | At `f977b23`: p99 24 ms at the peak and 38 ms in the herd; back in 1.3 s; clean audit. [Loading needed a workaround](#limits-at-969-servers) | Met, with that workaround |
-| `simulate`, 4 million devices for a day on 8 cores | ≤ 5 minutes | 226 s: see [Simulation](../docs/simulation.md#speed) | Met |
+| `simulate`, 4 million devices for a day on 8 cores | ≤ 5 minutes | 226 s: see [Simulation](operation-times.md#simulation) | Met |
 
 ## Commands
 
@@ -140,7 +140,7 @@ checks the logged state hashes but compares no replicas and no stored history.
 
 ## Other paths
 
-4 million devices on 12 VMs, with no other load. [Replay and audit](../docs/audit.md#resources) have their own figures.
+4 million devices on 12 VMs, with no other load. [Replay and audit](operation-times.md#audit-and-replay) have their own figures.
 
 | Path | Time |
 |---|---|

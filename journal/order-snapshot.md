@@ -33,7 +33,7 @@ The passes of one response follow each other on the leader, so a round trip does
   In exchange a failure has a status code instead of a broken stream. Sending shard by shard would need a twelfth of the memory, but a move
   between two shards' turns would abort the response.
 
-The times are in `docs/live-orders.md`. JSON costs two thirds of the HTTP call: gRPC takes 1.5 s where HTTP takes 3.5 s.
+The times are in [operation-times.md](operation-times.md#live-orders). JSON costs two thirds of the HTTP call: gRPC takes 1.5 s where HTTP takes 3.5 s.
 
 ## Tests
 

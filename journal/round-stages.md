@@ -136,6 +136,6 @@ The record shows the cause as gaps in the stream's events. It did not name the s
 | 737 | Shard 4 has its new leader, on the node that the client has just left |
 | 1,949 | Shard 4's events resume, and its commands have waited up to 2,076 ms |
 
-So the failover took 0.74 s, and a reconnection of 1.0 s began at its end. The [manual](../docs/grpc-api.md#the-gateway-stream) tells a client to leave only if `GetLeader` finds a leader
+So the failover took 0.74 s, and a reconnection of 1.0 s began at its end. The [manual](../docs/reference/client.md#the-gateway-stream) tells a client to leave only if `GetLeader` finds a leader
 for the listed shard, and the check's client omits that call. But the other cell had elected its leaders at 190 ms, and they applied their logs until 2.4 to 3.4 s. `GetLeader` names such a leader
 with term 0, so a client that follows the manual could have left too. **It is not fixed,** and the client is unchanged. Why the spare took 1.0 s, against 0.3 and 0.5 s for the other nodes, was not measured.

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Checks a run's fills.csv and settlement.csv against its scenario, with no product code.
 
-Formats: docs/file-formats.md. Assumes clean files and 30-minute slots. Needs numpy and scipy.
+Formats: docs/reference/file-formats.md. Assumes clean files and 30-minute slots. Needs numpy and scipy.
 The optimum is an upper bound: it has hindsight, pays no rent and knows which orders will be cancelled.
 Exits with 1 on a violation, or when a figure misses a threshold given on the command line.
 """

@@ -47,7 +47,7 @@ tests:
         eval_time: 13m
         exp_alerts:
           - exp_labels: {job: gridmarket, instance: "a", shard: "1", severity: critical}
-            exp_annotations: {summary: "Shard 1 on a waits for a dead peer. See docs/recovery.md."}
+            exp_annotations: {summary: "Shard 1 on a waits for a dead peer. See docs/runbooks/recover.md."}
 
   - interval: 1m
     input_series:

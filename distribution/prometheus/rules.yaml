@@ -1,4 +1,4 @@
-# Alerting rules for a scrape job named gridmarket. See docs/monitoring.md.
+# Alerting rules for a scrape job named gridmarket. See docs/reference/monitoring.md.
 groups:
   - name: gridmarket
     rules:
@@ -24,7 +24,7 @@ groups:
         expr: gridmarket_shard_rejoin_blocked == 1
         for: 2m
         labels: {severity: critical}
-        annotations: {summary: "Shard {{ $labels.shard }} on {{ $labels.instance }} waits for a dead peer. See docs/recovery.md."}
+        annotations: {summary: "Shard {{ $labels.shard }} on {{ $labels.instance }} waits for a dead peer. See docs/runbooks/recover.md."}
 
       - alert: GridmarketRecoveryUnconfirmed
         expr: gridmarket_shard_unconfirmed_markets > 0

@@ -18,4 +18,4 @@ The tests of the first row and the last two were seen to fail without their fixe
 replaced. More recoveries need every shard's leader before they decide or answer anything.
 
 **Open.** A market that both entered and left in the lost entries has no known starting ledger, because its earlier source has discarded the package.
-Its period is refused, not repaired. [docs/recovery.md](../../docs/recovery.md#forced-recovery) lists the other such cases.
+Its period is refused, not repaired. [The manual](../short-manual.md#forced-recovery) lists the other such cases.

@@ -1,6 +1,6 @@
 # An automatic move started in a paused cluster
 
-- **Found by** an independent test of [automatic moves](../../docs/rebalancing.md#automatic-moves).
+- **Found by** an independent test of automatic moves.
 - **Showed:** the move could not end, and a backup waited for it.
 - **Cause:** the mover did not check for a pause.
 - **Fix:** a paused leader starts no move.

@@ -32,7 +32,18 @@ import picocli.CommandLine.Spec;
 /** The {@code fleet} command. */
 @Command(
         name = "fleet",
-        description = "Sends a scenario's orders, supply and events to a running cluster when its clock reaches them.")
+        description = "Sends a scenario's orders, supply and events to a running cluster when its clock reaches them.",
+        footer = """
+
+        The results hold all events since the start of the cluster's history, and a settlement of exactly those. \
+        Queued orders go on filling after --until, so the files equal those of 'replay' only once the last deadline \
+        has passed.
+
+        The command exits with 1 if a device's events have a gap or a repeat, or if a shard is unavailable or a row \
+        waits for 10 minutes. In the last case, lower the clock speed. Overdue supply and limit rows never undo an \
+        operator's limit or a later issue.
+
+        With --live, each model plans every five market minutes. A partition takes whole shards.""")
 @SuppressWarnings("NullAway.Init") // picocli sets the fields.
 final class FleetCommand implements Callable<Integer> {
     static final class LiveOptions {

@@ -14,7 +14,23 @@ import picocli.CommandLine.Parameters;
 @Command(
         name = "network",
         description = "Converts a network model to a capacity tree, base load and devices.",
-        sortOptions = false)
+        sortOptions = false,
+        footer = """
+
+        An external grid becomes a gsp. A transformer, or a line that leaves one, becomes a node. Any other line \
+        becomes a node unless the limit above protects it in both directions. A closed switch merges its buses, an \
+        open one removes its branch, and a switch or fuse with a rating limits its branch.
+
+        Parallel branches become one node, limited at the total that fills the first of them. A closed loop becomes \
+        one node with its lowest rating. A missing or placeholder rating becomes the lowest known one of that kind \
+        and voltage, or 0.
+
+        Storage, and loads with a SimBench charger or heat pump profile, become devices, and those on one bus form a \
+        home. The loads of an interior node go to a feeder named 'NODE local'. Motors, Ward equivalents and shunts \
+        are constant base load.
+
+        Islands without a supply, impedances, DC elements, compensators, controllers and relays are left out, with a \
+        note for each.""")
 final class ImportNetworkCommand implements Runnable {
     @Parameters(paramLabel = "PATH", description = "A pandapower JSON file, or a directory of SimBench CSV tables.")
     private Path path = Path.of("");

@@ -23,7 +23,19 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-@Command(name = "prices", description = "Converts a price series to a scenario's supply.csv.", sortOptions = false)
+@Command(
+        name = "prices",
+        description = "Converts a price series to a scenario's supply.csv.",
+        sortOptions = false,
+        footer = """
+
+        Each slot gets one tranche as large as the root's import limit, at the time-weighted mean price. If the file \
+        ends before the scenario, it repeats. A gap in it is an error.
+
+        These names need no --column: price_per_mwh, price, SystemSellPrice, ssp or 'Day-ahead Price [GBP/MWh]'; \
+        settlement_date and settlement_period; start, StartTime, 'MTU (UTC)' or 'MTU (CET/CEST)'; end or EndTime. A \
+        time zone or a unit in a column's name applies to its values. Another currency is taken at a rate of 1, with \
+        a note.""")
 final class ImportPricesCommand implements Runnable {
     @Parameters(paramLabel = "FILE", description = "A CSV file of prices, such as Elexon's system prices.")
     private Path file = Path.of("");

@@ -23,7 +23,18 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-@Command(name = "sessions", description = "Converts an EV charging log to devices and orders.", sortOptions = false)
+@Command(
+        name = "sessions",
+        description = "Converts an EV charging log to devices and orders.",
+        sortOptions = false,
+        footer = """
+
+        Each session becomes a buy order from plug-in to plug-out, of at most 24 hours. Repeated rows, and rows with \
+        a missing value, a placeholder time, no energy or over 400 kW, are skipped and counted.
+
+        These names need no --column: device_id, User_ID or CPID; start, Start_plugin or StartTime; end, End_plugout \
+        or EndTime; StartDate; EndDate; energy_kwh, El_kWh or Energy. A time zone or a unit in a column's name \
+        applies to its values.""")
 final class ImportSessionsCommand implements Runnable {
     private static final int DEFAULT_CAPACITY_PERCENT = 50;
 

@@ -10,7 +10,11 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** The {@code merge} command. */
-@Command(name = "merge", description = "Combines the result files of the partitions of a fleet.")
+@Command(name = "merge", description = "Combines the result files of the partitions of a fleet.", footer = """
+
+        Collect each partition's directory whole. If a partition is missing, overlaps another or lacks a command, \
+        the command names it and exits with 2. After a late partition, run the others again for the fills that \
+        followed.""")
 @SuppressWarnings("NullAway.Init") // picocli sets the fields.
 final class MergeCommand implements Callable<Integer> {
     @Parameters(paramLabel = "RESULTS", arity = "1..*", description = "The output directory of each partition.")

@@ -244,7 +244,12 @@ public final class ClusterCommand {
     @Command(
             name = "load",
             description =
-                    "Loads a scenario into a running cluster, or publishes its base load and supply to a loaded one.")
+                    "Loads a scenario into a running cluster, or publishes its base load and supply to a loaded one.",
+            footer = """
+
+            A repeated load needs each of the scenario's nodes and devices in the cluster, and no margin_kw above \
+            the cluster's. Supply counts as issued at its published_at, and base load when that content was first \
+            loaded. The command exits with 1 if a period keeps a later issue.""")
     static final class Load extends ClusterAction {
         @Option(names = "--scenario", required = true, paramLabel = "SCENARIO", description = "The scenario directory.")
         private Path scenarioDirectory;

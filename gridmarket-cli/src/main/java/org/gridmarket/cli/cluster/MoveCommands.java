@@ -60,7 +60,18 @@ final class MoveCommands {
     @Command(
             name = "rebalance",
             description =
-                    "Measures each market's load and each machine's speed, and moves markets to even out the utilization.")
+                    "Measures each market's load and each machine's speed, and moves markets to even out the utilization.",
+            footer = """
+
+            Sample under steady load, with most machines 50 to 80%% busy, and not within a minute of a start or a \
+            move. Below a median utilization of 30%%, all machines count as equal, so a rebalance at a quiet time \
+            undoes one made at the peak.
+
+            CPU is the utilization of a shard's busiest machine. LOAD, TARGET and PLANNED are shares of the mean \
+            load. The plan ignores memory, so a move to a nearly full cell fails.
+
+            After an interruption, the cluster completes the moves that have started. Run the command again for the \
+            rest.""")
     static final class Rebalance extends ClusterAction {
         @Option(names = "--dry-run", description = "Prints the plan and moves nothing.")
         private boolean dryRun;

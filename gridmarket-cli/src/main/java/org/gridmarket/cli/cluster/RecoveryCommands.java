@@ -133,7 +133,16 @@ final class RecoveryCommands {
 
     @Command(
             name = "force-recovery",
-            description = "Makes a stopped node the only member of its shards, after both peers are lost.")
+            description = "Makes a stopped node the only member of its shards, after both peers are lost.",
+            footer = """
+
+            Drains, replacements and moves that the survivor had missed are repeated from what the other nodes know. \
+            A market that had left the cell stays on its destination. One that had moved into it returns to its \
+            source as it left, and needs a confirmation too.
+
+            Until the settlement of a departed market has been copied back, 'cluster status' names the incomplete \
+            period, and its settlement and invoices are refused. If recovered fills use headroom that has been sold \
+            again, they are curtailed first.""")
     static final class ForceRecovery extends ClusterAction {
         @Parameters(paramLabel = "BUNDLE", description = "The surviving node's directory.")
         private Path bundleDirectory;

@@ -13,7 +13,11 @@ import picocli.CommandLine.Parameters;
 public final class ChangeQueryCommands {
     private ChangeQueryCommands() {}
 
-    @Command(name = "limits", description = "Lists the limits of all markets.")
+    @Command(name = "limits", description = "Lists the limits of all markets.", footer = """
+
+            A limit's source is 'operator' for the API, 'scenario' for a row of events.csv, or 'upgrade' if a \
+            release before 0.3.0 stored it. Each row applies once, so a rerun does not restore a limit that an \
+            operator has removed.""")
     public static final class ListLimits extends ApiCommand {
         @Option(
                 names = "--source",
@@ -28,7 +32,14 @@ public final class ChangeQueryCommands {
         }
     }
 
-    @Command(name = "changes", description = "Lists the latest operator changes, with caller, reason and values.")
+    @Command(
+            name = "changes",
+            description = "Lists the latest operator changes, with caller, reason and values.",
+            footer = """
+
+            The record keeps at least the last 16 changes of each kind, and about 250 of a market's limits, 80 of \
+            its margin and 500 of tokens. Idempotency keys and versions are recognized for as long as the record \
+            reaches back to them. Measurements are not recorded.""")
     public static final class ListChanges extends ApiCommand {
         @Parameters(arity = "0..1", paramLabel = "MARKET", description = "The market id (default: the whole cluster).")
         private @Nullable String marketId;

@@ -124,7 +124,14 @@ public final class DeviceCommand {
 
     @Command(
             name = "import",
-            description = "Enrols the devices of a file, on any feeders. It checks all of them first.")
+            description = "Enrols the devices of a file, on any feeders. It checks all of them first.",
+            footer = """
+
+            A device that is already enrolled with the same attributes is no error, so a failed import can be \
+            repeated. A removed device is refused; 'device enrol' restores it, in its own home and feeder.
+
+            An aggregator's quota counts every device with its id, including removed ones. An aggregator cannot \
+            enrol a device again that an operator has removed or derated.""")
     static final class Import extends ChangeCommand {
         @Parameters(
                 paramLabel = "FILE",
@@ -169,7 +176,15 @@ public final class DeviceCommand {
 
     @Command(
             name = "change",
-            description = "Changes a device's rating, minimum power or owner. A new owner cancels its orders.")
+            description = "Changes a device's rating, minimum power or owner. A new owner cancels its orders.",
+            footer = """
+
+            Power above a new rating, and fills below a new minimum power, are released at the present price and \
+            queue again. The latest order gives way first. A rating of 0 cancels the orders of that side. Fills that \
+            rely on the released power are curtailed first.
+
+            A new owner takes over once the orders have ended; until then the device shows a pendingAggregatorId. \
+            Each owner's event stream has only the events of its own orders.""")
     static final class Change extends DeviceChange {
         @Option(names = "--max-import-kw", paramLabel = "KW", description = "The import rating.")
         private @Nullable String importKw;

@@ -19,7 +19,17 @@ import picocli.CommandLine.Option;
 /** Writes the invoices of a period. */
 @Command(
         name = "invoice",
-        description = "Writes each aggregator's invoice for a final period, with lines by device and slot.")
+        description = "Writes each aggregator's invoice for a final period, with lines by device and slot.",
+        footer = """
+
+        The period covers whole slots that have ended, and at most 100 days. With an aggregator's token, the command \
+        writes only that invoice, without readings and without the comparison with settlement.
+
+        Readings may be in any order. Rows outside the period are ignored, an empty energy is a missing reading, and \
+        an unknown device or a repeated row is an error. An imbalance belongs to the device's owner at the start of \
+        the slot.
+
+        The output directory temporarily holds 17 bytes for each schedule change and reading.""")
 @SuppressWarnings("NullAway.Init") // picocli sets the fields.
 public final class InvoiceCommand extends ApiCommand {
     private static final Duration MAX_PERIOD = Duration.ofDays(100);

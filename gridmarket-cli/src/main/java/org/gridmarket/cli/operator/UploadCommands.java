@@ -166,7 +166,14 @@ public final class UploadCommands {
         }
     }
 
-    @Command(name = "base-load", description = "Replaces base-load forecasts in some half hours.")
+    @Command(name = "base-load", description = "Replaces base-load forecasts in some half hours.", footer = """
+
+            Each half hour keeps the value with the latest issue time, and of equal times the last one sent. If a \
+            half hour keeps another value, the command warns and exits with 1. Rows of a retired market, or of a \
+            feeder with an open switch, get a warning and are skipped.
+
+            With --file, the command returns once the file is stored, which restricts sales at once. With \
+            --wait-seconds it also waits until every market's change is effective.""")
     public static final class SetBaseLoad extends Upload {
         @Parameters(index = "1..*", paramLabel = "TIME=KW", description = "The start and load of a half hour.")
         private Map<String, String> loadKwByStart = new LinkedHashMap<>();
@@ -189,7 +196,13 @@ public final class UploadCommands {
         }
     }
 
-    @Command(name = "supply", description = "Replaces the supply tranches of some slots at supply points.")
+    @Command(
+            name = "supply",
+            description = "Replaces the supply tranches of some slots at supply points.",
+            footer = """
+
+            Each slot of a file takes its latest publication whose published_at has passed. In the cluster, a slot \
+            keeps the tranches with the latest issue time. If it keeps others, the command warns and exits with 1.""")
     public static final class PublishSupply extends Upload {
         @Parameters(
                 index = "1",

@@ -32,7 +32,7 @@ import org.gridmarket.protocol.v1.GatewayServiceGrpc;
 import org.gridmarket.protocol.v1.ShardEvents;
 import org.jspecify.annotations.Nullable;
 
-/** Sends commands and reads a token's events on the gateway stream, as docs/grpc-api.md tells a client in another language to. It is thread-safe. */
+/** Sends commands and reads a token's events on the gateway stream, as docs/reference/client.md tells a client in another language to. It is thread-safe. */
 final class GatewayStream implements AutoCloseable {
     private static final long MAX_SILENCE_NANOS = TimeUnit.SECONDS.toNanos(2);
     private static final Set<Status.Code> FINAL_CODES = Set.of(

@@ -15,7 +15,7 @@ import org.gridmarket.protocol.v1.GatewayRequest;
 import org.gridmarket.protocol.v1.GatewayResponse;
 import org.gridmarket.protocol.v1.UndecidedOutcome;
 
-/** The unanswered commands of a {@link GatewayStream}, which it repeats as docs/grpc-api.md requires. It is not thread-safe. */
+/** The unanswered commands of a {@link GatewayStream}, which it repeats as docs/reference/client.md requires. It is not thread-safe. */
 final class StreamedCommands {
     private static final int MAX_BATCH_SIZE = 500;
 

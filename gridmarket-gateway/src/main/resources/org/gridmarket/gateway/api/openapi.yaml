@@ -5,7 +5,8 @@ info:
   description: >-
     Any node serves every call. Power is in kW, energy in kWh, prices in pounds per MWh and money in pounds, as exact
     decimals. Power and energy are positive for import, and an amount is positive when the device pays. A request may
-    give any number as a string. A body with an unknown field is rejected.
+    give any number as a string. A body with an unknown field is rejected. Input is rounded toward zero to whole W and
+    Wh. Ids in paths are percent-encoded.
 security:
   - bearerToken: []
 
@@ -34,6 +35,7 @@ paths:
     post:
       operationId: submitCommands
       summary: Submits commands of any devices, and returns a result for each, in order.
+      description: A device's commands execute in order, and an amendment needs its side. Repeating a batch is safe.
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/CommandBatch"}}}
@@ -47,6 +49,7 @@ paths:
     get:
       operationId: exportOrders
       summary: Lists every live order of the token, and the cursor from which /v1/events has exactly the later events.
+      description: It needs a leader on every shard. A command that is in flight may execute after the snapshot.
       responses:
         "200":
           description: Success. The CSV has only the orders, without their schedules.
@@ -58,6 +61,9 @@ paths:
     get:
       operationId: streamFleetEvents
       summary: Streams all events of the token. A message has a list named events, and the cursor after them as its id.
+      description: >-
+        A stream from now needs a position from a replica of every shard, and gets 503 if it has none within 8 s. If a leader
+        is silent, some earlier events can arrive too.
       parameters:
         - {name: after, in: query, description: "start, now or a cursor. Default now.", schema: {type: string}}
         - {name: Last-Event-ID, in: header, description: Overrides after., schema: {type: string}}
@@ -73,10 +79,13 @@ paths:
     get:
       operationId: listEvents
       summary: Returns a page or a stream of the device's events.
+      description: >-
+        A page also ends after 100,000 schedule changes. Without after, it starts at the oldest retained event. A stream sends
+        a comment after 15 s without an event, and has cursors as ids if it starts from one.
       parameters:
         - name: after
           in: query
-          description: The cursor of a page, or an event sequence if no recovery has affected the device. Default 0.
+          description: The cursor of a page, at first 0@0. A plain event sequence gets 410 once a recovery has affected the device.
           schema: {type: string}
         - name: limit
           in: query
@@ -632,6 +641,7 @@ paths:
     get:
       operationId: exportSettlement
       summary: Exports up to 400 days of postings by slot and market.
+      description: A failure aborts the connection before the last chunk. A period that a forced recovery has left incomplete gets 410.
       parameters:
         - name: from
           in: query
@@ -653,6 +663,9 @@ paths:
     get:
       operationId: exportInvoices
       summary: Exports the token's schedule changes of a final period, and their totals by aggregator.
+      description: >-
+        The lines are in no particular order, and a failure aborts the connection before the last chunk. A slot that has not
+        ended gets 400. A period before the retention of statements, or that a forced recovery has left incomplete, gets 410.
       parameters:
         - {name: from, in: query, required: true, description: The start of the first slot., schema: {type: string, format: date-time}}
         - {name: to, in: query, required: true, description: The end of the last slot., schema: {type: string, format: date-time}}
@@ -814,7 +827,7 @@ components:
     IfMatch:
       name: If-Match
       in: header
-      description: The ETag of the market, the parameters or the tokens. The call gets 412 if what it overwrites has changed since.
+      description: The ETag of the market, the parameters or the tokens. The call gets 412 if what it overwrites has changed since. Without it, the node takes the version at the call's arrival, and the call gets 409 if another change overtakes it.
       schema: {type: string}
 
   responses:
@@ -831,6 +844,9 @@ components:
     EventType: {type: string, enum: [accepted, amended, cancelled, refused, filled, released, curtailed, expired]}
     RefusalReason:
       type: string
+      description: >-
+        quote_expired: the quote is over 1 s old, or predates a change of leader. duplicate_order_id: the id's order is live, or
+        traded in a slot that is still open. direction_unsupported: the device's rating on that side is 0.
       enum:
         - quote_expired
         - quote_unfillable
@@ -1107,7 +1123,12 @@ components:
         bookedKw: {type: number}
         constraint: {$ref: "#/components/schemas/Constraint"}
         bindingMarketId: {type: string}
-    Constraint: {type: string, enum: [none, not_open, max_power, limit_price, no_headroom, holdback, advance_share, part_slot]}
+    Constraint:
+      type: string
+      description: >-
+        What keeps the order from taking more power in a slot. holdback: the headroom opens to its service level nearer the gate.
+        advance_share: it has booked all that it may ahead of a shortage. part_slot: its window covers only part of a scarce slot.
+      enum: [none, not_open, max_power, limit_price, no_headroom, holdback, advance_share, part_slot]
     Statement:
       type: object
       required: [homeId, energyKwh, amountGbp, releaseMarginGbp, lines]

@@ -31,7 +31,7 @@ public record NodeBundle(Path directory, Settings settings, ControlState initial
     /** For one core and 4 GiB; journal/node-process.md compares the collectors. */
     private static final List<String> JVM_OPTIONS = List.of(
             // G1 avoids full collections of up to 0.5 s, but takes up to 6% more of the core. Use it where the
-            // longest pause matters more than capacity; docs/operations.md has its options.
+            // longest pause matters more than capacity; docs/reference/node.md has its options.
             "-XX:+UseSerialGC",
             "-XX:MaxRAMPercentage=70",
             // Each growth of the heap costs a full collection. Untouched pages use no memory.
@@ -52,7 +52,7 @@ public record NodeBundle(Path directory, Settings settings, ControlState initial
             "-XX:-UsePerfData",
             "-XX:+ExitOnOutOfMemoryError",
             "--enable-native-access=ALL-UNNAMED",
-            // SOFAJRaft has old generated code. docs/security.md describes the exposure.
+            // SOFAJRaft has old generated code. docs/reference/security.md describes the exposure.
             "-Dcom.google.protobuf.use_unsafe_pre22_gencode",
             // One pool of small chunks for all sockets, and no large buffers kept by each thread.
             "-Dio.grpc.netty.useCustomAllocator=false",

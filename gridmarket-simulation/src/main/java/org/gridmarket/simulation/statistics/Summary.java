@@ -7,8 +7,8 @@ import org.gridmarket.core.order.Side;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The figures of a run, as written to {@code summary.json} and defined in {@code docs/simulation.md}. A ratio with a
- * zero divisor is null. Map keys are lower-case names or ISO dates.
+ * The figures of a run, as written to {@code summary.json} and defined in {@code docs/reference/simulation.md}.
+ * A ratio with a zero divisor is null. Map keys are lower-case names or ISO dates.
  */
 public record Summary(
         int formatVersion,
