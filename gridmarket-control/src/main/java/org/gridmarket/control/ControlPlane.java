@@ -7,29 +7,21 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.stream.Collectors;
 import org.gridmarket.control.placement.CellLayout;
 import org.gridmarket.core.InvalidInputException;
-import org.gridmarket.core.market.MarketShard;
 import org.gridmarket.protocol.control.ClusterStatus;
 import org.gridmarket.protocol.control.ControlState;
 import org.gridmarket.protocol.control.NodeStatus;
 import org.gridmarket.protocol.v1.MarketMove;
-import org.gridmarket.replication.ReplicaStatus;
 import org.gridmarket.replication.ReplicatedLog;
 import org.gridmarket.replication.ReplicationHost;
 import org.gridmarket.replication.transport.NodeTransport;
-import org.gridmarket.shard.DiskSpace;
 import org.gridmarket.shard.ShardHost;
 import org.gridmarket.shard.ShardLeader;
-import org.gridmarket.shard.ShardReplica;
-import org.gridmarket.shard.ShardView;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -39,7 +31,6 @@ import org.slf4j.LoggerFactory;
  */
 public final class ControlPlane implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(ControlPlane.class);
-    private static final long NOT_PAUSED = -1;
     private static final long RECONCILE_INTERVAL_MILLIS = 500;
     private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(10);
 
@@ -52,17 +43,11 @@ public final class ControlPlane implements AutoCloseable {
     private final NodeReplacer replacer;
     private final ControlPeers peers;
     private final LeaderBalancer leaderBalancer;
+    private final UpgradeCompleter upgradeCompleter;
+    private final NodePause pause;
+    private final NodeStatusReporter reporter;
     private final MemoryAdmission memoryAdmission = new MemoryAdmission(this::fetchStatus);
     private final ExecutorService threads = Executors.newFixedThreadPool(4, new DefaultThreadFactory("control", true));
-    private volatile Map<Integer, String> recoveryProblemsByShardId = Map.of();
-    private volatile Map<Integer, Integer> unconfirmedCountsByShardId = Map.of();
-
-    /** The node is paused until the control state's resume count exceeds this. */
-    private volatile long pauseResumeCount = NOT_PAUSED;
-
-    private volatile long pauseStartNanos;
-    private volatile Map<Integer, Integer> droppedCountsByShardId = Map.of();
-    private volatile boolean serving;
 
     private interface Step {
         void run() throws IOException, InterruptedException;
@@ -83,11 +68,14 @@ public final class ControlPlane implements AutoCloseable {
                 directory,
                 shardHost,
                 () -> new ControlReplica(replication, directory.getLogDirectory(), initialState, cache));
-        peers = new ControlPeers(transport, cache, replicas::findControlReplica, this::describeNode);
+        pause = new NodePause(cache, shardHost);
+        reporter = new NodeStatusReporter(cache, shardHost, replicas, pause, memoryAdmission);
+        peers = new ControlPeers(transport, cache, replicas::findControlReplica, reporter::describeNode);
         replacer = new NodeReplacer(peers, createProposer());
         membership = new MembershipReconciler(peers, createProposer());
         parameters = new ParameterReconciler(peers, createProposer());
         leaderBalancer = new LeaderBalancer(nodeId, peers);
+        upgradeCompleter = new UpgradeCompleter(nodeId, cache, peers);
     }
 
     /** Updates the cache and starts the node's replicas. With an empty disk it blocks until a peer responds. */
@@ -103,37 +91,23 @@ public final class ControlPlane implements AutoCloseable {
 
     /** Records, for status reports, that the node accepts clients. */
     public void markServing() {
-        serving = true;
+        reporter.setServing(true);
     }
 
     /** Stops serving in status reports, and transfers the node's leaderships. It blocks. A paused shard must get no further entry. */
     public void transferLeaderships() throws InterruptedException {
-        serving = false;
-        if (!isPaused()) {
+        reporter.setServing(false);
+        if (!pause.isPaused()) {
             new LeadershipHandover(peers, getView()).transferShards(getLocalLogs());
         }
     }
 
-    /** Sets whether the node proposes no market entries and keeps its snapshots current, as an upgrade needs. */
-    public synchronized void setPaused(boolean paused, long resumeCount) {
-        if (resumeCount >= pauseResumeCount) {
-            if (paused && !isPaused()) {
-                pauseStartNanos = System.nanoTime();
-            }
-            pauseResumeCount = paused ? resumeCount : NOT_PAUSED;
-            applyPause();
-        }
+    public NodePause getPause() {
+        return pause;
     }
 
-    public boolean isPaused() {
-        return pauseResumeCount >= getView().getState().getResumeCount();
-    }
-
-    /** Returns the real time since the node was paused, or 0 if it is not paused. */
-    long getPausedMillis() {
-        return isPaused()
-                ? Duration.ofNanos(System.nanoTime() - pauseStartNanos).toMillis()
-                : 0;
+    CompletableFuture<ClusterStatus> collectStatus() {
+        return StatusCollector.collectClusterStatus(peers, getView());
     }
 
     /** Assigns a node's replicas to a spare, and returns before they have moved. It blocks. */
@@ -158,23 +132,6 @@ public final class ControlPlane implements AutoCloseable {
         return replicas.getLogs();
     }
 
-    /** Asks every node for its status. It does not need the control shard. */
-    CompletableFuture<ClusterStatus> collectStatus() {
-        ControlView view = getView();
-        return new StatusCollector(peers, 1, Duration.ZERO)
-                .collectStatuses(view.getNodeIds())
-                .thenApply(statuses -> StatusReports.describeCluster(
-                        view,
-                        view.getState().getMembersList().stream()
-                                .map(member ->
-                                        statuses
-                                                .getOrDefault(member.getId(), NodeStatus.getDefaultInstance())
-                                                .toBuilder()
-                                                .setMember(member)
-                                                .build())
-                                .toList()));
-    }
-
     /** Throws {@link InvalidInputException} if a reachable node of {@code nodeIds} cannot take {@code addedBytes} and leave room for orders. It blocks. */
     public void checkMemory(List<String> nodeIds, long addedBytes) {
         memoryAdmission.checkMemory(nodeIds, addedBytes);
@@ -189,30 +146,6 @@ public final class ControlPlane implements AutoCloseable {
         return peers.fetchStatus(peerId);
     }
 
-    private NodeStatus describeNode() {
-        DiskSpace disk = shardHost.getDiskSpace();
-        return StatusReports.describeNode(serving, cache, getLocalLogs()).toBuilder()
-                .setPaused(isPaused())
-                .setRulesVersion(MarketShard.RULES_VERSION)
-                .setControlRulesVersion(getView().getState().getRulesVersion())
-                .setDiskFreeBytes(disk.freeBytes())
-                .setDiskTotalBytes(disk.totalBytes())
-                .setDiskState(disk.getState())
-                .setMemoryUsedBytes(shardHost.getMarketMemory().usedBytes())
-                .setMemoryLimitBytes(shardHost.getMarketMemory().limitBytes())
-                .setMemoryState(shardHost.getMarketMemory().getState())
-                .putAllReservedMoveBytes(memoryAdmission.getReservations())
-                .putAllParameterHashes(listLeaders().stream()
-                        .collect(Collectors.toMap(
-                                leader -> leader.getReplica().getShardId(),
-                                leader -> StatusReports.hashParameters(
-                                        leader.getState().getParameters()))))
-                .putAllRecoveryProblems(recoveryProblemsByShardId)
-                .putAllUnconfirmedMarketCounts(unconfirmedCountsByShardId)
-                .putAllDroppedInputCounts(droppedCountsByShardId)
-                .build();
-    }
-
     private void followChanges(ControlFollower follower) throws InterruptedException {
         follower.followChanges();
         if (getLocalLogs().values().stream().anyMatch(log -> log.getLeaderHint() == null)) {
@@ -224,26 +157,13 @@ public final class ControlPlane implements AutoCloseable {
     private void reconcileReplicas() throws IOException, InterruptedException {
         Thread.sleep(RECONCILE_INTERVAL_MILLIS);
         replicas.startAssignedReplicas(getView());
-        applyPause();
+        pause.applyPause();
         for (Map.Entry<Integer, ReplicatedLog<?>> entry : getLocalLogs().entrySet()) {
             leaderBalancer.checkShard(
                     entry.getKey(), entry.getValue(), getView().getReplicaNodeIds(entry.getKey()));
         }
         replicas.deleteRetiredReplicas(getView(), peers);
-        unconfirmedCountsByShardId = listLeaders().stream()
-                .collect(Collectors.toMap(
-                        leader -> leader.getReplica().getShardId(),
-                        leader -> leader.getState()
-                                .query(shard ->
-                                        shard.queries().getUnconfirmedEpochs().size())));
-        droppedCountsByShardId = listLeaders().stream()
-                .collect(Collectors.toMap(
-                        leader -> leader.getReplica().getShardId(),
-                        leader -> leader.getState().query(ShardView::droppedInputCount)));
-        recoveryProblemsByShardId = listLeaders().stream()
-                .collect(Collectors.toMap(
-                        leader -> leader.getReplica().getShardId(),
-                        leader -> StatusReports.describeRecovery(leader, getView())));
+        reporter.sampleLeaders();
     }
 
     private void reconcileMembership() throws InterruptedException {
@@ -255,7 +175,7 @@ public final class ControlPlane implements AutoCloseable {
             membership.reconcileShard(getView().getShard(entry.getKey()), entry.getValue());
         }
         replacer.repairCell(Maps.transformValues(logs, ReplicatedLog::getStatus));
-        completeUpgradeIfReady(logs.get(CellLayout.CONTROL_SHARD_ID));
+        upgradeCompleter.completeUpgradeIfReady(logs.get(CellLayout.CONTROL_SHARD_ID));
     }
 
     private void restoreLostMembership() throws InterruptedException {
@@ -266,29 +186,9 @@ public final class ControlPlane implements AutoCloseable {
         }
     }
 
-    private void completeUpgradeIfReady(@Nullable ReplicatedLog<?> controlLog) throws InterruptedException {
-        if (getView().isUpgradePending() && canCompleteUpgrade(controlLog)) {
-            LOGGER.info("Every shard can run rules version {}, so the upgrade completes", MarketShard.RULES_VERSION);
-            createProposer().updateStateWithoutPropagationWait(UpgradeGate::completeUpgrade);
-        }
-    }
-
-    /** Only the control shard's leader asks every node. Each other node asks one random node of that shard. */
-    private boolean canCompleteUpgrade(@Nullable ReplicatedLog<?> controlLog) {
-        if (controlLog != null && controlLog.isElected()) {
-            ClusterStatus status = collectStatus().join();
-            return UpgradeGate.isClusterReady(status)
-                    || status.getNodesList().stream().anyMatch(UpgradeGate::hasCompletedUpgrade);
-        }
-        return getView().listPeerIds(nodeId).stream()
-                .limit(1)
-                .map(peers::fetchStatus)
-                .anyMatch(UpgradeGate::hasCompletedUpgrade);
-    }
-
     private void reconcileParameters() throws InterruptedException {
         ControlView view = getView();
-        for (ShardLeader leader : listLeaders()) {
+        for (ShardLeader leader : shardHost.listLeaders()) {
             parameters.reconcileShard(leader, view);
         }
         try {
@@ -297,26 +197,6 @@ public final class ControlPlane implements AutoCloseable {
         } catch (ExecutionException exception) {
             throw new IllegalStateException(exception);
         }
-    }
-
-    @SuppressWarnings("FutureReturnValueIgnored") // The next step repeats a snapshot that failed.
-    private synchronized void applyPause() {
-        boolean paused = isPaused();
-        for (ShardReplica replica : shardHost.listReplicas()) {
-            replica.setPaused(paused);
-            ReplicaStatus status = replica.getLog().getStatus();
-            boolean hasApplied = status.appliedIndex() == status.lastLogIndex();
-            if (paused && hasApplied && status.snapshotIndex() < status.lastLogIndex()) {
-                replica.getLog().takeSnapshot();
-            }
-        }
-    }
-
-    private List<ShardLeader> listLeaders() {
-        return shardHost.listReplicas().stream()
-                .map(ShardReplica::findLeader)
-                .filter(Objects::nonNull)
-                .toList();
     }
 
     private void repeatStep(Step step) {

@@ -71,7 +71,8 @@ public final class RoutingService extends RoutingServiceGrpc.RoutingServiceImplB
         observer.onNext(GetClockResponse.newBuilder()
                 .setMarketMillis(millis.getAsLong())
                 .setSpeed(clock.speed())
-                .setPausedMillis(clock.simulated() ? (long) ((double) control.getPausedMillis() * clock.speed()) : 0)
+                .setPausedMillis(
+                        clock.simulated() ? (long) ((double) control.getPause().getPausedMillis() * clock.speed()) : 0)
                 .build());
         observer.onCompleted();
     }

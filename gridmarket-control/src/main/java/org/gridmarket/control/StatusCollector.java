@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.gridmarket.client.Futures;
+import org.gridmarket.protocol.control.ClusterStatus;
 import org.gridmarket.protocol.control.NodeStatus;
 
 /**
@@ -92,5 +93,21 @@ final class StatusCollector {
             parts.forEach(part -> statusesByNodeId.putAll(part.join()));
             return statusesByNodeId;
         });
+    }
+
+    /** Asks every node for its status. It does not need the control shard. */
+    static CompletableFuture<ClusterStatus> collectClusterStatus(ControlPeers peers, ControlView view) {
+        return new StatusCollector(peers, 1, Duration.ZERO)
+                .collectStatuses(view.getNodeIds())
+                .thenApply(statuses -> StatusReports.describeCluster(
+                        view,
+                        view.getState().getMembersList().stream()
+                                .map(member ->
+                                        statuses
+                                                .getOrDefault(member.getId(), NodeStatus.getDefaultInstance())
+                                                .toBuilder()
+                                                .setMember(member)
+                                                .build())
+                                .toList()));
     }
 }

@@ -267,8 +267,11 @@ class FullDiskTest {
         awaitCondition().during(Duration.ofMillis(1200)).until(() -> {
             host.setMemoryLimitBytes(host.getMarketMemory().usedBytes() * 100 / percent);
             return ShardCluster.NODE_IDS.stream()
-                    .allMatch(nodeId ->
-                            cluster.getHost(nodeId).requireReplica(FAR_SHARD).getMemoryState() == expectedState);
+                    .allMatch(nodeId -> cluster.getHost(nodeId)
+                                    .requireReplica(FAR_SHARD)
+                                    .getResources()
+                                    .getMemoryState()
+                            == expectedState);
         });
     }
 
@@ -278,6 +281,7 @@ class FullDiskTest {
                 .until(() -> ShardCluster.NODE_IDS.stream()
                         .allMatch(nodeId -> cluster.getHost(nodeId)
                                         .requireReplica(FAR_SHARD)
+                                        .getResources()
                                         .getDiskState()
                                 == expectedState));
     }

@@ -105,7 +105,7 @@ public final class ShardHost implements AutoCloseable {
         schedulePeriodically(
                 compressionScheduler,
                 COMPRESSION_POLL_MILLIS,
-                () -> listReplicas().forEach(ShardReplica::compressHistory));
+                () -> listReplicas().forEach(replica -> HistoryCompressionTask.compressSegment(replica, node.cpu())));
         schedulePeriodically(HASH_REPORT_MILLIS, () -> listReplicas().forEach(this::sendHashReport));
         schedulePeriodically(
                 CURVE_MEMORY_REPORT_MILLIS,
@@ -115,7 +115,11 @@ public final class ShardHost implements AutoCloseable {
     /** Starts this node's replica in the background, unless it runs. An empty directory recovers from the peers. */
     public synchronized void startReplica(int shardId) {
         if (!replicasByShardId.containsKey(shardId)) {
-            ShardReplica replica = new ShardReplica(shardId, ShardDirectory.of(shardsDirectory, shardId), node);
+            ShardReplica replica = new ShardReplica(
+                    shardId,
+                    ShardDirectory.of(shardsDirectory, shardId),
+                    node,
+                    replication.getOptions().snapshotLogBytes() / 2);
             replica.start(replication);
             replicasByShardId.put(shardId, replica);
         }
@@ -165,6 +169,13 @@ public final class ShardHost implements AutoCloseable {
     /** Returns the running replicas by ascending shard id. */
     public List<ShardReplica> listReplicas() {
         return List.copyOf(replicasByShardId.values());
+    }
+
+    /** Returns this node's leaderships by ascending shard id. */
+    public List<ShardLeader> listLeaders() {
+        return replicasByShardId.values().stream()
+                .flatMap(replica -> Stream.ofNullable(replica.findLeader()))
+                .toList();
     }
 
     public Rounds getRounds() {
@@ -243,8 +254,7 @@ public final class ShardHost implements AutoCloseable {
     }
 
     private long findMaxEntryWaitNanos() {
-        return listReplicas().stream()
-                .flatMap(replica -> Stream.ofNullable(replica.findLeader()))
+        return listLeaders().stream()
                 .mapToLong(leader -> leader.getSequencer().getMeanWaitNanos())
                 .max()
                 .orElse(0);
@@ -254,8 +264,8 @@ public final class ShardHost implements AutoCloseable {
         disks.takeSample(getMarketMemory().getState());
         for (ShardReplica replica : listReplicas()) {
             List<String> nodeIds = node.routing().getReplicaNodeIds(replica.getShardId());
-            replica.setDiskState(disks.getQuorumState(nodeIds));
-            replica.setMemoryState(disks.getWorstMemoryState(nodeIds));
+            replica.getResources().setDiskState(disks.getQuorumState(nodeIds));
+            replica.getResources().setMemoryState(disks.getWorstMemoryState(nodeIds));
         }
     }
 

@@ -259,12 +259,12 @@ public final class ShardLeader {
 
         @Override
         public MemoryState getMemoryState() {
-            return replica.getMemoryState();
+            return replica.getResources().getMemoryState();
         }
 
         @Override
         public DiskState getDiskState() {
-            return replica.getDiskState();
+            return replica.getResources().getDiskState();
         }
 
         @Override

@@ -71,7 +71,7 @@ public final class RebalancingService extends RebalancingGrpc.RebalancingImplBas
                     .thenCompose(createdIds -> starts.submitChange(view -> {
                         MoveChanges.checkMarketsExist(view, request, createdIds);
                         ControlChange change = planner.apply(view);
-                        if (change.getMarketsCount() > 0 && control.isPaused()) {
+                        if (change.getMarketsCount() > 0 && control.getPause().isPaused()) {
                             throw Status.UNAVAILABLE
                                     .withDescription("no move starts while the cluster is paused")
                                     .asRuntimeException();

@@ -105,7 +105,7 @@ final class MemoryAdmission {
     /** {@code state} is the one that any node of the shard reports from its own {@code limitBytes} on. */
     private boolean exceedsLimit(long limitBytes, MemoryState state) {
         return requiredBytes > limitBytes
-                || leader.getReplica().getMemoryState().compareTo(state) >= 0;
+                || leader.getReplica().getResources().getMemoryState().compareTo(state) >= 0;
     }
 
     /** An invalid operation adds nothing. The shard reports the error when it reaches the operation. */

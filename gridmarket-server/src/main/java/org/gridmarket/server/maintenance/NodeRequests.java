@@ -125,11 +125,12 @@ public final class NodeRequests implements AutoCloseable {
                         shards.requireReplica(request.getListCopiesShardId()).describeMarketCopies());
             case OVERRIDE_REJOIN_GATE -> control.getLocalLogs().values().forEach(log -> overrideGate(log, response));
             case SET_PAUSED ->
-                control.setPaused(
-                        request.getSetPaused(),
-                        request.hasPause()
-                                ? request.getPause().getResumeCount()
-                                : control.getView().getState().getResumeCount());
+                control.getPause()
+                        .setPaused(
+                                request.getSetPaused(),
+                                request.hasPause()
+                                        ? request.getPause().getResumeCount()
+                                        : control.getView().getState().getResumeCount());
             case GATEWAY_NODE_ID -> response.setGatewayToken(gatewayTokens.issueToken(request.getGatewayNodeId()));
             case READ_EXPORT -> readChunk(request.getReadExport(), response);
             case CLOSE_EXPORT_ID -> exportsById.invalidate(request.getCloseExportId());

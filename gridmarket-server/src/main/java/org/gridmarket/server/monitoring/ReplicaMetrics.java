@@ -37,7 +37,7 @@ public record ReplicaMetrics(ControlPlane control, ShardHost host) implements Me
             samples.addFlag(
                     "disk.full",
                     "1 if new orders are refused for lack of disk space",
-                    replica.getDiskState() != DiskState.DISK_OK);
+                    replica.getResources().getDiskState() != DiskState.DISK_OK);
             samples.addGauge(
                     "backlog.seconds",
                     "Estimated CPU time for the stored entries that are not applied",

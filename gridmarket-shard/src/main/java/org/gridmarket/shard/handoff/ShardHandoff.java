@@ -2,35 +2,25 @@ package org.gridmarket.shard.handoff;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
-import com.google.protobuf.UnsafeByteOperations;
 import java.util.List;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import org.gridmarket.core.InvalidInputException;
-import org.gridmarket.core.config.Parameter;
 import org.gridmarket.core.market.MarketImport;
 import org.gridmarket.core.market.MarketShard;
-import org.gridmarket.core.market.ShardQueries;
 import org.gridmarket.core.settlement.SettlementRow;
-import org.gridmarket.protocol.MarketViewCodec;
 import org.gridmarket.protocol.control.LostStay;
 import org.gridmarket.protocol.control.MarketAssignment;
 import org.gridmarket.protocol.control.MarketCopy;
 import org.gridmarket.protocol.control.StaySelection;
 import org.gridmarket.protocol.v1.MarketMove;
-import org.gridmarket.protocol.v1.ViewProto;
-import org.gridmarket.protocol.v1.log.Departure;
 import org.gridmarket.protocol.v1.log.HandoffDelivery;
 import org.gridmarket.protocol.v1.log.HandoffPackage;
 import org.gridmarket.protocol.v1.log.HandoffProgress;
 import org.gridmarket.protocol.v1.log.HandoffProgress.Phase;
 import org.gridmarket.protocol.v1.log.HandoffState;
 import org.gridmarket.protocol.v1.log.HandoffStep;
-import org.gridmarket.protocol.v1.log.MoveRecord;
 import org.gridmarket.protocol.v1.log.RecoveryPlan;
-import org.gridmarket.protocol.v1.log.RetainedCopyChange;
-import org.gridmarket.protocol.v1.log.SettlementGap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,19 +39,13 @@ public final class ShardHandoff {
     private static final String LOST_MOVE_ERROR = "a forced recovery of the source interrupted the move";
 
     private final MarketShard markets;
-
     private final HandoffOutput output;
-    private final Set<String> departedMarketIds;
-    private final Set<String> incompleteMarketIds;
-    private final SettlementAdjustments adjustments = new SettlementAdjustments();
+    private final MoveSettlement settlement;
+    private final MarketTransfers transfers;
+    private final MoveRepair repair;
     private final Arrivals arrivals;
-    private final MarketCopies copies;
-    private final MarketHistories histories;
-    private final SettlementGaps settlementGaps;
     private CopiedChains chains;
     private ByteString packageBytes;
-    private long maxLostMoveId;
-    private int recoveryEpoch;
 
     /** The market day of the last entry. */
     private long expiryDay;
@@ -74,22 +58,16 @@ public final class ShardHandoff {
     private volatile long expiredBeforeMillis;
 
     public ShardHandoff(HandoffState state, MarketShard markets, HandoffOutput output) {
-
         this.markets = markets;
         this.output = output;
-        departedMarketIds = new TreeSet<>(state.getDepartedMarketIdsList());
-        incompleteMarketIds = new TreeSet<>(state.getIncompleteMarketIdsList());
-        adjustments.addRows(state.getSettlementAdjustmentsList());
+        settlement = new MoveSettlement(state, markets, output);
+        transfers = new MarketTransfers(state, markets, output, settlement);
+        repair = new MoveRepair(state, markets, output, transfers, settlement);
         chains = new CopiedChains(state.getCopiedChainsList());
         arrivals = new Arrivals(state);
-        copies = new MarketCopies(state);
-        histories = new MarketHistories(state, markets.getQueries());
         expiryDay = TimeUnit.MILLISECONDS.toDays(markets.getQueries().getMarketMillis());
-        settlementGaps = new SettlementGaps(state);
         packageBytes = state.getPackageBytes();
         progress = state.getProgress();
-        maxLostMoveId = state.getMaxLostMoveId();
-        recoveryEpoch = state.getRecoveryEpoch();
         minRoutingVersion = state.getMinRoutingVersion();
         expiredBeforeMillis = state.getExpiredBeforeMillis();
     }
@@ -102,20 +80,15 @@ public final class ShardHandoff {
     }
 
     public HandoffState captureState() {
-        return histories
-                .addToState(copies.createState())
-                .setProgress(progress)
-                .setMaxLostMoveId(maxLostMoveId)
-                .setRecoveryEpoch(recoveryEpoch)
+        HandoffState.Builder state = transfers.createState();
+        settlement.addToState(state);
+        repair.addToState(state);
+        return state.setProgress(progress)
                 .setArrivals(arrivals.captureState())
                 .setPackageBytes(packageBytes)
                 .addAllCopiedChains(chains.listChains())
-                .addAllDepartedMarketIds(departedMarketIds)
-                .addAllIncompleteMarketIds(incompleteMarketIds)
-                .addAllSettlementGaps(settlementGaps.listGaps())
                 .setMinRoutingVersion(minRoutingVersion)
                 .setExpiredBeforeMillis(expiredBeforeMillis)
-                .addAllSettlementAdjustments(encodeRows(adjustments.listRows(0, Long.MAX_VALUE)))
                 .build();
     }
 
@@ -124,15 +97,15 @@ public final class ShardHandoff {
     }
 
     public MarketHistories getHistories() {
-        return histories;
+        return transfers.getHistories();
     }
 
     public List<LostStay> selectStays(StaySelection selection) {
-        return histories.selectStays(selection, copies.listRetainedHistories());
+        return getHistories().selectStays(selection, transfers.getCopies().listRetainedHistories());
     }
 
     public SettlementGaps getSettlementGaps() {
-        return settlementGaps;
+        return settlement.getGaps();
     }
 
     public HandoffProgress getProgress() {
@@ -162,7 +135,7 @@ public final class ShardHandoff {
     }
 
     public boolean hasDeparted(String marketId) {
-        return departedMarketIds.contains(marketId);
+        return transfers.hasDeparted(marketId);
     }
 
     /** Returns a routing version from which no table assigns a released market to this shard. */
@@ -182,48 +155,40 @@ public final class ShardHandoff {
 
     /** Returns the rows to add to the ledgers' open rows. See {@link SettlementAdjustments}. */
     public List<SettlementRow> listAdjustments(long fromMillis, long toMillis) {
-        return adjustments.listRows(fromMillis, toMillis);
+        return settlement.getAdjustments().listRows(fromMillis, toMillis);
     }
 
     /** Settles the adjustments of the slots that have ended. Call it at the end of each entry. */
     public void settleEndedSlots() {
         long nowMillis = markets.getQueries().getMarketMillis();
-        adjustments.settleBefore(computeSlotStart(nowMillis), output);
+        settlement.settleEndedSlots();
         if (TimeUnit.MILLISECONDS.toDays(nowMillis) > expiryDay) {
             expiryDay = TimeUnit.MILLISECONDS.toDays(nowMillis);
-            histories.expireRows();
+            getHistories().expireRows();
         }
-    }
-
-    private long computeSlotStart(long millis) {
-        return millis - millis % markets.getQueries().getParameters().getSlotMillis();
     }
 
     /** Selects the stays whose departures this shard, whose id is {@code shardId}, has not stored. */
     public StaySelection selectLostDepartures(int shardId) {
-        return StaySelection.newBuilder()
-                .setSourceShardId(shardId)
-                .setAfterMoveId(getLastKnownMoveId())
-                .setFromMillis(computeSlotStart(markets.getQueries().getMarketMillis()))
-                .build();
+        return repair.selectLostDepartures(shardId, progress);
     }
 
     public List<MarketCopy> listCopies() {
-        return copies.listCopies(markets.getQueries().listMarketIds());
+        return transfers.getCopies().listCopies(markets.getQueries().listMarketIds());
     }
 
     /** Returns the departed markets that keep trades of which this shard has lost the events. */
     public List<String> listIncompleteMarketIds() {
-        return List.copyOf(incompleteMarketIds);
+        return repair.listIncompleteMarketIds();
     }
 
     /** Returns an id up to which the shard has stored or repaired its departures. */
     public long getLastKnownMoveId() {
-        return Math.max(progress.getMoveId() - (progress.getPhase() == Phase.OPEN ? 1 : 0), maxLostMoveId);
+        return repair.getLastKnownMoveId(progress);
     }
 
     public long countRetainedBytes() {
-        return copies.countRetainedBytes() + histories.countBytes();
+        return transfers.getCopies().countRetainedBytes() + getHistories().countBytes();
     }
 
     /** Returns the move for which the shard is frozen, or null. */
@@ -233,9 +198,7 @@ public final class ShardHandoff {
 
     /** Must precede every other input after a loss of entries, so that an outdated copy of a market emits nothing. */
     public void applyRecoveryPlan(RecoveryPlan plan, int epoch) {
-        recoveryEpoch = epoch;
-        histories.beginEpoch(plan.getEpochId());
-        plan.getLostDeparturesList().forEach(move -> repairDeparture(move, plan));
+        repair.repairDepartures(plan, epoch, progress);
         // Whether frozen markets arrived is unknown. If no shard has them, their retained packages are reinstated.
         if (isFrozen()) {
             endMove(Phase.FAILED, LOST_MOVE_ERROR);
@@ -246,90 +209,15 @@ public final class ShardHandoff {
                     .setAbort(LOST_MOVE_ERROR)
                     .build());
         }
-
-        maxLostMoveId = Math.max(maxLostMoveId, plan.getMaxLostMoveId());
-    }
-
-    private void repairDeparture(MarketMove move, RecoveryPlan plan) {
-        String marketId = move.getMarketIds(0);
-        ShardQueries queries = markets.getQueries();
-        boolean isHeld = queries.listMarketIds().contains(marketId);
-        if (!isHeld && move.getId() <= getLastKnownMoveId()) {
-            return;
-        }
-
-        List<LostStay> stays = plan.getLostStaysList().stream()
-                .filter(stay -> stay.getMarketId().equals(marketId))
-                .toList();
-        boolean hasLostEvents = false;
-        for (LostStay stay : stays) {
-            boolean isPresentStay = isHeld
-                    && stay.getArrivalMoveId()
-                            == copies.describeArrival(marketId).getMoveId();
-            long knownEventCount = isPresentStay ? countEvents(marketId) : stay.getArrivalEventCount();
-            hasLostEvents |= knownEventCount != stay.getDepartureEventCount();
-            settlementGaps.addGap(describeGap(stay, isPresentStay, move.getSourceShardId()));
-        }
-        settleLostStays(stays);
-        if (hasLostEvents) {
-            incompleteMarketIds.add(marketId);
-        }
-        MarketMove repair = move.toBuilder()
-                .setIsRepair(true)
-                .setHasLostEvents(hasLostEvents)
-                .build();
-        if (isHeld) {
-            removeMarkets(createMarketPackage(repair, marketId));
-        } else {
-            // The market both arrived and left in the lost entries.
-            output.onMove(MoveRecord.newBuilder().setMove(repair).build());
-        }
-    }
-
-    /** @param isPresentStay whether the shard's copy of the market has the first postings of {@code stay} */
-    private SettlementGap describeGap(LostStay stay, boolean isPresentStay, int shardId) {
-        ShardQueries queries = markets.getQueries();
-        // The second slot covers a destination whose clock was behind.
-        long toMillis = stay.getDepartureMillis()
-                + TimeUnit.HOURS.toMillis(queries.getParameters().get(Parameter.HORIZON_HOURS))
-                + 2 * queries.getParameters().getSlotMillis();
-        SettlementGap.Builder gap = SettlementGap.newBuilder()
-                .setMarketId(stay.getMarketId())
-                .setFromMillis(computeSlotStart(queries.getMarketMillis()))
-                .setToMillis(computeSlotStart(toMillis))
-                .setDepartureMoveId(stay.getDepartureMoveId())
-                .setSelection(selectLostDepartures(shardId));
-        if (isPresentStay || stay.getArrivalMoveId() == 0) {
-            gap.setKnownRows(MarketHistories.encodeRows(isPresentStay ? listOpenRows(stay.getMarketId()) : List.of()));
-        }
-        return gap.build();
-    }
-
-    private void settleLostStays(List<LostStay> stays) {
-        List<ViewProto.SettlementRow> rows = settlementGaps.closeGaps(stays);
-        rows.stream().map(MarketViewCodec::decode).forEach(output::onRecoveredPostings);
-        adjustments.addRows(rows);
-    }
-
-    private List<ViewProto.SettlementRow> listOpenRows(String marketId) {
-        return encodeRows(markets.getQueries().listLedgerRows(marketId, output.flushSettlement(), Long.MAX_VALUE));
-    }
-
-    private long countEvents(String marketId) {
-        return markets.getQueries().summarizeEventCounts(marketId).getSum();
     }
 
     public void applyStep(HandoffStep step) {
         if (step.hasRetainedCopies()) {
-            step.getRetainedCopies().getDiscardedList().forEach(copies::discardPackage);
-
-            step.getRetainedCopies()
-                    .getReinstatedList()
-                    .forEach(copy -> reinstateMarket(copy, step.getRetainedCopies()));
+            repair.changeRetainedCopies(step.getRetainedCopies(), progress);
             return;
         }
         if (step.hasLostStays()) {
-            settleLostStays(step.getLostStays().getStaysList());
+            settlement.settleLostStays(step.getLostStays().getStaysList());
             return;
         }
         if (!joinMove(step.getMoveId())) {
@@ -386,60 +274,8 @@ public final class ShardHandoff {
             // The move stays open, and its driver repeats the step.
             return;
         }
-        List<HandoffPackage> marketPackages = move.getMarketIdsList().stream()
-                .map(marketId -> createMarketPackage(move, marketId))
-                .toList();
-        marketPackages.forEach(copies::retainPackage);
-        HandoffPackage contents = createPackage(marketPackages);
-        removeMarkets(contents);
-        packageBytes = contents.toByteString();
+        packageBytes = transfers.exportMarkets(move).toByteString();
         progress = progress.toBuilder().setPhase(Phase.FROZEN).build();
-    }
-
-    private void removeMarkets(HandoffPackage contents) {
-        MarketMove move = contents.getRecord().getMove();
-        move.getMarketIdsList().forEach(markets::removeMarket);
-        move.getMarketIdsList().forEach(histories::removeMarket);
-        departedMarketIds.addAll(move.getMarketIdsList());
-        adjustments.addRows(contents.getOpenRowsList());
-        output.onMove(contents.getRecord());
-    }
-
-    private static HandoffPackage createPackage(List<HandoffPackage> marketPackages) {
-        HandoffPackage.Builder contents = HandoffPackage.newBuilder();
-        // A merge concatenates the repeated fields, and the packages agree in all others.
-        marketPackages.forEach(contents::mergeFrom);
-        return contents.build();
-    }
-
-    private HandoffPackage createMarketPackage(MarketMove move, String marketId) {
-        ShardQueries queries = markets.getQueries();
-        long settledBeforeMillis = output.flushSettlement();
-        HandoffPackage.Builder contents = HandoffPackage.newBuilder()
-                .setSettledBeforeMillis(settledBeforeMillis)
-                .addMarkets(UnsafeByteOperations.unsafeWrap(markets.encodeMarket(marketId)))
-                .addAllOpenRows(listOpenRows(marketId));
-        contents.addHistories(histories.appendDeparture(
-                marketId,
-                Departure.newBuilder()
-                        .setMoveId(move.getId())
-                        .setSourceShardId(move.getSourceShardId())
-                        .setArrivalMoveId(copies.describeArrival(marketId).getMoveId())
-                        .setTimeMillis(queries.getMarketMillis())
-                        .setEventCount(countEvents(marketId))
-                        .setOpenRows(MarketHistories.encodeRows(contents.getOpenRowsList()))
-                        .setSettledBeforeMillis(settledBeforeMillis)
-                        .build()));
-        contents.getRecordBuilder()
-                .setMove(move.toBuilder()
-                        .clearMarketIds()
-                        .addMarketIds(marketId)
-                        .setSourcePosition(output.getShiftedHistoryOffset()))
-                .setQuoteVersion(queries.getQuoteVersion())
-                .addPathsBuilder()
-                .addAllMarketIds(queries.listAncestorIds(marketId))
-                .addMarketIds(marketId);
-        return contents.build();
     }
 
     private void receiveDelivery(HandoffDelivery delivery) {
@@ -471,88 +307,23 @@ public final class ShardHandoff {
         HandoffPackage contents = parsePackage();
         MarketImport marketImport;
         try {
-            marketImport = prepareImport(contents);
+            marketImport = transfers.prepareImport(contents);
             marketImport.relinkEvents(
                     (deviceId, sequence) -> chains.getLastPosition(deviceId, sequence, progress.getHasExpiredEvents()));
         } catch (InvalidInputException exception) {
             endMove(Phase.FAILED, String.valueOf(exception.getMessage()));
             return;
         }
-        commitImport(marketImport, contents);
-
-        if (progress.getMoveId() <= maxLostMoveId) {
-            beginImportRecovery(contents, recoveryEpoch, histories.getShardEpochId());
-        }
+        transfers.commitImport(marketImport, contents, progress.getHasExpiredEvents());
+        repair.recoverLateImport(progress.getMoveId(), contents);
         arrivals.completeTransfer(contents.getRecord().getMove());
         endMove(Phase.IMPORTED, "");
     }
 
     /** Takes the frozen markets back, which the history records as a move from this shard to itself. */
     private void resumeMarkets() {
-        HandoffPackage contents = addressToSource(parsePackage());
-        commitImport(prepareImport(contents), contents);
-    }
-
-    private void reinstateMarket(MarketCopy copy, RetainedCopyChange change) {
-        HandoffPackage retained = copies.findPackage(copy);
-        if (retained == null || findPackage(copy.getMoveId()) != null) {
-            return;
-        }
-
-        MarketImport marketImport;
-        try {
-            marketImport = prepareImport(retained);
-        } catch (InvalidInputException exception) {
-            // The package stays, and the status reports the market as missing.
-            return;
-        }
-        commitImport(marketImport, markAsRepair(addressToSource(retained)));
-        beginImportRecovery(retained, change.getEpoch(), change.getEpochId());
-    }
-
-    /** @param epoch is 0 if an earlier release ran the recovery, or if a peer's disk was rolled back under an override of its gate */
-    private void beginImportRecovery(HandoffPackage contents, int epoch, long epochId) {
-        histories.beginEpoch(contents.getRecord().getMove().getMarketIdsList(), epochId);
-        markets.beginImportRecovery(contents.getRecord().getMove().getMarketIdsList(), Math.max(1, epoch));
-        output.onRecovery(markets.getQueries().getMarketMillis());
-    }
-
-    private static HandoffPackage addressToSource(HandoffPackage contents) {
-        HandoffPackage.Builder builder = contents.toBuilder();
-        MarketMove.Builder move = builder.getRecordBuilder().getMoveBuilder();
-        move.setDestinationShardId(move.getSourceShardId());
-        return builder.build();
-    }
-
-    private static HandoffPackage markAsRepair(HandoffPackage contents) {
-        HandoffPackage.Builder builder = contents.toBuilder();
-        builder.getRecordBuilder().getMoveBuilder().setIsRepair(true);
-        return builder.build();
-    }
-
-    private MarketImport prepareImport(HandoffPackage contents) {
-        return markets.prepareImport(
-                contents.getMarketsList().stream().map(ByteString::toByteArray).toList());
-    }
-
-    private void commitImport(MarketImport marketImport, HandoffPackage contents) {
-        // The record precedes the events that the import emits.
-        output.onMove(contents.getRecord().toBuilder()
-                .setHasExpiredEvents(progress.getHasExpiredEvents())
-                .build());
-        marketImport.commit();
-        MarketMove move = contents.getRecord().getMove();
-        move.getMarketIdsList()
-                .forEach(marketId -> copies.recordArrival(MarketCopy.newBuilder()
-                        .setMarketId(marketId)
-                        .setMoveId(move.getId())
-                        .setSourceShardId(move.getSourceShardId())
-                        .build()));
-        histories.addMarkets(contents.getHistoriesList());
-
-        contents.getRecord().getMove().getMarketIdsList().forEach(departedMarketIds::remove);
-        adjustments.subtractRows(contents.getOpenRowsList());
-        output.raiseSettledBeforeMillis(contents.getSettledBeforeMillis());
+        HandoffPackage contents = MarketTransfers.addressToSource(parsePackage());
+        transfers.commitImport(transfers.prepareImport(contents), contents, progress.getHasExpiredEvents());
     }
 
     private HandoffPackage parsePackage() {
@@ -561,9 +332,5 @@ public final class ShardHandoff {
         } catch (InvalidProtocolBufferException exception) {
             throw new IllegalStateException("the package of move " + progress.getMoveId() + " is malformed", exception);
         }
-    }
-
-    private static List<ViewProto.SettlementRow> encodeRows(List<SettlementRow> rows) {
-        return rows.stream().map(MarketViewCodec::encode).toList();
     }
 }

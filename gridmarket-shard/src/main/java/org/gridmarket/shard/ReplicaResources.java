@@ -1,0 +1,47 @@
+package org.gridmarket.shard;
+
+import com.google.common.collect.Comparators;
+import java.util.function.Supplier;
+import org.gridmarket.protocol.control.DiskState;
+import org.gridmarket.protocol.control.MemoryState;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The disk and memory states that limit what one shard accepts. It is thread-safe. */
+public final class ReplicaResources {
+    private static final Logger LOGGER = LoggerFactory.getLogger(ReplicaResources.class);
+
+    private final int shardId;
+    private final Supplier<MarketMemory> nodeMemory;
+    private volatile DiskState diskState = DiskState.DISK_OK;
+    private volatile MemoryState memoryState = MemoryState.MEMORY_OK;
+
+    ReplicaResources(int shardId, Supplier<MarketMemory> nodeMemory) {
+        this.shardId = shardId;
+        this.nodeMemory = nodeMemory;
+    }
+
+    /** Returns the state of the fullest disk that a commit needs. */
+    public DiskState getDiskState() {
+        return diskState;
+    }
+
+    void setDiskState(DiskState newState) {
+        if (newState != diskState) {
+            LOGGER.warn("The disk state of shard {} changes from {} to {}", shardId, diskState, newState);
+        }
+        diskState = newState;
+    }
+
+    /** Returns the state of the fullest heap among the shard's nodes. This node's is current, and its peers' are sampled. */
+    public MemoryState getMemoryState() {
+        return Comparators.max(memoryState, nodeMemory.get().getState());
+    }
+
+    void setMemoryState(MemoryState newState) {
+        if (newState != memoryState) {
+            LOGGER.warn("The memory state of shard {} changes from {} to {}", shardId, memoryState, newState);
+        }
+        memoryState = newState;
+    }
+}
