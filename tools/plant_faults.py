@@ -46,7 +46,7 @@ BUGS = {
         LOST_DATA,
     ),
     "no-rejoin-gate": PlantedBug(
-        "replication.rejoin.ReportSet",
+        "replication.rejoin.PeerLogStates",
         r"return listMissingMembers\(\)\.isEmpty\(\) && !lacksRecoveredLog\(\);",
         "return true;",
         "--nodes 3 --kinds old_disk_partitioned",
@@ -99,7 +99,7 @@ BUGS = {
     ),
     "fairness-history-not-in-snapshots": PlantedBug(
         "core.policy.HomeAccounts",
-        r"void transfer\(Codec codec\) \{",
+        r"void readOrWriteFields\(Codec codec\) \{",
         r"""\g<0>
         for (int row = 0; codec.isReading() && row < homes.getRowCount(); row++) {
             for (int column = 0; column < HomeRow.ACCOUNT_COUNT; column++) {

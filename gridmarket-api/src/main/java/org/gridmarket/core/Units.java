@@ -54,7 +54,7 @@ public final class Units {
 
     /** Converts pounds per MWh to pence per MWh. */
     public static int fromPoundsPerMwh(BigDecimal value, RoundingMode roundingMode) {
-        return Limits.checkPrice("price", scaleToLong(value, PRICE_DIGITS, roundingMode));
+        return InputBounds.checkPrice("price", scaleToLong(value, PRICE_DIGITS, roundingMode));
     }
 
     public static BigDecimal toPoundsPerMwh(long price) {

@@ -4,8 +4,8 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
+import org.gridmarket.core.InputBounds;
 import org.gridmarket.core.InvalidInputException;
-import org.gridmarket.core.Limits;
 import org.gridmarket.core.market.Operation;
 import org.gridmarket.core.network.BaseLoad;
 import org.gridmarket.core.network.FileRow;
@@ -225,7 +225,7 @@ public final class OperationCodec {
                 .setStartMillis(limit.startMillis())
                 .setAboveRating(limit.aboveRating())
                 .setReplace(limit.replace());
-        setIfDifferent(limit.endMillis(), Limits.MAX_TIME_MILLIS, message::setEndMillis);
+        setIfDifferent(limit.endMillis(), InputBounds.MAX_TIME_MILLIS, message::setEndMillis);
         setIfDifferent(limit.importLimitWatts(), ScheduledLimit.UNCHANGED, message::setImportLimitWatts);
         setIfDifferent(limit.exportLimitWatts(), ScheduledLimit.UNCHANGED, message::setExportLimitWatts);
         return message.build();
@@ -236,7 +236,7 @@ public final class OperationCodec {
                 marketId,
                 limit.getLimitId(),
                 limit.getStartMillis(),
-                limit.hasEndMillis() ? limit.getEndMillis() : Limits.MAX_TIME_MILLIS,
+                limit.hasEndMillis() ? limit.getEndMillis() : InputBounds.MAX_TIME_MILLIS,
                 limit.hasImportLimitWatts() ? limit.getImportLimitWatts() : ScheduledLimit.UNCHANGED,
                 limit.hasExportLimitWatts() ? limit.getExportLimitWatts() : ScheduledLimit.UNCHANGED,
                 limit.getAboveRating(),

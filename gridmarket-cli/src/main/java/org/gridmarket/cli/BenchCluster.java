@@ -19,8 +19,8 @@ import org.gridmarket.client.ClientOptions;
 import org.gridmarket.client.ClusterFile;
 import org.gridmarket.client.Futures;
 import org.gridmarket.client.GridClient;
+import org.gridmarket.core.InputBounds;
 import org.gridmarket.core.InvalidInputException;
-import org.gridmarket.core.Limits;
 import org.gridmarket.protocol.control.ControlState;
 import org.gridmarket.protocol.control.Load;
 import org.gridmarket.replication.CpuCores;
@@ -205,7 +205,7 @@ final class BenchCluster {
     }
 
     private void checkOptions() {
-        Limits.checkRange("cores per node", coresPerNode, 1, 1024);
-        Limits.checkRange("generator cores", maxGeneratorCores, 1, 1024);
+        InputBounds.checkRange("cores per node", coresPerNode, 1, 1024);
+        InputBounds.checkRange("generator cores", maxGeneratorCores, 1, 1024);
     }
 }

@@ -17,7 +17,7 @@ import org.gridmarket.client.ClientException;
 import org.gridmarket.client.ClusterFile;
 import org.gridmarket.client.Futures;
 import org.gridmarket.client.GridClient;
-import org.gridmarket.core.Limits;
+import org.gridmarket.core.InputBounds;
 import org.gridmarket.scenario.Scenario;
 import org.gridmarket.server.launcher.ClusterSpecification;
 import org.gridmarket.server.launcher.LocalCluster;
@@ -64,7 +64,7 @@ final class DemoCommand extends ClusterAction {
 
     @Override
     public Integer call() throws Exception {
-        Limits.checkRange(
+        InputBounds.checkRange(
                 "--duration-seconds", durationSeconds, 1, Duration.ofDays(1).toSeconds());
         return TerminationSignal.runCommand(stopRequest::countDown, super::call);
     }

@@ -12,8 +12,8 @@ import java.util.concurrent.Callable;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.gridmarket.client.ClusterFile;
+import org.gridmarket.core.InputBounds;
 import org.gridmarket.core.InvalidInputException;
-import org.gridmarket.core.Limits;
 import org.gridmarket.faultcheck.FaultCheck;
 import org.gridmarket.faultcheck.history.Findings;
 import org.gridmarket.faultcheck.history.LogCheck;
@@ -145,10 +145,10 @@ final class FaultCheckCommand implements Callable<Integer> {
         }
         if (remoteStep.clusterFile != null) {
             ClusterFile cluster = ClusterFile.read(remoteStep.clusterFile);
-            Limits.checkRange("duration in seconds", durationSeconds, 1, 86_400);
+            InputBounds.checkRange("duration in seconds", durationSeconds, 1, 86_400);
             return createCheck(output).checkRemoteCluster(cluster, Duration.ofSeconds(durationSeconds));
         }
-        Limits.checkRange("fault count", faultCount, 1, 100_000);
+        InputBounds.checkRange("fault count", faultCount, 1, 100_000);
         LocalClusterOptions options = LocalClusterOptions.create(outputDirectory.resolve("cluster"))
                 .withNodeCount(nodeCount)
                 .withBasePort(basePort)

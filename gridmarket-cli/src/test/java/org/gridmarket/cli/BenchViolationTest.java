@@ -9,7 +9,7 @@ import java.util.concurrent.CancellationException;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 import org.gridmarket.client.GridClient;
-import org.gridmarket.core.Limits;
+import org.gridmarket.core.InputBounds;
 import org.gridmarket.core.market.Operation;
 import org.gridmarket.server.launcher.LocalCluster;
 import org.gridmarket.server.launcher.LocalClusterOptions;
@@ -44,7 +44,7 @@ class BenchViolationTest {
                 GridClient operator = GridClient.create(cluster.getClusterFile())) {
             // The benchmark does not know this derating, so its curtailments are violations.
             Operation derating = new Operation.AddLimit(
-                    scenario.getNetwork().getRoots().get(0).id(), "outage", 0, Limits.MAX_TIME_MILLIS, 0, 0);
+                    scenario.getNetwork().getRoots().get(0).id(), "outage", 0, InputBounds.MAX_TIME_MILLIS, 0, 0);
             Consumer<String> progressListener = message -> {
                 messages.add(message);
                 if (message.startsWith("Measuring")) {

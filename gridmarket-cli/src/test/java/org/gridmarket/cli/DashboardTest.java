@@ -18,7 +18,7 @@ import org.gridmarket.client.CommandRequest;
 import org.gridmarket.client.CommandResult;
 import org.gridmarket.client.GridClient;
 import org.gridmarket.client.RoutingTable;
-import org.gridmarket.core.Limits;
+import org.gridmarket.core.InputBounds;
 import org.gridmarket.core.market.Operation;
 import org.gridmarket.core.network.BaseLoad;
 import org.gridmarket.core.network.Device;
@@ -148,7 +148,7 @@ class DashboardTest {
                 .isPositive());
         client.withChangeOptions(ChangeOptions.DEFAULTS.withReason("cable fault"))
                 .getOperations()
-                .apply(new Operation.AddLimit("south", "fault", 0, Limits.MAX_TIME_MILLIS, 0, 0))
+                .apply(new Operation.AddLimit("south", "fault", 0, InputBounds.MAX_TIME_MILLIS, 0, 0))
                 .join();
         try {
             Browser.retryUntilPassing(() -> assertThat(client.getQueries()

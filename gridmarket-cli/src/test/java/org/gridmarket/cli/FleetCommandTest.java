@@ -18,7 +18,7 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.gridmarket.client.GridClient;
 import org.gridmarket.client.RoutingTable;
-import org.gridmarket.core.Limits;
+import org.gridmarket.core.InputBounds;
 import org.gridmarket.core.network.NetworkNode;
 import org.gridmarket.core.network.NodeKind;
 import org.gridmarket.core.view.Quote;
@@ -122,7 +122,7 @@ class FleetCommandTest {
 
     private static boolean hasSettlement(GridClient client) {
         return !client.getQueries()
-                .getSettlement(0, Limits.MAX_TIME_MILLIS)
+                .getSettlement(0, InputBounds.MAX_TIME_MILLIS)
                 .join()
                 .rows()
                 .isEmpty();
@@ -227,7 +227,7 @@ class FleetCommandTest {
 
     private static List<String> listTradedFeederIdsOfFirstPartition(GridClient client) {
         RoutingTable table = client.getQueries().getRoutingTable().join();
-        return client.getQueries().getSettlement(0, Limits.MAX_TIME_MILLIS).join().rows().stream()
+        return client.getQueries().getSettlement(0, InputBounds.MAX_TIME_MILLIS).join().rows().stream()
                 .map(row -> table.markets().get(row.nodeId()))
                 .filter(market -> market.kind() == NodeKind.FEEDER && market.initialShardId() % 2 == 1)
                 .map(RoutingTable.Market::id)

@@ -6,7 +6,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.UUID;
 import org.gridmarket.client.GridClient;
-import org.gridmarket.core.Limits;
+import org.gridmarket.core.InputBounds;
 import org.gridmarket.core.market.Operation;
 import org.gridmarket.core.network.ScheduledLimit;
 import org.gridmarket.gateway.dashboard.Dashboard;
@@ -111,7 +111,7 @@ class LimitDialogTest {
 
     @Test
     void higherLimitLiftsNoOther() {
-        addImportLimit(0, Limits.MAX_TIME_MILLIS, 0);
+        addImportLimit(0, InputBounds.MAX_TIME_MILLIS, 0);
 
         browser.enterText("#limit-import", "30", Keys.ENTER);
 

@@ -7,8 +7,8 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.gridmarket.core.InputBounds;
 import org.gridmarket.core.InvalidInputException;
-import org.gridmarket.core.Limits;
 import org.jspecify.annotations.Nullable;
 
 /** The settings of a {@link GridClient}. Each {@code with} method returns a changed copy. */
@@ -57,7 +57,7 @@ public final class ClientOptions {
             if (!matcher.matches()) {
                 throw new InvalidInputException("node address '" + address + "' is not host:port");
             }
-            Limits.checkRange(
+            InputBounds.checkRange(
                     "port of node address '" + address + "'", Long.parseLong(matcher.group("port")), 1, 65_535);
         }
         return new ClientOptions(seedAddresses, token);
@@ -76,7 +76,7 @@ public final class ClientOptions {
 
     /** Sets how long a command or call is retried before it fails. The default is 30 s. */
     public ClientOptions withTimeout(Duration newTimeout) {
-        Limits.checkRange(
+        InputBounds.checkRange(
                 "timeout in ms", newTimeout.toMillis(), 1, Duration.ofDays(1).toMillis());
         return copyWith(copy -> copy.timeout = newTimeout);
     }
@@ -86,13 +86,13 @@ public final class ClientOptions {
      * and an idle client does not wait.
      */
     public ClientOptions withMaxBatchDelay(Duration delay) {
-        Limits.checkRange("max batch delay in ms", delay.toMillis(), 0, 1000);
+        InputBounds.checkRange("max batch delay in ms", delay.toMillis(), 0, 1000);
         return copyWith(copy -> copy.maxBatchDelay = delay);
     }
 
     /** Sets how many of a token's commands may await their results. The default is 200,000. */
     public ClientOptions withMaxPendingCommands(int count) {
-        Limits.checkRange("max pending commands", count, 1, 1 << 30);
+        InputBounds.checkRange("max pending commands", count, 1, 1 << 30);
         return copyWith(copy -> copy.maxPendingCommands = count);
     }
 

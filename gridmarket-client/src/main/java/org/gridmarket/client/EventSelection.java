@@ -9,8 +9,8 @@ import java.util.TreeMap;
 import java.util.function.IntPredicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.gridmarket.core.InputBounds;
 import org.gridmarket.core.InvalidInputException;
-import org.gridmarket.core.Limits;
 
 /**
  * The events that a subscription delivers.
@@ -62,7 +62,7 @@ public record EventSelection(
      * @throws ClientException of kind {@code EXPIRED} if the cursor lacks the position of a shard
      */
     public static EventSelection fromCursor(String cursor) {
-        Limits.checkRange("cursor length", cursor.length(), 0, MAX_CURSOR_LENGTH);
+        InputBounds.checkRange("cursor length", cursor.length(), 0, MAX_CURSOR_LENGTH);
         if (cursor.equals(INCOMPLETE_CURSOR)) {
             throw createIncompleteCursorFailure();
         }

@@ -15,8 +15,8 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import org.gridmarket.core.InputBounds;
 import org.gridmarket.core.InvalidInputException;
-import org.gridmarket.core.Limits;
 import org.gridmarket.core.market.Operation;
 import org.gridmarket.protocol.OperationCodec;
 import org.gridmarket.protocol.WireLimits;
@@ -258,7 +258,7 @@ final class OperationCall {
                 .setShardId(shardId)
                 .addAllOperations(batch.messages())
                 .build();
-        Limits.checkRange(
+        InputBounds.checkRange(
                 "encoded size of an operation in bytes", request.getSerializedSize(), 0, WireLimits.MAX_REQUEST_BYTES);
         return callLeader(shardId, OperationServiceGrpc.getApplyOperationsMethod(), request)
                 .thenCompose(response -> {

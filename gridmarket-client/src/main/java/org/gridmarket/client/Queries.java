@@ -13,8 +13,8 @@ import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.LongConsumer;
 import java.util.function.ToLongFunction;
+import org.gridmarket.core.InputBounds;
 import org.gridmarket.core.InvalidInputException;
-import org.gridmarket.core.Limits;
 import org.gridmarket.core.config.MarketParameters;
 import org.gridmarket.core.network.Device;
 import org.gridmarket.core.view.DeviceDetail;
@@ -201,7 +201,7 @@ public final class Queries {
     public CompletableFuture<String> getFeederId(String deviceId) {
         try {
             // Lookups travel in shared batches, which one bad id must not fail.
-            Limits.checkId("device id", deviceId);
+            InputBounds.checkId("device id", deviceId);
         } catch (InvalidInputException exception) {
             return CompletableFuture.failedFuture(exception);
         }

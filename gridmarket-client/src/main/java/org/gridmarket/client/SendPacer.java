@@ -3,7 +3,7 @@ package org.gridmarket.client;
 import java.time.Duration;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
-import org.gridmarket.protocol.Rounds;
+import org.gridmarket.protocol.BatchSchedule;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,7 +21,7 @@ final class SendPacer {
     private static final int PHASE_GAIN_DIVISOR = 8;
 
     private final long maxDelayNanos;
-    private Rounds rounds = new Rounds(0, IDLE_NODE_INTERVAL_NANOS);
+    private BatchSchedule rounds = new BatchSchedule(0, IDLE_NODE_INTERVAL_NANOS);
     private long idleEndNanos;
     private @Nullable Long nextBatchNanos;
     private long resumeNanos;
@@ -37,9 +37,9 @@ final class SendPacer {
         if (intervalMillis > 0 && idealSendNanos != 0) {
             long intervalNanos = TimeUnit.MILLISECONDS.toNanos(intervalMillis);
             // A longer interval starts from the old start that is nearest to the ideal.
-            long errorNanos = new Rounds(rounds.originNanos(), Math.min(intervalNanos, rounds.intervalNanos()))
+            long errorNanos = new BatchSchedule(rounds.originNanos(), Math.min(intervalNanos, rounds.intervalNanos()))
                     .computePhase(idealSendNanos);
-            rounds = new Rounds(idealSendNanos - errorNanos + errorNanos / PHASE_GAIN_DIVISOR, intervalNanos);
+            rounds = new BatchSchedule(idealSendNanos - errorNanos + errorNanos / PHASE_GAIN_DIVISOR, intervalNanos);
         }
     }
 

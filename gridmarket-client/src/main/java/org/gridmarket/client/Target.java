@@ -3,13 +3,13 @@ package org.gridmarket.client;
 import io.grpc.Status;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import org.gridmarket.core.Limits;
+import org.gridmarket.core.InputBounds;
 import org.jspecify.annotations.Nullable;
 
 /** The changing node to which a call should go. */
 interface Target {
     /** How long a node may leave a caller waiting before the caller reports silence: two ticks. */
-    long SILENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(2L * Limits.TICK_MILLIS);
+    long SILENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(2L * InputBounds.TICK_MILLIS);
 
     /** Returns the node's gRPC address, or null while it is unknown. */
     @Nullable

@@ -13,8 +13,8 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.gridmarket.client.ClientException.Kind;
 import org.gridmarket.client.ScriptedCluster.Step;
+import org.gridmarket.core.InputBounds;
 import org.gridmarket.core.InvalidInputException;
-import org.gridmarket.core.Limits;
 import org.gridmarket.core.order.Action;
 import org.gridmarket.core.order.Command;
 import org.junit.jupiter.api.AfterEach;
@@ -192,7 +192,7 @@ class GridClientTest {
         sendCommands(1, 3).forEach(GridClientTest::awaitDecision);
         EventSubscription failed = client.subscribeEvents(
                 EventSelection.FROM_START,
-                (shardId, event) -> Limits.checkRange("sequence", event.getSequence(), 1, 1));
+                (shardId, event) -> InputBounds.checkRange("sequence", event.getSequence(), 1, 1));
         assertThatThrownBy(() -> Futures.await(failed.getCompletion())).isInstanceOf(InvalidInputException.class);
 
         List<Long> sequences = new CopyOnWriteArrayList<>();

@@ -5,8 +5,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.gridmarket.control.placement.MarketPlacer;
+import org.gridmarket.core.InputBounds;
 import org.gridmarket.core.InvalidInputException;
-import org.gridmarket.core.Limits;
 import org.gridmarket.core.config.MarketParameters;
 import org.gridmarket.core.config.Parameter;
 import org.gridmarket.protocol.access.Caller;
@@ -136,7 +136,7 @@ final class ControlChanges {
                     "expiresAt " + Instant.ofEpochMilli(token.getScope().getExpiresMillis())
                             + " is not after the real time " + Instant.now());
         }
-        Limits.checkRange("token count", view.getState().getTokensCount() + 1L, 1, MAX_TOKEN_COUNT);
+        InputBounds.checkRange("token count", view.getState().getTokensCount() + 1L, 1, MAX_TOKEN_COUNT);
         return startChange(view).addTokens(token).build();
     }
 

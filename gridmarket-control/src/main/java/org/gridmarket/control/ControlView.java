@@ -76,7 +76,7 @@ public final class ControlView {
             log.addEntry(ChangeLog.Entry.read(
                     Codec.createReader(change.getChangeLogEntry().asReadOnlyByteBuffer())));
             Codec writer = Codec.createWriter();
-            log.transfer(writer);
+            log.readOrWriteFields(writer);
             next.setChangeLog(ByteString.copyFrom(writer.drain())).clearTicketLedger();
         }
         if (change.getRulesVersion() > 0) {
@@ -109,7 +109,7 @@ public final class ControlView {
     ChangeLog readChangeLog() {
         ChangeLog log = new ChangeLog();
         if (!state.getChangeLog().isEmpty()) {
-            log.transfer(Codec.createReader(state.getChangeLog().asReadOnlyByteBuffer()));
+            log.readOrWriteFields(Codec.createReader(state.getChangeLog().asReadOnlyByteBuffer()));
         }
         log.outdateVersionsBefore(getRecoveryCount() << Integer.SIZE);
         return log;

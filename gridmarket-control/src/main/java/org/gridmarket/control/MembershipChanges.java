@@ -11,8 +11,8 @@ import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.gridmarket.control.placement.CellLayout;
+import org.gridmarket.core.InputBounds;
 import org.gridmarket.core.InvalidInputException;
-import org.gridmarket.core.Limits;
 import org.gridmarket.core.config.MarketParameters;
 import org.gridmarket.core.market.MarketShard;
 import org.gridmarket.protocol.control.AddNodesRequest;
@@ -37,7 +37,8 @@ public final class MembershipChanges {
         if (view.getState().getMembersList().containsAll(members)) {
             return ControlChanges.NONE;
         }
-        Limits.checkRange("node count", (long) view.getNodeIds().size() + members.size(), 1, CellLayout.MAX_NODE_COUNT);
+        InputBounds.checkRange(
+                "node count", (long) view.getNodeIds().size() + members.size(), 1, CellLayout.MAX_NODE_COUNT);
         Set<String> usedIds = new HashSet<>(view.getNodeIds());
         usedIds.addAll(view.getState().getRemovedMemberIdsList());
         for (Member member : members) {
@@ -180,7 +181,7 @@ public final class MembershipChanges {
     }
 
     public static ControlChange setReplacementDelay(ControlView view, ReplacementDelay delay) {
-        Limits.checkRange("replacement delay in seconds", delay.getSeconds(), 0, MAX_REPLACEMENT_DELAY_SECONDS);
+        InputBounds.checkRange("replacement delay in seconds", delay.getSeconds(), 0, MAX_REPLACEMENT_DELAY_SECONDS);
         return view.getReplacementDelay().toSeconds() == delay.getSeconds()
                 ? ControlChanges.NONE
                 : ControlChanges.startChange(view).setReplacementDelay(delay).build();
@@ -319,7 +320,7 @@ public final class MembershipChanges {
         }
         MemberAddresses.checkHost(member.getHost());
         for (int port : List.of(member.getHttpPort(), member.getGrpcPort(), member.getPeerPort())) {
-            Limits.checkRange("port of " + member.getId(), port, 1, MemberAddresses.MAX_PORT);
+            InputBounds.checkRange("port of " + member.getId(), port, 1, MemberAddresses.MAX_PORT);
         }
     }
 }

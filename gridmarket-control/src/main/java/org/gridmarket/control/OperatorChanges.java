@@ -116,7 +116,7 @@ public final class OperatorChanges {
         Codec writer = Codec.createWriter();
         new ChangeLog.Entry(
                         change, view.getVersion() + 1, CallPeriod.readClock(shards.getClock(), 0), record.toByteArray())
-                .transfer(writer);
+                .readOrWriteFields(writer);
         return planned.setChangeLogEntry(ByteString.copyFrom(writer.drain())).build();
     }
 

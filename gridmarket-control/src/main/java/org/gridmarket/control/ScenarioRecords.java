@@ -2,8 +2,8 @@ package org.gridmarket.control;
 
 import java.time.Instant;
 import java.util.List;
+import org.gridmarket.core.InputBounds;
 import org.gridmarket.core.InvalidInputException;
-import org.gridmarket.core.Limits;
 import org.gridmarket.protocol.control.ControlChange;
 import org.gridmarket.protocol.control.FleetRun;
 import org.gridmarket.protocol.control.Load;
@@ -32,7 +32,7 @@ final class ScenarioRecords {
 
     /** Extends the stored run with the same id and files, or replaces one that has ended before the first row of {@code run}. */
     static ControlChange recordFleetRun(ControlView view, FleetRun run) {
-        Limits.checkId("run id", run.getId());
+        InputBounds.checkId("run id", run.getId());
         Load.Builder load = view.getState().getLoad().toBuilder();
         int index =
                 load.getFleetRunsList().stream().map(FleetRun::getId).toList().indexOf(run.getId());

@@ -17,8 +17,8 @@ import static org.gridmarket.protocol.v1.OrderProto.Command.SIDE_FIELD_NUMBER;
 import static org.gridmarket.protocol.v1.OrderProto.Command.SUBMISSION_ID_FIELD_NUMBER;
 
 import com.google.protobuf.ByteString;
+import org.gridmarket.core.InputBounds;
 import org.gridmarket.core.InvalidInputException;
-import org.gridmarket.core.Limits;
 import org.gridmarket.core.order.Action;
 import org.gridmarket.core.order.Command;
 import org.gridmarket.core.order.OrderTerms;
@@ -36,7 +36,7 @@ public final class CommandBatchReader {
 
     /** Throws {@link InvalidInputException} if the framing is broken or the batch is over a {@link WireLimits} bound. */
     public CommandBatchReader(byte[] bytes, int offset, int length) {
-        Limits.checkRange("batch size in bytes", length, 0, WireLimits.MAX_BATCH_BYTES);
+        InputBounds.checkRange("batch size in bytes", length, 0, WireLimits.MAX_BATCH_BYTES);
         long base = 0;
         int commandCount = 0;
         for (WireReader scan = new WireReader(bytes, offset, length); scan.hasRemaining(); ) {
@@ -49,8 +49,8 @@ public final class CommandBatchReader {
                 default -> scan.skipField();
             }
         }
-        Limits.checkRange("command count of a batch", commandCount, 0, WireLimits.MAX_BATCH_COMMANDS);
-        Limits.checkTime("base_millis", base);
+        InputBounds.checkRange("command count of a batch", commandCount, 0, WireLimits.MAX_BATCH_COMMANDS);
+        InputBounds.checkTime("base_millis", base);
         batch = new WireReader(bytes, offset, length);
         baseMillis = base;
         count = commandCount;
@@ -109,7 +109,7 @@ public final class CommandBatchReader {
                 case MIN_POWER_WATTS_FIELD_NUMBER -> terms.minPowerWatts = reader.readVarintField();
                 case SERVICE_LEVEL_FIELD_NUMBER -> terms.serviceLevel = reader.readVarintField();
                 case LIMIT_PRICE_FIELD_NUMBER ->
-                    terms.limitPrice = Limits.checkPrice("limit price", reader.readSignedField());
+                    terms.limitPrice = InputBounds.checkPrice("limit price", reader.readSignedField());
                 case REQUIRED_OWNER_FIELD_NUMBER -> ownerOfCommand = reader.readStringField();
                 default -> reader.skipField();
             }

@@ -9,8 +9,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
+import org.gridmarket.core.InputBounds;
 import org.gridmarket.core.InvalidInputException;
-import org.gridmarket.core.Limits;
 import org.gridmarket.core.config.MarketParameters;
 import org.gridmarket.core.market.Operation;
 import org.gridmarket.core.network.BaseLoad;
@@ -85,7 +85,8 @@ class MessageCodecTest {
                 new Operation.SetLimit("f", 1, 2, 3, 4),
                 new Operation.SetLimit("f", 1, 2, ScheduledLimit.NORMAL, ScheduledLimit.UNCHANGED, new FileRow(-7, 3)),
                 new Operation.AddLimit("f", "id", 1, 2, 0, 4),
-                new Operation.AddLimit("f", "id", 0, Limits.MAX_TIME_MILLIS, ScheduledLimit.UNCHANGED, 0, true, true),
+                new Operation.AddLimit(
+                        "f", "id", 0, InputBounds.MAX_TIME_MILLIS, ScheduledLimit.UNCHANGED, 0, true, true),
                 new Operation.RemoveLimit("f", "id"),
                 new Operation.SetBaseLoad("f", List.of(), 0),
                 new Operation.SetBaseLoad("f", List.of(new BaseLoad(1_800_000, -1), new BaseLoad(3_600_000, 0))),

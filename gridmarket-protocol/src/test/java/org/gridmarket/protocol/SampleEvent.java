@@ -6,7 +6,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.gridmarket.core.Limits;
+import org.gridmarket.core.InputBounds;
 import org.gridmarket.core.order.Action;
 import org.gridmarket.core.order.Command;
 import org.gridmarket.core.order.DeviceEvent;
@@ -46,14 +46,14 @@ record SampleEvent(
         long startMillis = random.nextBoolean() ? 0 : drawInstant(random);
         OrderTerms terms = new OrderTerms(
                 Side.values()[random.nextInt(2)],
-                random.nextInt(1, Limits.MAX_ORDER_WH),
+                random.nextInt(1, InputBounds.MAX_ORDER_WH),
                 startMillis,
                 startMillis + 1 + drawInstant(random),
-                random.nextInt(1, Limits.MAX_DEVICE_WATTS),
+                random.nextInt(1, InputBounds.MAX_DEVICE_WATTS),
                 ServiceLevel.values()[random.nextInt(3)],
                 random.nextBoolean()
                         ? OrderTerms.NO_LIMIT_PRICE
-                        : random.nextInt(-1, 2) * random.nextInt(Limits.MAX_PRICE));
+                        : random.nextInt(-1, 2) * random.nextInt(InputBounds.MAX_PRICE));
         return new Command(
                 "é".repeat(random.nextInt(1, 65)),
                 random.nextLong(1, Long.MAX_VALUE),

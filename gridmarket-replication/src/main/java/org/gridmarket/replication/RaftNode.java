@@ -27,9 +27,9 @@ import org.gridmarket.replication.raft.RaftSettings;
 import org.gridmarket.replication.raft.ReplicaContext;
 import org.gridmarket.replication.raft.ScheduledTimerFactory;
 import org.gridmarket.replication.raft.SnapshotTransfer;
+import org.gridmarket.replication.rejoin.ElectionBarrier;
+import org.gridmarket.replication.rejoin.PeerLogStates;
 import org.gridmarket.replication.rejoin.PeerProber;
-import org.gridmarket.replication.rejoin.RejoinGate;
-import org.gridmarket.replication.rejoin.ReportSet;
 import org.gridmarket.replication.storage.Memberships;
 import org.gridmarket.replication.storage.ReplicaStorage;
 import org.jspecify.annotations.Nullable;
@@ -41,7 +41,7 @@ final class RaftNode<C> {
     private static final long FLUSH_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
 
     private final ReplicaContext context;
-    private final RejoinGate gate;
+    private final ElectionBarrier gate;
     private final StateMachine<C> stateMachine;
     private final NodeImpl node;
     private final RaftEndpoint endpoint;
@@ -56,7 +56,7 @@ final class RaftNode<C> {
     RaftNode(
             ReplicaContext context,
             ReplicationOptions options,
-            RejoinGate gate,
+            ElectionBarrier gate,
             StateMachine<C> stateMachine,
             LeadershipBackoff backoff) {
         this.context = context;
@@ -215,7 +215,7 @@ final class RaftNode<C> {
             LockSupport.parkNanos(FLUSH_POLL_NANOS);
         }
         boolean rejoined = gate.isOpen();
-        ProbeReport.Builder report = ReportSet.createReport(context.storage()).toBuilder()
+        ProbeReport.Builder report = PeerLogStates.createReport(context.storage()).toBuilder()
                 .setRejoined(rejoined)
                 .setLeading(driver.isLeading())
                 .setAppliedIndex(driver.readAppliedIndex())

@@ -17,8 +17,8 @@ import org.gridmarket.replication.storage.DirectoryLock;
 import org.gridmarket.replication.storage.LogPosition;
 import org.gridmarket.replication.storage.LogRecord;
 import org.gridmarket.replication.storage.RecoveryEpochs;
-import org.gridmarket.replication.storage.RecoveryPermit;
 import org.gridmarket.replication.storage.ReplicaStorage;
+import org.gridmarket.replication.storage.SingleStartMarker;
 import org.gridmarket.replication.storage.SnapshotImporter;
 import org.gridmarket.replication.storage.StoredSnapshot;
 
@@ -62,7 +62,7 @@ public final class ReplicaDirectories {
         try (DirectoryLock lock = DirectoryLock.acquire(directory)) {
             String nodeId = ReplicaStorage.readNodeId(directory);
             appendEntries(directory, nodeId, Set.of(nodeId), RecoveryEpochs.getFirstTerm(epoch), List.of(firstEntries));
-            RecoveryPermit.writePermit(directory);
+            SingleStartMarker.writeMarker(directory);
         }
     }
 

@@ -13,18 +13,18 @@ import java.util.concurrent.TimeoutException;
 import org.gridmarket.replication.proto.ProbeReport;
 import org.gridmarket.replication.proto.ProbeRequest;
 import org.gridmarket.replication.raft.ReplicaContext;
+import org.gridmarket.replication.rejoin.ElectionBarrier;
+import org.gridmarket.replication.rejoin.PeerLogStates;
 import org.gridmarket.replication.rejoin.PeerProber;
-import org.gridmarket.replication.rejoin.RejoinGate;
 import org.gridmarket.replication.rejoin.RejoinTarget;
-import org.gridmarket.replication.rejoin.ReportSet;
 import org.gridmarket.replication.storage.CorruptDataException;
 import org.gridmarket.replication.storage.DirectoryLock;
 import org.gridmarket.replication.storage.ExternalArchive;
 import org.gridmarket.replication.storage.LogPosition;
 import org.gridmarket.replication.storage.Memberships;
 import org.gridmarket.replication.storage.RecoveryEpochs;
-import org.gridmarket.replication.storage.RecoveryPermit;
 import org.gridmarket.replication.storage.ReplicaStorage;
+import org.gridmarket.replication.storage.SingleStartMarker;
 import org.gridmarket.replication.storage.SnapshotArchiver;
 import org.gridmarket.replication.storage.SnapshotScrubber;
 import org.jspecify.annotations.Nullable;
@@ -52,7 +52,7 @@ final class ReplicaRun<C> {
          * A damaged log may still hold the only copy of an acknowledged entry. Running peers soon pass it, in a new term. Peers
          * that have restarted without its last entries wait with it for an operator.
          */
-        boolean isRepairable(ReportSet reports) {
+        boolean isRepairable(PeerLogStates reports) {
             return reports.computeTarget().position().isAtLeast(lastPosition);
         }
     }
@@ -87,12 +87,12 @@ final class ReplicaRun<C> {
         try (DirectoryLock lock = DirectoryLock.acquire(config.directory());
                 Closeable storageCloser = this::closeStorage) {
             loadStorage();
-            isDiskCurrent = isDiskCurrent || RecoveryPermit.isValid(config.directory());
-            ReportSet reports = waitForReports();
+            isDiskCurrent = isDiskCurrent || SingleStartMarker.isValid(config.directory());
+            PeerLogStates reports = waitForReports();
             if (reports != null) {
                 RejoinTarget target = reports.computeTarget();
                 isDiskCurrent = hasReached(target);
-                RecoveryPermit.deletePermit(config.directory());
+                SingleStartMarker.deleteMarker(config.directory());
                 ReplicaContext context = createContext(prepareStorage(target));
                 missingMembers = List.of();
                 waitingFor = "a peer's snapshot";
@@ -166,9 +166,9 @@ final class ReplicaRun<C> {
     }
 
     /** Returns null if the run ended first. */
-    private @Nullable ReportSet waitForReports() {
+    private @Nullable PeerLogStates waitForReports() {
         PeerProber prober = new PeerProber(config.transport(), config.groupId());
-        ReportSet reports = new ReportSet(nodeId, ReportSet.createReport(storage));
+        PeerLogStates reports = new PeerLogStates(nodeId, PeerLogStates.createReport(storage));
         do {
             boolean isOverridden = overrideRequested;
             reports.setAssignedMembers(
@@ -192,7 +192,7 @@ final class ReplicaRun<C> {
     }
 
     /** Runs one round of probes, and returns whether the replica may proceed with {@code reports}. */
-    private boolean probePeers(PeerProber prober, ReportSet reports) {
+    private boolean probePeers(PeerProber prober, PeerLogStates reports) {
         boolean isOverridden = overrideRequested;
         List<String> probedMembers;
         do {
@@ -272,7 +272,7 @@ final class ReplicaRun<C> {
         prepared.vote().saveVote(Math.max(target.term(), prepared.getTerm()), nodeId);
         raftContext = context;
         waitingFor = "its snapshot to load";
-        RejoinGate gate = new RejoinGate(target.position(), prepared::getLastPosition);
+        ElectionBarrier gate = new ElectionBarrier(target.position(), prepared::getLastPosition);
         RaftNode<C> raftNode = new RaftNode<>(context, config.options(), gate, config.stateMachine(), config.backoff());
         try {
             raftNode.start();
@@ -290,9 +290,9 @@ final class ReplicaRun<C> {
     }
 
     /** Probes again while there is no leader, because the log that set the target may no longer exist. */
-    private void monitorCatchUp(RaftNode<C> raftNode, RejoinGate gate, List<String> members) {
+    private void monitorCatchUp(RaftNode<C> raftNode, ElectionBarrier gate, List<String> members) {
         while (!waitForTermination(config.options().electionTimeout().toMillis()) && !gate.isOpen()) {
-            ReportSet reports = new ReportSet(nodeId, ReportSet.createReport(storage));
+            PeerLogStates reports = new PeerLogStates(nodeId, PeerLogStates.createReport(storage));
             // The prefix that has arrived so far may name only this replica.
             reports.setAssignedMembers(members);
             if (raftNode.getLeaderId() != null) {
@@ -367,7 +367,7 @@ final class ReplicaRun<C> {
         if (context != null) {
             context.runOrFail(() -> context.requireCurrentEpoch(request.getSenderTerm(), request.getSenderId()));
         }
-        return raftNode != null ? raftNode.createReport(request) : ReportSet.createReport(storage);
+        return raftNode != null ? raftNode.createReport(request) : PeerLogStates.createReport(storage);
     }
 
     ReplicaStatus getStatus() {
@@ -377,7 +377,7 @@ final class ReplicaRun<C> {
 
     ReplicaStatus getStoppedStatus(boolean closed) {
         ReplicaStorage loaded = storage;
-        ProbeReport report = ReportSet.createReport(loaded);
+        ProbeReport report = PeerLogStates.createReport(loaded);
         ReplicaStatus.State openState = termination.isDone() ? ReplicaStatus.State.FAILED : ReplicaStatus.State.PROBING;
         return new ReplicaStatus(
                 config.groupId(),

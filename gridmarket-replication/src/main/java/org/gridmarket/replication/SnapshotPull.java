@@ -12,8 +12,8 @@ import org.gridmarket.replication.proto.ProbeReport;
 import org.gridmarket.replication.proto.SnapshotInquiry;
 import org.gridmarket.replication.raft.ReplicaContext;
 import org.gridmarket.replication.raft.SnapshotTransfer;
+import org.gridmarket.replication.rejoin.PeerLogStates;
 import org.gridmarket.replication.rejoin.PeerProber;
-import org.gridmarket.replication.rejoin.ReportSet;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -43,7 +43,7 @@ final class SnapshotPull {
     }
 
     /** Blocks until the storage has the snapshot, or the pull is needless or has been abandoned. */
-    static void pullIfQuicker(ReplicaContext context, ReportSet reports) throws IOException {
+    static void pullIfQuicker(ReplicaContext context, PeerLogStates reports) throws IOException {
         Map.Entry<String, ProbeReport> leader = reports.findRunningMember(/* leading= */ true);
         Map.Entry<String, ProbeReport> follower = reports.findRunningMember(/* leading= */ false);
         if (leader == null || follower == null) {

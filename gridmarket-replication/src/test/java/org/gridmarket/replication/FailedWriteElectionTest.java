@@ -16,7 +16,7 @@ import java.util.concurrent.ForkJoinPool;
 import java.util.stream.Stream;
 import org.apache.commons.io.FileUtils;
 import org.gridmarket.replication.raft.ReplicaContext;
-import org.gridmarket.replication.rejoin.RejoinGate;
+import org.gridmarket.replication.rejoin.ElectionBarrier;
 import org.gridmarket.replication.storage.LogPosition;
 import org.gridmarket.replication.storage.ReplicaStorage;
 import org.junit.jupiter.api.Timeout;
@@ -50,7 +50,7 @@ class FailedWriteElectionTest {
             RaftNode<?> node = new RaftNode<>(
                     context,
                     TestCluster.OPTIONS,
-                    new RejoinGate(LogPosition.EMPTY, storage::getLastPosition),
+                    new ElectionBarrier(LogPosition.EMPTY, storage::getLastPosition),
                     new ListStateMachine(directory.resolve("history")),
                     new LeadershipBackoff());
             CompletableFuture<ByteString> vote = null;

@@ -14,7 +14,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.gridmarket.replication.storage.RecoveryEpochs;
-import org.gridmarket.replication.storage.RecoveryPermit;
+import org.gridmarket.replication.storage.SingleStartMarker;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -260,7 +260,7 @@ class RejoinTest extends ClusterFixture {
             Files.setPosixFilePermissions(vote, Files.getPosixFilePermissions(vote));
         }
 
-        assertThat(RecoveryPermit.isValid(cluster.getDirectory("c"))).isTrue();
+        assertThat(SingleStartMarker.isValid(cluster.getDirectory("c"))).isTrue();
     }
 
     @ParameterizedTest
@@ -290,7 +290,7 @@ class RejoinTest extends ClusterFixture {
             Files.setLastModifiedTime(vote, voteTime);
         }
 
-        assertThat(RecoveryPermit.isValid(survivor)).isFalse();
+        assertThat(SingleStartMarker.isValid(survivor)).isFalse();
     }
 
     @Test

@@ -7,8 +7,8 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.gridmarket.core.InputBounds;
 import org.gridmarket.core.InvalidInputException;
-import org.gridmarket.core.Limits;
 import org.gridmarket.core.network.BaseLoad;
 import org.gridmarket.core.network.NetworkNode;
 import org.gridmarket.scenario.csv.CsvOutput;
@@ -25,10 +25,10 @@ final class BaseLoadFile {
 
     /** Returns each node's loads in time order. */
     static Map<String, List<BaseLoad>> read(Path directory, NetworkFile network, ProblemHandler problems) {
-        return readFile(ScenarioFiles.findFile(directory, NAME), network, Limits.MAX_TIME_MILLIS, problems);
+        return readFile(ScenarioFiles.findFile(directory, NAME), network, InputBounds.MAX_TIME_MILLIS, problems);
     }
 
-    /** @param marketMillis the time after which a load may start by at most {@link Limits#MAX_FORECAST_DAYS} */
+    /** @param marketMillis the time after which a load may start by at most {@link InputBounds#MAX_FORECAST_DAYS} */
     static Map<String, List<BaseLoad>> readFile(
             Path file, NetworkFile network, long marketMillis, ProblemHandler problems) {
         Map<String, List<BaseLoad>> loadsByNode = new LinkedHashMap<>();
@@ -36,7 +36,7 @@ final class BaseLoadFile {
             String nodeId = network.readNodeId(row, "node_id");
             BaseLoad load = new BaseLoad(
                     row.getAlignedTime("start", BaseLoad.PERIOD_MILLIS),
-                    row.getKilo("load_kw", -Limits.MAX_NODE_WATTS, Limits.MAX_NODE_WATTS));
+                    row.getKilo("load_kw", -InputBounds.MAX_NODE_WATTS, InputBounds.MAX_NODE_WATTS));
             try {
                 load.checkLeadTime(marketMillis);
             } catch (InvalidInputException exception) {

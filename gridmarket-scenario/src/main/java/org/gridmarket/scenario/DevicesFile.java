@@ -13,8 +13,8 @@ import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.gridmarket.core.Hashing;
+import org.gridmarket.core.InputBounds;
 import org.gridmarket.core.InvalidInputException;
-import org.gridmarket.core.Limits;
 import org.gridmarket.core.network.Device;
 import org.gridmarket.core.network.DeviceKind;
 import org.gridmarket.core.network.NodeKind;
@@ -70,8 +70,9 @@ final class DevicesFile {
             if (feederId != null && !feederId.equals(device.feederId())) {
                 conflictingHashes.add(homeHash);
             }
-            if (deviceCounts.merge(device.feederId(), 1, Integer::sum) == Limits.MAX_DEVICES_PER_FEEDER + 1) {
-                throw row.createError("feeder_id", "the feeder has over " + Limits.MAX_DEVICES_PER_FEEDER + " devices");
+            if (deviceCounts.merge(device.feederId(), 1, Integer::sum) == InputBounds.MAX_DEVICES_PER_FEEDER + 1) {
+                throw row.createError(
+                        "feeder_id", "the feeder has over " + InputBounds.MAX_DEVICES_PER_FEEDER + " devices");
             }
         });
         if (!conflictingHashes.isEmpty()) {
@@ -140,11 +141,11 @@ final class DevicesFile {
                 network.readNodeId(
                         row, "feeder_id", node -> node.kind() == NodeKind.FEEDER, "the node is not a feeder"),
                 kind,
-                row.getKilo("max_import_kw", 0, Limits.MAX_DEVICE_WATTS),
-                row.getKilo("max_export_kw", 0, Limits.MAX_DEVICE_WATTS),
+                row.getKilo("max_import_kw", 0, InputBounds.MAX_DEVICE_WATTS),
+                row.getKilo("max_export_kw", 0, InputBounds.MAX_DEVICE_WATTS),
                 row.isEmpty(MIN_POWER_COLUMN)
                         ? kind.getDefaultMinPowerWatts()
-                        : row.getKilo(MIN_POWER_COLUMN, 0, Limits.MAX_DEVICE_WATTS),
+                        : row.getKilo(MIN_POWER_COLUMN, 0, InputBounds.MAX_DEVICE_WATTS),
                 readsOwner && !row.isEmpty(AGGREGATOR_COLUMN) ? row.getId(AGGREGATOR_COLUMN) : Device.NO_AGGREGATOR);
     }
 }

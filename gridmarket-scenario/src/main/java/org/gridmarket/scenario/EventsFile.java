@@ -4,7 +4,7 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
-import org.gridmarket.core.Limits;
+import org.gridmarket.core.InputBounds;
 import org.gridmarket.core.market.Operation;
 import org.gridmarket.scenario.csv.CsvOutput;
 import org.gridmarket.scenario.csv.CsvTable;
@@ -61,7 +61,7 @@ final class EventsFile {
                 network.readNodeId(row, "node_id"),
                 startMillis,
                 endMillis,
-                row.getKilo("import_limit_kw", 0, Limits.MAX_NODE_WATTS),
-                row.getKilo("export_limit_kw", 0, Limits.MAX_NODE_WATTS));
+                row.getKilo("import_limit_kw", 0, InputBounds.MAX_NODE_WATTS),
+                row.getKilo("export_limit_kw", 0, InputBounds.MAX_NODE_WATTS));
     }
 }

@@ -13,8 +13,8 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
+import org.gridmarket.core.InputBounds;
 import org.gridmarket.core.InvalidInputException;
-import org.gridmarket.core.Limits;
 import org.gridmarket.core.network.Network;
 import org.gridmarket.core.network.NetworkNode;
 import org.gridmarket.core.network.NodeKind;
@@ -129,12 +129,12 @@ final class NetworkFile {
                         id,
                         row.isEmpty("parent_id") ? null : row.getId("parent_id"),
                         row.getEnum("kind", NodeKind.values()),
-                        row.getKilo("import_limit_kw", 0, Limits.MAX_NODE_WATTS),
-                        row.getKilo("export_limit_kw", 0, Limits.MAX_NODE_WATTS)));
+                        row.getKilo("import_limit_kw", 0, InputBounds.MAX_NODE_WATTS),
+                        row.getKilo("export_limit_kw", 0, InputBounds.MAX_NODE_WATTS)));
         parentLocations.put(id, row.describeField("parent_id"));
         row.checkColumnName(MARGIN_COLUMN, MARGIN_STEM);
         if (!row.isEmpty(MARGIN_COLUMN)) {
-            marginsById.put(id, row.getKilo(MARGIN_COLUMN, 0, Limits.MAX_NODE_WATTS));
+            marginsById.put(id, row.getKilo(MARGIN_COLUMN, 0, InputBounds.MAX_NODE_WATTS));
         }
     }
 
@@ -151,8 +151,8 @@ final class NetworkFile {
             if (!path.add(ancestor.id())) {
                 break; // The nodes on that cycle report it.
             }
-            if (path.size() > Limits.MAX_NETWORK_DEPTH) {
-                return "the node is deeper than " + Limits.MAX_NETWORK_DEPTH + " levels, or on a cycle";
+            if (path.size() > InputBounds.MAX_NETWORK_DEPTH) {
+                return "the node is deeper than " + InputBounds.MAX_NETWORK_DEPTH + " levels, or on a cycle";
             }
         }
         return parent != null && parent.kind() == NodeKind.FEEDER

@@ -13,8 +13,8 @@ import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.FutureTask;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.gridmarket.core.InputBounds;
 import org.gridmarket.core.InvalidInputException;
-import org.gridmarket.core.Limits;
 import org.gridmarket.core.Units;
 import org.gridmarket.core.order.Action;
 import org.gridmarket.core.order.OrderTerms;
@@ -173,7 +173,7 @@ final class OrdersFile implements Cursor<OrderRow> {
         row.checkColumnName(MIN_POWER_COLUMN, DevicesFile.MIN_POWER_STEM);
         long minWatts = row.isEmpty(MIN_POWER_COLUMN)
                 ? OrderTerms.DEVICE_MIN_POWER
-                : row.getKilo(MIN_POWER_COLUMN, 0, Limits.MAX_DEVICE_WATTS);
+                : row.getKilo(MIN_POWER_COLUMN, 0, InputBounds.MAX_DEVICE_WATTS);
         try {
             return new OrderTerms(side, energyWh, startMillis, deadlineMillis, powerWatts, level, limitPrice, minWatts);
         } catch (InvalidInputException exception) {
@@ -184,10 +184,10 @@ final class OrdersFile implements Cursor<OrderRow> {
     }
 
     private static String findRefusedColumn(long energyWh, long powerWatts, long minWatts) {
-        if (energyWh < 1 || energyWh > Limits.MAX_ORDER_WH) {
+        if (energyWh < 1 || energyWh > InputBounds.MAX_ORDER_WH) {
             return "energy_kwh";
         }
-        if (powerWatts < 1 || powerWatts > Limits.MAX_DEVICE_WATTS) {
+        if (powerWatts < 1 || powerWatts > InputBounds.MAX_DEVICE_WATTS) {
             return "max_power_kw";
         }
         return minWatts > powerWatts ? MIN_POWER_COLUMN : "deadline";

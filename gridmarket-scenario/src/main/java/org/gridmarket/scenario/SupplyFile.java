@@ -6,7 +6,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import org.gridmarket.core.Limits;
+import org.gridmarket.core.InputBounds;
 import org.gridmarket.core.market.Operation;
 import org.gridmarket.core.pricing.SlotSupply;
 import org.gridmarket.core.pricing.Tranche;
@@ -35,13 +35,13 @@ final class SupplyFile {
                     row.getTime("published_at"),
                     network.readNodeId(row, "gsp_id", node -> node.parentId() == null, "the node is not a root"));
             long startMillis = row.getAlignedTime("start", slotMillis);
-            Tranche tranche =
-                    new Tranche(row.getPrice("price_per_mwh"), row.getKilo("quantity_kw", 0, Limits.MAX_NODE_WATTS));
+            Tranche tranche = new Tranche(
+                    row.getPrice("price_per_mwh"), row.getKilo("quantity_kw", 0, InputBounds.MAX_NODE_WATTS));
             List<Tranche> tranches = publications
                     .computeIfAbsent(publication, key -> new TreeMap<>())
                     .computeIfAbsent(startMillis, key -> new ArrayList<>());
-            if (tranches.size() == Limits.MAX_TRANCHES_PER_SLOT) {
-                throw row.createError("start", "the slot has over " + Limits.MAX_TRANCHES_PER_SLOT + " tranches");
+            if (tranches.size() == InputBounds.MAX_TRANCHES_PER_SLOT) {
+                throw row.createError("start", "the slot has over " + InputBounds.MAX_TRANCHES_PER_SLOT + " tranches");
             }
             tranches.add(tranche);
         });

@@ -56,7 +56,7 @@ public final class UploadFiles {
                 .sorted(TimelineEntry.BY_TIME)
                 .toList();
         List<Operation.Publication> publications =
-                Timetable.coalesceRows(dueRows, marketMillis - marketMillis % slotMillis).stream()
+                ScheduledOperations.coalesceRows(dueRows, marketMillis - marketMillis % slotMillis).stream()
                         .map(Operation.Publication.class::cast)
                         .toList();
         if (publications.isEmpty()) {

@@ -12,8 +12,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
+import org.gridmarket.core.InputBounds;
 import org.gridmarket.core.InvalidInputException;
-import org.gridmarket.core.Limits;
 import org.gridmarket.core.config.MarketParameters;
 import org.gridmarket.core.market.Operation;
 import org.gridmarket.core.network.BaseLoad;
@@ -200,7 +200,7 @@ class ScenarioDirectoryTest {
                 .containsExactly(
                         "parameters.csv, row 3, field value, value '7': slot_minutes 7 is not 5, 15 or 30",
                         "network.csv, row 5, field import_limit_kw, value '-1': expected a number from 0 to "
-                                + Limits.MAX_NODE_WATTS / 1000,
+                                + InputBounds.MAX_NODE_WATTS / 1000,
                         "network.csv, row 4, field parent_id, value 'a': the network has a cycle: a -> a",
                         "network.csv, row 6, field parent_id, value 'g9': the node is not in network.csv",
                         "devices.csv, row 3, field feeder_id, value 'g1': the node is not a feeder",

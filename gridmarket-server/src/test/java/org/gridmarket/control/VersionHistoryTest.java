@@ -92,7 +92,7 @@ class VersionHistoryTest {
         long version = cache.getView().getVersion();
         Change change = new Change(ChangeKind.TOKEN, List.of("token"), version, 0, version);
         Codec writer = Codec.createWriter();
-        new ChangeLog.Entry(change, version + 1, marketMillis, new byte[0]).transfer(writer);
+        new ChangeLog.Entry(change, version + 1, marketMillis, new byte[0]).readOrWriteFields(writer);
         cache.applyUpdate(ControlUpdate.newBuilder()
                 .addChanges(ControlChange.newBuilder()
                         .setBaseVersion(version)

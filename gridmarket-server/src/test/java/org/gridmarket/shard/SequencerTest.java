@@ -16,7 +16,7 @@ import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.DoubleSupplier;
 import org.gridmarket.core.fixture.ExpectedFailure;
-import org.gridmarket.protocol.Rounds;
+import org.gridmarket.protocol.BatchSchedule;
 import org.gridmarket.protocol.v1.log.MessageBatch;
 import org.gridmarket.protocol.v1.log.ScopedCommandBatch;
 import org.gridmarket.replication.AdmissionLimit;
@@ -102,7 +102,7 @@ class SequencerTest {
     void givesEachBatchOfAPacedClientOneEntryAtTheStartOfItsRound() {
         log.cpuUtilization = 0.9;
         runLoad(2000, 4);
-        Rounds rounds = log.getRounds();
+        BatchSchedule rounds = log.getRounds();
         assertThat(rounds.getIntervalMillis()).isEqualTo(20);
         runLoad(
                 (int) TimeUnit.NANOSECONDS.toMillis(
@@ -460,7 +460,7 @@ class SequencerTest {
         private double cpuUtilization;
 
         @Override
-        public Rounds getRounds() {
+        public BatchSchedule getRounds() {
             roundClock.update(cpuUtilization, false, time.getMonotonicMillis(), time.getMonotonicNanos());
             return roundClock.getRounds();
         }

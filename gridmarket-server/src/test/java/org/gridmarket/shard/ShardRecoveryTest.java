@@ -134,7 +134,7 @@ class ShardRecoveryTest {
             client.submit(List.of(createCommand("far-0", 2, 2000)));
 
             assertThat(retry.getUndecided(0).hasRepeatedDecision()).isTrue();
-            assertThat(retry.getUndecided(1).getMalformed()).isEqualTo(InputGuard.QUARANTINE_MESSAGE);
+            assertThat(retry.getUndecided(1).getMalformed()).isEqualTo(FailedInputFilter.QUARANTINE_MESSAGE);
             assertThat(retry.getUndecided(2).hasRepeatedDecision()).isTrue();
             assertThat(client.listEvents("far-0", 0, 0))
                     .extracting(event -> event.getCommand().terms().energyWh())

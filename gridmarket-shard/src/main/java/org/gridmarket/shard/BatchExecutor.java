@@ -24,7 +24,7 @@ final class BatchExecutor {
 
     private final MarketShard markets;
     private final ShardHandoff handoff;
-    private final InputGuard guard;
+    private final FailedInputFilter guard;
     private final RecordBuffer records;
     private final ShardObserver observer;
 
@@ -37,7 +37,11 @@ final class BatchExecutor {
     private final List<BatchOutcome.Repeat> repeats = new ArrayList<>();
 
     BatchExecutor(
-            MarketShard markets, ShardHandoff handoff, InputGuard guard, RecordBuffer records, ShardObserver observer) {
+            MarketShard markets,
+            ShardHandoff handoff,
+            FailedInputFilter guard,
+            RecordBuffer records,
+            ShardObserver observer) {
         this.markets = markets;
         this.handoff = handoff;
         this.guard = guard;
@@ -109,7 +113,7 @@ final class BatchExecutor {
         } else if (guard.admitNext(command, BatchExecutor::computeFingerprint)) {
             executeCommand(index, command);
         } else {
-            reject(index, UndecidedCommand.newBuilder().setMalformed(InputGuard.QUARANTINE_MESSAGE));
+            reject(index, UndecidedCommand.newBuilder().setMalformed(FailedInputFilter.QUARANTINE_MESSAGE));
         }
     }
 

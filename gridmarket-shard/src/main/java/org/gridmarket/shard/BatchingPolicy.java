@@ -2,7 +2,7 @@ package org.gridmarket.shard;
 
 import java.util.concurrent.TimeUnit;
 import org.gridmarket.core.market.MarketShard;
-import org.gridmarket.protocol.Rounds;
+import org.gridmarket.protocol.BatchSchedule;
 
 /**
  * Chooses how often a leader proposes an entry and how many commands the entry holds. It is not thread-safe.
@@ -86,12 +86,12 @@ final class BatchingPolicy {
     }
 
     /** Returns when the entry after one at {@code nowNanos} is due, unless it fills earlier. */
-    long findNextEntryNanos(Rounds rounds, long nowNanos) {
+    long findNextEntryNanos(BatchSchedule rounds, long nowNanos) {
         long intervalNanos = rounds.intervalNanos();
         while (intervalNanos < Math.min((double) RoundClock.MAX_INTERVAL_NANOS, meanLatencyNanos)) {
             intervalNanos *= 2;
         }
-        return new Rounds(rounds.originNanos(), intervalNanos).findNextStart(nowNanos);
+        return new BatchSchedule(rounds.originNanos(), intervalNanos).findNextStart(nowNanos);
     }
 
     int getEntryCommandLimit() {

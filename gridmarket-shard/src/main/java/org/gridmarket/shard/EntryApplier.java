@@ -34,7 +34,7 @@ public final class EntryApplier {
             .build();
 
     private final OutputCollector output;
-    private final InputGuard guard;
+    private final FailedInputFilter guard;
     private final ShardObserver observer;
     private final MarketShard markets;
     private final ShardHandoff handoff;
@@ -54,7 +54,7 @@ public final class EntryApplier {
 
         this.observer = observer;
         this.output = new OutputCollector(header, observer);
-        this.guard = new InputGuard(skippedInputs, header);
+        this.guard = new FailedInputFilter(skippedInputs, header);
         this.markets = chunks == null ? new MarketShard(output) : MarketShard.restore(chunks, output);
 
         this.handoff = new ShardHandoff(header.getHandoff(), markets, output);

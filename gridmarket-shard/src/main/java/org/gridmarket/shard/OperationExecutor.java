@@ -23,10 +23,10 @@ import org.gridmarket.shard.handoff.ShardHandoff;
 final class OperationExecutor {
     private final MarketShard markets;
     private final ShardHandoff handoff;
-    private final InputGuard guard;
+    private final FailedInputFilter guard;
     private final OutputCollector output;
 
-    OperationExecutor(MarketShard markets, ShardHandoff handoff, InputGuard guard, OutputCollector output) {
+    OperationExecutor(MarketShard markets, ShardHandoff handoff, FailedInputFilter guard, OutputCollector output) {
         this.markets = markets;
         this.handoff = handoff;
         this.guard = guard;
@@ -41,7 +41,7 @@ final class OperationExecutor {
         for (int index = 0; index < batch.getOperationsCount(); index++) {
             ByteString bytes = batch.getOperations(index);
             if (!guard.admitNext(bytes.asReadOnlyByteBuffer(), OutputCollector::hashBytes)) {
-                return result.setError(InputGuard.QUARANTINE_MESSAGE).build();
+                return result.setError(FailedInputFilter.QUARANTINE_MESSAGE).build();
             }
             try {
                 Operation operation = OperationCodec.decode(OperationProto.Operation.parseFrom(bytes));

@@ -1,11 +1,11 @@
 package org.gridmarket.shard;
 
 import java.util.concurrent.TimeUnit;
-import org.gridmarket.protocol.Rounds;
+import org.gridmarket.protocol.BatchSchedule;
 import org.gridmarket.shard.clock.TimeSource;
 
 /**
- * Chooses a node's {@link Rounds}. Their phase comes from market time, on which the nodes agree. Their interval grows with the
+ * Chooses a node's {@link BatchSchedule}. Their phase comes from market time, on which the nodes agree. Their interval grows with the
  * node's CPU utilization, because a round costs messages and fsyncs whatever its size. One thread updates it, and any may read.
  */
 final class RoundClock {
@@ -29,16 +29,16 @@ final class RoundClock {
 
     private boolean isBusy;
     private boolean hasPhase;
-    private volatile Rounds rounds = new Rounds(0, MIN_INTERVAL_NANOS);
+    private volatile BatchSchedule rounds = new BatchSchedule(0, MIN_INTERVAL_NANOS);
 
-    Rounds getRounds() {
+    BatchSchedule getRounds() {
         return rounds;
     }
 
     /** Returns the rounds on the scale of {@link System#nanoTime}, whose origin differs from that of {@code time}. */
-    Rounds getSystemRounds(TimeSource time) {
-        Rounds current = rounds;
-        return new Rounds(
+    BatchSchedule getSystemRounds(TimeSource time) {
+        BatchSchedule current = rounds;
+        return new BatchSchedule(
                 current.originNanos() + System.nanoTime() - time.getMonotonicNanos(), current.intervalNanos());
     }
 
@@ -47,12 +47,12 @@ final class RoundClock {
         isBusy = isBusy ? cpuUtilization >= HALVING_UTILIZATION : cpuUtilization > DOUBLING_UTILIZATION;
         long phaseMillis = commonMillis % TimeUnit.NANOSECONDS.toMillis(MAX_INTERVAL_NANOS);
         long originNanos = nowNanos - TimeUnit.MILLISECONDS.toNanos(phaseMillis);
-        long errorNanos = new Rounds(rounds.originNanos(), MAX_INTERVAL_NANOS).computePhase(originNanos);
+        long errorNanos = new BatchSchedule(rounds.originNanos(), MAX_INTERVAL_NANOS).computePhase(originNanos);
         if (hasPhase && Math.abs(errorNanos) < MAX_ROUNDING_ERROR_NANOS) {
             originNanos += errorNanos / PHASE_GAIN_DIVISOR - errorNanos;
         }
         hasPhase = true;
         long busyIntervalNanos = isSaturated ? MAX_INTERVAL_NANOS : BUSY_INTERVAL_NANOS;
-        rounds = new Rounds(originNanos, isBusy || isSaturated ? busyIntervalNanos : MIN_INTERVAL_NANOS);
+        rounds = new BatchSchedule(originNanos, isBusy || isSaturated ? busyIntervalNanos : MIN_INTERVAL_NANOS);
     }
 }

@@ -10,8 +10,8 @@ import java.util.stream.Stream;
 import org.gridmarket.core.InvalidInputException;
 import org.gridmarket.core.market.MarketShard;
 import org.gridmarket.core.order.Action;
+import org.gridmarket.protocol.BatchSchedule;
 import org.gridmarket.protocol.CommandBatchReader;
-import org.gridmarket.protocol.Rounds;
 import org.gridmarket.protocol.control.DiskState;
 import org.gridmarket.protocol.control.MemoryState;
 import org.gridmarket.protocol.v1.ApplyOperationsResponse;
@@ -84,7 +84,7 @@ final class Sequencer {
             return MarketShard.RULES_VERSION;
         }
 
-        Rounds getRounds();
+        BatchSchedule getRounds();
 
         /** Returns whether every input, ticks included, must wait for a follower to execute the earlier entries. */
         default boolean isTooFarAhead() {
@@ -343,7 +343,7 @@ final class Sequencer {
         tickDeferred = isTickDue && !isTickRequired && !tickDeferred && commands.hasReadyBatch() && policy.isTickLong();
         Proposal proposal = buildProposal(marketMillis.getAsLong(), nowNanos, isTickDue && !tickDeferred);
         isRoundHeld = false;
-        Rounds rounds = environment.getRounds();
+        BatchSchedule rounds = environment.getRounds();
         // The margin allows for a correction of the rounds' phase since the early start.
         long servedNanos = Math.max(nowNanos, movedRoundNanos + rounds.intervalNanos() / 4);
         nextEntryNanos = tickDeferred ? nowNanos : policy.findNextEntryNanos(rounds, servedNanos);

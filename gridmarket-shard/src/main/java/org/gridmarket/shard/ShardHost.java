@@ -19,7 +19,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
-import org.gridmarket.protocol.Rounds;
+import org.gridmarket.protocol.BatchSchedule;
 import org.gridmarket.protocol.v1.log.PeerMessage;
 import org.gridmarket.replication.CpuCores;
 import org.gridmarket.replication.ReplicationException;
@@ -178,7 +178,7 @@ public final class ShardHost implements AutoCloseable {
                 .toList();
     }
 
-    public Rounds getRounds() {
+    public BatchSchedule getRounds() {
         return node.roundClock().getSystemRounds(node.time());
     }
 

@@ -9,7 +9,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import org.gridmarket.core.view.Quote;
-import org.gridmarket.protocol.Rounds;
+import org.gridmarket.protocol.BatchSchedule;
 import org.gridmarket.protocol.control.DiskState;
 import org.gridmarket.protocol.control.MarketCopy;
 import org.gridmarket.protocol.control.MemoryState;
@@ -154,7 +154,7 @@ public final class ShardLeader {
         return sequencer.offerCommands(clientName, batch, commandCount, outcome) || failIfStopped(outcome);
     }
 
-    public Rounds getRounds() {
+    public BatchSchedule getRounds() {
         return node.roundClock().getSystemRounds(node.time());
     }
 
@@ -273,7 +273,7 @@ public final class ShardLeader {
         }
 
         @Override
-        public Rounds getRounds() {
+        public BatchSchedule getRounds() {
             return node.roundClock().getRounds();
         }
 

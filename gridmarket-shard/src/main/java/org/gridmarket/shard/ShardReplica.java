@@ -10,7 +10,7 @@ import org.gridmarket.replication.ReplicaStatus;
 import org.gridmarket.replication.ReplicatedLog;
 import org.gridmarket.replication.ReplicationException;
 import org.gridmarket.replication.ReplicationHost;
-import org.gridmarket.shard.handoff.Arrivals;
+import org.gridmarket.shard.handoff.ImportedMarketIndex;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -102,10 +102,12 @@ public final class ShardReplica {
                 : OptionalLong.empty();
     }
 
-    /** See {@link Arrivals#getSourcePositions}. */
+    /** See {@link ImportedMarketIndex#getSourcePositions}. */
     public Map<Integer, Long> getArrivalSourcePositions() {
         ShardState currentState = findState();
-        return currentState == null ? Map.of() : currentState.getArrivals().getSourcePositions();
+        return currentState == null
+                ? Map.of()
+                : currentState.getImportedMarkets().getSourcePositions();
     }
 
     /** Returns the copies of markets as of the last applied entry, whether or not this replica leads. */

@@ -10,7 +10,7 @@ import org.gridmarket.protocol.v1.DeviceStatement;
 import org.gridmarket.protocol.v1.log.HandoffProgress;
 import org.gridmarket.protocol.v1.log.LogEntry;
 import org.gridmarket.replication.ReplicationException;
-import org.gridmarket.shard.handoff.Arrivals;
+import org.gridmarket.shard.handoff.ImportedMarketIndex;
 import org.gridmarket.shard.handoff.ShardHandoff;
 import org.gridmarket.shard.history.DecisionIndex;
 import org.gridmarket.shard.history.DeviceHistory;
@@ -100,8 +100,8 @@ public final class ShardState {
         return compressor;
     }
 
-    public Arrivals getArrivals() {
-        return handoff.getArrivals();
+    public ImportedMarketIndex getImportedMarkets() {
+        return handoff.getImportedMarkets();
     }
 
     /** Returns the statement of {@code device}, which must be on this shard. It reads the disk. */
@@ -109,8 +109,8 @@ public final class ShardState {
             throws IOException {
         return new StatementReader(history, device, fromMillis, toMillis, afterSequence)
                 .readStatement(
-                        getArrivals().getArrival(device.device().feederId()),
-                        getArrivals().getMissingBeforeMillis());
+                        getImportedMarkets().getArrival(device.device().feederId()),
+                        getImportedMarkets().getMissingBeforeMillis());
     }
 
     public DeviceHistory getDeviceHistory() {

@@ -2,7 +2,7 @@ package org.gridmarket.shard;
 
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
-import org.gridmarket.core.Limits;
+import org.gridmarket.core.InputBounds;
 import org.gridmarket.replication.StateMachine;
 import org.gridmarket.replication.SystemProperties;
 
@@ -86,6 +86,6 @@ final class StandbyPolicy {
 
     private static long readProperty(String name, long defaultValue, long minimum, long maximum) {
         String key = PREFIX + name;
-        return Limits.checkRange(key, SystemProperties.readLong(key, defaultValue), minimum, maximum);
+        return InputBounds.checkRange(key, SystemProperties.readLong(key, defaultValue), minimum, maximum);
     }
 }

@@ -2,7 +2,7 @@ package org.gridmarket.shard;
 
 import java.nio.file.Path;
 import java.time.Duration;
-import org.gridmarket.core.Limits;
+import org.gridmarket.core.InputBounds;
 import org.gridmarket.replication.SystemProperties;
 import org.gridmarket.replication.storage.ExternalArchive;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +33,6 @@ public record StorageOptions(Duration statementRetention, String archiveDirector
 
     private static long readProperty(String name, long defaultValue, long maximum) {
         String key = PREFIX + name;
-        return Limits.checkRange(key, SystemProperties.readLong(key, defaultValue), 0, maximum);
+        return InputBounds.checkRange(key, SystemProperties.readLong(key, defaultValue), 0, maximum);
     }
 }

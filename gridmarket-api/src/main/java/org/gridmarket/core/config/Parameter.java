@@ -1,7 +1,7 @@
 package org.gridmarket.core.config;
 
 import java.util.Locale;
-import org.gridmarket.core.Limits;
+import org.gridmarket.core.InputBounds;
 
 /** A market parameter with its default and range. Prices are in pence per MWh. */
 public enum Parameter {
@@ -12,19 +12,19 @@ public enum Parameter {
     /** How long before a slot starts all its headroom opens to the ranked queue. */
     GATE_SECONDS(120, 0, 1800),
     /** The price above which import rent is cut. The energy price itself is never changed. */
-    PRICE_CAP(600_000, 0, Limits.MAX_PRICE),
+    PRICE_CAP(600_000, 0, InputBounds.MAX_PRICE),
     /** The price below which export rent is cut. */
-    PRICE_FLOOR(-100_000, -Limits.MAX_PRICE, 0),
+    PRICE_FLOOR(-100_000, -InputBounds.MAX_PRICE, 0),
     /**
      * A surcharge on every trade that rises from 70% utilisation to this value. It is off because it serves no more energy,
      * and charges where nothing binds. Turn it on to steer devices that react to quotes; see journal/congestion-rent.md.
      */
-    MAX_CURVE_RENT(0, 0, Limits.MAX_PRICE),
+    MAX_CURVE_RENT(0, 0, InputBounds.MAX_PRICE),
     /** The most that relief may cost above the energy price, or below it under export congestion. 0 trades no relief. */
-    MAX_RELIEF_RENT(50_000, 0, Limits.MAX_PRICE),
+    MAX_RELIEF_RENT(50_000, 0, InputBounds.MAX_PRICE),
 
     /** The highest shadow price: what an order adds to the price of a scarce slot when it chooses slots. It is never charged. */
-    EXPECTED_RENT(20_000, 0, Limits.MAX_PRICE),
+    EXPECTED_RENT(20_000, 0, InputBounds.MAX_PRICE),
     /** The share of headroom that gold cannot book four hours ahead. It is doubled for silver and tripled for bronze. */
     HOLDBACK_PERMILLE(150, 0, 300),
     /** 1 ranks the queue by level and shortfall; 0 ranks it by arrival. */
@@ -69,6 +69,6 @@ public enum Parameter {
     }
 
     int checkValue(long value) {
-        return (int) Limits.checkRange(getKey(), value, minimum, maximum);
+        return (int) InputBounds.checkRange(getKey(), value, minimum, maximum);
     }
 }

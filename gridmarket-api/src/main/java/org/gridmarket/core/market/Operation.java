@@ -6,8 +6,8 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.LongPredicate;
 import java.util.stream.Stream;
+import org.gridmarket.core.InputBounds;
 import org.gridmarket.core.InvalidInputException;
-import org.gridmarket.core.Limits;
 import org.gridmarket.core.config.MarketParameters;
 import org.gridmarket.core.network.BaseLoad;
 import org.gridmarket.core.network.Device;
@@ -42,7 +42,7 @@ public sealed interface Operation {
         public AddMarket {
             ancestorIds = List.copyOf(ancestorIds);
             childIds = List.copyOf(childIds);
-            Limits.checkRange("ancestor count", ancestorIds.size(), 0, Limits.MAX_NETWORK_DEPTH - 1);
+            InputBounds.checkRange("ancestor count", ancestorIds.size(), 0, InputBounds.MAX_NETWORK_DEPTH - 1);
             String lastAncestorId = ancestorIds.isEmpty() ? null : ancestorIds.get(ancestorIds.size() - 1);
             if (!Objects.equals(lastAncestorId, node.parentId()) || ancestorIds.contains(node.id())) {
                 throw new InvalidInputException(
@@ -71,7 +71,7 @@ public sealed interface Operation {
      */
     record OpenMarket(String marketId, boolean needsForecast, int unconfirmedEpoch) implements OnMarket {
         public OpenMarket {
-            Limits.checkRange("unconfirmed epoch", unconfirmedEpoch, 0, Integer.MAX_VALUE);
+            InputBounds.checkRange("unconfirmed epoch", unconfirmedEpoch, 0, Integer.MAX_VALUE);
         }
 
         public OpenMarket(String marketId) {
@@ -82,7 +82,7 @@ public sealed interface Operation {
     /** Attaches an open market to its running parent, which grants nothing more until that child has reported. */
     record AddChild(String marketId, String childId) implements OnMarket {
         public AddChild {
-            Limits.checkId("child id", childId);
+            InputBounds.checkId("child id", childId);
         }
     }
 
@@ -179,7 +179,7 @@ public sealed interface Operation {
 
         private static void checkIssueTime(long issuedMillis) {
             if (issuedMillis != UPLOAD_TIME) {
-                Limits.checkTime("issue time", issuedMillis);
+                InputBounds.checkTime("issue time", issuedMillis);
             }
         }
     }
@@ -278,8 +278,8 @@ public sealed interface Operation {
         }
 
         private static void checkForm(long startMillis, long endMillis, long importWatts, long exportWatts) {
-            Limits.checkTime("start", startMillis);
-            Limits.checkTime("end", endMillis);
+            InputBounds.checkTime("start", startMillis);
+            InputBounds.checkTime("end", endMillis);
             if (endMillis <= startMillis) {
                 throw new InvalidInputException("end " + Instant.ofEpochMilli(endMillis) + " is not after start "
                         + Instant.ofEpochMilli(startMillis));
@@ -293,7 +293,7 @@ public sealed interface Operation {
 
         private static void checkLimit(String field, long watts) {
             if (watts != ScheduledLimit.UNCHANGED && watts != ScheduledLimit.NORMAL) {
-                Limits.checkPower(field, watts, 0, Limits.MAX_NODE_WATTS);
+                InputBounds.checkPower(field, watts, 0, InputBounds.MAX_NODE_WATTS);
             }
         }
     }
@@ -317,7 +317,7 @@ public sealed interface Operation {
             boolean replace)
             implements NewLimit {
         public AddLimit {
-            Limits.checkId("limit id", limitId);
+            InputBounds.checkId("limit id", limitId);
             LimitSource source = LimitSource.ofLimitId(limitId);
             if (source != LimitSource.OPERATOR) {
                 throw new InvalidInputException(
@@ -349,7 +349,7 @@ public sealed interface Operation {
     /** Removes the limit with this id, in both directions, and no other. */
     record RemoveLimit(String marketId, String limitId) implements LimitChange {
         public RemoveLimit {
-            Limits.checkId("limit id", limitId);
+            InputBounds.checkId("limit id", limitId);
         }
 
         public String describeUnknownId() {
@@ -361,7 +361,7 @@ public sealed interface Operation {
             return new LimitEdit(
                     Stream.of(Direction.values())
                             .map(direction -> new ScheduledLimit(
-                                    limitId, direction, 0, Limits.MAX_TIME_MILLIS, ScheduledLimit.NORMAL))
+                                    limitId, direction, 0, InputBounds.MAX_TIME_MILLIS, ScheduledLimit.NORMAL))
                             .toList(),
                     limitId::equals);
         }
@@ -409,7 +409,7 @@ public sealed interface Operation {
     /** Sets the headroom that the market keeps unsold in each direction. A cluster lowers it only for a call that has a version. */
     record SetMargin(String marketId, long marginWatts) implements OnMarket {
         public SetMargin {
-            Limits.checkPower("margin", marginWatts, 0, Limits.MAX_NODE_WATTS);
+            InputBounds.checkPower("margin", marginWatts, 0, InputBounds.MAX_NODE_WATTS);
         }
     }
 
@@ -426,10 +426,10 @@ public sealed interface Operation {
                 throw new InvalidInputException("an import limit or an export limit is required");
             }
             if (importLimitWatts != ScheduledLimit.UNCHANGED) {
-                Limits.checkPower("import limit", importLimitWatts, 0, Limits.MAX_NODE_WATTS);
+                InputBounds.checkPower("import limit", importLimitWatts, 0, InputBounds.MAX_NODE_WATTS);
             }
             if (exportLimitWatts != ScheduledLimit.UNCHANGED) {
-                Limits.checkPower("export limit", exportLimitWatts, 0, Limits.MAX_NODE_WATTS);
+                InputBounds.checkPower("export limit", exportLimitWatts, 0, InputBounds.MAX_NODE_WATTS);
             }
         }
 
@@ -457,8 +457,8 @@ public sealed interface Operation {
     /** Reports the total flow through a node at a market time. Negative is export. The market keeps the latest one. */
     record ReportMeasurement(String marketId, long timeMillis, long watts) implements OnMarket {
         public ReportMeasurement {
-            Limits.checkTime("time", timeMillis);
-            Limits.checkPower("power", watts, -Limits.MAX_NODE_WATTS, Limits.MAX_NODE_WATTS);
+            InputBounds.checkTime("time", timeMillis);
+            InputBounds.checkPower("power", watts, -InputBounds.MAX_NODE_WATTS, InputBounds.MAX_NODE_WATTS);
         }
     }
 
@@ -469,7 +469,7 @@ public sealed interface Operation {
     record BeginSwitch(String marketId, List<String> ancestorIds) implements SwitchStep {
         public BeginSwitch {
             ancestorIds = List.copyOf(ancestorIds);
-            Limits.checkRange("ancestor count", ancestorIds.size(), 1, Limits.MAX_NETWORK_DEPTH - 1);
+            InputBounds.checkRange("ancestor count", ancestorIds.size(), 1, InputBounds.MAX_NETWORK_DEPTH - 1);
         }
     }
 

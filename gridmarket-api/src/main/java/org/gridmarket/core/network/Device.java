@@ -1,6 +1,6 @@
 package org.gridmarket.core.network;
 
-import org.gridmarket.core.Limits;
+import org.gridmarket.core.InputBounds;
 
 /**
  * A flexible device. All devices of a home are on one feeder and share one fairness history.
@@ -21,14 +21,14 @@ public record Device(
     public static final String NO_AGGREGATOR = "";
 
     public Device {
-        Limits.checkId("device id", id);
-        Limits.checkId("home id", homeId);
-        Limits.checkId("feeder id", feederId);
-        Limits.checkPower("max import", maxImportWatts, 0, Limits.MAX_DEVICE_WATTS);
-        Limits.checkPower("max export", maxExportWatts, 0, Limits.MAX_DEVICE_WATTS);
-        Limits.checkPower("min power", minPowerWatts, 0, Limits.MAX_DEVICE_WATTS);
+        InputBounds.checkId("device id", id);
+        InputBounds.checkId("home id", homeId);
+        InputBounds.checkId("feeder id", feederId);
+        InputBounds.checkPower("max import", maxImportWatts, 0, InputBounds.MAX_DEVICE_WATTS);
+        InputBounds.checkPower("max export", maxExportWatts, 0, InputBounds.MAX_DEVICE_WATTS);
+        InputBounds.checkPower("min power", minPowerWatts, 0, InputBounds.MAX_DEVICE_WATTS);
         if (!aggregatorId.equals(NO_AGGREGATOR)) {
-            Limits.checkId("aggregator id", aggregatorId);
+            InputBounds.checkId("aggregator id", aggregatorId);
         }
     }
 

@@ -6,8 +6,8 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.gridmarket.core.InputBounds;
 import org.gridmarket.core.InvalidInputException;
-import org.gridmarket.core.Limits;
 import org.jspecify.annotations.Nullable;
 
 /** A validated forest of nodes: ids are unique, parents exist, feeders are leaves, and there is no cycle. */
@@ -75,9 +75,9 @@ public final class Network {
                 throw new InvalidInputException(
                         "the network has a cycle: " + String.join(" -> ", path.subList(firstIndex, path.size())));
             }
-            if (path.size() > Limits.MAX_NETWORK_DEPTH) {
-                throw new InvalidInputException(
-                        "node '" + nodeId + "' is deeper than " + Limits.MAX_NETWORK_DEPTH + " levels, or on a cycle");
+            if (path.size() > InputBounds.MAX_NETWORK_DEPTH) {
+                throw new InvalidInputException("node '" + nodeId + "' is deeper than " + InputBounds.MAX_NETWORK_DEPTH
+                        + " levels, or on a cycle");
             }
         }
         Collections.reverse(path);

@@ -1,18 +1,18 @@
 package org.gridmarket.core.network;
 
-import org.gridmarket.core.Limits;
+import org.gridmarket.core.InputBounds;
 import org.jspecify.annotations.Nullable;
 
 /** A node of the capacity tree. Its limits cover base plus flexible load. A root has no {@code parentId}. */
 public record NetworkNode(
         String id, @Nullable String parentId, NodeKind kind, long importLimitWatts, long exportLimitWatts) {
     public NetworkNode {
-        Limits.checkId("node id", id);
+        InputBounds.checkId("node id", id);
         if (parentId != null) {
-            Limits.checkId("parent id", parentId);
+            InputBounds.checkId("parent id", parentId);
         }
-        Limits.checkPower("import limit", importLimitWatts, 0, Limits.MAX_NODE_WATTS);
-        Limits.checkPower("export limit", exportLimitWatts, 0, Limits.MAX_NODE_WATTS);
+        InputBounds.checkPower("import limit", importLimitWatts, 0, InputBounds.MAX_NODE_WATTS);
+        InputBounds.checkPower("export limit", exportLimitWatts, 0, InputBounds.MAX_NODE_WATTS);
     }
 
     public long getRatingWatts(Direction direction) {

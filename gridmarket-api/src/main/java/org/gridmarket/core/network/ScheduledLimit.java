@@ -1,9 +1,9 @@
 package org.gridmarket.core.network;
 
-import org.gridmarket.core.Limits;
+import org.gridmarket.core.InputBounds;
 
 /**
- * A limit in one direction for {@code [startMillis, endMillis)}. An open-ended one ends at {@link Limits#MAX_TIME_MILLIS}.
+ * A limit in one direction for {@code [startMillis, endMillis)}. An open-ended one ends at {@link InputBounds#MAX_TIME_MILLIS}.
  *
  * @param limitId shared by both directions of a request, and by the parts that a replacement leaves
  */

@@ -1,8 +1,8 @@
 package org.gridmarket.core.order;
 
 import org.gridmarket.core.Hashing;
+import org.gridmarket.core.InputBounds;
 import org.gridmarket.core.InvalidInputException;
-import org.gridmarket.core.Limits;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,10 +27,10 @@ public record Command(
     public static final long NO_SUBMISSION_ID = 0;
 
     public Command {
-        Limits.checkId("device id", deviceId);
-        Limits.checkId("order id", orderId);
-        Limits.checkRange("sequence", sequence, 1, Long.MAX_VALUE);
-        Limits.checkRange("quote version", quoteVersion, 0, Long.MAX_VALUE);
+        InputBounds.checkId("device id", deviceId);
+        InputBounds.checkId("order id", orderId);
+        InputBounds.checkRange("sequence", sequence, 1, Long.MAX_VALUE);
+        InputBounds.checkRange("quote version", quoteVersion, 0, Long.MAX_VALUE);
         if ((terms == null) != (action == Action.CANCEL)) {
             throw new InvalidInputException(
                     terms == null ? "a place or amend command needs order terms" : "a cancel takes no order terms");

@@ -1,8 +1,8 @@
 package org.gridmarket.core.order;
 
 import java.time.Instant;
+import org.gridmarket.core.InputBounds;
 import org.gridmarket.core.InvalidInputException;
-import org.gridmarket.core.Limits;
 
 /**
  * The service that an order requests. The market trades the whole seconds inside the window.
@@ -27,19 +27,19 @@ public record OrderTerms(
     public static final long DEVICE_MIN_POWER = -1;
 
     public OrderTerms {
-        Limits.checkEnergy("energy", energyWh);
-        Limits.checkPower("max power", maxPowerWatts, 1, Limits.MAX_DEVICE_WATTS);
+        InputBounds.checkEnergy("energy", energyWh);
+        InputBounds.checkPower("max power", maxPowerWatts, 1, InputBounds.MAX_DEVICE_WATTS);
         if (minPowerWatts != DEVICE_MIN_POWER) {
-            Limits.checkPower("min power", minPowerWatts, 0, maxPowerWatts);
+            InputBounds.checkPower("min power", minPowerWatts, 0, maxPowerWatts);
         }
-        Limits.checkTime("earliest start", earliestStartMillis);
-        Limits.checkTime("deadline", deadlineMillis);
+        InputBounds.checkTime("earliest start", earliestStartMillis);
+        InputBounds.checkTime("deadline", deadlineMillis);
         if (deadlineMillis <= earliestStartMillis) {
             throw new InvalidInputException("deadline " + Instant.ofEpochMilli(deadlineMillis)
                     + " is not after earliest start " + Instant.ofEpochMilli(earliestStartMillis));
         }
         if (limitPrice != NO_LIMIT_PRICE) {
-            Limits.checkPrice("limit price", limitPrice);
+            InputBounds.checkPrice("limit price", limitPrice);
         }
     }
 

@@ -12,8 +12,8 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.stream.Collectors;
+import org.gridmarket.core.InputBounds;
 import org.gridmarket.core.InvalidInputException;
-import org.gridmarket.core.Limits;
 import org.gridmarket.core.order.ServiceLevel;
 import org.gridmarket.protocol.EnumCodec;
 import org.gridmarket.protocol.control.Token;
@@ -64,7 +64,7 @@ public final class Tokens {
 
     /** Validates {@code scope} and returns the stored form of a token, which does not contain {@code secret}. */
     public static Token createToken(TokenScope scope, String secret) {
-        Limits.checkId("token name", scope.getName());
+        InputBounds.checkId("token name", scope.getName());
         Role role = new Caller(scope).role();
         checkAttribute(
                 scope,
@@ -87,21 +87,21 @@ public final class Tokens {
                 scope.getDeviceQuota() == 0 || !scope.getAggregatorId().isEmpty(),
                 "a deviceQuota, which needs an aggregatorId");
         if (!scope.getAggregatorId().isEmpty()) {
-            Limits.checkId("aggregator id", scope.getAggregatorId());
+            InputBounds.checkId("aggregator id", scope.getAggregatorId());
             checkAttribute(scope, scope.getDeviceIdPrefixesCount() == 0, "both an aggregatorId and device id prefixes");
         } else if (role == Role.AGGREGATOR) {
-            Limits.checkRange(
+            InputBounds.checkRange(
                     "without an aggregatorId, an aggregator's device id prefix count",
                     scope.getDeviceIdPrefixesCount(),
                     1,
                     MAX_DEVICE_ID_PREFIXES);
-            scope.getDeviceIdPrefixesList().forEach(prefix -> Limits.checkId("device id prefix", prefix));
+            scope.getDeviceIdPrefixesList().forEach(prefix -> InputBounds.checkId("device id prefix", prefix));
         }
-        Limits.checkRange("device quota", scope.getDeviceQuota(), 0, Integer.MAX_VALUE);
-        Limits.checkTime("expiry", scope.getExpiresMillis());
+        InputBounds.checkRange("device quota", scope.getDeviceQuota(), 0, Integer.MAX_VALUE);
+        InputBounds.checkTime("expiry", scope.getExpiresMillis());
         scope.getServiceLevelsValueList().forEach(EnumCodec.SERVICE_LEVEL::decode);
         scope.getPermissionsValueList()
-                .forEach(number -> Limits.checkRange("permission", number, 1, Permission.values().length));
+                .forEach(number -> InputBounds.checkRange("permission", number, 1, Permission.values().length));
         return Token.newBuilder()
                 .setScope(scope)
                 .setSecretSha256(hashSecret(secret))

@@ -12,8 +12,8 @@ import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.gridmarket.core.Hashing;
+import org.gridmarket.core.InputBounds;
 import org.gridmarket.core.InvalidInputException;
-import org.gridmarket.core.Limits;
 import org.gridmarket.protocol.access.Caller;
 import org.gridmarket.protocol.v1.OperationProto.ChangeHeader;
 
@@ -70,9 +70,10 @@ public final class ChangeHeaders implements ServerInterceptor {
     /** Validates {@code header}, and returns it with the name of {@code caller}. */
     public static ChangeHeader addCaller(ChangeHeader header, Caller caller) {
         if (!header.getIdempotencyKey().isEmpty()) {
-            Limits.checkId("idempotency key", header.getIdempotencyKey());
+            InputBounds.checkId("idempotency key", header.getIdempotencyKey());
         }
-        Limits.checkRange("size of the reason in bytes", header.getReasonBytes().size(), 0, MAX_REASON_BYTES);
+        InputBounds.checkRange(
+                "size of the reason in bytes", header.getReasonBytes().size(), 0, MAX_REASON_BYTES);
         if (header.getReason().chars().anyMatch(Character::isISOControl)) {
             throw new InvalidInputException("reason contains a line break or another control character");
         }

@@ -15,7 +15,7 @@ import java.util.TreeSet;
 import org.gridmarket.client.ChangeOptions;
 import org.gridmarket.client.Futures;
 import org.gridmarket.client.GridClient;
-import org.gridmarket.core.Limits;
+import org.gridmarket.core.InputBounds;
 import org.gridmarket.core.network.NetworkNode;
 import org.gridmarket.core.network.ScheduledLimit;
 import org.gridmarket.core.view.MarketDetail;
@@ -106,7 +106,7 @@ final class ConfirmRecoveryCommand extends ClusterAction {
             lines.add(
                     "    " + limit.direction().name().toLowerCase(Locale.ROOT) + " limit " + formatPower(limit.watts())
                             + " (" + limit.limitId() + ") from " + Instant.ofEpochMilli(limit.startMillis())
-                            + (limit.endMillis() < Limits.MAX_TIME_MILLIS
+                            + (limit.endMillis() < InputBounds.MAX_TIME_MILLIS
                                     ? " to " + Instant.ofEpochMilli(limit.endMillis())
                                     : ", with no end"));
         }

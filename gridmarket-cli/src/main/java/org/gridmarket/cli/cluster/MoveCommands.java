@@ -15,8 +15,8 @@ import org.gridmarket.control.rebalancing.MarketLoad;
 import org.gridmarket.control.rebalancing.MarketMover;
 import org.gridmarket.control.rebalancing.PlannedMove;
 import org.gridmarket.control.rebalancing.RebalancePlanner;
+import org.gridmarket.core.InputBounds;
 import org.gridmarket.core.InvalidInputException;
-import org.gridmarket.core.Limits;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -86,8 +86,8 @@ final class MoveCommands {
 
         @Override
         protected boolean execute(PrintWriter output) throws InterruptedException {
-            Limits.checkRange("--sample-seconds", sampleSeconds, 0, 3600);
-            Limits.checkRange("--tolerance-percent", tolerancePercent, 1, 99);
+            InputBounds.checkRange("--sample-seconds", sampleSeconds, 0, 3600);
+            InputBounds.checkRange("--tolerance-percent", tolerancePercent, 1, 99);
             try (GridClient client = GridClient.create(cluster.readClusterFile())) {
                 ClusterLoad load = LoadSampler.measureLoad(client, Duration.ofSeconds(sampleSeconds));
                 if (load.markets().isEmpty()) {

@@ -4,7 +4,7 @@ import java.io.PrintWriter;
 import java.time.Duration;
 import org.gridmarket.client.ClientOptions;
 import org.gridmarket.client.GridClient;
-import org.gridmarket.core.Limits;
+import org.gridmarket.core.InputBounds;
 import org.gridmarket.server.launcher.ClusterMonitor;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -30,7 +30,7 @@ final class WaitReadyCommand extends ClusterAction {
 
     @Override
     protected boolean execute(PrintWriter output) throws InterruptedException {
-        Duration timeout = Duration.ofSeconds(Limits.checkRange(
+        Duration timeout = Duration.ofSeconds(InputBounds.checkRange(
                 "--timeout-seconds", timeoutSeconds, 0, Duration.ofDays(1).toSeconds()));
         try (GridClient client =
                 GridClient.create(ClientOptions.of(cluster.readClusterFile()).withTimeout(CALL_TIMEOUT))) {

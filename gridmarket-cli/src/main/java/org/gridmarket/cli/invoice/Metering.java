@@ -10,8 +10,8 @@ import java.util.Map;
 import java.util.Objects;
 import org.gridmarket.client.InvoiceOwners;
 import org.gridmarket.client.RoutingTable;
+import org.gridmarket.core.InputBounds;
 import org.gridmarket.core.InvalidInputException;
-import org.gridmarket.core.Limits;
 import org.gridmarket.core.network.Ownership;
 import org.gridmarket.core.view.DeviceDetail;
 import org.gridmarket.protocol.v1.FinalPrice;
@@ -60,7 +60,7 @@ final class Metering {
                         period.toSlotIndex(startMillis),
                         SlotFiles.Kind.READING,
                         accounts.getIndex(device.deviceId(), ownerId.isEmpty() ? device.prefixInvoiceId() : ownerId),
-                        (int) row.getKilo("energy_kwh", -Limits.MAX_ORDER_WH, Limits.MAX_ORDER_WH),
+                        (int) row.getKilo("energy_kwh", -InputBounds.MAX_ORDER_WH, InputBounds.MAX_ORDER_WH),
                         row.getRowNumber());
                 readingCount++;
             }

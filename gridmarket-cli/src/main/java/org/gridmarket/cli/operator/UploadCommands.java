@@ -20,7 +20,7 @@ import org.gridmarket.core.InvalidInputException;
 import org.gridmarket.core.market.Operation;
 import org.gridmarket.core.network.NetworkNode;
 import org.gridmarket.gateway.http.Json;
-import org.gridmarket.scenario.Timetable;
+import org.gridmarket.scenario.ScheduledOperations;
 import org.gridmarket.scenario.UploadFiles;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -120,7 +120,7 @@ public final class UploadCommands {
                     Futures.await(isDryRun ? operations.preview(publications) : operations.publish(publications));
             outdated.stream()
                     .limit(MAX_WARNING_COUNT)
-                    .map(Timetable::describeOutdated)
+                    .map(ScheduledOperations::describeOutdated)
                     .forEach(this::printWarning);
             if (upload.futurePublicationCount() > 0) {
                 printWarning(upload.futurePublicationCount()

@@ -12,8 +12,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import org.gridmarket.core.InputBounds;
 import org.gridmarket.core.InvalidInputException;
-import org.gridmarket.core.Limits;
 import org.gridmarket.protocol.control.Member;
 import org.gridmarket.protocol.control.ShardAssignment;
 
@@ -83,8 +83,8 @@ public final class CellLayout {
     }
 
     private static int countCells(int nodeCount, int minimumSpareCount) {
-        Limits.checkRange("node count", nodeCount, CELL_SIZE, MAX_NODE_COUNT);
-        Limits.checkRange("spare node count", minimumSpareCount, 0, nodeCount - CELL_SIZE);
+        InputBounds.checkRange("node count", nodeCount, CELL_SIZE, MAX_NODE_COUNT);
+        InputBounds.checkRange("spare node count", minimumSpareCount, 0, nodeCount - CELL_SIZE);
         return (nodeCount - minimumSpareCount) / CELL_SIZE;
     }
 

@@ -10,8 +10,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Stream;
+import org.gridmarket.core.InputBounds;
 import org.gridmarket.core.InvalidInputException;
-import org.gridmarket.core.Limits;
 import org.gridmarket.protocol.control.MarketAssignment;
 import org.gridmarket.protocol.control.MarketDefinition;
 
@@ -105,9 +105,9 @@ public final class MarketPlacer {
     }
 
     private void assignMarket(MarketDefinition market, ShardLoad shard) {
-        if (++shard.marketCount > Limits.MAX_MARKETS_PER_SHARD) {
+        if (++shard.marketCount > InputBounds.MAX_MARKETS_PER_SHARD) {
             throw new InvalidInputException("market '" + market.getId() + "' exceeds the limit of "
-                    + Limits.MAX_MARKETS_PER_SHARD + " markets per shard; the network needs more nodes");
+                    + InputBounds.MAX_MARKETS_PER_SHARD + " markets per shard; the network needs more nodes");
         }
         shard.weight += getWeight(market);
         shardsByMarketId.put(market.getId(), shard);

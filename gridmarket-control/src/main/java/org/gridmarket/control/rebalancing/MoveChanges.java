@@ -8,8 +8,8 @@ import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.gridmarket.control.ControlView;
 import org.gridmarket.control.MembershipChanges;
+import org.gridmarket.core.InputBounds;
 import org.gridmarket.core.InvalidInputException;
-import org.gridmarket.core.Limits;
 import org.gridmarket.protocol.control.ControlChange;
 import org.gridmarket.protocol.control.Load;
 import org.gridmarket.protocol.control.MarketAssignment;
@@ -124,7 +124,7 @@ final class MoveChanges {
     }
 
     private static List<MarketAssignment> listRequestedMarkets(ControlView view, StartMoveRequest request) {
-        Limits.checkRange("market count of a move", request.getMarketIdsCount(), 1, MAX_MARKETS_PER_MOVE);
+        InputBounds.checkRange("market count of a move", request.getMarketIdsCount(), 1, MAX_MARKETS_PER_MOVE);
         if (view.getState().getLoad().getPhase() != Load.Phase.LOADED) {
             throw new InvalidInputException("a market cannot move before the cluster's load has finished");
         }

@@ -25,7 +25,7 @@ final class MoveDriver {
     private final MarketMove move;
     private final ShardState source;
     private final Cluster cluster;
-    private final DeliveryReader deliveries;
+    private final MoveChunkReader deliveries;
 
     /** The three logs that a move changes. */
     interface Cluster {
@@ -61,7 +61,7 @@ final class MoveDriver {
         this.move = move;
         this.source = source;
         this.cluster = cluster;
-        this.deliveries = new DeliveryReader(source, move.getMarketIdsList(), deliveryBytes);
+        this.deliveries = new MoveChunkReader(source, move.getMarketIdsList(), deliveryBytes);
     }
 
     void completeMove() throws IOException, TimeoutException, InterruptedException {

@@ -9,7 +9,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.BiPredicate;
-import org.gridmarket.core.Limits;
+import org.gridmarket.core.InputBounds;
 
 /**
  * Plans few moves that bring each shard's load within a tolerance of its target, which is proportional to its
@@ -124,7 +124,7 @@ public final class RebalancePlanner {
     private boolean transferOversizedFeeder(Shard source, Shard destination) {
         Optional<MarketLoad> choice = source.partsByGroupId.values().stream()
                 .flatMap(part -> listFeedersByFallingWeight(part).stream())
-                .filter(feeder -> destination.marketCount < Limits.MAX_MARKETS_PER_SHARD
+                .filter(feeder -> destination.marketCount < InputBounds.MAX_MARKETS_PER_SHARD
                         && reducesImbalance(
                                 feeder.computeWeight() + tolerance * source.targetWeight, source, destination))
                 .min(Comparator.comparingDouble(MarketLoad::computeWeight));
@@ -147,7 +147,7 @@ public final class RebalancePlanner {
         double weight = MarketLoad.sumWeights(markets);
         return destination.computeDeviation(weight) <= tolerance
                 && source.computeDeviation(-weight) >= -tolerance
-                && destination.marketCount + markets.size() <= Limits.MAX_MARKETS_PER_SHARD;
+                && destination.marketCount + markets.size() <= InputBounds.MAX_MARKETS_PER_SHARD;
     }
 
     /** The margin of one device keeps rounding errors from passing a market back and forth. */

@@ -12,10 +12,10 @@ public interface Allocator {
     void invalidateAll(BitSet rows, Update signal);
 
     /** Adopts the supply curves and the supply signal of the boundary's link, and sets the energy prices. */
-    void applySupply(Boundary.PriceListener listener);
+    void applySupply(AllowanceState.PriceListener listener);
 
     /** Reconsiders every row, because the lead times or the rules changed. */
-    void review();
+    void recomputeAllSlots();
 
     /** Finishes slot 0 and shifts all tables by one slot. The horizon still holds that slot. */
     void closeSlot();
@@ -43,7 +43,7 @@ public interface Allocator {
     /** Returns the committed flexible flow in {@code row}. */
     int getPosition(int row);
 
-    void transfer(Codec codec);
+    void readOrWriteFields(Codec codec);
 
     /** Follows a change of the limits inside the slot of {@code row}, which can free headroom although the row's capacity stays. */
     default void applyPartSlotLimits(int row) {}

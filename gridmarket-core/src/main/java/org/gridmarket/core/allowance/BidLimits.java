@@ -47,10 +47,11 @@ public record BidLimits(long unsoldWatts, long fittingWatts, long startedWatts) 
                 : new BidLimits(unsoldWatts, fittingWatts - watts, startedWatts - (minWatts > 1 ? 0 : watts));
     }
 
-    BidLimits transfer(Codec codec) {
-        long newUnsoldWatts = codec.transfer(unsoldWatts);
+    BidLimits readOrWriteFields(Codec codec) {
+        long newUnsoldWatts = codec.readOrWriteField(unsoldWatts);
         return newUnsoldWatts == 0
                 ? NONE
-                : new BidLimits(newUnsoldWatts, codec.transfer(fittingWatts), codec.transfer(startedWatts));
+                : new BidLimits(
+                        newUnsoldWatts, codec.readOrWriteField(fittingWatts), codec.readOrWriteField(startedWatts));
     }
 }

@@ -7,8 +7,8 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.IntConsumer;
 import java.util.function.IntToLongFunction;
+import org.gridmarket.core.InputBounds;
 import org.gridmarket.core.IntegerMath;
-import org.gridmarket.core.Limits;
 import org.gridmarket.core.config.Parameter;
 import org.gridmarket.core.migration.DiscardedTurns;
 import org.gridmarket.core.network.BaseLoad;
@@ -110,7 +110,7 @@ public final class Capacity {
 
     /** The lower bound is one that no relief reaches, so a clamped capacity never counts as covered. */
     private static int clampCapacity(long watts) {
-        return (int) IntegerMath.clamp(watts, -Limits.MAX_FLEXIBLE_WATTS - 1L, Limits.MAX_FLEXIBLE_WATTS);
+        return (int) IntegerMath.clamp(watts, -InputBounds.MAX_FLEXIBLE_WATTS - 1L, InputBounds.MAX_FLEXIBLE_WATTS);
     }
 
     /** Returns the lowest capacity in the slot of {@code row}, for views. It is at most 0 in an outage. */
@@ -493,7 +493,7 @@ public final class Capacity {
                 horizon.countSlotsBefore(Math.max(ownForecast.getEndMillis(), childrenForecast.getEndMillis()) / 1000);
         int slotCount = forecastSlotCount == 0 ? horizon.getSlotCount() : forecastSlotCount;
         long totalImportWatts = 0;
-        long minExportWatts = Limits.MAX_FLEXIBLE_WATTS;
+        long minExportWatts = InputBounds.MAX_FLEXIBLE_WATTS;
         for (int slot = 0; slot < slotCount; slot++) {
             totalImportWatts += Math.max(0, getWatts(Horizon.toRow(slot, Direction.IMPORT)));
             minExportWatts = IntegerMath.clamp(getWatts(Horizon.toRow(slot, Direction.EXPORT)), 0, minExportWatts);
@@ -565,33 +565,34 @@ public final class Capacity {
         knownRowCount = Math.max(0, knownRowCount - Horizon.ROWS_PER_SLOT);
     }
 
-    public void transfer(Codec codec) {
-        limits.transfer(codec);
-        DiscardedTurns.skipConfirmedLimits(codec, horizon, () -> new LimitSchedule(node).transfer(codec));
-        knownRowCount = codec.transfer(knownRowCount);
+    public void readOrWriteFields(Codec codec) {
+        limits.readOrWriteFields(codec);
+        DiscardedTurns.skipConfirmedLimits(codec, horizon, () -> new LimitSchedule(node).readOrWriteFields(codec));
+        knownRowCount = codec.readOrWriteField(knownRowCount);
         DiscardedTurns.skipNumbers(codec, 1);
-        dailyWh = codec.transfer(dailyWh);
-        marginWatts = codec.transfer(marginWatts);
+        dailyWh = codec.readOrWriteField(dailyWh);
+        marginWatts = codec.readOrWriteField(marginWatts);
         DiscardedTurns.skipNumbers(codec, 1);
-        publishedLoads = publishedLoads.transfer(codec);
-        ownForecast = ownForecast.transfer(codec);
-        childrenForecast = childrenForecast.transfer(codec);
+        publishedLoads = publishedLoads.readOrWriteFields(codec);
+        ownForecast = ownForecast.readOrWriteFields(codec);
+        childrenForecast = childrenForecast.readOrWriteFields(codec);
         DiscardedTurns.skipNumbers(codec, 2);
-        requestedVersion = codec.transfer(requestedVersion);
-        effectiveVersion = codec.transfer(effectiveVersion);
-        forecastVersion = codec.transfer(forecastVersion);
-        ownForecastVersion = codec.transfer(ownForecastVersion);
-        reservedForecastVersion = codec.transfer(reservedForecastVersion);
-        excessSinceMillis = codec.transfer(excessSinceMillis);
-        checkDue = codec.transfer(checkDue);
+        requestedVersion = codec.readOrWriteField(requestedVersion);
+        effectiveVersion = codec.readOrWriteField(effectiveVersion);
+        forecastVersion = codec.readOrWriteField(forecastVersion);
+        ownForecastVersion = codec.readOrWriteField(ownForecastVersion);
+        reservedForecastVersion = codec.readOrWriteField(reservedForecastVersion);
+        excessSinceMillis = codec.readOrWriteField(excessSinceMillis);
+        checkDue = codec.readOrWriteField(checkDue);
         if (codec.getVersion() > 3) {
-            switches.transfer(codec);
-            meter.transfer(codec);
-            causes.transfer(codec);
-            codec.transferMap(
+            switches.readOrWriteFields(codec);
+            meter.readOrWriteFields(codec);
+            causes.readOrWriteFields(codec);
+            codec.readOrWriteMap(
                     partSlotLimitsByRowId,
                     List.of(),
-                    periods -> codec.transferList(periods, PartSlotLimit.BLANK, period -> period.transfer(codec)));
+                    periods -> codec.readOrWriteList(
+                            periods, PartSlotLimit.BLANK, period -> period.readOrWriteFields(codec)));
         }
     }
 }

@@ -63,22 +63,22 @@ public final class CurtailmentCauses {
     }
 
     /** Returns the cause from the market's own capacity or from an ancestor's order, whichever is lower, or {@link #NONE}. */
-    public int findCause(Boundary boundary, int row, boolean exceedsCapacity) {
-        Capacity capacity = boundary.getCapacity();
-        boolean isOrdered = boundary.isTargetMandatory(row) || boundary.mustCurtailAll(row);
+    public int findCause(AllowanceState allowanceState, int row, boolean exceedsCapacity) {
+        Capacity capacity = allowanceState.getCapacity();
+        boolean isOrdered = allowanceState.isTargetMandatory(row) || allowanceState.mustCurtailAll(row);
         if (exceedsCapacity
                 && capacity.hasExcess()
-                && !(isOrdered && boundary.getTarget(row) < capacity.getReportedWatts(row))) {
-            return pack(capacity.isOutage(row) ? CauseKind.OUTAGE : KINDS.get(kinds[row]), boundary.getDepth());
+                && !(isOrdered && allowanceState.getTarget(row) < capacity.getReportedWatts(row))) {
+            return pack(capacity.isOutage(row) ? CauseKind.OUTAGE : KINDS.get(kinds[row]), allowanceState.getDepth());
         }
-        return isOrdered ? boundary.getLink().getIncoming(row, Signal.CAUSE) : NONE;
+        return isOrdered ? allowanceState.getLink().getIncoming(row, Signal.CAUSE) : NONE;
     }
 
     void closeSlot() {
         System.arraycopy(kinds, Horizon.ROWS_PER_SLOT, kinds, 0, kinds.length - Horizon.ROWS_PER_SLOT);
     }
 
-    void transfer(Codec codec) {
-        kinds = codec.transfer(kinds);
+    void readOrWriteFields(Codec codec) {
+        kinds = codec.readOrWriteField(kinds);
     }
 }

@@ -57,14 +57,14 @@ public final class Curve {
     }
 
     /** Caps the curve at the market's capacity and writes it to the summary, if {@code exact} or past the deadband. */
-    public void publish(Boundary boundary, int row, boolean exact) {
+    public void publish(AllowanceState allowanceState, int row, boolean exact) {
         columns[Summary.BAND_POINTS] = columns[Summary.FLOOR] + queue.getTotalWatts();
         columns[Summary.GROSS_POINT] = Math.max(0, columns[Summary.RENT_POINTS]);
 
-        applyCapacity(boundary, row);
+        applyCapacity(allowanceState, row);
         // A waiting release is reported however small it is.
-        if (exact || passesDeadband(boundary, row) || queue.hasRelease()) {
-            writeSummary(boundary.getLink(), row);
+        if (exact || passesDeadband(allowanceState, row) || queue.hasRelease()) {
+            writeSummary(allowanceState.getLink(), row);
         }
     }
 
@@ -72,8 +72,8 @@ public final class Curve {
      * Moves the summary's queue onto the position that this curve holds, and writes both. The curve must have only its {@link Summary#CAPACITY},
      * its {@link Summary#FLOOR}, and the columns from {@link Summary#SOLD} to {@link Summary#LOWEST_FLOOR}.
      */
-    public void publishWithReportedQueue(Boundary boundary, int row) {
-        Link link = boundary.getLink();
+    public void publishWithReportedQueue(AllowanceState allowanceState, int row) {
+        Link link = allowanceState.getLink();
         long shiftWatts = columns[Summary.FLOOR] - link.getOutgoing(row, Summary.FLOOR);
         for (int column = Summary.FLOOR - 1; column >= Summary.RENT_POINTS; column--) {
             long watts = link.getOutgoing(row, column);
@@ -87,7 +87,7 @@ public final class Curve {
             }
         }
         columns[Summary.GROSS_POINT] = Math.max(0, columns[Summary.RENT_POINTS]);
-        applyCapacity(boundary, row);
+        applyCapacity(allowanceState, row);
         for (int column = Summary.BAND_POINTS + 1; column < Summary.FLOOR; column++) {
             columns[column] = Math.min(columns[column], columns[Summary.BAND_POINTS]);
         }
@@ -95,8 +95,8 @@ public final class Curve {
     }
 
     /** Caps every point at the market's capacity, or at the floor if that is higher. */
-    public void applyCapacity(Boundary boundary, int row) {
-        long usableWatts = Math.min(boundary.getCapacity().getWatts(row), columns[Summary.CAPACITY]);
+    public void applyCapacity(AllowanceState allowanceState, int row) {
+        long usableWatts = Math.min(allowanceState.getCapacity().getWatts(row), columns[Summary.CAPACITY]);
         long ceilingWatts = Math.max(usableWatts, columns[Summary.FLOOR]);
         columns[Summary.CAPACITY] = Math.max(0, ceilingWatts);
         columns[Summary.GROSS_POINT] = Math.min(columns[Summary.GROSS_POINT], columns[Summary.CAPACITY]);
@@ -124,26 +124,27 @@ public final class Curve {
     }
 
     /** Returns whether the powers of a capped curve differ enough from the summary for the parent to need them. */
-    public boolean passesDeadband(Boundary boundary, int row) {
-        if (columns[Summary.REQUIRED] != boundary.getLink().getOutgoing(row, Summary.REQUIRED)
-                || columns[Summary.GOLD_STEP] != boundary.getLink().getOutgoing(row, Summary.GOLD_STEP)) {
+    public boolean passesDeadband(AllowanceState allowanceState, int row) {
+        if (columns[Summary.REQUIRED] != allowanceState.getLink().getOutgoing(row, Summary.REQUIRED)
+                || columns[Summary.GOLD_STEP] != allowanceState.getLink().getOutgoing(row, Summary.GOLD_STEP)) {
             return true;
         }
-        boolean fullySold = boundary.getTarget(row) <= columns[Summary.FLOOR];
-        if (fullySold && columns[Summary.LOWEST_FLOOR] != boundary.getLink().getOutgoing(row, Summary.LOWEST_FLOOR)) {
+        boolean fullySold = allowanceState.getTarget(row) <= columns[Summary.FLOOR];
+        if (fullySold
+                && columns[Summary.LOWEST_FLOOR] != allowanceState.getLink().getOutgoing(row, Summary.LOWEST_FLOOR)) {
             return true;
         }
-        if (boundary.isAncestorBinding(row)
-                && boundary.isWorthReporting(row, Summary.MIN_STEP, columns[Summary.MIN_STEP])) {
+        if (allowanceState.isAncestorBinding(row)
+                && allowanceState.isWorthReporting(row, Summary.MIN_STEP, columns[Summary.MIN_STEP])) {
             return true;
         }
         for (int column = Summary.SOLD; fullySold && column < Summary.MEAN_WATTS; column++) {
-            if (columns[column] != boundary.getLink().getOutgoing(row, column)) {
+            if (columns[column] != allowanceState.getLink().getOutgoing(row, column)) {
                 return true;
             }
         }
         for (int column : DEADBAND_COLUMNS) {
-            if (boundary.isWorthReporting(row, column, columns[column])) {
+            if (allowanceState.isWorthReporting(row, column, columns[column])) {
                 return true;
             }
         }

@@ -19,12 +19,12 @@ public record CurvePeriods(long lastId, long firstEpochSlot, SlotValues currentI
         return new CurvePeriods(lastId, newFirstEpochSlot, currentIds, firstUnsettledIds);
     }
 
-    public CurvePeriods transfer(Codec codec) {
+    public CurvePeriods readOrWriteFields(Codec codec) {
         CurvePeriods result = new CurvePeriods(
-                codec.transfer(lastId),
-                codec.transfer(firstEpochSlot),
-                currentIds.transfer(codec),
-                firstUnsettledIds.transfer(codec));
+                codec.readOrWriteField(lastId),
+                codec.readOrWriteField(firstEpochSlot),
+                currentIds.readOrWriteFields(codec),
+                firstUnsettledIds.readOrWriteFields(codec));
         return codec.isReading() ? result : this;
     }
 }

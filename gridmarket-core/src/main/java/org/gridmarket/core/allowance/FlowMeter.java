@@ -203,20 +203,20 @@ public final class FlowMeter {
                 : null;
     }
 
-    void transfer(Codec codec) {
-        timeMillis = codec.transfer(timeMillis);
-        importWatts = codec.transfer(importWatts);
-        deviationMillis = codec.transfer(deviationMillis);
+    void readOrWriteFields(Codec codec) {
+        timeMillis = codec.readOrWriteField(timeMillis);
+        importWatts = codec.readOrWriteField(importWatts);
+        deviationMillis = codec.readOrWriteField(deviationMillis);
         for (DirectionState state : states) {
-            state.expectedWatts.transfer(codec);
-            state.negatedExpectedWatts.transfer(codec);
-            state.deviationWatts = codec.transfer(state.deviationWatts);
-            state.reductionWatts = codec.transfer(state.reductionWatts);
-            state.changeSecond = codec.transfer(state.changeSecond);
-            state.previousDeviationWatts = codec.transfer(state.previousDeviationWatts);
-            state.lowestDeviationWatts = codec.transfer(state.lowestDeviationWatts);
-            state.measuredSwitchedWatts = codec.transfer(state.measuredSwitchedWatts);
-            state.departedWatts = codec.transfer(state.departedWatts);
+            state.expectedWatts.readOrWriteFields(codec);
+            state.negatedExpectedWatts.readOrWriteFields(codec);
+            state.deviationWatts = codec.readOrWriteField(state.deviationWatts);
+            state.reductionWatts = codec.readOrWriteField(state.reductionWatts);
+            state.changeSecond = codec.readOrWriteField(state.changeSecond);
+            state.previousDeviationWatts = codec.readOrWriteField(state.previousDeviationWatts);
+            state.lowestDeviationWatts = codec.readOrWriteField(state.lowestDeviationWatts);
+            state.measuredSwitchedWatts = codec.readOrWriteField(state.measuredSwitchedWatts);
+            state.departedWatts = codec.readOrWriteField(state.departedWatts);
         }
     }
 }

@@ -41,9 +41,9 @@ public final class Forecast {
         return 3 * range.getAllocatedBytes();
     }
 
-    Forecast transfer(Codec codec) {
-        Forecast result = new Forecast(range.transfer(codec));
-        DiscardedTurns.skipPendingForecast(codec, () -> LoadRange.EMPTY.transfer(codec));
+    Forecast readOrWriteFields(Codec codec) {
+        Forecast result = new Forecast(range.readOrWriteFields(codec));
+        DiscardedTurns.skipPendingForecast(codec, () -> LoadRange.EMPTY.readOrWriteFields(codec));
         return codec.isReading() ? result : this;
     }
 }

@@ -57,7 +57,10 @@ final class HalfHourSeries {
         return (long) Long.BYTES * (values.length + (other.values == values ? 0 : other.values.length));
     }
 
-    HalfHourSeries transfer(Codec codec) {
-        return new HalfHourSeries(codec.transfer(firstPeriod), codec.transfer(values), codec.transfer(defaultValue));
+    HalfHourSeries readOrWriteFields(Codec codec) {
+        return new HalfHourSeries(
+                codec.readOrWriteField(firstPeriod),
+                codec.readOrWriteField(values),
+                codec.readOrWriteField(defaultValue));
     }
 }

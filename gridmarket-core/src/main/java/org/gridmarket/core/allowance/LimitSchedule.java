@@ -10,7 +10,7 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Predicate;
-import org.gridmarket.core.Limits;
+import org.gridmarket.core.InputBounds;
 import org.gridmarket.core.migration.LimitsWithoutIds;
 import org.gridmarket.core.network.Direction;
 import org.gridmarket.core.network.LimitEdit;
@@ -25,7 +25,7 @@ public final class LimitSchedule {
     private long[] ratings;
 
     /** By direction, the rating that an operator has set, which no row of a scenario may exceed. */
-    private long[] maxRowWatts = {Limits.MAX_NODE_WATTS, Limits.MAX_NODE_WATTS};
+    private long[] maxRowWatts = {InputBounds.MAX_NODE_WATTS, InputBounds.MAX_NODE_WATTS};
 
     /** The list is replaced, never modified, so that copies of the schedule can share it. */
     private List<ScheduledLimit> entries = List.of();
@@ -67,7 +67,7 @@ public final class LimitSchedule {
         ratings[index] = watts;
         maxRowWatts = maxRowWatts.clone();
         maxRowWatts[index] = watts;
-        updateSteps(direction, 0, Limits.MAX_TIME_MILLIS);
+        updateSteps(direction, 0, InputBounds.MAX_TIME_MILLIS);
     }
 
     private static ScheduledLimit capLimit(ScheduledLimit limit, long maxWatts) {
@@ -110,7 +110,7 @@ public final class LimitSchedule {
                 changedPeriods.add(limit.withPeriod(changedMillis.getMin(), changedMillis.getMax()));
             }
         }
-        Limits.checkRange("scheduled limit count", updated.size(), 0, Limits.MAX_SCHEDULED_LIMITS);
+        InputBounds.checkRange("scheduled limit count", updated.size(), 0, InputBounds.MAX_SCHEDULED_LIMITS);
         entries = updated;
         return changedPeriods;
     }
@@ -218,23 +218,23 @@ public final class LimitSchedule {
         return Objects.requireNonNull(steps.floorEntry(millis)).getValue();
     }
 
-    void transfer(Codec codec) {
-        codec.transferMap(steps, new long[0], codec::transfer);
+    void readOrWriteFields(Codec codec) {
+        codec.readOrWriteMap(steps, new long[0], codec::readOrWriteField);
         if (codec.getVersion() > 3) {
-            maxRowWatts = codec.transfer(maxRowWatts);
+            maxRowWatts = codec.readOrWriteField(maxRowWatts);
         }
         entries = codec.getVersion() < 4
                 ? LimitsWithoutIds.readLimits(codec, steps, ratings)
-                : codec.transferList(
+                : codec.readOrWriteList(
                         entries,
                         new ScheduledLimit("", Direction.IMPORT, 0, 0, 0),
                         entry -> new ScheduledLimit(
-                                codec.transfer(entry.limitId()),
-                                codec.transfer(entry.direction() == Direction.IMPORT)
+                                codec.readOrWriteField(entry.limitId()),
+                                codec.readOrWriteField(entry.direction() == Direction.IMPORT)
                                         ? Direction.IMPORT
                                         : Direction.EXPORT,
-                                codec.transfer(entry.startMillis()),
-                                codec.transfer(entry.endMillis()),
-                                codec.transfer(entry.watts())));
+                                codec.readOrWriteField(entry.startMillis()),
+                                codec.readOrWriteField(entry.endMillis()),
+                                codec.readOrWriteField(entry.watts())));
     }
 }

@@ -588,9 +588,9 @@ public final class Link {
     }
 
     /** Rows have fewer columns before format version 4. */
-    private void transferRows(RowStore rows, boolean isSummary, Codec codec) {
+    private void readOrWriteRows(RowStore rows, boolean isSummary, Codec codec) {
         if (codec.getVersion() > 3) {
-            rows.transfer(codec);
+            rows.readOrWriteFields(codec);
             return;
         }
         boolean isVersion3 = codec.getVersion() == 3;
@@ -601,7 +601,7 @@ public final class Link {
                 : new Table(
                         horizon.getRowCount(),
                         isVersion3 ? Signal.VERSION_3_COLUMN_COUNT : Signal.VERSION_2_COLUMN_COUNT);
-        storedRows.transfer(codec);
+        storedRows.readOrWriteFields(codec);
         for (int row = 0; row < rows.getRowCount(); row++) {
             int[] values = new int[rows.getColumnCount()];
             for (int column = 0; column < storedRows.getColumnCount(); column++) {
@@ -612,52 +612,54 @@ public final class Link {
         }
     }
 
-    /** Returns what {@link #transfer} has read from a format before version 4. No snapshot holds it. */
+    /** Returns what {@link #readOrWriteFields} has read from a format before version 4. No snapshot holds it. */
     public LegacyEdgeShifts getLegacyShifts() {
         return legacyShifts;
     }
 
-    public void transfer(Codec codec) {
-        transferRows(outgoing, toParent, codec);
-        transferRows(incoming, !toParent, codec);
-        changeVersions.transfer(codec);
-        codec.transferBits(changedRows);
+    public void readOrWriteFields(Codec codec) {
+        readOrWriteRows(outgoing, toParent, codec);
+        readOrWriteRows(incoming, !toParent, codec);
+        changeVersions.readOrWriteFields(codec);
+        codec.readOrWriteBits(changedRows);
         // A summary's header is shorter in older format versions.
-        outgoingHeader = Arrays.copyOf(codec.transfer(outgoingHeader), outgoingHeader.length);
-        incomingHeader = Arrays.copyOf(codec.transfer(incomingHeader), incomingHeader.length);
-        outgoingForecast = outgoingForecast.transfer(codec);
-        incomingForecast = incomingForecast.transfer(codec);
-        forecastChangeVersion = codec.transfer(forecastChangeVersion);
-        curves = curves.transfer(codec);
-        curvesChangeVersion = codec.transfer(curvesChangeVersion);
-        lastChangeVersion = codec.transfer(lastChangeVersion);
-        sentVersion = codec.transfer(sentVersion);
-        acknowledgedVersion = codec.transfer(acknowledgedVersion);
-        receivedVersion = codec.transfer(receivedVersion);
-        sentMillis = codec.transfer(sentMillis);
-        receivedMillis = codec.transfer(receivedMillis);
-        peerStampMillis = codec.transfer(peerStampMillis);
-        echoedMillis = codec.transfer(echoedMillis);
-        peerStartSecond = codec.transfer(peerStartSecond);
-        recovery.transfer(codec);
+        outgoingHeader = Arrays.copyOf(codec.readOrWriteField(outgoingHeader), outgoingHeader.length);
+        incomingHeader = Arrays.copyOf(codec.readOrWriteField(incomingHeader), incomingHeader.length);
+        outgoingForecast = outgoingForecast.readOrWriteFields(codec);
+        incomingForecast = incomingForecast.readOrWriteFields(codec);
+        forecastChangeVersion = codec.readOrWriteField(forecastChangeVersion);
+        curves = curves.readOrWriteFields(codec);
+        curvesChangeVersion = codec.readOrWriteField(curvesChangeVersion);
+        lastChangeVersion = codec.readOrWriteField(lastChangeVersion);
+        sentVersion = codec.readOrWriteField(sentVersion);
+        acknowledgedVersion = codec.readOrWriteField(acknowledgedVersion);
+        receivedVersion = codec.readOrWriteField(receivedVersion);
+        sentMillis = codec.readOrWriteField(sentMillis);
+        receivedMillis = codec.readOrWriteField(receivedMillis);
+        peerStampMillis = codec.readOrWriteField(peerStampMillis);
+        echoedMillis = codec.readOrWriteField(echoedMillis);
+        peerStartSecond = codec.readOrWriteField(peerStartSecond);
+        recovery.readOrWriteFields(codec);
         if (codec.getVersion() == 1 && !toParent) {
             supplyReport = SupplyReport.createUpgraded(LegacySlices.VERSION_1_WEIGHT, 0, SlotValues.ZEROS);
         }
         if (codec.getVersion() > 1) {
             boolean legacy = codec.getVersion() < 4;
-            supplySignal = legacy ? SupplySignal.readLegacy(codec, legacyShifts) : supplySignal.transfer(codec);
-            supplyReport = legacy ? SupplyReport.readLegacy(codec, legacyShifts) : supplyReport.transfer(codec);
-            supplyChangeVersion = codec.transfer(supplyChangeVersion);
-            outgoingRelief = outgoingRelief.transfer(codec);
-            incomingRelief = incomingRelief.transfer(codec);
-            reliefChangeVersion = codec.transfer(reliefChangeVersion);
-            heartbeatMillis = codec.transfer(heartbeatMillis);
-            acknowledgementDue = codec.transfer(acknowledgementDue);
+            supplySignal =
+                    legacy ? SupplySignal.readLegacy(codec, legacyShifts) : supplySignal.readOrWriteFields(codec);
+            supplyReport =
+                    legacy ? SupplyReport.readLegacy(codec, legacyShifts) : supplyReport.readOrWriteFields(codec);
+            supplyChangeVersion = codec.readOrWriteField(supplyChangeVersion);
+            outgoingRelief = outgoingRelief.readOrWriteFields(codec);
+            incomingRelief = incomingRelief.readOrWriteFields(codec);
+            reliefChangeVersion = codec.readOrWriteField(reliefChangeVersion);
+            heartbeatMillis = codec.readOrWriteField(heartbeatMillis);
+            acknowledgementDue = codec.readOrWriteField(acknowledgementDue);
         }
         if (codec.getVersion() > 2) {
-            periods = periods.transfer(codec);
-            periodReport = periodReport.transfer(codec);
-            periodChangeVersion = codec.transfer(periodChangeVersion);
+            periods = periods.readOrWriteFields(codec);
+            periodReport = periodReport.readOrWriteFields(codec);
+            periodChangeVersion = codec.readOrWriteField(periodChangeVersion);
         }
     }
 }

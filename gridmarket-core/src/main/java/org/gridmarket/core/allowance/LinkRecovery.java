@@ -61,9 +61,9 @@ final class LinkRecovery {
         table.setLong(row, column, Math.max(table.getLong(row, column), totalWatts));
     }
 
-    void transfer(Codec codec) {
-        phase = phase.transfer(codec);
-        peerPhase = peerPhase.transfer(codec);
-        firstVersion = codec.transfer(firstVersion);
+    void readOrWriteFields(Codec codec) {
+        phase = phase.readOrWriteFields(codec);
+        peerPhase = peerPhase.readOrWriteFields(codec);
+        firstVersion = codec.readOrWriteField(firstVersion);
     }
 }

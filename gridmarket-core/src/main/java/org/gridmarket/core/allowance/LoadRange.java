@@ -45,14 +45,14 @@ final class LoadRange {
         return lowWatts.getAllocatedBytesWith(highWatts);
     }
 
-    LoadRange transfer(Codec codec) {
+    LoadRange readOrWriteFields(Codec codec) {
         if (codec.getVersion() == 1) {
-            long firstPeriod = codec.transfer(0L);
+            long firstPeriod = codec.readOrWriteField(0L);
             return new LoadRange(
-                    new HalfHourSeries(firstPeriod, codec.transfer(new long[0]), 0),
-                    new HalfHourSeries(firstPeriod, codec.transfer(new long[0]), 0));
+                    new HalfHourSeries(firstPeriod, codec.readOrWriteField(new long[0]), 0),
+                    new HalfHourSeries(firstPeriod, codec.readOrWriteField(new long[0]), 0));
         }
-        LoadRange result = new LoadRange(lowWatts.transfer(codec), highWatts.transfer(codec));
+        LoadRange result = new LoadRange(lowWatts.readOrWriteFields(codec), highWatts.readOrWriteFields(codec));
         return codec.isReading() ? result : this;
     }
 }

@@ -17,9 +17,9 @@ public record MeteredFeeder(NavigableMap<Long, Long> wattsByRowId, long departed
         return wattsByRowId.getOrDefault(rowId, 0L);
     }
 
-    MeteredFeeder transfer(Codec codec) {
+    MeteredFeeder readOrWriteFields(Codec codec) {
         NavigableMap<Long, Long> storedWattsByRowId = codec.isReading() ? new TreeMap<>() : wattsByRowId;
-        codec.transferMap(storedWattsByRowId, 0L, watts -> codec.transfer((long) watts));
-        return new MeteredFeeder(storedWattsByRowId, codec.transfer(departedWatts));
+        codec.readOrWriteMap(storedWattsByRowId, 0L, watts -> codec.readOrWriteField((long) watts));
+        return new MeteredFeeder(storedWattsByRowId, codec.readOrWriteField(departedWatts));
     }
 }

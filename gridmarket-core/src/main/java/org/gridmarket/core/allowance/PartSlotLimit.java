@@ -10,7 +10,10 @@ public record PartSlotLimit(long startSecond, long endSecond, int capacityWatts)
         return startSecond < otherEndSecond && otherStartSecond < endSecond;
     }
 
-    PartSlotLimit transfer(Codec codec) {
-        return new PartSlotLimit(codec.transfer(startSecond), codec.transfer(endSecond), codec.transfer(capacityWatts));
+    PartSlotLimit readOrWriteFields(Codec codec) {
+        return new PartSlotLimit(
+                codec.readOrWriteField(startSecond),
+                codec.readOrWriteField(endSecond),
+                codec.readOrWriteField(capacityWatts));
     }
 }

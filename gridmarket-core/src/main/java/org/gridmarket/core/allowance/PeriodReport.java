@@ -29,12 +29,12 @@ public record PeriodReport(long lastPeriodId, long firstEpochSlot, List<Account>
             return new Account(epochSlot, newPeriodId, importWh, supplyAmount);
         }
 
-        private Account transfer(Codec codec) {
+        private Account readOrWriteFields(Codec codec) {
             return new Account(
-                    codec.transfer(epochSlot),
-                    codec.transfer(periodId),
-                    codec.transfer(importWh),
-                    codec.transfer(supplyAmount));
+                    codec.readOrWriteField(epochSlot),
+                    codec.readOrWriteField(periodId),
+                    codec.readOrWriteField(importWh),
+                    codec.readOrWriteField(supplyAmount));
         }
     }
 
@@ -71,15 +71,15 @@ public record PeriodReport(long lastPeriodId, long firstEpochSlot, List<Account>
                 .toList();
     }
 
-    PeriodReport transfer(Codec codec) {
-        long newLastPeriodId = codec.transfer(lastPeriodId);
-        long newFirstEpochSlot = codec.transfer(firstEpochSlot);
+    PeriodReport readOrWriteFields(Codec codec) {
+        long newLastPeriodId = codec.readOrWriteField(lastPeriodId);
+        long newFirstEpochSlot = codec.readOrWriteField(firstEpochSlot);
         if (codec.getVersion() == 3) {
             // Skips the number of feeders.
-            codec.transfer(0);
+            codec.readOrWriteField(0);
         }
         List<Account> newAccounts =
-                codec.transferList(accounts, new Account(0, 0, 0, 0), account -> account.transfer(codec));
+                codec.readOrWriteList(accounts, new Account(0, 0, 0, 0), account -> account.readOrWriteFields(codec));
         return codec.isReading() ? new PeriodReport(newLastPeriodId, newFirstEpochSlot, newAccounts) : this;
     }
 }

@@ -103,11 +103,11 @@ final class PublishedLoads {
                 watts.mapFrom(fromPeriod, value -> value == MISSING ? extremes.getMax() : value));
     }
 
-    PublishedLoads transfer(Codec codec) {
+    PublishedLoads readOrWriteFields(Codec codec) {
         if (codec.getVersion() < 4) {
             ForecastWithZeros stored = ForecastWithZeros.read(codec, MISSING);
             return new PublishedLoads(new HalfHourSeries(stored.getFirstPeriod(), stored.getValues(), MISSING), false);
         }
-        return new PublishedLoads(watts.transfer(codec), codec.transfer(unknown));
+        return new PublishedLoads(watts.readOrWriteFields(codec), codec.readOrWriteField(unknown));
     }
 }

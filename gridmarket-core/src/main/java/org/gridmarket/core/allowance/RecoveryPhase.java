@@ -13,7 +13,7 @@ public enum RecoveryPhase {
     private static final RecoveryPhase[] VALUES = values();
 
     @SuppressWarnings("EnumOrdinal") // The order is part of the stored format.
-    RecoveryPhase transfer(Codec codec) {
-        return VALUES[codec.transfer(ordinal())];
+    RecoveryPhase readOrWriteFields(Codec codec) {
+        return VALUES[codec.readOrWriteField(ordinal())];
     }
 }

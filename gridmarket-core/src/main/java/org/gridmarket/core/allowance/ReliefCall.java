@@ -60,17 +60,17 @@ public record ReliefCall(
         return step.isSellerStep() ? ReliefLot.sumSales(lots, responseLots) : ReliefLot.sumParts(lots, responseLots);
     }
 
-    public ReliefCall transfer(Codec codec) {
-        long storedSequence = codec.transfer(sequence);
-        ReliefStep storedStep = ReliefStep.values()[codec.transfer(step.ordinal())];
+    public ReliefCall readOrWriteFields(Codec codec) {
+        long storedSequence = codec.readOrWriteField(sequence);
+        ReliefStep storedStep = ReliefStep.values()[codec.readOrWriteField(step.ordinal())];
         return new ReliefCall(
                 storedSequence,
                 storedStep,
-                codec.transfer(depth),
-                ReliefLot.transferLots(codec, lots),
-                codec.getVersion() > 2 && codec.transfer(exact),
-                codec.getVersion() > 3 ? ReliefLot.transferLots(codec, unusableLots) : List.of(),
-                codec.getVersion() > 3 ? ReliefLot.transferLots(codec, unfundedLots) : List.of(),
-                codec.getVersion() > 3 ? codec.transfer(movesLoad) : storedStep.isTrading());
+                codec.readOrWriteField(depth),
+                ReliefLot.readOrWriteLots(codec, lots),
+                codec.getVersion() > 2 && codec.readOrWriteField(exact),
+                codec.getVersion() > 3 ? ReliefLot.readOrWriteLots(codec, unusableLots) : List.of(),
+                codec.getVersion() > 3 ? ReliefLot.readOrWriteLots(codec, unfundedLots) : List.of(),
+                codec.getVersion() > 3 ? codec.readOrWriteField(movesLoad) : storedStep.isTrading());
     }
 }

@@ -3,7 +3,7 @@ package org.gridmarket.core.allowance;
 import java.util.List;
 import java.util.function.ToLongFunction;
 import java.util.stream.LongStream;
-import org.gridmarket.core.Limits;
+import org.gridmarket.core.InputBounds;
 import org.gridmarket.core.state.Codec;
 import org.gridmarket.core.time.Horizon;
 
@@ -32,7 +32,7 @@ public record ReliefLot(
     /** A smaller excess is rounded up to this, or its remainders would take many rounds. */
     public static final int MIN_WATTS = 100;
 
-    public static final long NO_SALE = Limits.MAX_TIME_MILLIS / 1000;
+    public static final long NO_SALE = InputBounds.MAX_TIME_MILLIS / 1000;
 
     private static final ReliefLot BLANK = new ReliefLot(0, 0, 0, 0);
 
@@ -124,18 +124,18 @@ public record ReliefLot(
         return mapWatts(lots, lot -> lot.watts - findWatts(subtractedLots, lot.rowId));
     }
 
-    public static List<ReliefLot> transferLots(Codec codec, List<ReliefLot> lots) {
-        return codec.transferList(
+    public static List<ReliefLot> readOrWriteLots(Codec codec, List<ReliefLot> lots) {
+        return codec.readOrWriteList(
                 lots,
                 BLANK,
                 lot -> new ReliefLot(
-                        codec.transfer(lot.rowId),
-                        codec.transfer(lot.cost),
-                        codec.transfer(lot.energyPrice),
-                        codec.transfer(lot.watts),
-                        codec.getVersion() > 2 ? codec.transfer(lot.priority) : 0,
-                        codec.getVersion() > 2 ? codec.transfer(lot.minWatts) : 0,
-                        codec.getVersion() > 2 ? codec.transfer(lot.saleSecond) : NO_SALE,
-                        codec.getVersion() > 2 ? lot.bidLimits.transfer(codec) : BidLimits.NONE));
+                        codec.readOrWriteField(lot.rowId),
+                        codec.readOrWriteField(lot.cost),
+                        codec.readOrWriteField(lot.energyPrice),
+                        codec.readOrWriteField(lot.watts),
+                        codec.getVersion() > 2 ? codec.readOrWriteField(lot.priority) : 0,
+                        codec.getVersion() > 2 ? codec.readOrWriteField(lot.minWatts) : 0,
+                        codec.getVersion() > 2 ? codec.readOrWriteField(lot.saleSecond) : NO_SALE,
+                        codec.getVersion() > 2 ? lot.bidLimits.readOrWriteFields(codec) : BidLimits.NONE));
     }
 }

@@ -17,10 +17,10 @@ public record ReliefMessage(ReliefCall call, List<ReliefQuote> quotes, List<Long
         return new ReliefMessage(newCall, quotes, offeredRowIds);
     }
 
-    ReliefMessage transfer(Codec codec) {
+    ReliefMessage readOrWriteFields(Codec codec) {
         return new ReliefMessage(
-                call.transfer(codec),
-                ReliefQuote.transferQuotes(codec, quotes),
-                codec.transferList(offeredRowIds, 0L, rowId -> codec.transfer((long) rowId)));
+                call.readOrWriteFields(codec),
+                ReliefQuote.readOrWriteQuotes(codec, quotes),
+                codec.readOrWriteList(offeredRowIds, 0L, rowId -> codec.readOrWriteField((long) rowId)));
     }
 }

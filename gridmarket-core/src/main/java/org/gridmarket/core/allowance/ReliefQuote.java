@@ -60,17 +60,17 @@ public record ReliefQuote(
                 Math.max(0, Math.min(bidWatts, maxBidWatts)));
     }
 
-    public static List<ReliefQuote> transferQuotes(Codec codec, List<ReliefQuote> quotes) {
-        return codec.transferList(
+    public static List<ReliefQuote> readOrWriteQuotes(Codec codec, List<ReliefQuote> quotes) {
+        return codec.readOrWriteList(
                 quotes,
                 ofAsk(0, 0, 0),
                 quote -> new ReliefQuote(
-                        codec.transfer(quote.rowId),
-                        codec.transfer(quote.askCost),
-                        codec.transfer(quote.maxAskCost),
-                        codec.transfer(quote.askWatts),
-                        codec.transfer(quote.bidCost),
-                        codec.transfer(quote.bidRank),
-                        codec.transfer(quote.bidWatts)));
+                        codec.readOrWriteField(quote.rowId),
+                        codec.readOrWriteField(quote.askCost),
+                        codec.readOrWriteField(quote.maxAskCost),
+                        codec.readOrWriteField(quote.askWatts),
+                        codec.readOrWriteField(quote.bidCost),
+                        codec.readOrWriteField(quote.bidRank),
+                        codec.readOrWriteField(quote.bidWatts)));
     }
 }

@@ -5,7 +5,7 @@ package org.gridmarket.core.allowance;
  * columns. They share the table so that a trade reads three cache lines, not a dozen.
  */
 public final class Row {
-    // Boundary: a copy of the link's values. The allowance is a long.
+    // AllowanceState: a copy of the link's values. The allowance is a long.
     static final int ALLOWANCE = 0;
     static final int TARGET = ALLOWANCE + 2;
     static final int ENERGY_PRICE = TARGET + 1;
@@ -22,7 +22,7 @@ public final class Row {
 
     public static final int GATE_LEVEL = NET_WH + 1;
 
-    // Offers.
+    // SlotAvailability.
     /** One more than the rent in the next quote, or 0 before the first. */
     public static final int QUOTED_RENT = GATE_LEVEL + 1;
     /** The headroom at the last refresh, up to the power that gives one Wh in any segment. */

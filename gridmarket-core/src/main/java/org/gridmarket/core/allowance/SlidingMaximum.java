@@ -54,9 +54,9 @@ final class SlidingMaximum {
         steps.clear();
     }
 
-    void transfer(Codec codec) {
-        long[] stored = codec.transfer(steps.toLongArray());
+    void readOrWriteFields(Codec codec) {
+        long[] stored = codec.readOrWriteField(steps.toLongArray());
         steps = codec.isReading() ? LongArrayList.wrap(stored) : steps;
-        value = codec.transfer(value);
+        value = codec.readOrWriteField(value);
     }
 }

@@ -53,8 +53,8 @@ public final class SlotValues {
         }
     }
 
-    public SlotValues transfer(Codec codec) {
-        SlotValues result = new SlotValues(codec.transfer(firstEpochSlot), codec.transfer(values));
+    public SlotValues readOrWriteFields(Codec codec) {
+        SlotValues result = new SlotValues(codec.readOrWriteField(firstEpochSlot), codec.readOrWriteField(values));
         if (result.values.length == 0) {
             return ZEROS;
         }

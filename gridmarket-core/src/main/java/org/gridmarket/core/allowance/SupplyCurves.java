@@ -144,18 +144,18 @@ public final class SupplyCurves {
                         && Arrays.equals(firstTranches, other.firstTranches));
     }
 
-    public SupplyCurves transfer(Codec codec) {
+    public SupplyCurves readOrWriteFields(Codec codec) {
         if (codec.getVersion() == 1) {
             // A start second and one price for each slot. The rows keep those prices until the root sends its curves.
-            codec.transfer(0L);
-            codec.transferDeltas(prices);
+            codec.readOrWriteField(0L);
+            codec.readOrWriteDeltas(prices);
             return EMPTY;
         }
         SupplyCurves result = new SupplyCurves(
-                codec.transfer(firstEpochSlot),
-                codec.transferDeltas(firstTranches),
-                codec.transferDeltas(prices),
-                codec.transferDeltas(upperEdgesWh));
+                codec.readOrWriteField(firstEpochSlot),
+                codec.readOrWriteDeltas(firstTranches),
+                codec.readOrWriteDeltas(prices),
+                codec.readOrWriteDeltas(upperEdgesWh));
         return codec.isReading() ? result : this;
     }
 }

@@ -38,24 +38,25 @@ public record SupplyReport(
     }
 
     static SupplyReport readLegacy(Codec reader, LegacyEdgeShifts shifts) {
-        LegacySlices.Report<SlotValues> stored = LegacySlices.readReport(reader, SlotValues.ZEROS::transfer, shifts);
+        LegacySlices.Report<SlotValues> stored =
+                LegacySlices.readReport(reader, SlotValues.ZEROS::readOrWriteFields, shifts);
         return createUpgraded(stored.weight(), stored.heldShare(), stored.importsWh());
     }
 
-    SupplyReport transfer(Codec codec) {
+    SupplyReport readOrWriteFields(Codec codec) {
         if (codec.getVersion() < 4) {
             return readLegacy(codec, new LegacyEdgeShifts());
         }
         return new SupplyReport(
-                codec.transfer(weight),
-                codec.transfer(heldShare),
-                codec.transfer(cutOffShare),
-                importsWh.transfer(codec),
-                codec.transfer(roundId),
-                offeredWh.transfer(codec),
-                codec.transfer(releasedShare),
-                codec.transfer(hasExcessShare),
-                transferredWh.transfer(codec),
-                codec.transfer(requestsRound));
+                codec.readOrWriteField(weight),
+                codec.readOrWriteField(heldShare),
+                codec.readOrWriteField(cutOffShare),
+                importsWh.readOrWriteFields(codec),
+                codec.readOrWriteField(roundId),
+                offeredWh.readOrWriteFields(codec),
+                codec.readOrWriteField(releasedShare),
+                codec.readOrWriteField(hasExcessShare),
+                transferredWh.readOrWriteFields(codec),
+                codec.readOrWriteField(requestsRound));
     }
 }

@@ -62,7 +62,8 @@ public record SupplySignal(int share, int targetShare, Round round, SlotValues t
     }
 
     static SupplySignal readLegacy(Codec reader, LegacyEdgeShifts shifts) {
-        LegacySlices.Signal<SlotValues> stored = LegacySlices.readSignal(reader, SlotValues.ZEROS::transfer, shifts);
+        LegacySlices.Signal<SlotValues> stored =
+                LegacySlices.readSignal(reader, SlotValues.ZEROS::readOrWriteFields, shifts);
         return new SupplySignal(
                 stored.share(),
                 stored.share(),
@@ -71,20 +72,20 @@ public record SupplySignal(int share, int targetShare, Round round, SlotValues t
                 stored.cutOff());
     }
 
-    SupplySignal transfer(Codec codec) {
+    SupplySignal readOrWriteFields(Codec codec) {
         if (codec.getVersion() < 4) {
             return readLegacy(codec, new LegacyEdgeShifts());
         }
         return new SupplySignal(
-                codec.transfer(share),
-                codec.transfer(targetShare),
+                codec.readOrWriteField(share),
+                codec.readOrWriteField(targetShare),
                 new Round(
-                        codec.transfer(round.id),
-                        codec.transfer(round.open),
-                        round.levelsWh.transfer(codec),
-                        codec.transfer(round.connected),
-                        codec.transfer(round.movesShares)),
-                transferredWh.transfer(codec),
-                codec.transfer(cutOff));
+                        codec.readOrWriteField(round.id),
+                        codec.readOrWriteField(round.open),
+                        round.levelsWh.readOrWriteFields(codec),
+                        codec.readOrWriteField(round.connected),
+                        codec.readOrWriteField(round.movesShares)),
+                transferredWh.readOrWriteFields(codec),
+                codec.readOrWriteField(cutOff));
     }
 }

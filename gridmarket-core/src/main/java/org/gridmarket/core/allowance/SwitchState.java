@@ -25,10 +25,10 @@ public final class SwitchState {
     public record FeederFlow(Forecast baseLoad, NavigableMap<Long, Long> wattsByRowId) {
         private static final FeederFlow NONE = new FeederFlow(Forecast.EMPTY, new TreeMap<>());
 
-        private FeederFlow transfer(Codec codec) {
-            FeederFlow flow =
-                    new FeederFlow(baseLoad.transfer(codec), codec.isReading() ? new TreeMap<>() : wattsByRowId);
-            codec.transferMap(flow.wattsByRowId, 0L, watts -> codec.transfer((long) watts));
+        private FeederFlow readOrWriteFields(Codec codec) {
+            FeederFlow flow = new FeederFlow(
+                    baseLoad.readOrWriteFields(codec), codec.isReading() ? new TreeMap<>() : wattsByRowId);
+            codec.readOrWriteMap(flow.wattsByRowId, 0L, watts -> codec.readOrWriteField((long) watts));
             return flow;
         }
     }
@@ -216,32 +216,34 @@ public final class SwitchState {
         return flow.wattsByRowId.getOrDefault(horizon.toRowId(row), 0L);
     }
 
-    void transfer(Codec codec) {
-        lastVersionsByFormerChildId.putAll(transferVersions(codec, lastVersionsByFormerChildId));
-        reservations = codec.transferList(
+    void readOrWriteFields(Codec codec) {
+        lastVersionsByFormerChildId.putAll(readOrWriteVersions(codec, lastVersionsByFormerChildId));
+        reservations = codec.readOrWriteList(
                 reservations,
                 new Reservation("", FeederFlow.NONE, false, MeteredFeeder.NONE),
                 reservation -> new Reservation(
-                        codec.transfer(reservation.feederId),
-                        reservation.flow.transfer(codec),
-                        codec.transfer(reservation.isDetached),
-                        reservation.meteredFeeder.transfer(codec)));
-        if (codec.transfer(ownSwitch != null)) {
+                        codec.readOrWriteField(reservation.feederId),
+                        reservation.flow.readOrWriteFields(codec),
+                        codec.readOrWriteField(reservation.isDetached),
+                        reservation.meteredFeeder.readOrWriteFields(codec)));
+        if (codec.readOrWriteField(ownSwitch != null)) {
             FeederSwitch stored = Objects.requireNonNullElse(
                     ownSwitch, new FeederSwitch(FeederSwitch.Phase.PREPARING, List.of(), List.of(), Map.of()));
             ownSwitch = new FeederSwitch(
-                    FeederSwitch.Phase.valueOf(codec.transfer(stored.phase().name())),
-                    codec.transferList(stored.oldAncestorIds(), "", codec::transfer),
-                    codec.transferList(stored.newAncestorIds(), "", codec::transfer),
-                    transferVersions(codec, stored.versionsByMarketId()));
-            ownFlow = ownFlow.transfer(codec);
+                    FeederSwitch.Phase.valueOf(
+                            codec.readOrWriteField(stored.phase().name())),
+                    codec.readOrWriteList(stored.oldAncestorIds(), "", codec::readOrWriteField),
+                    codec.readOrWriteList(stored.newAncestorIds(), "", codec::readOrWriteField),
+                    readOrWriteVersions(codec, stored.versionsByMarketId()));
+            ownFlow = ownFlow.readOrWriteFields(codec);
         }
     }
 
-    private static Map<String, Long> transferVersions(Codec codec, Map<String, Long> versionsByMarketId) {
+    private static Map<String, Long> readOrWriteVersions(Codec codec, Map<String, Long> versionsByMarketId) {
         Map<String, Long> result = new TreeMap<>();
-        for (String marketId : codec.transferList(List.copyOf(versionsByMarketId.keySet()), "", codec::transfer)) {
-            result.put(marketId, codec.transfer((long) versionsByMarketId.getOrDefault(marketId, 0L)));
+        for (String marketId :
+                codec.readOrWriteList(List.copyOf(versionsByMarketId.keySet()), "", codec::readOrWriteField)) {
+            result.put(marketId, codec.readOrWriteField((long) versionsByMarketId.getOrDefault(marketId, 0L)));
         }
         return result;
     }

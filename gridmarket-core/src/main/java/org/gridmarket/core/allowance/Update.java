@@ -67,12 +67,12 @@ public final class Update {
 
     public static Update decode(byte[] bytes) {
         Update update = new Update();
-        update.transfer(Codec.createReader(ByteBuffer.wrap(bytes)));
+        update.readOrWriteFields(Codec.createReader(ByteBuffer.wrap(bytes)));
         return update;
     }
 
     public byte[] encode(Codec writer) {
-        transfer(writer);
+        readOrWriteFields(writer);
         return writer.drainToArray();
     }
 
@@ -115,48 +115,48 @@ public final class Update {
         return row >= 0;
     }
 
-    private void transfer(Codec codec) {
-        version = codec.transfer(version);
-        acknowledgedVersion = codec.transfer(acknowledgedVersion);
-        stampMillis = codec.transfer(stampMillis);
-        echoedMillis = codec.transfer(echoedMillis);
-        startSecond = codec.transfer(startSecond);
-        notBeforeSecond = codec.transfer(notBeforeSecond);
+    private void readOrWriteFields(Codec codec) {
+        version = codec.readOrWriteField(version);
+        acknowledgedVersion = codec.readOrWriteField(acknowledgedVersion);
+        stampMillis = codec.readOrWriteField(stampMillis);
+        echoedMillis = codec.readOrWriteField(echoedMillis);
+        startSecond = codec.readOrWriteField(startSecond);
+        notBeforeSecond = codec.readOrWriteField(notBeforeSecond);
         if (codec.getVersion() > 1) {
-            heartbeatMillis = codec.transfer(heartbeatMillis);
-            needsAcknowledgement = codec.transfer(needsAcknowledgement);
+            heartbeatMillis = codec.readOrWriteField(heartbeatMillis);
+            needsAcknowledgement = codec.readOrWriteField(needsAcknowledgement);
         }
-        header = codec.transfer(header);
-        recoveryPhase = recoveryPhase.transfer(codec);
-        totals = codec.transfer(totals);
-        if (codec.transfer(hasForecast())) {
-            forecast = Objects.requireNonNullElse(forecast, Forecast.EMPTY).transfer(codec);
+        header = codec.readOrWriteField(header);
+        recoveryPhase = recoveryPhase.readOrWriteFields(codec);
+        totals = codec.readOrWriteField(totals);
+        if (codec.readOrWriteField(hasForecast())) {
+            forecast = Objects.requireNonNullElse(forecast, Forecast.EMPTY).readOrWriteFields(codec);
         }
-        if (codec.transfer(curves != null)) {
-            curves = Objects.requireNonNullElse(curves, SupplyCurves.EMPTY).transfer(codec);
+        if (codec.readOrWriteField(curves != null)) {
+            curves = Objects.requireNonNullElse(curves, SupplyCurves.EMPTY).readOrWriteFields(codec);
         }
-        if (codec.getVersion() > 1 && codec.transfer(supplySignal != null)) {
+        if (codec.getVersion() > 1 && codec.readOrWriteField(supplySignal != null)) {
             supplySignal =
-                    Objects.requireNonNullElse(supplySignal, SupplySignal.NONE).transfer(codec);
+                    Objects.requireNonNullElse(supplySignal, SupplySignal.NONE).readOrWriteFields(codec);
         }
-        if (codec.getVersion() > 1 && codec.transfer(hasSupplyReport())) {
+        if (codec.getVersion() > 1 && codec.readOrWriteField(hasSupplyReport())) {
             supplyReport =
-                    Objects.requireNonNullElse(supplyReport, SupplyReport.NONE).transfer(codec);
+                    Objects.requireNonNullElse(supplyReport, SupplyReport.NONE).readOrWriteFields(codec);
         }
-        if (codec.getVersion() > 2 && codec.transfer(periods != null)) {
-            periods = Objects.requireNonNullElse(periods, CurvePeriods.NONE).transfer(codec);
+        if (codec.getVersion() > 2 && codec.readOrWriteField(periods != null)) {
+            periods = Objects.requireNonNullElse(periods, CurvePeriods.NONE).readOrWriteFields(codec);
         }
-        if (codec.getVersion() > 2 && codec.transfer(hasPeriodReport())) {
+        if (codec.getVersion() > 2 && codec.readOrWriteField(hasPeriodReport())) {
             periodReport =
-                    Objects.requireNonNullElse(periodReport, PeriodReport.NONE).transfer(codec);
+                    Objects.requireNonNullElse(periodReport, PeriodReport.NONE).readOrWriteFields(codec);
         }
-        rows = codec.transferDeltas(rows);
+        rows = codec.readOrWriteDeltas(rows);
         if (codec.getVersion() > 3) {
             promptRows = codec.isReading() ? new BitSet() : promptRows;
-            codec.transferBits(promptRows);
+            codec.readOrWriteBits(promptRows);
         }
-        if (codec.getVersion() > 1 && codec.transfer(relief != null)) {
-            relief = Objects.requireNonNullElse(relief, ReliefMessage.EMPTY).transfer(codec);
+        if (codec.getVersion() > 1 && codec.readOrWriteField(relief != null)) {
+            relief = Objects.requireNonNullElse(relief, ReliefMessage.EMPTY).readOrWriteFields(codec);
         }
     }
 }

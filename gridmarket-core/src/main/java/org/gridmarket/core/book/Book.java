@@ -3,7 +3,7 @@ package org.gridmarket.core.book;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
-import org.gridmarket.core.allowance.Boundary;
+import org.gridmarket.core.allowance.AllowanceState;
 import org.gridmarket.core.config.MemoryPressure;
 import org.gridmarket.core.order.DeviceTable;
 import org.gridmarket.core.order.OrderStatus;
@@ -27,10 +27,10 @@ import org.jspecify.annotations.Nullable;
 final class Book {
 
     final String feederId;
-    final Boundary boundary;
+    final AllowanceState allowanceState;
     final Horizon horizon;
     final QuoteHistory quotes;
-    final Workspace workspace;
+    final ScratchBuffers scratch;
     final DeviceTable devices = new DeviceTable();
     final OrderTable orders = new OrderTable();
     final UnsettledOrderIds unsettledIds = new UnsettledOrderIds();
@@ -40,8 +40,8 @@ final class Book {
     final Ledger ledger;
     final FeederSupply supply;
     final EnergyPricer energy;
-    final DeliveredFloors deliveredFloors =
-            new DeliveredFloors(orders.getIndex().getHomes());
+    final DeliveredPriceBounds deliveredPriceBounds =
+            new DeliveredPriceBounds(orders.getIndex().getHomes());
     final TrimmedFills trimmedFills = new TrimmedFills();
     final ReliefReservations reliefReservations = new ReliefReservations(this);
     final UnconfirmedSales unconfirmedSales = new UnconfirmedSales(this);
@@ -50,7 +50,7 @@ final class Book {
     final FillCloser fillCloser = new FillCloser(this);
     final EventCauses causes;
     final MarketMaker maker;
-    final Offers offers;
+    final SlotAvailability availability;
 
     /** By direction, how the queue has changed since the curves were built. */
     final QueueChanges[] queueChanges = {new QueueChanges(), new QueueChanges()};
@@ -73,26 +73,27 @@ final class Book {
 
     Book(
             List<String> pathIds,
-            Boundary boundary,
+            AllowanceState allowanceState,
             QuoteHistory quotes,
-            Workspace workspace,
+            ScratchBuffers scratch,
             AllocationPolicy.Factory policyFactory) {
         this.quotes = quotes;
-        this.boundary = boundary;
-        this.workspace = workspace;
+        this.allowanceState = allowanceState;
+        this.scratch = scratch;
         feederId = pathIds.get(pathIds.size() - 1);
-        horizon = boundary.getHorizon();
+        horizon = allowanceState.getHorizon();
         reportedMaxFlows = new Table(horizon.getRowCount(), 1);
-        curveTimer = new ScanTimer(horizon.getClock(), workspace.curveBudget);
-        queueTimer = new ScanTimer(horizon.getClock(), workspace.queueBudget);
-        policy = policyFactory.createPolicy(boundary, devices, orders);
-        positions = new Positions(boundary.getRows());
+        curveTimer = new ScanTimer(horizon.getClock(), scratch.curveBudget);
+        queueTimer = new ScanTimer(horizon.getClock(), scratch.queueBudget);
+        policy = policyFactory.createPolicy(allowanceState, devices, orders);
+        positions = new Positions(allowanceState.getRows());
         causes = new EventCauses(this, pathIds);
         ledger = new Ledger(horizon, pathIds);
-        supply = new FeederSupply(boundary, ledger);
-        energy = new EnergyPricer(boundary, ledger, supply);
-        maker = new MarketMaker(boundary, ledger, energy);
-        offers = new Offers(boundary, maker, energy, quotes, positions, orders, policy, queueTimer);
+        supply = new FeederSupply(allowanceState, ledger);
+        energy = new EnergyPricer(allowanceState, ledger, supply);
+        maker = new MarketMaker(allowanceState, ledger, energy);
+        availability =
+                new SlotAvailability(allowanceState, maker, energy, quotes, positions, orders, policy, queueTimer);
     }
 
     /** Returns the first second of the order's window that can still be traded. */
@@ -176,19 +177,19 @@ final class Book {
         return orders.getFilledWh(order) > 0 ? OrderStatus.PARTIAL : OrderStatus.QUEUED;
     }
 
-    /** Loads the order's undelivered fills into the workspace, for reading. */
+    /** Loads the order's undelivered fills into the scratch buffers, for reading. */
     Schedule readSchedule(int order) {
-        orders.loadSchedule(order, workspace.schedule);
-        workspace.schedule.dropBefore(horizon.getTradingSecond());
-        return workspace.schedule;
+        orders.loadSchedule(order, scratch.schedule);
+        scratch.schedule.dropBefore(horizon.getTradingSecond());
+        return scratch.schedule;
     }
 
     /**
-     * Returns how many fills the order may add to its schedule, which the workspace must hold. While memory is scarce, that is
+     * Returns how many fills the order may add to its schedule, which the scratch buffers must hold. While memory is scarce, that is
      * what admission has reserved: the fills that its undelivered energy takes at full power.
      */
     int countFreeFills(int order) {
-        Schedule schedule = workspace.schedule;
+        Schedule schedule = scratch.schedule;
         if (!isMemoryScarce()) {
             return Schedule.MAX_SIZE - schedule.size();
         }
@@ -210,17 +211,17 @@ final class Book {
 
     /** Makes the next pass over the queue consider the order's whole window. */
     void markWindowImproved(int order, ScanPriority priority) {
-        offers.markImproved(getFirstSlot(order), getEndSlot(order), priority);
+        availability.markImproved(getFirstSlot(order), getEndSlot(order), priority);
     }
 
     /** Returns the accounts of {@code slot} for {@link #emitPosting}, or null if the output takes no postings. */
     long @Nullable [] beginPosting(int slot) {
-        return workspace.output.acceptsPostings() ? ledger.copyAccounts(slot) : null;
+        return scratch.output.acceptsPostings() ? ledger.copyAccounts(slot) : null;
     }
 
     void emitPosting(int slot, long @Nullable [] oldAccounts, int importWh, boolean relief) {
         if (oldAccounts != null) {
-            workspace.output.onPosting(ledger.createPosting(slot, oldAccounts, importWh, relief));
+            scratch.output.onPosting(ledger.createPosting(slot, oldAccounts, importWh, relief));
         }
     }
 
@@ -231,23 +232,24 @@ final class Book {
 
     /** Returns whether base load overloads this feeder or an ancestor, so that no fill may rise even against an opposite one. */
     boolean isOverloaded(int row) {
-        return boundary.isOverloaded(row, positions.getWatts(row))
+        return allowanceState.isOverloaded(row, positions.getWatts(row))
                 || partSlotLimits.getCapacityWatts(row) < Math.min(0, positions.getWatts(row));
     }
 
     long computeLowestFloor(int row) {
-        return positions.computeLowestFloor(row, boundary.getTradingLimit(Horizon.toOppositeRow(row)));
+        return positions.computeLowestFloor(row, allowanceState.getTradingLimit(Horizon.toOppositeRow(row)));
     }
 
     long getCurtailmentLimit(int row) {
-        return boundary.getCurtailmentLimit(row, boundary.mustCurtailBelowZero(row) ? computeLowestFloor(row) : 0);
+        return allowanceState.getCurtailmentLimit(
+                row, allowanceState.mustCurtailBelowZero(row) ? computeLowestFloor(row) : 0);
     }
 
     void markRowChanged(int row) {
         changedRows.set(row);
         curveTimer.request(ScanPriority.ROUTINE);
-        if (Math.max(boundary.getAllowance(row), positions.getFloor(row)) > boundary.getTarget(row)
-                || boundary.isAncestorOverloaded(row)) {
+        if (Math.max(allowanceState.getAllowance(row), positions.getFloor(row)) > allowanceState.getTarget(row)
+                || allowanceState.isAncestorOverloaded(row)) {
             urgentRows.set(row);
         }
     }
@@ -263,41 +265,41 @@ final class Book {
 
     /** Starts all the cache misses of a trade in {@code slot} together. */
     void prefetchSlot(int slot) {
-        workspace.prefetchedSum += boundary.prefetchSlot(slot)
+        scratch.prefetchedSum += allowanceState.prefetchSlot(slot)
                 + ledger.prefetchSlot(slot)
                 + supply.prefetchSlot(slot)
-                + offers.prefetchSlot(slot);
+                + availability.prefetchSlot(slot);
     }
 
     /** Reads the orders in sequence, which is cheaper than the misses of a scan that follows each device's list. */
     void prefetchOrders() {
-        workspace.prefetchedSum += orders.prefetchAll();
+        scratch.prefetchedSum += orders.prefetchAll();
     }
 
     void prefetchOrdersAndSchedules() {
         prefetchOrders();
-        workspace.prefetchedSum += orders.prefetchSchedules();
+        scratch.prefetchedSum += orders.prefetchSchedules();
     }
 
-    void transfer(Codec codec) {
-        devices.transfer(codec);
-        orders.transfer(codec, devices);
-        unsettledIds.transfer(codec);
-        policy.transfer(codec);
-        ledger.transfer(codec);
-        supply.transfer(codec);
-        deliveredFloors.transfer(codec);
-        trimmedFills.transfer(codec);
-        maker.transfer(codec);
+    void readOrWriteFields(Codec codec) {
+        devices.readOrWriteFields(codec);
+        orders.readOrWriteFields(codec, devices);
+        unsettledIds.readOrWriteFields(codec);
+        policy.readOrWriteFields(codec);
+        ledger.readOrWriteFields(codec);
+        supply.readOrWriteFields(codec);
+        deliveredPriceBounds.readOrWriteFields(codec);
+        trimmedFills.readOrWriteFields(codec);
+        maker.readOrWriteFields(codec);
 
-        offers.transfer(codec);
-        fillCloser.transfer(codec);
-        codec.transferBits(changedRows);
-        codec.transferBits(urgentRows);
-        curveTimer.transfer(codec);
-        queueTimer.transfer(codec);
+        availability.readOrWriteFields(codec);
+        fillCloser.readOrWriteFields(codec);
+        codec.readOrWriteBits(changedRows);
+        codec.readOrWriteBits(urgentRows);
+        curveTimer.readOrWriteFields(codec);
+        queueTimer.readOrWriteFields(codec);
         for (QueueChanges changes : queueChanges) {
-            changes.transfer(codec);
+            changes.readOrWriteFields(codec);
         }
     }
 
@@ -306,14 +308,14 @@ final class Book {
                 objects,
                 this,
                 feederId,
-                boundary,
-                boundary.getRows(),
+                allowanceState,
+                allowanceState.getRows(),
                 horizon,
                 quotes,
                 positions,
                 fillCloser,
                 partSlotLimits,
-                deliveredFloors,
+                deliveredPriceBounds,
                 trimmedFills,
                 unsettledIds,
                 unconfirmedSales,
@@ -323,7 +325,7 @@ final class Book {
                 curveTimer,
                 queueTimer,
                 queueChanges);
-        boundary.getCapacity().collectHotObjects(objects);
+        allowanceState.getCapacity().collectHotObjects(objects);
         causes.collectHotObjects(objects);
         reliefReservations.collectHotObjects(objects);
         devices.collectHotObjects(objects);
@@ -331,7 +333,7 @@ final class Book {
         policy.collectHotObjects(objects);
         maker.collectHotObjects(objects);
         ledger.collectHotObjects(objects);
-        offers.collectHotObjects(objects);
+        availability.collectHotObjects(objects);
         queueChanges[0].collectHotObjects(objects);
     }
 }

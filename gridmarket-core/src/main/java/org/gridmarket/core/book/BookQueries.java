@@ -63,7 +63,7 @@ public final class BookQueries {
     }
 
     private DeviceDetail.Order describeOrder(int order) {
-        Schedule schedule = book.workspace.schedule;
+        Schedule schedule = book.scratch.schedule;
         orders.loadSchedule(order, schedule);
         List<DeviceDetail.Fill> fills = new ArrayList<>();
         for (int fill = schedule.findFirstEndingAfter(book.horizon.getStartSecond(0)); fill < schedule.size(); fill++) {
@@ -130,13 +130,13 @@ public final class BookQueries {
         int row = Horizon.toRow(slot, orders.getDirection(order));
         int bookedWatts = book.readSchedule(order)
                 .getPeakWatts(book.horizon.getStartSecond(slot), book.horizon.getEndSecond(slot));
-        boolean binding = book.boundary.isOpen(row)
+        boolean binding = book.allowanceState.isOpen(row)
                 && (book.maker.getQuotedRent(row) > 0
                         || constraint == Explanation.Constraint.NO_HEADROOM
                         || constraint == Explanation.Constraint.HOLDBACK);
-        int maxWatts = book.workspace.homeBookings.getMaxWatts(slot);
+        int maxWatts = book.scratch.homeBookings.getMaxWatts(slot);
         boolean atMaxPower =
-                book.boundary.isOpen(row) && (bookedWatts >= maxWatts || orders.isBelowMinimum(order, maxWatts));
+                book.allowanceState.isOpen(row) && (bookedWatts >= maxWatts || orders.isBelowMinimum(order, maxWatts));
         return new Explanation.Slot(
                 book.horizon.getStartMillis(slot),
                 bookedWatts,
@@ -158,7 +158,7 @@ public final class BookQueries {
         long[] wattsByRow = new long[book.horizon.getRowCount()];
         for (int order = 0; order < orders.getRowCount(); order++) {
             if (orders.isFirstSibling(order)) {
-                book.workspace
+                book.scratch
                         .deviceRequests
                         .startDevice(book, order)
                         .forEach((int part) -> addQueuedPower(part, wattsByRow));
@@ -172,14 +172,14 @@ public final class BookQueries {
     }
 
     private void addQueuedPower(int order, long[] wattsByRow) {
-        DeviceRequests requests = book.workspace.deviceRequests;
+        DeviceRequests requests = book.scratch.deviceRequests;
         requests.loadOrder(book, order);
         for (int slot = book.horizon.getSlot(book.getWindowStart(order)); slot < book.getEndSlot(order); slot++) {
             int row = Horizon.toRow(slot, orders.getDirection(order));
             long start = Math.max(book.getWindowStart(order), book.horizon.getStartSecond(slot));
             long end = Math.min(orders.getDeadline(order), book.horizon.getEndSecond(slot));
             if (start < end
-                    && book.boundary.isOpen(row)
+                    && book.allowanceState.isOpen(row)
                     && book.maker.computeCostAtLevel(row, 0) <= orders.getMaxCost(order)) {
                 long watts = Math.min(
                         requests.getUnusedWatts(book, order, slot),

@@ -43,7 +43,7 @@ final class BookingCache {
         if (order == OrderTable.NONE || !orders.isLive(order)) {
             return;
         }
-        Schedule schedule = book.workspace.otherSchedule;
+        Schedule schedule = book.scratch.otherSchedule;
         orders.loadSchedule(order, schedule);
         DeviceLoad load = deviceLoads.get(toKey(orders.getDevice(order), orders.getDirection(order)));
         if (load != null) {

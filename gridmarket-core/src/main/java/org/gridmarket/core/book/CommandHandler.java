@@ -17,14 +17,14 @@ final class CommandHandler {
 
     private final Book book;
     private final OrderTable orders;
-    private final Trader trader;
+    private final ScheduleUpdater scheduleUpdater;
     private final Matcher matcher;
     private final Releaser releaser;
     private final OrderCloser closer;
 
-    CommandHandler(Book book, Trader trader, Matcher matcher, Releaser releaser, OrderCloser closer) {
+    CommandHandler(Book book, ScheduleUpdater scheduleUpdater, Matcher matcher, Releaser releaser, OrderCloser closer) {
         this.book = book;
-        this.trader = trader;
+        this.scheduleUpdater = scheduleUpdater;
         this.matcher = matcher;
         this.releaser = releaser;
         this.closer = closer;
@@ -32,7 +32,7 @@ final class CommandHandler {
     }
 
     void decide(int device, Command command) {
-        book.offers.closeReachedRows();
+        book.availability.closeReachedRows();
         book.devices.consumeCommandSequence(device);
         int order = orders.find(device, command.orderId());
         RefusalReason refusal = findRefusal(device, order, command);
@@ -64,8 +64,8 @@ final class CommandHandler {
     }
 
     private void refuse(int device, Command command, RefusalReason reason) {
-        book.workspace.event.setRefusal(command.orderId(), reason);
-        book.workspace.event.emit(book, device, EventType.REFUSED, command);
+        book.scratch.event.setRefusal(command.orderId(), reason);
+        book.scratch.event.emit(book, device, EventType.REFUSED, command);
     }
 
     private @Nullable RefusalReason findRefusal(int device, int order, Command command) {
@@ -152,8 +152,8 @@ final class CommandHandler {
     /** Cancels an order of a removed device. No command is decided, so the event is a release. */
     void cancelForRemoval(int order) {
         applyTerms(order, null, true);
-        trader.commit(order);
-        trader.emit(order, EventType.RELEASED, null);
+        scheduleUpdater.commit(order);
+        scheduleUpdater.emit(order, EventType.RELEASED, null);
         closer.closeIfReleased(order);
     }
 
@@ -178,17 +178,17 @@ final class CommandHandler {
     private void applyTerms(int order, @Nullable OrderTerms terms, boolean isRevision, BooleanSupplier mayRelease) {
         book.reliefReservations.markChanged(order);
         closer.accrueDenial(order, book.horizon.getTradingSecond());
-        trader.begin(order);
+        scheduleUpdater.begin(order);
         long oldClaimedWh = isRevision ? book.policy.beginRevision(order) : 0;
         long oldFillCount = isRevision ? estimateFillCount(order) : 0;
         if (terms == null) {
             orders.setCancelled(order);
         } else {
-            trader.moveToLevel(order, terms.serviceLevel().ordinal());
+            scheduleUpdater.moveToLevel(order, terms.serviceLevel().ordinal());
             setTerms(order, terms);
             orders.setDeferred(order, false);
         }
-        book.workspace.admittedFillCount += (terms == null ? 0 : estimateFillCount(order)) - oldFillCount;
+        book.scratch.admittedFillCount += (terms == null ? 0 : estimateFillCount(order)) - oldFillCount;
         if (mayRelease.getAsBoolean()) {
             releaser.releaseExcess(order);
         }
@@ -201,7 +201,7 @@ final class CommandHandler {
 
     private void accept(int order, Command command, long quotedAdvanceLimitWh) {
         OrderTerms terms = command.terms();
-        book.workspace.homeBookings.setInCommand(true);
+        book.scratch.homeBookings.setInCommand(true);
         applyTerms(order, terms, command.action() != Action.PLACE);
         if (!book.horizon.getClock().isCurrentQuoteValid()) {
             book.markWindowImproved(order, ScanPriority.PROMPT);
@@ -210,9 +210,9 @@ final class CommandHandler {
         } else if (terms != null) {
             matcher.fillAtCommand(order);
         }
-        book.workspace.homeBookings.setInCommand(false);
-        trader.commit(order);
-        trader.emit(order, toEventType(command.action()), command);
+        book.scratch.homeBookings.setInCommand(false);
+        scheduleUpdater.commit(order);
+        scheduleUpdater.emit(order, toEventType(command.action()), command);
         closer.closeIfReleased(order);
     }
 

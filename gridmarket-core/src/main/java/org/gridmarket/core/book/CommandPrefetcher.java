@@ -20,7 +20,7 @@ public final class CommandPrefetcher {
     /** The orders of a home's other devices are loaded only if it has at most this many devices. */
     private static final int MAX_HOME_DEVICE_COUNT = 4;
 
-    private final Workspace workspace;
+    private final ScratchBuffers scratch;
     private final Feeder[] feeders = new Feeder[WINDOW_SIZE];
     private final Command[] commands = new Command[WINDOW_SIZE];
     private final Book[] books = new Book[WINDOW_SIZE * MAX_HOME_DEVICE_COUNT];
@@ -28,8 +28,8 @@ public final class CommandPrefetcher {
     private final int[] orders = new int[WINDOW_SIZE * MAX_HOME_DEVICE_COUNT];
     private int size;
 
-    public CommandPrefetcher(Workspace workspace) {
-        this.workspace = workspace;
+    public CommandPrefetcher(ScratchBuffers scratch) {
+        this.scratch = scratch;
     }
 
     public void add(Feeder feeder, int device, Command command) {
@@ -41,12 +41,12 @@ public final class CommandPrefetcher {
 
     /** Loads the state of the added devices, and empties the window. */
     public void prefetchWindow() {
-        workspace.prefetchedSum += prefetchHotObjects() + prefetchArrays() + prefetchHomes() + prefetchUnsettledIds();
+        scratch.prefetchedSum += prefetchHotObjects() + prefetchArrays() + prefetchHomes() + prefetchUnsettledIds();
         for (int index = size - 1; index >= 0; index--) {
             addOppositeOrders(books[index], devices[index]);
         }
         while (size > 0) {
-            workspace.prefetchedSum += prefetchOrderRows() + followOrders();
+            scratch.prefetchedSum += prefetchOrderRows() + followOrders();
         }
     }
 
@@ -68,16 +68,16 @@ public final class CommandPrefetcher {
             Book book = books[index];
             sum += book.devices.prefetch()
                     + book.orders.prefetch()
-                    + book.boundary.getRows().prefetch()
+                    + book.allowanceState.getRows().prefetch()
                     + book.changedRows.size()
                     + book.queueChanges[0].prefetch()
-                    + book.offers.prefetch();
+                    + book.availability.prefetch();
         }
         for (int index = 0; index < size; index++) {
             Book book = books[index];
             sum += book.devices.prefetchRow(devices[index])
                     + book.feederId.charAt(0)
-                    + book.boundary.prefetchSlot(0)
+                    + book.allowanceState.prefetchSlot(0)
                     + book.orders.getIndex().prefetchDevice(devices[index]);
         }
         return sum;

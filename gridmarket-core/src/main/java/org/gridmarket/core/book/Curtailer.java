@@ -4,8 +4,8 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.IntToLongFunction;
+import org.gridmarket.core.InputBounds;
 import org.gridmarket.core.IntegerMath;
-import org.gridmarket.core.Limits;
 import org.gridmarket.core.allowance.CurtailmentCauses;
 import org.gridmarket.core.allowance.Link;
 import org.gridmarket.core.allowance.RecoveryPhase;
@@ -40,7 +40,7 @@ final class Curtailer {
     private static final int ORDERS_PER_CROSSING_STEP = 2048;
 
     /** One side of a step goes first, and the position between the two must fit an int. */
-    private static final long MAX_CROSSING_STEP_WATTS = (long) Integer.MAX_VALUE - Limits.MAX_FLEXIBLE_WATTS;
+    private static final long MAX_CROSSING_STEP_WATTS = (long) Integer.MAX_VALUE - InputBounds.MAX_FLEXIBLE_WATTS;
 
     /** Ranking this many orders costs as much as curtailing one fill. */
     private static final int RANKED_ORDERS_PER_UNIT = 8;
@@ -53,7 +53,7 @@ final class Curtailer {
     private final Book book;
     private final OrderTable orders;
     private final Horizon horizon;
-    private final Trader trader;
+    private final ScheduleUpdater scheduleUpdater;
     private final Schedule schedule;
     private boolean due;
     private boolean blocked;
@@ -62,12 +62,12 @@ final class Curtailer {
     /** The rows in which a curtailment has left a remainder. */
     private final BitSet remainderRows = new BitSet();
 
-    Curtailer(Book book, Trader trader) {
+    Curtailer(Book book, ScheduleUpdater scheduleUpdater) {
         this.book = book;
-        this.trader = trader;
+        this.scheduleUpdater = scheduleUpdater;
         orders = book.orders;
         horizon = book.horizon;
-        schedule = book.workspace.schedule;
+        schedule = book.scratch.schedule;
     }
 
     /** Returns whether a curtailment is due or waits for headroom. */
@@ -81,7 +81,7 @@ final class Curtailer {
 
     /** Curtails what is due if the shard's budget allows, and returns whether the parent needs a new summary at once. */
     boolean curtail() {
-        if (!isActive() || book.workspace.curtailmentBudget.isExhausted()) {
+        if (!isActive() || book.scratch.curtailmentBudget.isExhausted()) {
             return false;
         }
         book.partSlotLimits.beginCurtailment();
@@ -102,7 +102,7 @@ final class Curtailer {
                 curtailOrder(order, fill -> {
                     int watts = horizon.getSlot(schedule.getStart(fill)) == slot ? schedule.getWatts(fill) : 0;
                     if (watts > 0) {
-                        trader.curtailCrossed(order, fill, watts);
+                        scheduleUpdater.curtailCrossed(order, fill, watts);
                     }
                     return watts;
                 });
@@ -131,7 +131,7 @@ final class Curtailer {
             remainderRows.set(row, remainingWatts > 0 && remainderWatts[row] > 0);
             if (book.positions.setRequiredWatts(Horizon.toOppositeRow(row), remainingWatts)) {
                 book.markRowChanged(Horizon.toOppositeRow(row));
-                book.offers.refresh(Horizon.toSlot(row));
+                book.availability.refresh(Horizon.toSlot(row));
             }
         }
     }
@@ -140,7 +140,7 @@ final class Curtailer {
     private boolean crossExcess() {
         for (int row = horizon.getFirstTradingRow(); row < horizon.getRowCount(); row++) {
             for (long watts = computeCrossedWatts(row); watts > 0; watts = computeCrossedWatts(row)) {
-                if (book.workspace.curtailmentBudget.isExhausted()) {
+                if (book.scratch.curtailmentBudget.isExhausted()) {
                     return false;
                 }
                 long cutWatts = curtailHolders(row, limitToStep(Horizon.toOppositeRow(row), watts));
@@ -154,16 +154,16 @@ final class Curtailer {
     }
 
     private boolean curtailExcess(long[] remainderWatts) {
-        RankedOrders holders = book.workspace.rankedOrders;
+        RankedOrders holders = book.scratch.rankedOrders;
         holders.selectByLevel(book, order -> orders.isLive(order) && holdsExcess(order, remainderWatts));
         for (int index = holders.size() - 1; index >= 0; index--) {
             int order = holders.get(index);
-            if (book.workspace.curtailmentBudget.isExhausted() && holdsExcess(order, remainderWatts)) {
+            if (book.scratch.curtailmentBudget.isExhausted() && holdsExcess(order, remainderWatts)) {
                 return false;
             }
             curtailOrder(
                     order,
-                    fill -> trader.reduce(
+                    fill -> scheduleUpdater.reduce(
                             order,
                             fill,
                             getExcessWatts(order, fill, remainderWatts) - sumPledgedWattsBelow(order, fill),
@@ -176,8 +176,8 @@ final class Curtailer {
     private long sumPledgedWattsBelow(int order, int fill) {
         int row = getRow(order, fill);
         if (schedule.givesRelief(fill)
-                || book.boundary.getAllowance(Horizon.toOppositeRow(row)) >= 0
-                || !book.boundary.canReachRoot()
+                || book.allowanceState.getAllowance(Horizon.toOppositeRow(row)) >= 0
+                || !book.allowanceState.canReachRoot()
                 || (blocked
                         && horizon.getClock().getRealMillis() - blockedSinceMillis >= PLEDGE_RETURN_TIMEOUT_MILLIS)) {
             return 0;
@@ -230,10 +230,10 @@ final class Curtailer {
             long oppositeWatts = book.positions.getReliefWatts(oppositeRow);
             long flowWatts = oppositeWatts - book.positions.getReliefWatts(row);
             long limitWatts =
-                    Math.min(book.boundary.getCapacity().getWatts(oppositeRow), getReliefLimitWatts(oppositeRow));
+                    Math.min(book.allowanceState.getCapacity().getWatts(oppositeRow), getReliefLimitWatts(oppositeRow));
             watts = Math.min(watts - Math.max(0, limitWatts - flowWatts), oppositeWatts);
             while (watts > 0) {
-                if (book.workspace.curtailmentBudget.isExhausted()) {
+                if (book.scratch.curtailmentBudget.isExhausted()) {
                     return false;
                 }
                 long stepWatts = limitToStep(oppositeRow, watts);
@@ -280,8 +280,8 @@ final class Curtailer {
     }
 
     private boolean arePartSlotLimitsDue() {
-        return book.boundary.getCapacity().isCurtailmentDue()
-                && book.boundary.getRecoveryPhase() != RecoveryPhase.SYNCHRONIZING;
+        return book.allowanceState.getCapacity().isCurtailmentDue()
+                && book.allowanceState.getRecoveryPhase() != RecoveryPhase.SYNCHRONIZING;
     }
 
     /** Returns the limit of the fills that give relief, which cover every part of their slot. */
@@ -297,7 +297,7 @@ final class Curtailer {
     }
 
     private long getLimitWatts(int row) {
-        return book.boundary.mustCurtailAll(row)
+        return book.allowanceState.mustCurtailAll(row)
                 ? -UNREACHABLE_WATTS
                 : Math.min(book.getCurtailmentLimit(row), UNREACHABLE_WATTS / 2);
     }
@@ -332,13 +332,13 @@ final class Curtailer {
     }
 
     private RankedOrders selectHolders(int row) {
-        RankedOrders holders = book.workspace.rankedOrders;
+        RankedOrders holders = book.scratch.rankedOrders;
         holders.selectByLevel(
                 book,
                 order -> orders.isLive(order)
                         && orders.getDirection(order) == Horizon.toDirection(row)
                         && book.readSchedule(order).getReliefWatts(getStartSecond(row)) > 0);
-        book.workspace.curtailmentBudget.consume(orders.getRowCount() / RANKED_ORDERS_PER_UNIT);
+        book.scratch.curtailmentBudget.consume(orders.getRowCount() / RANKED_ORDERS_PER_UNIT);
         return holders;
     }
 
@@ -361,7 +361,7 @@ final class Curtailer {
                 return 0;
             }
             int cutWatts = (int) Math.min(schedule.getWatts(fill), maxWatts);
-            trader.curtailCrossed(order, fill, cutWatts);
+            scheduleUpdater.curtailCrossed(order, fill, cutWatts);
             return cutWatts;
         });
     }
@@ -403,7 +403,7 @@ final class Curtailer {
 
     /** @param curtailFill curtails the fill at an index of the schedule, and returns the power that it took */
     private void curtailOrder(int order, IntToLongFunction curtailFill) {
-        trader.begin(order);
+        scheduleUpdater.begin(order);
         book.partSlotLimits.storeSchedule(order);
         int fillCount = schedule.size();
         int cause = CurtailmentCauses.NONE;
@@ -425,11 +425,11 @@ final class Curtailer {
         book.partSlotLimits.storeSchedule(order);
         boolean curtailed = cause != CurtailmentCauses.NONE;
         if (curtailed) {
-            book.workspace.event.setCause(book.causes.describeCurtailment(order, cause));
+            book.scratch.event.setCause(book.causes.describeCurtailment(order, cause));
         }
-        trader.commitAndEmitChanges(order, isRelease ? EventType.RELEASED : EventType.CURTAILED);
+        scheduleUpdater.commitAndEmitChanges(order, isRelease ? EventType.RELEASED : EventType.CURTAILED);
         if (curtailed) {
-            book.workspace.curtailmentBudget.consume(1 + fillCount);
+            book.scratch.curtailmentBudget.consume(1 + fillCount);
             orders.setDeferred(order, false);
             book.markWindowImproved(order, ScanPriority.PROMPT);
         }
@@ -439,14 +439,14 @@ final class Curtailer {
         Bits.shiftDown(remainderRows, Horizon.ROWS_PER_SLOT);
     }
 
-    void transfer(Codec codec) {
-        due = codec.transfer(due);
-        blocked = codec.transfer(blocked);
+    void readOrWriteFields(Codec codec) {
+        due = codec.readOrWriteField(due);
+        blocked = codec.readOrWriteField(blocked);
         if (codec.getVersion() > 2) {
-            codec.transferBits(remainderRows);
+            codec.readOrWriteBits(remainderRows);
         }
         if (codec.getVersion() > 3) {
-            blockedSinceMillis = codec.transfer(blockedSinceMillis);
+            blockedSinceMillis = codec.readOrWriteField(blockedSinceMillis);
         }
         DiscardedTurns.skipRecentCurtailments(codec);
     }

@@ -1,8 +1,8 @@
 package org.gridmarket.core.book;
 
 import java.util.BitSet;
+import org.gridmarket.core.InputBounds;
 import org.gridmarket.core.IntegerMath;
-import org.gridmarket.core.Limits;
 import org.gridmarket.core.allowance.Curve;
 import org.gridmarket.core.allowance.Link;
 import org.gridmarket.core.allowance.Summary;
@@ -37,9 +37,9 @@ final class CurveBuilder {
         this.book = book;
         this.reliefQuoter = reliefQuoter;
         horizon = book.horizon;
-        demand = book.workspace.queuedDemand;
+        demand = book.scratch.queuedDemand;
         collector = new DemandCollector(book, matcher, reliefQuoter, releaser);
-        curve = book.workspace.curve;
+        curve = book.scratch.curve;
         inputs = new Table(horizon.getRowCount(), 2);
     }
 
@@ -51,9 +51,9 @@ final class CurveBuilder {
     /** Reports the position of {@code row} without reading the queue. */
     void publishPosition(int row) {
         publishRecalledSales(row);
-        if (book.boundary.mustCurtailBelowZero(row)) {
+        if (book.allowanceState.mustCurtailBelowZero(row)) {
             // The order may rest on an outdated figure, and the parent must then cut elsewhere.
-            book.boundary
+            book.allowanceState
                     .getLink()
                     .setOutgoing(row, Summary.LOWEST_FLOOR, IntegerMath.saturate(book.computeLowestFloor(row)));
         }
@@ -65,9 +65,9 @@ final class CurveBuilder {
 
     /** The parent counts on recalled headroom, so unreported sales would delay a derating. They come from the highest ranks. */
     private void publishRecalledSales(int row) {
-        Link link = book.boundary.getLink();
+        Link link = book.allowanceState.getLink();
         int floor = IntegerMath.saturate(book.positions.getFloor(row));
-        if (floor <= Math.max(book.boundary.getTarget(row), link.getOutgoing(row, Summary.FLOOR))) {
+        if (floor <= Math.max(book.allowanceState.getTarget(row), link.getOutgoing(row, Summary.FLOOR))) {
             return;
         }
         for (int column = Summary.CAPACITY; column <= Summary.FLOOR; column++) {
@@ -97,7 +97,7 @@ final class CurveBuilder {
                     int row = Horizon.toRow(slot, direction);
                     publishCurve(row);
                     // Only a pass over the queue finds the orders that a new price admits.
-                    inputs.set(row, ENERGY_PRICE, book.boundary.getEnergyPrice(row));
+                    inputs.set(row, ENERGY_PRICE, book.allowanceState.getEnergyPrice(row));
                 }
             }
         }
@@ -114,7 +114,7 @@ final class CurveBuilder {
         BitSet slots = changes.pollSlots();
         for (int row = book.changedRows.nextSetBit(0); row >= 0; row = book.changedRows.nextSetBit(row + 1)) {
             if (Horizon.toDirection(row) == direction) {
-                book.offers.checkUntrackedHeadroom(row, book.reportedMaxFlows.get(row, 0));
+                book.availability.checkUntrackedHeadroom(row, book.reportedMaxFlows.get(row, 0));
                 if (isOutdated(row)) {
                     slots.set(Horizon.toSlot(row));
                 }
@@ -131,37 +131,37 @@ final class CurveBuilder {
 
     /** Returns whether the parent believes in a queue that has left headroom at the gate unused. */
     private boolean overstatesQueue(int row) {
-        Link link = book.boundary.getLink();
-        return book.offers.getFreeWatts(row) > 0
+        Link link = book.allowanceState.getLink();
+        return book.availability.getFreeWatts(row) > 0
                 && link.getOutgoing(row, Summary.RENT_POINTS) > link.getOutgoing(row, Summary.FLOOR);
     }
 
     private boolean hasUnreportedSales(int row) {
         boolean differs =
-                book.boundary.getLink().getOutgoing(row, Summary.LOWEST_FLOOR) != book.computeLowestFloor(row);
+                book.allowanceState.getLink().getOutgoing(row, Summary.LOWEST_FLOOR) != book.computeLowestFloor(row);
         for (int level = 0; level < Summary.SERVICE_LEVEL_COUNT; level++) {
-            differs |= book.boundary.getLink().getOutgoing(row, Summary.SOLD + level)
+            differs |= book.allowanceState.getLink().getOutgoing(row, Summary.SOLD + level)
                     != book.positions.getSoldWatts(row, level);
         }
         return differs;
     }
 
     boolean hasNewLimit(int row) {
-        return inputs.get(row, OWN_LIMIT) != book.boundary.getOwnLimit(row);
+        return inputs.get(row, OWN_LIMIT) != book.allowanceState.getOwnLimit(row);
     }
 
     /** Returns whether headroom idles because the parent believes in released sales, or in a queue that does not take it. */
     boolean hasIdleHeadroom() {
         for (int row = book.changedRows.nextSetBit(0); row >= 0; row = book.changedRows.nextSetBit(row + 1)) {
-            long releasedWatts =
-                    book.boundary.getLink().getOutgoing(row, Summary.FLOOR) - Math.max(0, book.positions.getFloor(row));
+            long releasedWatts = book.allowanceState.getLink().getOutgoing(row, Summary.FLOOR)
+                    - Math.max(0, book.positions.getFloor(row));
             if (releasedWatts * 100
-                    > Math.max(0, book.boundary.getTradingLimit(row)) * MAX_UNREPORTED_RELEASE_PERCENT) {
+                    > Math.max(0, book.allowanceState.getTradingLimit(row)) * MAX_UNREPORTED_RELEASE_PERCENT) {
                 return true;
             }
         }
         for (int row = 0; row < horizon.getRowCount() && horizon.hasReachedGate(Horizon.toSlot(row)); row++) {
-            if (book.boundary.getRentLevel(row) > 0 && overstatesQueue(row)) {
+            if (book.allowanceState.getRentLevel(row) > 0 && overstatesQueue(row)) {
                 return true;
             }
         }
@@ -169,14 +169,15 @@ final class CurveBuilder {
     }
 
     private boolean isOutdated(int row) {
-        return book.boundary.isWorthReporting(row, Summary.FLOOR, book.positions.getFloor(row))
-                || inputs.get(row, ENERGY_PRICE) != book.boundary.getEnergyPrice(row)
+        return book.allowanceState.isWorthReporting(row, Summary.FLOOR, book.positions.getFloor(row))
+                || inputs.get(row, ENERGY_PRICE) != book.allowanceState.getEnergyPrice(row)
                 || hasNewLimit(row)
                 // Such a limit caps the requests by the floor, so a release can create one.
                 || !book.partSlotLimits.getLimits(row).isEmpty()
-                || (book.hasReportedQueue(row) && book.reportedMaxFlows.get(row, 0) != book.boundary.getMaxFlow(row))
-                || book.boundary.isWorthReporting(row, Summary.POSITION, book.positions.getWatts(row))
-                || (book.boundary.getTarget(row) <= book.positions.getWatts(row) && hasUnreportedSales(row));
+                || (book.hasReportedQueue(row)
+                        && book.reportedMaxFlows.get(row, 0) != book.allowanceState.getMaxFlow(row))
+                || book.allowanceState.isWorthReporting(row, Summary.POSITION, book.positions.getWatts(row))
+                || (book.allowanceState.getTarget(row) <= book.positions.getWatts(row) && hasUnreportedSales(row));
     }
 
     /** A claim includes the holdback on its allowance, without which its orders could not book it. */
@@ -185,7 +186,10 @@ final class CurveBuilder {
         if (watts > 0) {
             long floor = curve.get(Summary.FLOOR);
             watts = Holdback.computeAllowance(
-                            horizon, floor + Math.max(watts, book.offers.getMinOpenWatts(slot)), slot, level.ordinal())
+                            horizon,
+                            floor + Math.max(watts, book.availability.getMinOpenWatts(slot)),
+                            slot,
+                            level.ordinal())
                     - floor;
         }
         curve.add(column, watts);
@@ -200,17 +204,17 @@ final class CurveBuilder {
 
     private void shiftCurve(int row) {
         loadPosition(row);
-        if (curve.get(Summary.FLOOR) != book.boundary.getLink().getOutgoing(row, Summary.FLOOR)) {
+        if (curve.get(Summary.FLOOR) != book.allowanceState.getLink().getOutgoing(row, Summary.FLOOR)) {
             // The next scan can no longer tell from the summary that the row is outdated.
             book.queueChanges[Horizon.toDirection(row).getIndex()].record(
                     Horizon.toSlot(row), Horizon.toSlot(row) + 1, 0);
         }
-        curve.publishWithReportedQueue(book.boundary, row);
+        curve.publishWithReportedQueue(book.allowanceState, row);
     }
 
     private void loadPosition(int row) {
         curve.clear();
-        curve.add(Summary.CAPACITY, Limits.MAX_FLEXIBLE_WATTS);
+        curve.add(Summary.CAPACITY, InputBounds.MAX_FLEXIBLE_WATTS);
         curve.add(Summary.FLOOR, book.positions.getFloor(row));
         curve.add(Summary.POSITION, book.positions.getWatts(row));
         curve.add(Summary.REQUIRED, book.positions.getRequiredWatts(row));
@@ -226,7 +230,7 @@ final class CurveBuilder {
         loadPosition(row);
         int stepWatts = demand.getMinStepWatts(slot);
         if (stepWatts > 0 && !demand.hasRelease(slot)) {
-            stepWatts = Math.max(stepWatts, book.offers.getMinOpenWatts(slot));
+            stepWatts = Math.max(stepWatts, book.availability.getMinOpenWatts(slot));
         }
         curve.add(Summary.MIN_STEP, stepWatts);
         addClaim(slot, ServiceLevel.GOLD, Summary.GOLD_CLAIM);
@@ -239,7 +243,7 @@ final class CurveBuilder {
         curve.add(Summary.UNSTARTED, demand.getUnstartedWatts(slot));
         reliefQuoter.setExcessWatts(
                 row,
-                curve.get(Summary.FLOOR) + queuedWatts - book.boundary.getOwnLimit(row),
+                curve.get(Summary.FLOOR) + queuedWatts - book.allowanceState.getOwnLimit(row),
                 demand.getOversizedWatts(slot),
                 demand.getUnstartedWatts(slot));
         for (int rentLevel = RentCurve.TOP_LEVEL; rentLevel >= 0; rentLevel--) {
@@ -254,20 +258,20 @@ final class CurveBuilder {
         }
         book.queueChanges[Horizon.toDirection(row).getIndex()].setQueued(slot, queuedWatts > 0);
         if (horizon.isRanked(slot)
-                && book.maker.setGateLevel(row, curve.findRentLevel(book.boundary.getOwnLimit(row)))) {
-            book.offers.refresh(slot);
+                && book.maker.setGateLevel(row, curve.findRentLevel(book.allowanceState.getOwnLimit(row)))) {
+            book.availability.refresh(slot);
         }
-        if (queuedWatts > 0 && horizon.hasReachedGate(slot) && queuedWatts <= book.offers.getFreeWatts(row)) {
+        if (queuedWatts > 0 && horizon.hasReachedGate(slot) && queuedWatts <= book.availability.getFreeWatts(row)) {
             // Rounding changes as the slot elapses, so headroom that gave no whole Wh may give one now.
-            book.offers.markImproved(slot, slot + 1, ScanPriority.ROUTINE);
+            book.availability.markImproved(slot, slot + 1, ScanPriority.ROUTINE);
         }
-        if (book.offers.isReserved(row)) {
+        if (book.availability.isReserved(row)) {
             // The order that has reserved the row may have left the queue.
-            book.offers.markImproved(slot, slot + 1, ScanPriority.ROUTINE);
+            book.availability.markImproved(slot, slot + 1, ScanPriority.ROUTINE);
         }
-        curve.publish(book.boundary, row, reviewing || horizon.isRanked(slot));
-        inputs.set(row, OWN_LIMIT, book.boundary.getOwnLimit(row));
-        book.reportedMaxFlows.set(row, 0, book.boundary.getMaxFlow(row));
+        curve.publish(book.allowanceState, row, reviewing || horizon.isRanked(slot));
+        inputs.set(row, OWN_LIMIT, book.allowanceState.getOwnLimit(row));
+        book.reportedMaxFlows.set(row, 0, book.allowanceState.getMaxFlow(row));
     }
 
     /**
@@ -295,11 +299,11 @@ final class CurveBuilder {
         book.reportedMaxFlows.shiftRows(Horizon.ROWS_PER_SLOT);
     }
 
-    void transfer(Codec codec) {
-        inputs.transfer(codec);
-        reviewing = codec.transfer(reviewing);
+    void readOrWriteFields(Codec codec) {
+        inputs.readOrWriteFields(codec);
+        reviewing = codec.readOrWriteField(reviewing);
         if (codec.getVersion() > 2) {
-            book.reportedMaxFlows.transfer(codec);
+            book.reportedMaxFlows.readOrWriteFields(codec);
         }
     }
 }

@@ -50,19 +50,19 @@ final class DemandCollector {
         this.releaser = releaser;
         orders = book.orders;
         horizon = book.horizon;
-        demand = book.workspace.queuedDemand;
-        deviceRequests = book.workspace.deviceRequests;
-        homeBookings = book.workspace.homeBookings;
-        topCosts = book.workspace.topCosts;
-        unsoldWatts = book.workspace.unsoldWatts;
+        demand = book.scratch.queuedDemand;
+        deviceRequests = book.scratch.deviceRequests;
+        homeBookings = book.scratch.homeBookings;
+        topCosts = book.scratch.topCosts;
+        unsoldWatts = book.scratch.unsoldWatts;
         runEndSlots = demand.runEndSlots;
     }
 
-    /** Replaces the workspace's demand. It is complete only in {@code slots}. */
+    /** Replaces the scratch demand. It is complete only in {@code slots}. */
     void collectDemand(Direction newDirection, BitSet slots) {
         direction = newDirection;
         demand.clear(horizon.getSlotCount());
-        book.workspace.curveBudget.consume(orders.getRowCount() + slots.cardinality() * ScanBudget.PUBLISHED_ROW_COST);
+        book.scratch.curveBudget.consume(orders.getRowCount() + slots.cardinality() * ScanBudget.PUBLISHED_ROW_COST);
         long queuedWh = 0;
         if (orders.isAnyWaiting(direction)) {
             prepareSlots(slots);
@@ -81,7 +81,8 @@ final class DemandCollector {
             topCosts[slot] = book.maker.computeCostAtLevel(row, RentCurve.TOP_LEVEL);
             unsoldWatts[slot] = IntegerMath.saturate(Math.max(1, reliefQuoter.getUnsoldWatts(row)));
             boolean continuesRun = slots.get(slot + 1)
-                    && book.offers.isLimitedByAdvanceShare(row) == book.offers.isLimitedByAdvanceShare(toRow(slot + 1));
+                    && book.availability.isLimitedByAdvanceShare(row)
+                            == book.availability.isLimitedByAdvanceShare(toRow(slot + 1));
             runEndSlots[slot] = continuesRun ? runEndSlots[slot + 1] : slot + 1;
             if (slot >= rankedSlotCount) {
                 hasPartSlotLimits |= !book.partSlotLimits.getLimits(row).isEmpty();
@@ -133,7 +134,7 @@ final class DemandCollector {
         deviceRequests.loadOrder(book, order);
         rank = UNKNOWN_RANK;
         if (slot < rankedSlotCount) {
-            book.workspace.curveBudget.consume(ScanBudget.RANKING_COST);
+            book.scratch.curveBudget.consume(ScanBudget.RANKING_COST);
         }
         for (; slot >= 0 && slot < Math.min(endSlot, rankedSlotCount); slot = slots.nextSetBit(slot + 1)) {
             if (acceptsEnergyPrice(order, slot)) {
@@ -253,7 +254,7 @@ final class DemandCollector {
     }
 
     private int getClaimingLevel(int order, int slot) {
-        if (orders.isDeferred(order) && book.offers.isLimitedByAdvanceShare(toRow(slot))) {
+        if (orders.isDeferred(order) && book.availability.isLimitedByAdvanceShare(toRow(slot))) {
             return QueuedDemand.UNCLAIMED;
         }
         return matcher.outranksLowerLevels(order) ? orders.getLevel(order) : QueuedDemand.UNCLAIMED;
@@ -283,7 +284,7 @@ final class DemandCollector {
                     slot, book.maker.findHighestAcceptedLevel(toRow(slot), orders.getMaxCost(order)), watts);
             return;
         }
-        book.workspace.curveBudget.consume(ScanBudget.RANKING_COST);
+        book.scratch.curveBudget.consume(ScanBudget.RANKING_COST);
         boolean yields = yieldsPartSlot(order, slot);
         boolean isOversized = countOversized(order, slot, slot + 1, watts, minIncreaseWatts, yields);
         if (yields) {
@@ -316,7 +317,7 @@ final class DemandCollector {
 
     private void addPendingRelease(int order, BitSet slotsAtMinimum) {
         Schedule schedule = book.readSchedule(order);
-        ReleasePlan plan = book.workspace.releasePlan;
+        ReleasePlan plan = book.scratch.releasePlan;
         plan.compute(orders, order, schedule);
         for (int fill = 0; fill < schedule.size(); fill++) {
             int slot = horizon.getSlot(schedule.getStart(fill));
@@ -343,14 +344,14 @@ final class DemandCollector {
         }
     }
 
-    /** Releases that the {@link Crosser} can pair with opposite ones need headroom only for the difference. */
+    /** Releases that the {@link OppositeOrderMatcher} can pair with opposite ones need headroom only for the difference. */
     private void addCrossingSteps(int slot) {
         List<Reduction> releases = releaser.listReleases(slot);
         List<Reduction> oppositeReleases = releases.stream()
                 .filter(release -> release.direction() == direction)
                 .toList();
         releases.removeIf(release -> release.direction() == direction);
-        long stepWatts = Crosser.computeMinHeadroomWatts(releases, oppositeReleases);
+        long stepWatts = OppositeOrderMatcher.computeMinHeadroomWatts(releases, oppositeReleases);
         if (stepWatts > 0 && stepWatts <= reliefQuoter.getUnsoldWatts(toRow(slot))) {
             demand.addRelease(slot, demand.hasRelease(slot) ? 0 : stepWatts, (int) stepWatts);
         }

@@ -25,16 +25,21 @@ public final class DeviceChanges {
     private final Book book;
     private final DeviceTable devices;
     private final OrderTable orders;
-    private final Trader trader;
+    private final ScheduleUpdater scheduleUpdater;
     private final CommandHandler commandHandler;
     private final OrderCloser closer;
     private final Curtailer curtailer;
     private final NavigableMap<Long, String> pendingOwnersByDevice = new TreeMap<>();
     private final NavigableMap<Long, List<Ownership.Transfer>> transfersByDevice = new TreeMap<>();
 
-    DeviceChanges(Book book, Trader trader, CommandHandler commandHandler, OrderCloser closer, Curtailer curtailer) {
+    DeviceChanges(
+            Book book,
+            ScheduleUpdater scheduleUpdater,
+            CommandHandler commandHandler,
+            OrderCloser closer,
+            Curtailer curtailer) {
         this.book = book;
-        this.trader = trader;
+        this.scheduleUpdater = scheduleUpdater;
         this.commandHandler = commandHandler;
         this.closer = closer;
         this.curtailer = curtailer;
@@ -138,18 +143,19 @@ public final class DeviceChanges {
             return true;
         }
         book.reliefReservations.markChanged(order);
-        trader.begin(order);
+        scheduleUpdater.begin(order);
         boolean complete = true;
         for (int fill = schedule.size() - 1; fill >= 0; fill--) {
             long excessWatts = book.ratingChanges.computeExcessWatts(order, fill);
-            complete &= excessWatts <= 0 || trader.reduce(order, fill, excessWatts, FillKind.RELEASE) >= excessWatts;
+            complete &= excessWatts <= 0
+                    || scheduleUpdater.reduce(order, fill, excessWatts, FillKind.RELEASE) >= excessWatts;
         }
         commitReleases(order);
         return complete;
     }
 
     private void commitReleases(int order) {
-        trader.commitAndEmitChanges(order, EventType.RELEASED);
+        scheduleUpdater.commitAndEmitChanges(order, EventType.RELEASED);
         book.markWindowImproved(order, ScanPriority.PROMPT);
         closer.closeIfReleased(order);
     }
@@ -189,20 +195,20 @@ public final class DeviceChanges {
                 .toArray();
     }
 
-    void transfer(Codec codec) {
+    void readOrWriteFields(Codec codec) {
         if (codec.getVersion() > 3) {
-            book.ratingChanges.transfer(codec);
-            codec.transferMap(pendingOwnersByDevice, "", codec::transfer);
-            codec.transferMap(
+            book.ratingChanges.readOrWriteFields(codec);
+            codec.readOrWriteMap(pendingOwnersByDevice, "", codec::readOrWriteField);
+            codec.readOrWriteMap(
                     transfersByDevice,
                     List.of(),
-                    transfers -> codec.transferList(
+                    transfers -> codec.readOrWriteList(
                             transfers,
                             new Ownership.Transfer("", 0, 0),
                             transfer -> new Ownership.Transfer(
-                                    codec.transfer(transfer.fromAggregatorId()),
-                                    codec.transfer(transfer.lastEventSequence()),
-                                    codec.transfer(transfer.timeMillis()))));
+                                    codec.readOrWriteField(transfer.fromAggregatorId()),
+                                    codec.readOrWriteField(transfer.lastEventSequence()),
+                                    codec.readOrWriteField(transfer.timeMillis()))));
         }
     }
 }

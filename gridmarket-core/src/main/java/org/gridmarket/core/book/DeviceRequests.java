@@ -42,10 +42,10 @@ final class DeviceRequests {
         return queuedOrders;
     }
 
-    /** Loads the order's schedule and home bookings into the workspace. It must precede {@link #addRequest}. */
+    /** Loads the order's schedule and home bookings into the scratch buffers. It must precede {@link #addRequest}. */
     void loadOrder(Book book, int order) {
         Schedule schedule = book.readSchedule(order);
-        book.workspace.homeBookings.load(book, order);
+        book.scratch.homeBookings.load(book, order);
         Arrays.fill(heldWatts, 0, book.getEndSlot(order), 0);
         int reliefWatts = 0;
         int previousSlot = -1;
@@ -64,7 +64,7 @@ final class DeviceRequests {
 
     /** Returns the power that the loaded order can add in {@code slot} to its highest fill there. */
     long getUnusedWatts(Book book, int order, int slot) {
-        int maxWatts = book.workspace.homeBookings.getMaxWatts(slot);
+        int maxWatts = book.scratch.homeBookings.getMaxWatts(slot);
         return book.orders.isBelowMinimum(order, maxWatts) ? 0 : Math.max(0, maxWatts - heldWatts[slot]);
     }
 
@@ -73,7 +73,7 @@ final class DeviceRequests {
      * siblings hold and request equal powers.
      */
     int findRunEnd(Book book, int firstSlot, int endSlot) {
-        HomeBookings bookings = book.workspace.homeBookings;
+        HomeBookings bookings = book.scratch.homeBookings;
         long freeWatts = hasSiblings ? bookings.getFreeRatingWatts(firstSlot) : 0;
         int slot = firstSlot;
         while (slot < endSlot
@@ -98,7 +98,7 @@ final class DeviceRequests {
             return watts;
         }
         long earlierWatts = requestedWatts[slot] + (isDemoted ? demotedWatts[slot] : 0);
-        long freeWatts = book.workspace.homeBookings.getFreeRatingWatts(slot) - heldWatts[slot] - earlierWatts;
+        long freeWatts = book.scratch.homeBookings.getFreeRatingWatts(slot) - heldWatts[slot] - earlierWatts;
         long addedWatts = earlierWatts == 0 ? watts : Math.min(watts, Math.max(0, freeWatts));
         if (addedWatts < watts && book.orders.isBelowMinimum(order, heldWatts[slot] + addedWatts)) {
             return 0;

@@ -4,8 +4,8 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.gridmarket.core.InputBounds;
 import org.gridmarket.core.InvalidInputException;
-import org.gridmarket.core.Limits;
 import org.gridmarket.core.allowance.Link;
 import org.gridmarket.core.allowance.Summary;
 import org.gridmarket.core.network.Device;
@@ -30,19 +30,19 @@ public final class Enrolment {
 
     /** Throws {@link InvalidInputException} if the feeder or a home has no room for {@code newDevices}. */
     public void checkLimits(List<Device> newDevices) {
-        Limits.checkRange(
+        InputBounds.checkRange(
                 "device count of feeder '" + book.feederId + "'",
                 (long) devices.getDeviceCount() + newDevices.size(),
                 0,
-                Limits.MAX_DEVICES_PER_FEEDER);
+                InputBounds.MAX_DEVICES_PER_FEEDER);
         Map<String, Integer> deviceCountsByHomeId = new HashMap<>();
         for (int device = 0; device < devices.getDeviceCount(); device++) {
             deviceCountsByHomeId.merge(devices.getHomeId(devices.getHome(device)), 1, Integer::sum);
         }
         for (Device device : newDevices) {
-            if (deviceCountsByHomeId.merge(device.homeId(), 1, Integer::sum) > Limits.MAX_DEVICES_PER_HOME) {
+            if (deviceCountsByHomeId.merge(device.homeId(), 1, Integer::sum) > InputBounds.MAX_DEVICES_PER_HOME) {
                 throw new InvalidInputException("home '" + device.homeId() + "' has more than "
-                        + Limits.MAX_DEVICES_PER_HOME + " devices, including removed ones");
+                        + InputBounds.MAX_DEVICES_PER_HOME + " devices, including removed ones");
             }
         }
     }
@@ -86,9 +86,9 @@ public final class Enrolment {
     }
 
     private void requeueOrder(int order) {
-        Trader trader = new Trader(book);
-        trader.begin(order);
-        trader.commit(order);
+        ScheduleUpdater scheduleUpdater = new ScheduleUpdater(book);
+        scheduleUpdater.begin(order);
+        scheduleUpdater.commit(order);
         book.markWindowImproved(order, ScanPriority.PROMPT);
     }
 
@@ -101,12 +101,12 @@ public final class Enrolment {
         link.setOutgoingHeader(Summary.Header.DEVICE_COUNT, activeDeviceCount);
     }
 
-    void transfer(Codec codec) {
-        activeDeviceCount = codec.transfer(activeDeviceCount);
+    void readOrWriteFields(Codec codec) {
+        activeDeviceCount = codec.readOrWriteField(activeDeviceCount);
         if (codec.getVersion() == 1) {
             // Skips two estimates of demand, which the policy recomputes.
-            codec.transfer(new long[0]);
-            codec.transfer(new long[0]);
+            codec.readOrWriteField(new long[0]);
+            codec.readOrWriteField(new long[0]);
         }
     }
 }

@@ -101,7 +101,7 @@ final class EventBuffer implements DeviceEvent {
         aggregatorId = devices.getAggregatorId(device);
         sequence = devices.getLastEventSequence(device);
         previousPosition = devices.getLastPosition(device);
-        devices.setLastPosition(device, book.workspace.output.onEvent(this));
+        devices.setLastPosition(device, book.scratch.output.onEvent(this));
         changeCount = 0;
     }
 

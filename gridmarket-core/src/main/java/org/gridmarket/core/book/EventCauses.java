@@ -32,13 +32,13 @@ final class EventCauses {
     /** The feeder's own outage takes precedence over an overloaded ancestor, whose allowance can be below 0. */
     void recordDenial(int row) {
         int depth = book.maker.getBindingDepth(row);
-        int ownDepth = book.boundary.getDepth();
+        int ownDepth = book.allowanceState.getDepth();
         denialDepths[Horizon.toDirection(row).getIndex()] = depth != ownDepth && isOutage(row) ? ownDepth : depth;
     }
 
     /** Most commands ask, so it searches the limits only if a capacity of the slot is negative. */
     private boolean isOutage(int row) {
-        Capacity capacity = book.boundary.getCapacity();
+        Capacity capacity = book.allowanceState.getCapacity();
         return (capacity.getWatts(row) < 0 || !capacity.getPartSlotLimits(row).isEmpty()) && capacity.isOutage(row);
     }
 
@@ -47,7 +47,8 @@ final class EventCauses {
         for (int row = 0; row < book.horizon.getRowCount(); row++) {
             excessRows.set(
                     row,
-                    book.positions.getWatts(row) > book.boundary.getCapacity().getWatts(row)
+                    book.positions.getWatts(row)
+                                    > book.allowanceState.getCapacity().getWatts(row)
                             || book.partSlotLimits.getExcessWatts(
                                             row, book.horizon.getTradingSecond(), Long.MAX_VALUE, 0)
                                     > 0);
@@ -56,13 +57,14 @@ final class EventCauses {
 
     /** Returns the packed cause of curtailing the order's fill of {@code watts} in {@code row}. */
     int findCurtailmentCause(int order, int row, int watts) {
-        int cause = book.boundary.getCapacity().getCauses().findCause(book.boundary, row, excessRows.get(row));
+        int cause =
+                book.allowanceState.getCapacity().getCauses().findCause(book.allowanceState, row, excessRows.get(row));
         if (cause != CurtailmentCauses.NONE) {
             return cause;
         }
         return CurtailmentCauses.pack(
                 book.orders.isBelowMinimum(order, watts) ? CauseKind.MINIMUM_POWER : CauseKind.LOST_OFFSET,
-                book.boundary.getDepth());
+                book.allowanceState.getDepth());
     }
 
     EventCause describeCurtailment(int order, int cause) {
@@ -79,7 +81,7 @@ final class EventCauses {
         CauseKind otherKind = null;
         if (windowWh < orders.getEnergyWh(order)) {
             otherKind = CauseKind.TERMS;
-        } else if (!book.boundary.isOpen(Horizon.toRow(0, orders.getDirection(order)))) {
+        } else if (!book.allowanceState.isOpen(Horizon.toRow(0, orders.getDirection(order)))) {
             otherKind = CauseKind.NO_SUPPLY;
         } else if (orders.getTerms(order).hasLimitPrice()) {
             otherKind = CauseKind.LIMIT_PRICE;
@@ -106,9 +108,9 @@ final class EventCauses {
                 book.policy.getLevelShortfallPpm(order));
     }
 
-    void transfer(Codec codec) {
+    void readOrWriteFields(Codec codec) {
         if (codec.getVersion() > 3) {
-            Arrays.setAll(denialDepths, index -> codec.transfer(denialDepths[index]));
+            Arrays.setAll(denialDepths, index -> codec.readOrWriteField(denialDepths[index]));
         }
     }
 

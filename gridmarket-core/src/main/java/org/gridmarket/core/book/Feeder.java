@@ -4,7 +4,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import org.gridmarket.core.allowance.Allocator;
-import org.gridmarket.core.allowance.Boundary;
+import org.gridmarket.core.allowance.AllowanceState;
 import org.gridmarket.core.allowance.Link;
 import org.gridmarket.core.allowance.Summary;
 import org.gridmarket.core.allowance.Update;
@@ -36,13 +36,13 @@ public final class Feeder implements Allocator {
     private final TickPace pace;
     private final ScanTimer curveTimer;
     private final ScanTimer queueTimer;
-    private final Trader trader;
+    private final ScheduleUpdater scheduleUpdater;
     private final Matcher matcher;
     private final Releaser releaser;
     private final OrderCloser closer;
     private final CommandHandler commandHandler;
     private final QueueServer queueServer;
-    private final Crosser crosser;
+    private final OppositeOrderMatcher oppositeOrderMatcher;
     private final ReliefQuoter reliefQuoter;
     private final ReliefTrader reliefTrader;
     private final Curtailer curtailer;
@@ -68,32 +68,34 @@ public final class Feeder implements Allocator {
     /** @param pathIds the markets from the root down to this one */
     public Feeder(
             List<String> pathIds,
-            Boundary boundary,
+            AllowanceState allowanceState,
             QuoteHistory quotes,
-            Workspace workspace,
+            ScratchBuffers scratch,
             TickPace pace,
             AllocationPolicy.Factory policyFactory) {
-        book = new Book(pathIds, boundary, quotes, workspace, policyFactory);
+        book = new Book(pathIds, allowanceState, quotes, scratch, policyFactory);
         this.pace = pace;
-        horizon = boundary.getHorizon();
+        horizon = allowanceState.getHorizon();
         curveTimer = book.curveTimer;
         queueTimer = book.queueTimer;
-        trader = new Trader(book);
-        releaser = new Releaser(book, trader);
-        matcher = new Matcher(book, trader);
-        closer = new OrderCloser(book, trader);
-        commandHandler = new CommandHandler(book, trader, matcher, releaser, closer);
-        queueServer = new QueueServer(book, trader, matcher, releaser, closer);
-        crosser = new Crosser(book, trader, matcher, releaser);
-        curtailer = new Curtailer(book, trader);
+        scheduleUpdater = new ScheduleUpdater(book);
+        releaser = new Releaser(book, scheduleUpdater);
+        matcher = new Matcher(book, scheduleUpdater);
+        closer = new OrderCloser(book, scheduleUpdater);
+        commandHandler = new CommandHandler(book, scheduleUpdater, matcher, releaser, closer);
+        queueServer = new QueueServer(book, scheduleUpdater, matcher, releaser, closer);
+        oppositeOrderMatcher = new OppositeOrderMatcher(book, scheduleUpdater, matcher, releaser);
+        curtailer = new Curtailer(book, scheduleUpdater);
         reliefQuoter = new ReliefQuoter(book, matcher);
-        reliefTrader = new ReliefTrader(book, this, trader, closer, matcher, reliefQuoter, this::requestCurvesNow);
+        reliefTrader =
+                new ReliefTrader(book, this, scheduleUpdater, closer, matcher, reliefQuoter, this::requestCurvesNow);
 
         curveBuilder = new CurveBuilder(book, matcher, reliefQuoter, releaser);
-        deviceChanges = new DeviceChanges(book, trader, commandHandler, closer, curtailer);
+        deviceChanges = new DeviceChanges(book, scheduleUpdater, commandHandler, closer, curtailer);
         enrolment = new Enrolment(book, deviceChanges, curtailer);
         queries = new BookQueries(book, deviceChanges, pathIds);
-        List<Object> objects = new ArrayList<>(List.of(commandHandler, trader, releaser, closer, crosser));
+        List<Object> objects =
+                new ArrayList<>(List.of(commandHandler, scheduleUpdater, releaser, closer, oppositeOrderMatcher));
         matcher.collectHotObjects(objects);
         book.collectHotObjects(objects);
         hotObjects = objects.toArray();
@@ -145,19 +147,19 @@ public final class Feeder implements Allocator {
      */
     public void decide(int device, Command command) {
         commandHandler.decide(device, command);
-        crosser.recordChange();
+        oppositeOrderMatcher.recordChange();
         curveTimer.request(ScanPriority.ROUTINE);
     }
 
     /** Returns the market time from which a tick has work here, after a command. */
     public long getWakeMillis() {
-        boolean mayUnblock = book.orders.getReleasePendingCount() > 0 || book.offers.findCrossingSlot(0) >= 0;
+        boolean mayUnblock = book.orders.getReleasePendingCount() > 0 || book.availability.findCrossingSlot(0) >= 0;
         return mayUnblock || book.quotes.hasChanges() ? 0 : getIdleUntilMillis();
     }
 
     @Override
     public void invalidate(int row) {
-        book.offers.refresh(Horizon.toSlot(row));
+        book.availability.refresh(Horizon.toSlot(row));
         recordBoundaryChange(row);
     }
 
@@ -167,22 +169,22 @@ public final class Feeder implements Allocator {
 
         for (int row = rows.nextSetBit(0); row >= 0; row = rows.nextSetBit(row + 1)) {
             if (Horizon.toDirection(row) == Direction.IMPORT || !rows.get(Horizon.toOppositeRow(row))) {
-                book.offers.refresh(Horizon.toSlot(row));
+                book.availability.refresh(Horizon.toSlot(row));
             }
             recordBoundaryChange(row);
         }
     }
 
     @Override
-    public void applySupply(Boundary.PriceListener listener) {
+    public void applySupply(AllowanceState.PriceListener listener) {
         book.supply.applySignal(listener);
     }
 
     /** Notes that the energy prices of {@code slot} have moved, and no rent. */
     public void shiftPrices(int slot, int importChange, int exportChange) {
-        book.offers.shiftCost(Horizon.toRow(slot, Direction.IMPORT), importChange);
-        book.offers.shiftCost(Horizon.toRow(slot, Direction.EXPORT), -exportChange);
-        crosser.recordChange();
+        book.availability.shiftCost(Horizon.toRow(slot, Direction.IMPORT), importChange);
+        book.availability.shiftCost(Horizon.toRow(slot, Direction.EXPORT), -exportChange);
+        oppositeOrderMatcher.recordChange();
         if (book.orders.getQueuedCount() > 0) {
             book.changedRows.set(Horizon.toRow(slot, Direction.IMPORT), Horizon.toRow(slot + 1, Direction.IMPORT));
             curveTimer.request(ScanPriority.ROUTINE);
@@ -190,8 +192,9 @@ public final class Feeder implements Allocator {
     }
 
     private void recordBoundaryChange(int row) {
-        if (book.offers.isReopening(row)) {
-            queueTimer.request(book.boundary.isAncestorBinding(row) ? ScanPriority.ELEVATED : ScanPriority.PROMPT);
+        if (book.availability.isReopening(row)) {
+            queueTimer.request(
+                    book.allowanceState.isAncestorBinding(row) ? ScanPriority.ELEVATED : ScanPriority.PROMPT);
         }
         curtailer.checkRow(row);
         int oppositeRow = Horizon.toOppositeRow(row);
@@ -200,7 +203,7 @@ public final class Feeder implements Allocator {
             curtailer.checkRow(oppositeRow);
             book.markRowChanged(oppositeRow);
         }
-        crosser.recordChange();
+        oppositeOrderMatcher.recordChange();
 
         book.markRowChanged(row);
         reliefQuoter.updateCongestion(row);
@@ -210,24 +213,24 @@ public final class Feeder implements Allocator {
     }
 
     @Override
-    public void review() {
+    public void recomputeAllSlots() {
         book.prefetchOrders();
-        book.workspace.prefetchedSum += book.devices.prefetchAll();
+        book.scratch.prefetchedSum += book.devices.prefetchAll();
         continueSlotClose();
         book.trimmedFills.removeExpired(horizon.getClock().getMarketMillis());
         for (int row = 0; row < horizon.getRowCount(); row++) {
-            book.offers.setShortageExpected(row, book.policy.isShortageExpected(row));
+            book.availability.setShortageExpected(row, book.policy.isShortageExpected(row));
             curtailer.checkRow(row);
             book.markRowChanged(row);
         }
         queueServer.reviewAdvanceShares();
         for (int slot = 0; slot < horizon.getSlotCount(); slot++) {
-            book.offers.refresh(slot);
+            book.availability.refresh(slot);
         }
         releaser.retryAll();
         curveBuilder.review();
 
-        book.offers.markImproved(0, horizon.getSlotCount(), ScanPriority.IMMEDIATE);
+        book.availability.markImproved(0, horizon.getSlotCount(), ScanPriority.IMMEDIATE);
         requestCurvesNow();
     }
 
@@ -244,7 +247,7 @@ public final class Feeder implements Allocator {
     }
 
     private void requestCurvesNow() {
-        crosser.recordChange();
+        oppositeOrderMatcher.recordChange();
         nextCurveMillis = 0;
         curveTimer.request(ScanPriority.IMMEDIATE);
     }
@@ -258,9 +261,9 @@ public final class Feeder implements Allocator {
         book.policy.closeSlot();
         hasClosedSlot = true;
         book.supply.closeSlot();
-        book.ledger.closeSlot(book.workspace.output::onSettled);
+        book.ledger.closeSlot(book.scratch.output::onSettled);
 
-        book.offers.closeSlot();
+        book.availability.closeSlot();
         book.closeSlot();
         curtailer.closeSlot();
         curveBuilder.closeSlot();
@@ -273,17 +276,17 @@ public final class Feeder implements Allocator {
 
         ShardClock clock = horizon.getClock();
         closer.expireOrders(clock.getMarketMillis() / 1000);
-        book.fillCloser.closeFills(trader, clock.getMarketMillis() / 1000);
+        book.fillCloser.closeFills(scheduleUpdater, clock.getMarketMillis() / 1000);
         if (hasUnreportedCurtailment) {
             hasUnreportedCurtailment = false;
             curveBuilder.publishChangedPositions();
         }
         for (int row = book.urgentRows.nextSetBit(0); row >= 0; row = book.urgentRows.nextSetBit(row + 1)) {
-            book.boundary.releaseUnused(row, book.positions.getFloor(row));
+            book.allowanceState.releaseUnused(row, book.positions.getFloor(row));
             curveBuilder.publishPosition(row);
 
-            if (book.boundary.isAncestorOverloaded(row)) {
-                book.boundary.reportDrained(row, isDrained(row));
+            if (book.allowanceState.isAncestorOverloaded(row)) {
+                book.allowanceState.reportDrained(row, isDrained(row));
             }
         }
         book.urgentRows.clear();
@@ -292,7 +295,7 @@ public final class Feeder implements Allocator {
             buildCurves();
         }
         if (!curveTimer.isRequested()) {
-            reportTotals(book.boundary.getLink());
+            reportTotals(book.allowanceState.getLink());
         }
     }
 
@@ -335,17 +338,17 @@ public final class Feeder implements Allocator {
                 curveTimer.request(ScanPriority.PROMPT);
             }
         }
-        crosser.crossQueues();
+        oppositeOrderMatcher.crossQueues();
     }
 
     /** The parent needs the new position at once. A falling capacity curtails hundreds of feeders, so their queues may have to wait. */
     private void reportCurtailment() {
         if (!pace.isDeferring()
-                && book.workspace.curveBudget.tryConsumePrompt(SCAN_UNITS_PER_ORDER * book.orders.getRowCount())) {
+                && book.scratch.curveBudget.tryConsumePrompt(SCAN_UNITS_PER_ORDER * book.orders.getRowCount())) {
             requestCurvesNow();
         } else {
             hasUnreportedCurtailment = true;
-            crosser.recordChange();
+            oppositeOrderMatcher.recordChange();
             curveTimer.request(ScanPriority.PROMPT);
         }
     }
@@ -360,7 +363,7 @@ public final class Feeder implements Allocator {
         boolean busy = hasUrgentWork()
                 || book.supply.isReportDue()
                 || releaser.isRetryDue()
-                || crosser.hasUnfinishedSweep()
+                || oppositeOrderMatcher.hasUnfinishedSweep()
                 || !book.urgentRows.isEmpty();
         return busy ? 0 : Math.min(closer.getNextExpiryMillis(), book.fillCloser.getNextEndMillis());
     }
@@ -411,7 +414,7 @@ public final class Feeder implements Allocator {
     public void applyPartSlotLimits(int row) {
         int slot = Horizon.toSlot(row);
         releaser.retryAll();
-        book.offers.markImproved(slot, slot + 1, ScanPriority.PROMPT);
+        book.availability.markImproved(slot, slot + 1, ScanPriority.PROMPT);
         book.queueChanges[Horizon.toDirection(row).getIndex()].record(slot, slot + 1, 0);
         requestCurvesNow();
     }
@@ -427,23 +430,23 @@ public final class Feeder implements Allocator {
     }
 
     @Override
-    public void transfer(Codec codec) {
-        book.transfer(codec);
+    public void readOrWriteFields(Codec codec) {
+        book.readOrWriteFields(codec);
         LegacySlices.skipUpgradeCorrections(codec);
-        releaser.transfer(codec);
+        releaser.readOrWriteFields(codec);
         LegacySlices.skipDeferredRecalls(codec);
-        closer.transfer(codec);
-        curtailer.transfer(codec);
-        crosser.transfer(codec);
-        enrolment.transfer(codec);
-        deviceChanges.transfer(codec);
-        curveBuilder.transfer(codec);
-        nextCurveMillis = codec.transfer(nextCurveMillis);
-        hasClosedSlot = codec.transfer(hasClosedSlot);
-        nextUnrankedCurveMillis = codec.getVersion() > 3 ? codec.transfer(nextUnrankedCurveMillis) : 0;
-        hasUnreportedCurtailment = codec.getVersion() > 3 && codec.transfer(hasUnreportedCurtailment);
+        closer.readOrWriteFields(codec);
+        curtailer.readOrWriteFields(codec);
+        oppositeOrderMatcher.readOrWriteFields(codec);
+        enrolment.readOrWriteFields(codec);
+        deviceChanges.readOrWriteFields(codec);
+        curveBuilder.readOrWriteFields(codec);
+        nextCurveMillis = codec.readOrWriteField(nextCurveMillis);
+        hasClosedSlot = codec.readOrWriteField(hasClosedSlot);
+        nextUnrankedCurveMillis = codec.getVersion() > 3 ? codec.readOrWriteField(nextUnrankedCurveMillis) : 0;
+        hasUnreportedCurtailment = codec.getVersion() > 3 && codec.readOrWriteField(hasUnreportedCurtailment);
         if (codec.getVersion() > 1) {
-            reliefTrader.transfer(codec);
+            reliefTrader.readOrWriteFields(codec);
         }
     }
 }

@@ -1,12 +1,12 @@
 package org.gridmarket.core.book;
 
-import org.gridmarket.core.Limits;
+import org.gridmarket.core.InputBounds;
 import org.gridmarket.core.order.Schedule;
 import org.gridmarket.core.state.Codec;
 
 /** Returns the headroom of the fills that end inside the running slot, whose orders nothing else may visit until later. */
 final class FillCloser {
-    private static final long NO_END_SECOND = Limits.MAX_TIME_MILLIS / 1000;
+    private static final long NO_END_SECOND = InputBounds.MAX_TIME_MILLIS / 1000;
 
     private final Book book;
 
@@ -38,7 +38,7 @@ final class FillCloser {
     }
 
     /** Drops the fills that have ended at or before {@code second}. */
-    void closeFills(Trader trader, long second) {
+    void closeFills(ScheduleUpdater scheduleUpdater, long second) {
         if (second < nextEndSecond) {
             return;
         }
@@ -48,11 +48,11 @@ final class FillCloser {
             if (!book.orders.isLive(order)) {
                 continue;
             }
-            book.orders.loadSchedule(order, book.workspace.schedule);
-            long endSecond = findFirstEnd(book.workspace.schedule);
+            book.orders.loadSchedule(order, book.scratch.schedule);
+            long endSecond = findFirstEnd(book.scratch.schedule);
             if (endSecond <= second) {
-                trader.begin(order);
-                trader.commit(order);
+                scheduleUpdater.begin(order);
+                scheduleUpdater.commit(order);
             } else {
                 nextEndSecond = Math.min(nextEndSecond, endSecond);
             }
@@ -63,9 +63,9 @@ final class FillCloser {
         nextEndSecond = 0;
     }
 
-    void transfer(Codec codec) {
+    void readOrWriteFields(Codec codec) {
         if (codec.getVersion() > 2) {
-            nextEndSecond = codec.transfer(nextEndSecond);
+            nextEndSecond = codec.readOrWriteField(nextEndSecond);
         }
     }
 }

@@ -7,7 +7,7 @@ import org.gridmarket.core.time.Horizon;
 /**
  * Computes the energy that an order leaves queued for held-back headroom, instead of booking a dearer slot. The held-back headroom
  * must cover the feeder's whole queue. So must the free headroom of the dearer slots, because a new order may take the former.
- * The workspace must hold the order's schedule and home bookings.
+ * The scratch buffers must hold the order's schedule and home bookings.
  */
 final class HoldbackWait {
     private final Book book;
@@ -27,7 +27,7 @@ final class HoldbackWait {
         int endSlot = book.getEndSlot(order);
         for (int slot = book.getFirstSlot(order); slot < endSlot; slot++) {
             int row = Horizon.toRow(slot, orders.getDirection(order));
-            if (book.policy.isPredictedShort(row) || book.boundary.isAncestorBinding(row)) {
+            if (book.policy.isPredictedShort(row) || book.allowanceState.isAncestorBinding(row)) {
                 return false;
             }
         }
@@ -53,13 +53,15 @@ final class HoldbackWait {
         int endSlot = book.getEndSlot(order);
         for (int slot = book.getFirstSlot(order); slot < endSlot; slot++) {
             int row = Horizon.toRow(slot, orders.getDirection(order));
-            if (book.offers.getCost(row) >= cost || !room.isHeldBack(slot)) {
+            if (book.availability.getCost(row) >= cost || !room.isHeldBack(slot)) {
                 continue;
             }
             int bookedWatts = getBookedWatts(slot);
-            int unusedWatts = book.workspace.homeBookings.getMaxWatts(slot) - bookedWatts;
-            if (unusedWatts > 0 && book.boundary.isOpen(row) && book.workspace.homeBookings.getCostFloor(slot) < cost) {
-                long freeWatts = book.offers.getFreeWatts(row);
+            int unusedWatts = book.scratch.homeBookings.getMaxWatts(slot) - bookedWatts;
+            if (unusedWatts > 0
+                    && book.allowanceState.isOpen(row)
+                    && book.scratch.homeBookings.getCostFloor(slot) < cost) {
+                long freeWatts = book.availability.getFreeWatts(row);
                 long watts = Math.min(unusedWatts, freeWatts);
                 long bookableWatts = computeBookableWatts(order, row);
                 if (watts > bookableWatts && !orders.isBelowMinimum(order, bookedWatts + watts)) {
@@ -78,14 +80,14 @@ final class HoldbackWait {
         long totalWh = 0;
         for (int slot = book.getFirstSlot(order); slot < book.getEndSlot(order); slot++) {
             int row = Horizon.toRow(slot, orders.getDirection(order));
-            int rowCost = book.offers.getCost(row);
+            int rowCost = book.availability.getCost(row);
             if (!horizon.isRanked(slot)
                     && rowCost >= cost
                     && rowCost <= orders.getMaxCost(order)
-                    && book.boundary.isOpen(row)) {
+                    && book.allowanceState.isOpen(row)) {
                 long watts = computeBookableWatts(order, row);
                 energyWh += computeEnergyWh(order, slot, watts);
-                totalWh += watts == 0 ? 0 : computeEnergyWh(order, slot, book.offers.getFreeWatts(row));
+                totalWh += watts == 0 ? 0 : computeEnergyWh(order, slot, book.availability.getFreeWatts(row));
             }
         }
         return Math.min(energyWh, totalWh - otherQueuedWh);
@@ -95,9 +97,9 @@ final class HoldbackWait {
     long computeBookableWatts(int order, int row) {
         int slot = Horizon.toSlot(row);
         int bookedWatts = getBookedWatts(slot);
-        int unusedWatts = Math.max(0, book.workspace.homeBookings.getMaxWatts(slot) - bookedWatts);
-        long headroom = book.offers.isOpenTo(row, orders.getLevel(order))
-                ? Math.max(0, book.offers.getHeadroom(row, orders.getLevel(order)))
+        int unusedWatts = Math.max(0, book.scratch.homeBookings.getMaxWatts(slot) - bookedWatts);
+        long headroom = book.availability.isOpenTo(row, orders.getLevel(order))
+                ? Math.max(0, book.availability.getHeadroom(row, orders.getLevel(order)))
                 : 0;
         return orders.isBelowMinimum(order, bookedWatts + Math.min(unusedWatts, headroom))
                 ? 0
@@ -105,7 +107,7 @@ final class HoldbackWait {
     }
 
     private int getBookedWatts(int slot) {
-        return book.workspace.schedule.getPeakWatts(horizon.getStartSecond(slot), horizon.getEndSecond(slot));
+        return book.scratch.schedule.getPeakWatts(horizon.getStartSecond(slot), horizon.getEndSecond(slot));
     }
 
     private long computeEnergyWh(int order, int slot, long watts) {

@@ -49,12 +49,12 @@ final class HomeBookings {
             siblingLoad = orders.hasSiblings(order) ? loadSiblings(book, order) : null;
             costFloors = orders.getIndex().getOrderCount(home, opposite) > 0 ? loadCostFloors(book, order) : null;
         }
-        deliveredFloor = book.deliveredFloors.getFloor(home, opposite);
+        deliveredFloor = book.deliveredPriceBounds.getFloor(home, opposite);
         usableWatts = orders.getUsableWatts(order);
         if (siblingLoad != null) {
             loadWindow(book, order);
         }
-        deliveredSlot = book.deliveredFloors.getEpochSlot() - book.horizon.toEpochSlot(0);
+        deliveredSlot = book.deliveredPriceBounds.getEpochSlot() - book.horizon.toEpochSlot(0);
     }
 
     private DeviceLoad loadSiblings(Book book, int order) {
@@ -81,8 +81,8 @@ final class HomeBookings {
                 other != OrderTable.NONE;
                 other = orders.getNextSibling(other)) {
             if (other != order) {
-                orders.loadSchedule(other, book.workspace.otherSchedule);
-                load.addOrder(book, other, book.workspace.otherSchedule, 1);
+                orders.loadSchedule(other, book.scratch.otherSchedule);
+                load.addOrder(book, other, book.scratch.otherSchedule, 1);
             }
         }
         return load;
@@ -119,8 +119,8 @@ final class HomeBookings {
             for (int order = index.getFirstOrder(device, direction);
                     order != OrderTable.NONE;
                     order = orders.getNextSibling(order)) {
-                orders.loadSchedule(order, book.workspace.otherSchedule);
-                floors.addFills(book.horizon, book.workspace.otherSchedule, 1);
+                orders.loadSchedule(order, book.scratch.otherSchedule);
+                floors.addFills(book.horizon, book.scratch.otherSchedule, 1);
             }
         }
         return floors;

@@ -6,7 +6,7 @@ import java.util.Collections;
 import java.util.List;
 import org.gridmarket.core.IntegerMath;
 import org.gridmarket.core.Units;
-import org.gridmarket.core.allowance.Boundary;
+import org.gridmarket.core.allowance.AllowanceState;
 import org.gridmarket.core.allowance.PartSlotLimit;
 import org.gridmarket.core.network.Direction;
 import org.gridmarket.core.order.Command;
@@ -26,7 +26,7 @@ final class Matcher {
     private record PlannedFill(int slot, long startSecond, int seconds, int watts) {}
 
     private final Book book;
-    private final Trader trader;
+    private final ScheduleUpdater scheduleUpdater;
 
     private final OrderTable orders;
     private final Horizon horizon;
@@ -50,17 +50,17 @@ final class Matcher {
     /** The fills that {@link #fillAtQuote} executes, if whole seconds or tranche edges need a plan. */
     private final List<PlannedFill> plannedFills = new ArrayList<>();
 
-    Matcher(Book book, Trader trader) {
+    Matcher(Book book, ScheduleUpdater scheduleUpdater) {
         this.book = book;
-        this.trader = trader;
+        this.scheduleUpdater = scheduleUpdater;
 
         orders = book.orders;
         horizon = book.horizon;
-        schedule = book.workspace.schedule;
-        slots = book.workspace.slotQueue;
-        slotsBelowMinimum = book.workspace.slotsBelowMinimum;
-        segments = book.workspace.segments;
-        homeBookings = book.workspace.homeBookings;
+        schedule = book.scratch.schedule;
+        slots = book.scratch.slotQueue;
+        slotsBelowMinimum = book.scratch.slotsBelowMinimum;
+        segments = book.scratch.segments;
+        homeBookings = book.scratch.homeBookings;
         evaluator = new SlotEvaluator(book);
         room = new MinimumPowerRoom(book);
         holdbackWait = new HoldbackWait(book, room);
@@ -93,7 +93,7 @@ final class Matcher {
         }
         homeBookings.load(book, order);
         for (PlannedFill fill : plannedFills) {
-            trader.increase(order, fill.slot(), fill.startSecond(), fill.seconds(), fill.watts(), false);
+            scheduleUpdater.increase(order, fill.slot(), fill.startSecond(), fill.seconds(), fill.watts(), false);
         }
         orders.setDeferred(order, orders.getFilledWh(order) >= advanceLimitWh);
     }
@@ -103,8 +103,8 @@ final class Matcher {
         Direction direction = orders.getDirection(order);
         for (int slot = book.getFirstSlot(order); slot < book.getEndSlot(order); slot++) {
             int price = book.quotes.getPrice(quoteVersion, slot);
-            if (price != Boundary.NO_PRICE
-                    && book.offers.getCost(Horizon.toRow(slot, direction)) < direction.getSign() * price) {
+            if (price != AllowanceState.NO_PRICE
+                    && book.availability.getCost(Horizon.toRow(slot, direction)) < direction.getSign() * price) {
                 return true;
             }
         }
@@ -144,7 +144,8 @@ final class Matcher {
                 room.setHasAlternatives(isAtCommand && hasAlternatives);
                 waitingWh = Math.min(
                         isIdle
-                                ? holdbackWait.computeWaitingWh(order, slots.getPolledCost(), trader.getOldQueuedWh())
+                                ? holdbackWait.computeWaitingWh(
+                                        order, slots.getPolledCost(), scheduleUpdater.getOldQueuedWh())
                                 : 0,
                         computeUnreservedWh(order) + waitingWh - slots.getPolledReservedWh());
             }
@@ -152,10 +153,10 @@ final class Matcher {
                 continue;
             }
             book.prefetchSlot(slot);
-            if (book.boundary.getClaimFlags(Horizon.toRow(slot, orders.getDirection(order))) != 0) {
+            if (book.allowanceState.getClaimFlags(Horizon.toRow(slot, orders.getDirection(order))) != 0) {
                 // The row may have opened while the feeder was cut off. It must close, so that the claim's end wakes
                 // the queue.
-                book.offers.refresh(slot);
+                book.availability.refresh(slot);
             }
             boolean limited = isLimitedByAdvanceShare(order, slot);
             collectSegments(order, slot);
@@ -197,21 +198,21 @@ final class Matcher {
             int row = Horizon.toRow(slot, orders.getDirection(order));
             if (hasBecomeOversized(order, row)) {
                 // The grant was for this order's rank, so the parent must divide it again.
-                book.boundary.releaseDownTo(row, book.positions.getFloor(row));
-                book.offers.refresh(slot);
+                book.allowanceState.releaseDownTo(row, book.positions.getFloor(row));
+                book.availability.refresh(slot);
                 book.markRowChanged(row);
                 book.curveTimer.request(ScanPriority.IMMEDIATE);
                 continue;
             }
             // From the gate on, idle headroom would soon be lost, so only a grant that is under way counts.
-            long reachableWatts = book.offers.getReachableWatts(row);
+            long reachableWatts = book.availability.getReachableWatts(row);
             long expectedWatts = horizon.hasReachedGate(slot)
-                    ? Math.min(reachableWatts, book.boundary.getTarget(row) - book.positions.getFloor(row))
+                    ? Math.min(reachableWatts, book.allowanceState.getTarget(row) - book.positions.getFloor(row))
                     : reachableWatts;
             if (expectedWatts >= orders.getMinWatts(order)
                     && evaluator.evaluateWithHeadroom(slot, orders.isDeferred(order)) == Explanation.Constraint.NONE
                     && computeRequestedWatts(order, slot) > 0) {
-                book.offers.reserveRow(row, orders.getLevel(order));
+                book.availability.reserveRow(row, orders.getLevel(order));
             }
         }
     }
@@ -220,9 +221,9 @@ final class Matcher {
     private boolean hasBecomeOversized(int order, int row) {
         long neededFlow = book.positions.getFloor(row) + orders.getMinWatts(order);
         return book.hasReportedQueue(row)
-                && book.boundary.isAncestorBinding(row)
-                && book.boundary.canReachRoot()
-                && book.boundary.getMaxFlow(row) < neededFlow
+                && book.allowanceState.isAncestorBinding(row)
+                && book.allowanceState.canReachRoot()
+                && book.allowanceState.getMaxFlow(row) < neededFlow
                 && book.reportedMaxFlows.get(row, 0) >= neededFlow;
     }
 
@@ -300,7 +301,7 @@ final class Matcher {
     }
 
     private boolean isLimitedByAdvanceShare(int order, int slot) {
-        return book.offers.isLimitedByAdvanceShare(Horizon.toRow(slot, orders.getDirection(order)));
+        return book.availability.isLimitedByAdvanceShare(Horizon.toRow(slot, orders.getDirection(order)));
     }
 
     /** Returns the energy that was filled. */
@@ -314,7 +315,7 @@ final class Matcher {
         if (orders.isBelowMinimum(order, watts)) {
             return fillStartOfSegment(order, segment, energyWh, maxWatts);
         }
-        trader.increase(
+        scheduleUpdater.increase(
                 order, segments.getSlot(), segments.getStart(segment), segments.getSeconds(segment), watts, false);
         return energyWh;
     }
@@ -341,7 +342,7 @@ final class Matcher {
         ShortFill fill = createShortFill(order, segment, energyWh, maxWatts);
         if (fill.seconds() > 0) {
             long startSecond = selectShortFillStart(order, segment, fill, List.of());
-            trader.increase(order, segments.getSlot(), startSecond, fill.seconds(), fill.watts(), false);
+            scheduleUpdater.increase(order, segments.getSlot(), startSecond, fill.seconds(), fill.watts(), false);
         }
         return fill.getEnergyWh();
     }
@@ -354,7 +355,7 @@ final class Matcher {
         long start = segments.getStart(segment);
         long end = start + segments.getSeconds(segment);
         boolean joinsNext = segments.getSlot() > 0
-                && book.offers.getFreeWatts(getSegmentRow(order)) >= 2L * fill.watts()
+                && book.availability.getFreeWatts(getSegmentRow(order)) >= 2L * fill.watts()
                 && hasPower(end, plan)
                 && !hasPower(start - 1, plan);
         return joinsNext ? end - fill.seconds() : start;
@@ -375,7 +376,7 @@ final class Matcher {
         return ShortFill.of(energyWh, orders.getMinWatts(order), maxWatts, maxSeconds);
     }
 
-    /** Returns whether {@link #fillAtQuote} will complete the workspace's schedule, which holds {@code filledWh}. */
+    /** Returns whether {@link #fillAtQuote} will complete the scratch schedule, which holds {@code filledWh}. */
     boolean planAtQuote(int order, long filledWh, long quoteVersion, long advanceLimitWh) {
         plannedFills.clear();
         long unfilledWh = orders.getEnergyWh(order) - filledWh;
@@ -431,7 +432,7 @@ final class Matcher {
         return fill.getEnergyWh();
     }
 
-    /** Returns a lower bound on the energy that the collected slots can add to the workspace's schedule. */
+    /** Returns a lower bound on the energy that the collected slots can add to the scratch schedule. */
     private long computeFillableWh(int order, long advanceWh) {
         long limitedWh = 0;
         long unlimitedWh = 0;
@@ -452,7 +453,7 @@ final class Matcher {
 
     private long computeMaxWatts(int order, int segment) {
         int row = getSegmentRow(order);
-        long headroom = Math.max(0, book.offers.getHeadroom(row, orders.getLevel(order)));
+        long headroom = Math.max(0, book.availability.getHeadroom(row, orders.getLevel(order)));
         int unusedWatts = computeUsableWatts(row, segment);
         int heldWatts = segments.getHeldWatts(segment);
         int sharedWatts = getSharedWatts(segment);
@@ -483,7 +484,7 @@ final class Matcher {
         int slot = segments.getSlot();
         return horizon.coversRestOfSlot(slot, segments.getStart(segment), segments.getSeconds(segment))
                 ? 0
-                : trader.getPartSlotWatts(slot) - segments.getHeldWatts(segment);
+                : scheduleUpdater.getPartSlotWatts(slot) - segments.getHeldWatts(segment);
     }
 
     private int getPeakWatts(int segment) {
@@ -510,7 +511,7 @@ final class Matcher {
         slots.clear();
         slotsBelowMinimum.clear();
         int endSlot = book.getEndSlot(order);
-        int slot = book.offers.findOpenSlot(
+        int slot = book.availability.findOpenSlot(
                 horizon.getSlot(book.getWindowStart(order)),
                 endSlot,
                 orders.getDirection(order),
@@ -565,7 +566,7 @@ final class Matcher {
             if (limit.overlaps(gapStart, end)
                     && headroom < homeBookings.getMaxWatts(segments.getSlot())
                     && segments.canSplit()) {
-                book.offers.watchHeadroom(row);
+                book.availability.watchHeadroom(row);
                 long limitStart = Math.max(gapStart, limit.startSecond());
                 long limitEnd = Math.min(end, limit.endSecond());
                 if (gapStart < limitStart) {
@@ -590,7 +591,7 @@ final class Matcher {
     }
 
     /**
-     * Returns the further power that the order would take in {@code slot} if headroom were unlimited. The workspace must
+     * Returns the further power that the order would take in {@code slot} if headroom were unlimited. The scratch buffers must
      * hold the order's schedule and home bookings.
      */
     long computeRequestedWatts(int order, int slot) {
@@ -638,7 +639,7 @@ final class Matcher {
         return (int) Math.max(computeMinIncreaseWatts(order, slot), Math.min(requestedWatts, wholeWhWatts));
     }
 
-    /** Returns the least power that the order can add in {@code slot}. The workspace must hold the order's schedule. */
+    /** Returns the least power that the order can add in {@code slot}. The scratch buffers must hold the order's schedule. */
     int computeMinIncreaseWatts(int order, int slot) {
         long start = Math.max(horizon.getStartSecond(slot), horizon.getTradingSecond());
         int heldWatts = schedule.getPeakWatts(start, horizon.getEndSecond(slot)) - getExcludedWatts(order, slot);

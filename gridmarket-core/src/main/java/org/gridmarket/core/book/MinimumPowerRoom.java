@@ -57,7 +57,7 @@ final class MinimumPowerRoom {
         long watts = limitByHoldback(order, row, heldWatts, unusedWatts, headroom);
         if (watts < Math.min(unusedWatts, headroom)) {
             hasLeftRoom |= book.horizon.hasReachedGate(Horizon.toSlot(row));
-            book.offers.watchHeadroom(row);
+            book.availability.watchHeadroom(row);
         }
         if (nextMinimum == null || watts == 0) {
             return watts;
@@ -78,7 +78,7 @@ final class MinimumPowerRoom {
         if (headroom - watts >= minWatts || !isHeldBack(Horizon.toSlot(row))) {
             return watts;
         }
-        long reachableWatts = book.offers.getReachableWatts(row);
+        long reachableWatts = book.availability.getReachableWatts(row);
         return unusedWatts >= reachableWatts ? watts : leaveRoom(order, heldWatts, watts, reachableWatts, minWatts);
     }
 

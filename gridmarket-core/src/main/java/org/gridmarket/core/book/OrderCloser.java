@@ -1,6 +1,6 @@
 package org.gridmarket.core.book;
 
-import org.gridmarket.core.Limits;
+import org.gridmarket.core.InputBounds;
 import org.gridmarket.core.Units;
 import org.gridmarket.core.order.EventType;
 import org.gridmarket.core.order.OrderTable;
@@ -11,19 +11,19 @@ import org.gridmarket.core.time.Horizon;
 final class OrderCloser {
 
     private final Book book;
-    private final Trader trader;
+    private final ScheduleUpdater scheduleUpdater;
     private final OrderTable orders;
     private final Horizon horizon;
 
     /** No live order expires before this second. */
-    private long nextExpirySecond = Limits.MAX_TIME_MILLIS / 1000;
+    private long nextExpirySecond = InputBounds.MAX_TIME_MILLIS / 1000;
 
     /** The end of the last slot whose denials all queued orders have. */
     private long accruedUntilSecond;
 
-    OrderCloser(Book book, Trader trader) {
+    OrderCloser(Book book, ScheduleUpdater scheduleUpdater) {
         this.book = book;
-        this.trader = trader;
+        this.scheduleUpdater = scheduleUpdater;
         orders = book.orders;
         horizon = book.horizon;
     }
@@ -46,15 +46,15 @@ final class OrderCloser {
                 horizon.getStartSecond(0), Math.max(orders.getWaitingSince(order), orders.getEarliestStart(order)));
         long end = Math.min(untilSecond, Math.min(orders.getDeadline(order), horizon.getEndSecond(0)));
         long deniedWh = 0;
-        if (orders.isQueued(order) && start < end && book.boundary.isOpen(row)) {
-            HomeBookings homeBookings = book.workspace.homeBookings;
+        if (orders.isQueued(order) && start < end && book.allowanceState.isOpen(row)) {
+            HomeBookings homeBookings = book.scratch.homeBookings;
             homeBookings.load(book, order);
-            orders.loadSchedule(order, book.workspace.schedule);
-            int watts = homeBookings.getMaxWatts(0) - book.workspace.schedule.getPeakWatts(start, end);
+            orders.loadSchedule(order, book.scratch.schedule);
+            int watts = homeBookings.getMaxWatts(0) - book.scratch.schedule.getPeakWatts(start, end);
             if (watts > 0
                     && !orders.isBelowMinimum(order, homeBookings.getMaxWatts(0))
                     && (!orders.hasLimitPrice(order)
-                            || Math.max(book.offers.getCost(row), homeBookings.getCostFloor(0))
+                            || Math.max(book.availability.getCost(row), homeBookings.getCostFloor(0))
                                     <= orders.getMaxCost(order))) {
                 deniedWh = homeBookings.scaleToRating(book, order, Units.computeEnergyWh(watts, end - start));
                 book.causes.recordDenial(row);
@@ -93,13 +93,13 @@ final class OrderCloser {
         if (second < nextExpirySecond) {
             return;
         }
-        nextExpirySecond = Limits.MAX_TIME_MILLIS / 1000;
+        nextExpirySecond = InputBounds.MAX_TIME_MILLIS / 1000;
         for (int order = 0; order < orders.getRowCount(); order++) {
             if (!orders.isLive(order)) {
                 continue;
             }
             if (orders.getDeadline(order) > second
-                    || (book.workspace.expiryBudget.isExhausted() && orders.getUnfilledWh(order) > 0)) {
+                    || (book.scratch.expiryBudget.isExhausted() && orders.getUnfilledWh(order) > 0)) {
                 scheduleExpiry(orders.getDeadline(order));
             } else if (canEnd(order)) {
                 expire(order);
@@ -113,12 +113,12 @@ final class OrderCloser {
 
     private void expire(int order) {
         accrueDenial(order, orders.getDeadline(order));
-        trader.begin(order);
-        trader.commit(order);
+        scheduleUpdater.begin(order);
+        scheduleUpdater.commit(order);
         if (orders.getUnfilledWh(order) > 0) {
-            book.workspace.event.setCause(book.causes.describeExpiry(order));
-            trader.emit(order, EventType.EXPIRED, null);
-            book.workspace.expiryBudget.consume(1);
+            book.scratch.event.setCause(book.causes.describeExpiry(order));
+            scheduleUpdater.emit(order, EventType.EXPIRED, null);
+            book.scratch.expiryBudget.consume(1);
         }
         remove(order);
     }
@@ -130,7 +130,7 @@ final class OrderCloser {
         } else {
             accrueDenialAhead(order);
             scheduleExpiry(orders.getDeadline(order));
-            book.workspace.expiryBudget.consume(-1);
+            book.scratch.expiryBudget.consume(-1);
         }
     }
 
@@ -143,9 +143,9 @@ final class OrderCloser {
         orders.remove(order);
     }
 
-    void transfer(Codec codec) {
-        nextExpirySecond = codec.transfer(nextExpirySecond);
-        accruedUntilSecond = codec.transfer(accruedUntilSecond);
-        book.causes.transfer(codec);
+    void readOrWriteFields(Codec codec) {
+        nextExpirySecond = codec.readOrWriteField(nextExpirySecond);
+        accruedUntilSecond = codec.readOrWriteField(accruedUntilSecond);
+        book.causes.readOrWriteFields(codec);
     }
 }

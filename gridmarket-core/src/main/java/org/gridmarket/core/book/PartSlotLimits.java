@@ -23,7 +23,7 @@ final class PartSlotLimits {
     }
 
     List<PartSlotLimit> getLimits(int row) {
-        return book.boundary.getCapacity().getPartSlotLimits(row);
+        return book.allowanceState.getCapacity().getPartSlotLimits(row);
     }
 
     /** Returns the lowest capacity that such a limit gives {@code row} in {@code [startSecond, endSecond)}, or one that no flow reaches. */
@@ -86,11 +86,11 @@ final class PartSlotLimits {
         return watts;
     }
 
-    /** Stores the workspace's schedule as that of {@code order}, so that the measurement matches the position again. */
+    /** Stores the scratch schedule as that of {@code order}, so that the measurement matches the position again. */
     void storeSchedule(int order) {
         if (!outsideWattsByRow.isEmpty()) {
             outsideWattsByRow.forEach((row, outsideWatts) -> addOutsideWatts(order, row, outsideWatts, -1));
-            book.orders.storeSchedule(order, book.workspace.schedule);
+            book.orders.storeSchedule(order, book.scratch.schedule);
             outsideWattsByRow.forEach((row, outsideWatts) -> addOutsideWatts(order, row, outsideWatts, 1));
         }
     }
@@ -121,7 +121,7 @@ final class PartSlotLimits {
         if (!book.orders.isLive(order) || book.orders.getDirection(order) != Horizon.toDirection(row)) {
             return;
         }
-        Schedule schedule = book.workspace.otherSchedule;
+        Schedule schedule = book.scratch.otherSchedule;
         book.orders.loadSchedule(order, schedule);
         int slot = Horizon.toSlot(row);
         int slotWatts = schedule.getPeakWatts(book.horizon.getStartSecond(slot), book.horizon.getEndSecond(slot));

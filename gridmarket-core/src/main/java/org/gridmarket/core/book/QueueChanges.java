@@ -68,12 +68,12 @@ final class QueueChanges {
         Collections.addAll(objects, this, queuedSlots);
     }
 
-    void transfer(Codec codec) {
-        firstChangedSlot = codec.transfer(firstChangedSlot);
-        endChangedSlot = codec.transfer(endChangedSlot);
-        codec.transferBits(queuedSlots);
-        queuedWh = codec.transfer(queuedWh);
-        addedWh = codec.transfer(addedWh);
+    void readOrWriteFields(Codec codec) {
+        firstChangedSlot = codec.readOrWriteField(firstChangedSlot);
+        endChangedSlot = codec.readOrWriteField(endChangedSlot);
+        codec.readOrWriteBits(queuedSlots);
+        queuedWh = codec.readOrWriteField(queuedWh);
+        addedWh = codec.readOrWriteField(addedWh);
     }
 
     int prefetch() {

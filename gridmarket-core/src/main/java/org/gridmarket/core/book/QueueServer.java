@@ -16,14 +16,14 @@ final class QueueServer {
 
     private final Book book;
     private final OrderTable orders;
-    private final Trader trader;
+    private final ScheduleUpdater scheduleUpdater;
     private final Matcher matcher;
     private final Releaser releaser;
     private final OrderCloser closer;
 
-    QueueServer(Book book, Trader trader, Matcher matcher, Releaser releaser, OrderCloser closer) {
+    QueueServer(Book book, ScheduleUpdater scheduleUpdater, Matcher matcher, Releaser releaser, OrderCloser closer) {
         this.book = book;
-        this.trader = trader;
+        this.scheduleUpdater = scheduleUpdater;
         this.matcher = matcher;
         this.releaser = releaser;
         this.closer = closer;
@@ -37,9 +37,9 @@ final class QueueServer {
         for (int order = 0; order < orders.getRowCount() && orders.getReleasePendingCount() > 0; order++) {
             if (orders.isReleasePending(order)) {
                 long filledWh = orders.getFilledWh(order);
-                trader.begin(order);
+                scheduleUpdater.begin(order);
                 releaser.releaseExcess(order);
-                trader.commitAndEmitChanges(order, EventType.RELEASED);
+                scheduleUpdater.commitAndEmitChanges(order, EventType.RELEASED);
                 if (orders.getFilledWh(order) < filledWh) {
                     orders.setDeferred(order, false);
                 }
@@ -59,7 +59,7 @@ final class QueueServer {
     }
 
     void serveOrders() {
-        int[] openRows = book.offers.reopenImprovedRows();
+        int[] openRows = book.availability.reopenImprovedRows();
         for (Direction direction : Direction.BOTH) {
             serveOrders(direction, filterRows(openRows, row -> Horizon.toDirection(row) == direction));
         }
@@ -80,13 +80,13 @@ final class QueueServer {
         if (openRows.length == 0) {
             return;
         }
-        int[] unlimitedRows = filterRows(openRows, row -> !book.offers.isLimitedByAdvanceShare(row));
+        int[] unlimitedRows = filterRows(openRows, row -> !book.availability.isLimitedByAdvanceShare(row));
         IntPredicate canBook = order -> orders.isQueued(order)
                 && orders.getDirection(order) == direction
                 && canBookAny(order, orders.isDeferred(order) ? unlimitedRows : openRows);
-        RankedOrders candidates = book.workspace.rankedOrders;
+        RankedOrders candidates = book.scratch.rankedOrders;
         candidates.select(book, canBook);
-        book.workspace.queueBudget.consume(orders.getRowCount() + candidates.size() * ScanBudget.RANKING_COST);
+        book.scratch.queueBudget.consume(orders.getRowCount() + candidates.size() * ScanBudget.RANKING_COST);
         int maxMinWatts = findMaxMinimumWatts();
         IntList yieldingOrders = new IntArrayList(0);
         int skippedCount = 0;
@@ -118,9 +118,9 @@ final class QueueServer {
         for (int index = 0; index < candidates.size() && isAnyOpen(openRows); index++) {
             int order = candidates.get(index);
             if (canBook.test(order)) {
-                trader.begin(order);
+                scheduleUpdater.begin(order);
                 matcher.fill(order);
-                trader.commitAndEmitChanges(order, EventType.FILLED);
+                scheduleUpdater.commitAndEmitChanges(order, EventType.FILLED);
             }
         }
     }
@@ -137,10 +137,10 @@ final class QueueServer {
 
     /** Returns whether the order has left room for the minimum power of a later one. */
     private boolean serveOrder(int order, MinimumPowerRoom.NextMinimum nextMinimum) {
-        trader.begin(order);
+        scheduleUpdater.begin(order);
         boolean hasLeftRoom = matcher.fillAheadOfOthers(order, nextMinimum);
-        book.workspace.queueBudget.consumeFill();
-        trader.commitAndEmitChanges(order, EventType.FILLED);
+        book.scratch.queueBudget.consumeFill();
+        scheduleUpdater.commitAndEmitChanges(order, EventType.FILLED);
         return hasLeftRoom;
     }
 
@@ -163,11 +163,11 @@ final class QueueServer {
      * level, or if one of the next few can take {@code remainingWatts}.
      */
     private int findNextMinimumWatts(int index, int row, long remainingWatts) {
-        RankedOrders candidates = book.workspace.rankedOrders;
+        RankedOrders candidates = book.scratch.rankedOrders;
         int waitingOrder = OrderTable.NONE;
         for (int next = index + 1; next < Math.min(candidates.size(), index + MAX_SKIPPED_COUNT); next++) {
             int order = candidates.get(next);
-            if (canBook(order, row) && !(orders.isDeferred(order) && book.offers.isLimitedByAdvanceShare(row))) {
+            if (canBook(order, row) && !(orders.isDeferred(order) && book.availability.isLimitedByAdvanceShare(row))) {
                 int bookedWatts = getBookedWatts(order, Horizon.toSlot(row));
                 if (bookedWatts + remainingWatts < orders.getMinWatts(order)) {
                     waitingOrder = waitingOrder == OrderTable.NONE ? order : waitingOrder;
@@ -182,14 +182,14 @@ final class QueueServer {
     }
 
     private int getBookedWatts(int order, int slot) {
-        orders.loadSchedule(order, book.workspace.otherSchedule);
-        return book.workspace.otherSchedule.getPeakWatts(
+        orders.loadSchedule(order, book.scratch.otherSchedule);
+        return book.scratch.otherSchedule.getPeakWatts(
                 book.horizon.getStartSecond(slot), book.horizon.getEndSecond(slot));
     }
 
     private boolean isAnyOpen(int[] rows) {
         for (int row : rows) {
-            if (book.offers.isOpenTo(row, 0)) {
+            if (book.availability.isOpenTo(row, 0)) {
                 return true;
             }
         }
@@ -207,8 +207,8 @@ final class QueueServer {
 
     private boolean canBook(int order, int row) {
         int slot = Horizon.toSlot(row);
-        return book.offers.isOpenTo(row, orders.getLevel(order))
-                && book.offers.getCost(row) <= orders.getMaxCost(order)
+        return book.availability.isOpenTo(row, orders.getLevel(order))
+                && book.availability.getCost(row) <= orders.getMaxCost(order)
                 && book.horizon.getStartSecond(slot) < orders.getDeadline(order)
                 && book.horizon.getEndSecond(slot) > orders.getEarliestStart(order);
     }

@@ -21,16 +21,16 @@ final class RatingChanges {
         return blockedDevices.get(device);
     }
 
-    /** Returns whether the device cannot follow a fill of the workspace's schedule that others rely on. Its other fills stay firm. */
+    /** Returns whether the device cannot follow a fill of the scratch schedule that others rely on. Its other fills stay firm. */
     boolean isForcedRelease(int order, int fill) {
         return book.isOfRemovedDevice(order)
                 || (isBlocked(book.orders.getDevice(order)) && computeExcessWatts(order, fill) > 0);
     }
 
-    /** Returns the power of a fill in the workspace's schedule that its device cannot follow. The device's earlier orders keep theirs. */
+    /** Returns the power of a fill in the scratch schedule that its device cannot follow. The device's earlier orders keep theirs. */
     long computeExcessWatts(int order, int fill) {
         OrderTable orders = book.orders;
-        Schedule schedule = book.workspace.schedule;
+        Schedule schedule = book.scratch.schedule;
         long startSecond = Math.max(schedule.getStart(fill), book.horizon.getTradingSecond());
         long endSecond = schedule.getEnd(fill);
         if (startSecond >= endSecond) {
@@ -46,16 +46,16 @@ final class RatingChanges {
                 other != OrderTable.NONE;
                 other = orders.getNextSibling(other)) {
             if (orders.getArrivalStamp(other) - orders.getArrivalStamp(order) < 0) {
-                orders.loadSchedule(other, book.workspace.otherSchedule);
-                watts += book.workspace.otherSchedule.getPeakWatts(startSecond, endSecond);
+                orders.loadSchedule(other, book.scratch.otherSchedule);
+                watts += book.scratch.otherSchedule.getPeakWatts(startSecond, endSecond);
             }
         }
         long ratingWatts = book.devices.getRatingWatts(orders.getDevice(order), orders.getDirection(order));
         return Math.min(schedule.getWatts(fill), watts - ratingWatts);
     }
 
-    void transfer(Codec codec) {
-        codec.transferBits(pendingDevices);
-        codec.transferBits(blockedDevices);
+    void readOrWriteFields(Codec codec) {
+        codec.readOrWriteBits(pendingDevices);
+        codec.readOrWriteBits(blockedDevices);
     }
 }

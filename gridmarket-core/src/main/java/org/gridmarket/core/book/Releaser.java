@@ -3,7 +3,7 @@ package org.gridmarket.core.book;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
-import org.gridmarket.core.allowance.Boundary;
+import org.gridmarket.core.allowance.AllowanceState;
 import org.gridmarket.core.order.FillKind;
 import org.gridmarket.core.order.OrderTable;
 import org.gridmarket.core.order.Schedule;
@@ -16,7 +16,7 @@ final class Releaser {
     private static final long UNEQUAL_WATTS = Long.MIN_VALUE;
 
     private final Book book;
-    private final Trader trader;
+    private final ScheduleUpdater scheduleUpdater;
     private final OrderTable orders;
     private final Schedule schedule;
     private final ReleasePlan plan;
@@ -29,12 +29,12 @@ final class Releaser {
 
     private boolean retryDue;
 
-    Releaser(Book book, Trader trader) {
+    Releaser(Book book, ScheduleUpdater scheduleUpdater) {
         this.book = book;
-        this.trader = trader;
+        this.scheduleUpdater = scheduleUpdater;
         orders = book.orders;
-        schedule = book.workspace.schedule;
-        plan = book.workspace.releasePlan;
+        schedule = book.scratch.schedule;
+        plan = book.scratch.releasePlan;
     }
 
     /** Releases what it can in the open transaction. A release is a trade, so it too waits for a valid quote. */
@@ -65,12 +65,13 @@ final class Releaser {
     private boolean releaseFill(int order, int fill) {
         boolean shortened = plan.isShortened(schedule, fill);
         int watts = schedule.getWatts(fill) - plan.getKeptWatts(fill);
-        int releasedWatts = trader.reduce(order, fill, watts, FillKind.RELEASE);
+        int releasedWatts = scheduleUpdater.reduce(order, fill, watts, FillKind.RELEASE);
         if (releasedWatts > 0 && releasedWatts < watts) {
             // This release can use any free power, even the amount that was too little for an earlier one.
             insufficientWatts = UNEQUAL_WATTS;
         }
-        return releasedWatts >= watts && (!shortened || trader.shorten(order, fill, plan.getKeptSeconds(fill)));
+        return releasedWatts >= watts
+                && (!shortened || scheduleUpdater.shorten(order, fill, plan.getKeptSeconds(fill)));
     }
 
     private long computeValue(int row, long releasedWh, long energyWh) {
@@ -95,7 +96,7 @@ final class Releaser {
         int row = getReleaseRow(order, fill);
         if (!awaitedRows.get(row)) {
             awaitedRows.set(row);
-            insufficientWatts += book.offers.getFreeWatts(row);
+            insufficientWatts += book.availability.getFreeWatts(row);
         }
         if (!book.hasReportedQueue(row)) {
             book.curveTimer.request(ScanPriority.PROMPT);
@@ -149,7 +150,7 @@ final class Releaser {
     private long sumAwaitedFreeWatts() {
         long watts = 0;
         for (int row = awaitedRows.nextSetBit(0); row >= 0; row = awaitedRows.nextSetBit(row + 1)) {
-            watts += book.offers.getFreeWatts(row);
+            watts += book.availability.getFreeWatts(row);
         }
         return watts;
     }
@@ -170,7 +171,7 @@ final class Releaser {
     }
 
     /**
-     * Leaves the workspace's schedule as {@link #releaseExcess} would, without trading.
+     * Leaves the scratch schedule as {@link #releaseExcess} would, without trading.
      *
      * @return the filled energy that would remain, or -1 if a release would have to wait or be priced outside
      *     {@code quoteVersion}
@@ -188,7 +189,7 @@ final class Releaser {
             int row = getReleaseRow(order, fill);
             releasedWh = row == previousRow ? releasedWh : 0;
             previousRow = row;
-            if (watts > trader.getReducibleWatts(order, fill, FillKind.RELEASE)
+            if (watts > scheduleUpdater.getReducibleWatts(order, fill, FillKind.RELEASE)
                     || !canReleaseAtQuote(order, row, fill, releasedWh, quoteVersion)) {
                 return -1;
             }
@@ -206,7 +207,7 @@ final class Releaser {
     private boolean canReleaseAtQuote(int order, int row, int fill, long releasedWh, long quoteVersion) {
         long energyWh = plan.getReleasedWh(schedule, fill);
         int price = book.quotes.getPrice(quoteVersion, Horizon.toSlot(row));
-        long quotedValue = price == Boundary.NO_PRICE
+        long quotedValue = price == AllowanceState.NO_PRICE
                 ? Long.MIN_VALUE
                 : energyWh * Horizon.toDirection(row).getSign() * price;
         return computeValue(row, releasedWh, energyWh)
@@ -214,11 +215,11 @@ final class Releaser {
                         quotedValue, -schedule.getPrices().computePaidAmount(fill, energyWh, orders.getMaxCost(order)));
     }
 
-    void transfer(Codec codec) {
-        codec.transferBits(awaitedRows);
-        retryDue = codec.transfer(retryDue);
+    void readOrWriteFields(Codec codec) {
+        codec.readOrWriteBits(awaitedRows);
+        retryDue = codec.readOrWriteField(retryDue);
         if (codec.getVersion() > 3) {
-            insufficientWatts = codec.transfer(insufficientWatts);
+            insufficientWatts = codec.readOrWriteField(insufficientWatts);
         }
     }
 }

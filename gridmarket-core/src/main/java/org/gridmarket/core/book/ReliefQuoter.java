@@ -11,8 +11,8 @@ import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.gridmarket.core.IntegerMath;
 import org.gridmarket.core.Units;
+import org.gridmarket.core.allowance.AllowanceState;
 import org.gridmarket.core.allowance.BidLimits;
-import org.gridmarket.core.allowance.Boundary;
 import org.gridmarket.core.allowance.ReliefQuote;
 import org.gridmarket.core.config.Parameter;
 import org.gridmarket.core.order.OrderTable;
@@ -37,7 +37,7 @@ final class ReliefQuoter {
     private final Book book;
     private final OrderTable orders;
     private final Horizon horizon;
-    private final Boundary boundary;
+    private final AllowanceState allowanceState;
     private final Matcher matcher;
     private final ScanTimer timer;
     /** By row, the demand above the feeder's own limit. */
@@ -63,8 +63,8 @@ final class ReliefQuoter {
         this.matcher = matcher;
         orders = book.orders;
         horizon = book.horizon;
-        boundary = book.boundary;
-        timer = new ScanTimer(horizon.getClock(), book.workspace.reliefBudget);
+        allowanceState = book.allowanceState;
+        timer = new ScanTimer(horizon.getClock(), book.scratch.reliefBudget);
         excessWatts = new Table(horizon.getRowCount(), 1);
         demandWatts = new Table(horizon.getRowCount(), 2);
     }
@@ -95,10 +95,10 @@ final class ReliefQuoter {
 
     /** Returns the most headroom that the feeder's queue can get in {@code row} without relief. */
     long getUnsoldWatts(int row) {
-        return boundary.getMaxFlow(row) - book.positions.getFloor(row);
+        return allowanceState.getMaxFlow(row) - book.positions.getFloor(row);
     }
 
-    /** Returns whether only relief can give the order its minimum power. If that may be so, the workspace must hold its schedule. */
+    /** Returns whether only relief can give the order its minimum power. If that may be so, the scratch buffers must hold its schedule. */
     boolean isOversized(int order, int row) {
         if (orders.getMinWatts(order) == 0) {
             return false;
@@ -108,7 +108,7 @@ final class ReliefQuoter {
                 && matcher.computeMinIncreaseWatts(order, Horizon.toSlot(row)) > unsoldWatts;
     }
 
-    /** Returns whether the order holds less than its minimum power. If it has a minimum, the workspace must hold its schedule. */
+    /** Returns whether the order holds less than its minimum power. If it has a minimum, the scratch buffers must hold its schedule. */
     boolean isUnstarted(int order, int slot) {
         return orders.getMinWatts(order) > 1 && matcher.computeMinIncreaseWatts(order, slot) > 1;
     }
@@ -124,13 +124,13 @@ final class ReliefQuoter {
 
     /** Notes that the boundary of {@code row} changed. */
     void updateCongestion(int row) {
-        boolean congested = getExcessWatts(row) > 0 || boundary.isAncestorBinding(row);
+        boolean congested = getExcessWatts(row) > 0 || allowanceState.isAncestorBinding(row);
         boolean unrationed = congested
                 && getExcessWatts(row) <= demandWatts.get(row, OVERSIZED)
-                && !boundary.isAncestorRationing(row);
+                && !allowanceState.isAncestorRationing(row);
         boolean unrationedStarted = congested
                 && getExcessWatts(row) <= demandWatts.get(row, UNSTARTED)
-                && !boundary.isAncestorRationingStarted(row);
+                && !allowanceState.isAncestorRationingStarted(row);
         if (congested != congestedRows.get(row)
                 || unrationed != unrationedRows.get(row)
                 || unrationedStarted != unrationedStartedRows.get(row)) {
@@ -160,7 +160,8 @@ final class ReliefQuoter {
 
     boolean hasQuotes() {
         return !quotes.isEmpty()
-                || !offeredRowIds.equals(boundary.getLink().getIncomingRelief().offeredRowIds());
+                || !offeredRowIds.equals(
+                        allowanceState.getLink().getIncomingRelief().offeredRowIds());
     }
 
     boolean hasOutdatedQuotes() {
@@ -169,7 +170,8 @@ final class ReliefQuoter {
 
     /** Returns the quotes, after a scan if one is requested and the budget allows it. */
     List<ReliefQuote> refreshQuotes() {
-        List<Long> signalledRowIds = boundary.getLink().getIncomingRelief().offeredRowIds();
+        List<Long> signalledRowIds =
+                allowanceState.getLink().getIncomingRelief().offeredRowIds();
         if (!offeredRowIds.equals(signalledRowIds)) {
             boolean hasNewRows = !new HashSet<>(offeredRowIds).containsAll(signalledRowIds);
             offeredRowIds = signalledRowIds;
@@ -278,15 +280,15 @@ final class ReliefQuoter {
                 }
             }
         }
-        book.workspace.reliefBudget.startScan(ScanPriority.PROMPT);
-        book.workspace.reliefBudget.consume(cost);
+        book.scratch.reliefBudget.startScan(ScanPriority.PROMPT);
+        book.scratch.reliefBudget.consume(cost);
         return selectedOrders;
     }
 
     /** Must precede the methods below for each order. */
     void loadOrder(int order) {
         book.readSchedule(order);
-        book.workspace.homeBookings.load(book, order);
+        book.scratch.homeBookings.load(book, order);
     }
 
     /** Returns the power that the order would add in {@code row} at {@code cost}, up to {@code maxWh} and {@code maxWatts}. */
@@ -304,7 +306,7 @@ final class ReliefQuoter {
 
     /** Returns the power of the order's fill over the rest of the slot of {@code row}. */
     private int getHeldWatts(int row) {
-        return book.workspace.schedule.getReliefWatts(
+        return book.scratch.schedule.getReliefWatts(
                 horizon.getEndSecond(Horizon.toSlot(row)) - getRemainingSeconds(row));
     }
 
@@ -324,13 +326,13 @@ final class ReliefQuoter {
         for (int slot = book.getFirstSlot(order); slot < endSlot && neededWh > 0; slot++) {
             int row = Horizon.toRow(slot, orders.getDirection(order));
             if (((!congestedRows.get(row) && !reliefRows.get(row)) || fitsWithoutRelief(order, row))
-                    && boundary.isOpen(row)
+                    && allowanceState.isOpen(row)
                     && getEnergyCost(row) <= orders.getMaxCost(order)) {
-                long freeWatts = Math.max(0, boundary.getOwnLimit(row) - book.positions.getFloor(row));
+                long freeWatts = Math.max(0, allowanceState.getOwnLimit(row) - book.positions.getFloor(row));
                 long start = Math.max(book.getWindowStart(order), horizon.getStartSecond(slot));
                 long end = Math.min(orders.getDeadline(order), horizon.getEndSecond(slot));
                 neededWh -= computeAddedWh(
-                        book.workspace.schedule.getPeakWatts(start, end),
+                        book.scratch.schedule.getPeakWatts(start, end),
                         Math.min(freeWatts, matcher.computeRequestedWatts(order, slot)),
                         end - start);
             }
@@ -373,23 +375,23 @@ final class ReliefQuoter {
         Bits.shiftDown(unrationedStartedRows, Horizon.ROWS_PER_SLOT);
     }
 
-    void transfer(Codec codec) {
-        timer.transfer(codec);
-        excessWatts.transfer(codec);
-        codec.transferBits(congestedRows);
-        offeredRowIds = codec.transferList(offeredRowIds, 0L, rowId -> codec.transfer((long) rowId));
-        quotes = ReliefQuote.transferQuotes(codec, quotes);
+    void readOrWriteFields(Codec codec) {
+        timer.readOrWriteFields(codec);
+        excessWatts.readOrWriteFields(codec);
+        codec.readOrWriteBits(congestedRows);
+        offeredRowIds = codec.readOrWriteList(offeredRowIds, 0L, rowId -> codec.readOrWriteField((long) rowId));
+        quotes = ReliefQuote.readOrWriteQuotes(codec, quotes);
         if (codec.getVersion() > 2) {
-            demandWatts.transfer(codec);
-            codec.transferBits(unrationedRows);
-            codec.transferBits(unrationedStartedRows);
-            incomplete = codec.transfer(incomplete);
+            demandWatts.readOrWriteFields(codec);
+            codec.readOrWriteBits(unrationedRows);
+            codec.readOrWriteBits(unrationedStartedRows);
+            incomplete = codec.readOrWriteField(incomplete);
         }
         if (codec.getVersion() == 2) {
             // Skips the suspended homes, and the home, row and power of each counted bid.
-            codec.transferMap(new TreeMap<Long, Long>(), 0L, unused -> codec.transfer(0L));
-            for (int count = 3 * codec.transfer(0); count > 0; count--) {
-                codec.transfer(0L);
+            codec.readOrWriteMap(new TreeMap<Long, Long>(), 0L, unused -> codec.readOrWriteField(0L));
+            for (int count = 3 * codec.readOrWriteField(0); count > 0; count--) {
+                codec.readOrWriteField(0L);
             }
         }
     }

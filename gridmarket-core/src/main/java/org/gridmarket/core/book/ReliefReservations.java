@@ -60,7 +60,7 @@ final class ReliefReservations {
     void setReservations(boolean selling, List<Reservation> reservations) {
         if (getReservations(selling).stream().anyMatch(reservation -> reservation.state == State.COMMITTED)) {
             // A pass over the queue may have left energy unfilled for these reservations.
-            book.offers.markImproved(0, book.horizon.getSlotCount(), ScanPriority.PROMPT);
+            book.availability.markImproved(0, book.horizon.getSlotCount(), ScanPriority.PROMPT);
         }
         sales = selling ? reservations : sales;
         purchases = selling ? purchases : reservations;
@@ -154,22 +154,22 @@ final class ReliefReservations {
         Collections.addAll(objects, this, committedHomes);
     }
 
-    void transfer(Codec codec) {
-        sales = transferReservations(codec, sales);
-        purchases = transferReservations(codec, purchases);
-        codec.transferBits(committedHomes);
+    void readOrWriteFields(Codec codec) {
+        sales = readOrWriteReservations(codec, sales);
+        purchases = readOrWriteReservations(codec, purchases);
+        codec.readOrWriteBits(committedHomes);
         ReliefLocks.skipRetries(codec);
     }
 
-    private static List<Reservation> transferReservations(Codec codec, List<Reservation> reservations) {
-        return codec.transferList(
+    private static List<Reservation> readOrWriteReservations(Codec codec, List<Reservation> reservations) {
+        return codec.readOrWriteList(
                 reservations,
                 new Reservation(0, "", 0, 0, State.LISTED),
                 reservation -> new Reservation(
-                        codec.transfer(reservation.device),
-                        codec.transfer(reservation.orderId),
-                        codec.transfer(reservation.rowId),
-                        codec.transfer(reservation.watts),
-                        State.values()[codec.transfer(reservation.state.ordinal())]));
+                        codec.readOrWriteField(reservation.device),
+                        codec.readOrWriteField(reservation.orderId),
+                        codec.readOrWriteField(reservation.rowId),
+                        codec.readOrWriteField(reservation.watts),
+                        State.values()[codec.readOrWriteField(reservation.state.ordinal())]));
     }
 }

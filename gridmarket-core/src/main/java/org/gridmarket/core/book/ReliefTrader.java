@@ -14,8 +14,8 @@ import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import org.gridmarket.core.Units;
 import org.gridmarket.core.allowance.Allocator;
+import org.gridmarket.core.allowance.AllowanceState;
 import org.gridmarket.core.allowance.BidLimits;
-import org.gridmarket.core.allowance.Boundary;
 import org.gridmarket.core.allowance.ReliefCall;
 import org.gridmarket.core.allowance.ReliefLot;
 import org.gridmarket.core.allowance.ReliefQuote;
@@ -40,8 +40,8 @@ final class ReliefTrader implements ReliefExecutor {
     private final Allocator allocator;
     private final OrderTable orders;
     private final Horizon horizon;
-    private final Boundary boundary;
-    private final Trader trader;
+    private final AllowanceState allowanceState;
+    private final ScheduleUpdater scheduleUpdater;
     private final OrderCloser closer;
     private final Matcher matcher;
     private final ReliefQuoter quoter;
@@ -54,7 +54,7 @@ final class ReliefTrader implements ReliefExecutor {
     ReliefTrader(
             Book book,
             Allocator allocator,
-            Trader trader,
+            ScheduleUpdater scheduleUpdater,
             OrderCloser closer,
             Matcher matcher,
             ReliefQuoter quoter,
@@ -63,12 +63,12 @@ final class ReliefTrader implements ReliefExecutor {
         this.matcher = matcher;
         this.book = book;
         this.allocator = allocator;
-        this.trader = trader;
+        this.scheduleUpdater = scheduleUpdater;
         this.quoter = quoter;
         this.requestCurves = requestCurves;
         orders = book.orders;
         horizon = book.horizon;
-        boundary = book.boundary;
+        allowanceState = book.allowanceState;
         reservations = book.reliefReservations;
     }
 
@@ -186,9 +186,9 @@ final class ReliefTrader implements ReliefExecutor {
             return;
         }
         int order = findOrder(reservation);
-        trader.begin(order);
-        trader.chargePremium(order, row, computeSoldWh(lot, row), lot, request);
-        trader.commitAndEmitChanges(order, EventType.RELEASED);
+        scheduleUpdater.begin(order);
+        scheduleUpdater.chargePremium(order, row, computeSoldWh(lot, row), lot, request);
+        scheduleUpdater.commitAndEmitChanges(order, EventType.RELEASED);
     }
 
     /** Leaves to the rent account the sold energy that no order has paid for, including the seconds before a late purchase. */
@@ -200,7 +200,7 @@ final class ReliefTrader implements ReliefExecutor {
                         ReliefLot.findWatts(boughtLots, lot.rowId()), quoter.getRemainingSeconds(row));
                 long unfundedWh = computeSoldWh(lot, row) - boughtWh;
                 if (unfundedWh > 0) {
-                    trader.postUnboughtRelief(row, unfundedWh, lot, request, false);
+                    scheduleUpdater.postUnboughtRelief(row, unfundedWh, lot, request, false);
                 }
             }
         }
@@ -266,7 +266,7 @@ final class ReliefTrader implements ReliefExecutor {
 
         Execution(ReliefCall request) {
             this.request = request;
-            local = request.depth() == boundary.getDepth();
+            local = request.depth() == allowanceState.getDepth();
             selling = request.step().isSellerStep();
             listsCandidates = request.exact() && request.step().isReserving();
             lots =
@@ -317,7 +317,7 @@ final class ReliefTrader implements ReliefExecutor {
                 // input.
                 return Long.MAX_VALUE;
             }
-            if (congestedRow < 0 || !boundary.allowsReliefStep(request.step(), congestedRow, allocator)) {
+            if (congestedRow < 0 || !allowanceState.allowsReliefStep(request.step(), congestedRow, allocator)) {
                 return 0;
             }
             if (selling && !local && quoter.getRemainingSeconds(congestedRow) < MIN_SALE_SECONDS) {
@@ -337,14 +337,15 @@ final class ReliefTrader implements ReliefExecutor {
             }
             // Other homes may book the unsold allowance before the buyers fill.
             long usedWatts = request.step().isReserving() && !selling
-                    ? Math.max(book.positions.getFloor(row), boundary.getAllowance(row))
+                    ? Math.max(book.positions.getFloor(row), allowanceState.getAllowance(row))
                     : book.positions.getFloor(row);
-            long spareWatts = Math.min(boundary.getCapacity().getWatts(row), book.partSlotLimits.getCapacityWatts(row))
-                    - usedWatts;
+            long spareWatts =
+                    Math.min(allowanceState.getCapacity().getWatts(row), book.partSlotLimits.getCapacityWatts(row))
+                            - usedWatts;
             // The allowance that arrives with a step is the round's, even if a curtailment waits for some.
             return request.step().isReserving()
                     ? spareWatts
-                    : Math.min(spareWatts, boundary.getSafeLimit(row) - book.positions.getWatts(row));
+                    : Math.min(spareWatts, allowanceState.getSafeLimit(row) - book.positions.getWatts(row));
         }
 
         private int getRow(ReliefLot lot) {
@@ -371,7 +372,7 @@ final class ReliefTrader implements ReliefExecutor {
             if (isComplete()) {
                 return;
             }
-            RankedOrders buyers = book.workspace.rankedOrders;
+            RankedOrders buyers = book.scratch.rankedOrders;
             buyers.select(book, new IntOpenHashSet(quoter.listOrders(rows, false))::contains);
             for (int index = 0; index < buyers.size() && !isComplete(); index++) {
                 int order = buyers.get(index);
@@ -408,11 +409,10 @@ final class ReliefTrader implements ReliefExecutor {
         private void serveOrder(int order, long maxWh, ToLongFunction<ReliefLot> maxWatts) {
             boolean trading = !request.step().isReserving();
             if (trading) {
-                trader.begin(order);
+                scheduleUpdater.begin(order);
             }
             long remainingWh = maxWh;
-            int freeFillCount =
-                    trading ? Schedule.MAX_SIZE - book.workspace.schedule.size() : book.countFreeFills(order);
+            int freeFillCount = trading ? Schedule.MAX_SIZE - book.scratch.schedule.size() : book.countFreeFills(order);
             for (int index = 0; index < lots.size() && freeFillCount > 0; index++) {
                 ReliefLot lot = lots.get(index);
                 int row = selling ? Horizon.toOppositeRow(getRow(lot)) : getRow(lot);
@@ -446,7 +446,7 @@ final class ReliefTrader implements ReliefExecutor {
                 }
             }
             if (trading) {
-                trader.commitAndEmitChanges(order, EventType.FILLED);
+                scheduleUpdater.commitAndEmitChanges(order, EventType.FILLED);
             }
         }
 
@@ -502,7 +502,7 @@ final class ReliefTrader implements ReliefExecutor {
         }
 
         private void fillOrder(int order, ReliefLot lot, long watts) {
-            trader.tradeRelief(
+            scheduleUpdater.tradeRelief(
                     order,
                     getRow(lot),
                     (int) watts,
@@ -526,14 +526,14 @@ final class ReliefTrader implements ReliefExecutor {
         }
     }
 
-    void transfer(Codec codec) {
-        quoter.transfer(codec);
+    void readOrWriteFields(Codec codec) {
+        quoter.readOrWriteFields(codec);
         if (codec.getVersion() > 2) {
-            reservations.transfer(codec);
+            reservations.readOrWriteFields(codec);
         }
-        hasTraded = codec.transfer(hasTraded);
+        hasTraded = codec.readOrWriteField(hasTraded);
         if (codec.getVersion() > 3) {
-            book.unconfirmedSales.transfer(codec);
+            book.unconfirmedSales.readOrWriteFields(codec);
         }
     }
 }

@@ -105,11 +105,11 @@ final class ScanBudget {
         consume(runningPriority == ScanPriority.ROUTINE ? -RANKING_COST : FILL_COST);
     }
 
-    void transfer(Codec codec) {
+    void readOrWriteFields(Codec codec) {
         for (Account account : accounts) {
             if (account != null) {
-                account.backoffMillis = codec.transfer(account.backoffMillis);
-                account.remainingUnits = codec.transfer(account.remainingUnits);
+                account.backoffMillis = codec.readOrWriteField(account.backoffMillis);
+                account.remainingUnits = codec.readOrWriteField(account.remainingUnits);
             }
         }
     }

@@ -61,8 +61,8 @@ final class ScanTimer {
                 queuedOrderCount <= MAX_SHORT_QUEUE_LENGTH ? 0 : clock.getSteadyMillis() + LONG_QUEUE_INTERVAL_MILLIS;
     }
 
-    void transfer(Codec codec) {
-        priority = ScanPriority.values()[codec.transfer(priority.ordinal())];
-        notBeforeMillis = codec.transfer(notBeforeMillis);
+    void readOrWriteFields(Codec codec) {
+        priority = ScanPriority.values()[codec.readOrWriteField(priority.ordinal())];
+        notBeforeMillis = codec.readOrWriteField(notBeforeMillis);
     }
 }

@@ -1,6 +1,6 @@
 package org.gridmarket.core.book;
 
-import org.gridmarket.core.allowance.Boundary;
+import org.gridmarket.core.allowance.AllowanceState;
 import org.gridmarket.core.network.Direction;
 import org.gridmarket.core.order.Command;
 import org.gridmarket.core.order.OrderTable;
@@ -14,7 +14,7 @@ import org.gridmarket.core.view.Explanation.Constraint;
 final class SlotEvaluator {
     private final Book book;
     private final OrderTable orders;
-    private final Offers offers;
+    private final SlotAvailability availability;
     private final HomeBookings homeBookings;
 
     private int order;
@@ -36,12 +36,12 @@ final class SlotEvaluator {
     SlotEvaluator(Book book) {
         this.book = book;
         orders = book.orders;
-        offers = book.offers;
-        homeBookings = book.workspace.homeBookings;
+        availability = book.availability;
+        homeBookings = book.scratch.homeBookings;
     }
 
     /**
-     * Selects the order to evaluate, and loads its {@link HomeBookings}. The workspace must hold its schedule.
+     * Selects the order to evaluate, and loads its {@link HomeBookings}. The scratch buffers must hold its schedule.
      *
      * @param othersWait whether orders of lower rank are yet to be served, so that the order yields part slots at the gate too
      */
@@ -56,22 +56,22 @@ final class SlotEvaluator {
         homeBookings.load(book, order);
         minWatts = orders.getMinWatts(order);
         maxCost = orders.getMaxCost(order);
-        hasFillBelowMinimum = book.workspace.schedule.hasFillBelow(minWatts);
+        hasFillBelowMinimum = book.scratch.schedule.hasFillBelow(minWatts);
         mayConflict = hasFillBelowMinimum || book.reliefReservations.hasCommitments() || book.isMemoryScarce();
     }
 
-    /** Adds the slots from {@code startSlot} on that the order may book to the workspace's queue, and notes those that lack its minimum power. */
+    /** Adds the slots from {@code startSlot} on that the order may book to the scratch queue, and notes those that lack its minimum power. */
     void collectSlots(int startSlot, boolean deferred) {
-        Workspace workspace = book.workspace;
+        ScratchBuffers scratch = book.scratch;
         int uncertainCount = collectCertainSlots(startSlot, deferred);
         for (int index = 0; index < uncertainCount; index++) {
-            int slot = workspace.uncertainSlots[index];
+            int slot = scratch.uncertainSlots[index];
             int row = Horizon.toRow(slot, direction);
             if (cannotReachMinimum(slot, row)) {
-                offers.awaitMinimum(row, level, minWatts);
-                workspace.slotsBelowMinimum.add(slot);
+                availability.awaitMinimum(row, level, minWatts);
+                scratch.slotsBelowMinimum.add(slot);
             } else if (evaluateWithHeadroom(slot, deferred) == Constraint.NONE) {
-                workspace.slotQueue.add(slot, cost);
+                scratch.slotQueue.add(slot, cost);
             }
         }
     }
@@ -83,25 +83,25 @@ final class SlotEvaluator {
     private int collectCertainSlots(int startSlot, boolean deferred) {
         boolean hasOtherConstraints = mayConflict || namesQuote() || homeBookings.hasLaterCostFloors();
         int firstUncertainSlot = hasOtherConstraints ? 0 : lastSlot;
-        int[] costs = offers.getCurrentCosts();
+        int[] costs = availability.getCurrentCosts();
         int uncertainCount = 0;
         for (int slot = startSlot, row = Horizon.toRow(slot, direction);
                 slot <= lastSlot;
                 slot++, row += Horizon.ROWS_PER_SLOT) {
-            if (!offers.isOpenTo(row, level, deferred)) {
+            if (!availability.isOpenTo(row, level, deferred)) {
                 continue;
             }
-            if (slot == firstSlot || slot >= firstUncertainSlot || offers.mayLackHeadroom(row, minWatts)) {
-                book.workspace.uncertainSlots[uncertainCount++] = slot;
-            } else if (offers.getCost(costs, row) <= maxCost) {
-                book.workspace.slotQueue.add(slot, offers.getCost(costs, row) + computeShadowPrice(row));
+            if (slot == firstSlot || slot >= firstUncertainSlot || availability.mayLackHeadroom(row, minWatts)) {
+                book.scratch.uncertainSlots[uncertainCount++] = slot;
+            } else if (availability.getCost(costs, row) <= maxCost) {
+                book.scratch.slotQueue.add(slot, availability.getCost(costs, row) + computeShadowPrice(row));
             }
         }
         return uncertainCount;
     }
 
     private int computeShadowPrice(int row) {
-        return offers.isLimitedByAdvanceShare(row) ? book.policy.computeShadowPrice(order, row) : 0;
+        return availability.isLimitedByAdvanceShare(row) ? book.policy.computeShadowPrice(order, row) : 0;
     }
 
     /**
@@ -111,7 +111,7 @@ final class SlotEvaluator {
      */
     private Constraint evaluateSlot(int slot, boolean deferred) {
         int row = Horizon.toRow(slot, direction);
-        if (!offers.isOpenTo(row, level) || cannotReachMinimum(slot, row)) {
+        if (!availability.isOpenTo(row, level) || cannotReachMinimum(slot, row)) {
             return findHeadroomConstraint(row);
         }
         return evaluateWithHeadroom(slot, deferred);
@@ -127,7 +127,7 @@ final class SlotEvaluator {
         if (cost > getMaxCost(slot)) {
             return Constraint.LIMIT_PRICE;
         }
-        if ((deferred && offers.isLimitedByAdvanceShare(row)) || lacksFillMemory(slot)) {
+        if ((deferred && availability.isLimitedByAdvanceShare(row)) || lacksFillMemory(slot)) {
             return Constraint.ADVANCE_SHARE;
         }
         if ((slot == firstSlot || slot == lastSlot)
@@ -148,7 +148,7 @@ final class SlotEvaluator {
     }
 
     private int computeCost(int slot) {
-        return Math.max(offers.getCost(Horizon.toRow(slot, direction)), homeBookings.getCostFloor(slot));
+        return Math.max(availability.getCost(Horizon.toRow(slot, direction)), homeBookings.getCostFloor(slot));
     }
 
     /** The check of a named quote has counted the order's fills. */
@@ -164,20 +164,20 @@ final class SlotEvaluator {
     }
 
     private int getHeldWatts(int slot) {
-        return book.workspace.schedule.getPeakWatts(book.horizon.getStartSecond(slot), book.horizon.getEndSecond(slot));
+        return book.scratch.schedule.getPeakWatts(book.horizon.getStartSecond(slot), book.horizon.getEndSecond(slot));
     }
 
     private boolean cannotReachMinimum(int slot, int row) {
-        return offers.lacksHeadroom(row, level, minWatts) && getHeldWatts(slot) == 0;
+        return availability.lacksHeadroom(row, level, minWatts) && getHeldWatts(slot) == 0;
     }
 
     private Constraint findHeadroomConstraint(int row) {
-        if (!book.boundary.isOpen(row)) {
+        if (!book.allowanceState.isOpen(row)) {
             return Constraint.NOT_OPEN;
         }
-        return offers.getFreeWatts(row) < Math.max(1, minWatts)
-                        || offers.getHeadroom(row, level) == offers.getFreeWatts(row)
-                        || book.boundary.isClaimedAbove(row, level, book.positions.getFloor(row))
+        return availability.getFreeWatts(row) < Math.max(1, minWatts)
+                        || availability.getHeadroom(row, level) == availability.getFreeWatts(row)
+                        || book.allowanceState.isClaimedAbove(row, level, book.positions.getFloor(row))
                 ? Constraint.NO_HEADROOM
                 : Constraint.HOLDBACK;
     }
@@ -197,6 +197,6 @@ final class SlotEvaluator {
             return maxCost;
         }
         int price = book.quotes.getPrice(quoteVersion, slot);
-        return price == Boundary.NO_PRICE ? Integer.MIN_VALUE : Math.min(maxCost, direction.getSign() * price);
+        return price == AllowanceState.NO_PRICE ? Integer.MIN_VALUE : Math.min(maxCost, direction.getSign() * price);
     }
 }

@@ -72,12 +72,12 @@ final class TrimmedFills {
         return fills;
     }
 
-    void transfer(Codec codec) {
+    void readOrWriteFields(Codec codec) {
         if (codec.getVersion() > 2) {
-            cellCount = codec.transfer(cellCount / STRIDE) * STRIDE;
+            cellCount = codec.readOrWriteField(cellCount / STRIDE) * STRIDE;
             cells = LongArrays.ensureCapacity(cells, cellCount);
             for (int index = 0; index < cellCount; index++) {
-                cells[index] = codec.transfer(cells[index]);
+                cells[index] = codec.readOrWriteField(cells[index]);
             }
             firstEndMillis = cellCount == 0 ? 0 : cells[END_MILLIS];
         }

@@ -97,19 +97,19 @@ final class UnconfirmedSales {
         updateRemovedSeller();
     }
 
-    void transfer(Codec codec) {
-        sales = new ArrayList<>(codec.transferList(
+    void readOrWriteFields(Codec codec) {
+        sales = new ArrayList<>(codec.readOrWriteList(
                 sales,
                 new Sale(0, "", 0, 0, 0, 0, false),
                 sale -> new Sale(
-                        codec.transfer(sale.device),
-                        codec.transfer(sale.orderId),
-                        codec.transfer(sale.rowId),
-                        codec.transfer(sale.depth),
-                        codec.transfer(sale.premium),
-                        codec.transfer(sale.energyWh),
-                        codec.transfer(sale.isRemoved))));
-        openRoundIndex = codec.transfer(openRoundIndex);
+                        codec.readOrWriteField(sale.device),
+                        codec.readOrWriteField(sale.orderId),
+                        codec.readOrWriteField(sale.rowId),
+                        codec.readOrWriteField(sale.depth),
+                        codec.readOrWriteField(sale.premium),
+                        codec.readOrWriteField(sale.energyWh),
+                        codec.readOrWriteField(sale.isRemoved))));
+        openRoundIndex = codec.readOrWriteField(openRoundIndex);
         updateRemovedSeller();
     }
 }

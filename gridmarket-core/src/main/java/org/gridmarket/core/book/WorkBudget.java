@@ -29,9 +29,9 @@ final class WorkBudget {
         remainingUnits -= units;
     }
 
-    void transfer(Codec codec) {
+    void readOrWriteFields(Codec codec) {
         if (codec.getVersion() > 2) {
-            remainingUnits = codec.transfer(remainingUnits);
+            remainingUnits = codec.readOrWriteField(remainingUnits);
         }
     }
 }

@@ -50,12 +50,12 @@ public final class Change {
         return subjectHashes.length;
     }
 
-    Change transfer(Codec codec) {
+    Change readOrWriteFields(Codec codec) {
         return new Change(
-                ChangeKind.values()[codec.transfer(kind.ordinal())],
-                codec.transfer(subjectHashes),
-                codec.transfer(callId),
-                codec.transfer(index),
-                codec.transfer(fingerprint));
+                ChangeKind.values()[codec.readOrWriteField(kind.ordinal())],
+                codec.readOrWriteField(subjectHashes),
+                codec.readOrWriteField(callId),
+                codec.readOrWriteField(index),
+                codec.readOrWriteField(fingerprint));
     }
 }

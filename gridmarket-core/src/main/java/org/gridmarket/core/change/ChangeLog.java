@@ -60,16 +60,16 @@ public final class ChangeLog {
             return ENTRY_BYTES + description.length + (long) Long.BYTES * change.countSubjects();
         }
 
-        public Entry transfer(Codec codec) {
+        public Entry readOrWriteFields(Codec codec) {
             return new Entry(
-                    change.transfer(codec),
-                    codec.transfer(version),
-                    codec.transfer(timeMillis),
-                    codec.transfer(description));
+                    change.readOrWriteFields(codec),
+                    codec.readOrWriteField(version),
+                    codec.readOrWriteField(timeMillis),
+                    codec.readOrWriteField(description));
         }
 
         public static Entry read(Codec reader) {
-            return BLANK.transfer(reader);
+            return BLANK.readOrWriteFields(reader);
         }
     }
 
@@ -166,9 +166,9 @@ public final class ChangeLog {
         Arrays.setAll(completeSinceVersions, kind -> Math.max(completeSinceVersions[kind], newVersion));
     }
 
-    public void transfer(Codec codec) {
-        long[] versions = codec.transfer(completeSinceVersions);
-        List<Entry> transferred = codec.transferList(entries, BLANK, entry -> entry.transfer(codec));
+    public void readOrWriteFields(Codec codec) {
+        long[] versions = codec.readOrWriteField(completeSinceVersions);
+        List<Entry> transferred = codec.readOrWriteList(entries, BLANK, entry -> entry.readOrWriteFields(codec));
         if (codec.isReading()) {
             completeSinceVersions = Arrays.copyOf(versions, ChangeKind.values().length);
             entries = transferred;

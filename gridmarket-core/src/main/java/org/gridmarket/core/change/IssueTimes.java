@@ -46,7 +46,7 @@ public final class IssueTimes {
         return STEP_BYTES * steps.size();
     }
 
-    public void transfer(Codec codec) {
-        codec.transferMap(steps, 0L, millis -> codec.transfer((long) millis));
+    public void readOrWriteFields(Codec codec) {
+        codec.readOrWriteMap(steps, 0L, millis -> codec.readOrWriteField((long) millis));
     }
 }

@@ -265,11 +265,11 @@ final class Child {
         }
     }
 
-    void transfer(Codec codec) {
-        link.transfer(codec);
-        forecastVersion = codec.transfer(forecastVersion);
-        coveringVersion = codec.transfer(coveringVersion);
-        grantsDeferred = codec.transfer(grantsDeferred);
-        isSwitching = codec.getVersion() > 3 && codec.transfer(isSwitching);
+    void readOrWriteFields(Codec codec) {
+        link.readOrWriteFields(codec);
+        forecastVersion = codec.readOrWriteField(forecastVersion);
+        coveringVersion = codec.readOrWriteField(coveringVersion);
+        grantsDeferred = codec.readOrWriteField(grantsDeferred);
+        isSwitching = codec.getVersion() > 3 && codec.readOrWriteField(isSwitching);
     }
 }

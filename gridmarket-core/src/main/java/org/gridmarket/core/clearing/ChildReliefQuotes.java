@@ -106,13 +106,13 @@ final class ChildReliefQuotes {
                         .map(quote -> createShare.apply(child, quote))));
     }
 
-    void transfer(Codec codec, Child[] children) {
+    void readOrWriteFields(Codec codec, Child[] children) {
         for (int index = 0; codec.isReading() && index < children.length; index++) {
             updateChild(children[index]);
         }
-        mergedQuotes = ReliefQuote.transferQuotes(codec, mergedQuotes);
-        outdated = codec.transfer(outdated);
-        quoteVersion = codec.transfer(quoteVersion);
-        mergeCountInTick = codec.transfer(mergeCountInTick);
+        mergedQuotes = ReliefQuote.readOrWriteQuotes(codec, mergedQuotes);
+        outdated = codec.readOrWriteField(outdated);
+        quoteVersion = codec.readOrWriteField(quoteVersion);
+        mergeCountInTick = codec.readOrWriteField(mergeCountInTick);
     }
 }

@@ -5,7 +5,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.gridmarket.core.IntegerMath;
-import org.gridmarket.core.allowance.Boundary;
+import org.gridmarket.core.allowance.AllowanceState;
 import org.gridmarket.core.allowance.Link;
 import org.gridmarket.core.allowance.ReliefMessage;
 import org.gridmarket.core.allowance.Signal;
@@ -18,7 +18,7 @@ import org.gridmarket.core.time.Horizon;
 /** One parent's part in moving a feeder between two parents on its shard. It holds no state. */
 public final class ChildTransfer {
     private final Clearing clearing;
-    private final Boundary boundary;
+    private final AllowanceState allowanceState;
     private final Horizon horizon;
     private final ReliefRouter relief;
     private final PledgeRebuild rebuild;
@@ -26,16 +26,16 @@ public final class ChildTransfer {
 
     ChildTransfer(
             Clearing clearing,
-            Boundary boundary,
+            AllowanceState allowanceState,
             ReliefRouter relief,
             PledgeRebuild rebuild,
             Reservations reservations) {
         this.clearing = clearing;
-        this.boundary = boundary;
+        this.allowanceState = allowanceState;
         this.relief = relief;
         this.rebuild = rebuild;
         this.reservations = reservations;
-        horizon = boundary.getHorizon();
+        horizon = allowanceState.getHorizon();
     }
 
     /** Sets whether the parent accepts no pledge of the child. It returns the present ones, and first curtails what relies on them. */
@@ -51,7 +51,7 @@ public final class ChildTransfer {
         SupplySignal.Round round = link.getSupplySignal().round();
         // A child without feeders gets no signal of a round until the next one opens.
         boolean hasCurrentRound = link.getSupplyReport().weight() == 0
-                || round.equals(boundary.getLink().getSupplySignal().round());
+                || round.equals(allowanceState.getLink().getSupplySignal().round());
         return link.isIdle()
                 && link.hasReceived()
                 && !link.isPeerRecovering()
@@ -77,7 +77,7 @@ public final class ChildTransfer {
             requiredWatts += child.getSummary(row, Summary.REQUIRED);
         }
         return IntegerMath.clamp(
-                Math.min(0, floorWatts) - boundary.getCapacity().getWatts(row), 0, requiredWatts);
+                Math.min(0, floorWatts) - allowanceState.getCapacity().getWatts(row), 0, requiredWatts);
     }
 
     /** Removes a child that has another parent, with its allowance and its base load. */
@@ -91,7 +91,7 @@ public final class ChildTransfer {
     /** Makes a child of {@code source} a child of this market. Its link keeps its totals and versions. */
     public void takeChild(ChildTransfer source, String childId) {
         Codec writer = Codec.createWriter();
-        source.clearing.removeChild(childId).getLink().transfer(writer);
+        source.clearing.removeChild(childId).getLink().readOrWriteFields(writer);
         source.relief.removeChild(childId);
         source.clearing.rebuildSums();
 
@@ -99,7 +99,7 @@ public final class ChildTransfer {
         clearing.addChildren(List.of(childId));
         Child child = clearing.getChild(childId);
         Link link = child.getLink();
-        link.transfer(Codec.createReader(ByteBuffer.wrap(writer.drainToArray())));
+        link.readOrWriteFields(Codec.createReader(ByteBuffer.wrap(writer.drainToArray())));
         link.scaleHeartbeat(clearing.getChildren().length);
         link.setOutgoingRelief(new ReliefMessage(link.getOutgoingRelief().call(), List.of(), announcedRowIds));
         relief.getQuotes().updateChild(child);

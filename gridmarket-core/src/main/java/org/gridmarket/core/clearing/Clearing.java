@@ -8,7 +8,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.BiConsumer;
 import org.gridmarket.core.allowance.Allocator;
-import org.gridmarket.core.allowance.Boundary;
+import org.gridmarket.core.allowance.AllowanceState;
 import org.gridmarket.core.allowance.Capacity;
 import org.gridmarket.core.allowance.Curve;
 import org.gridmarket.core.allowance.Forecast;
@@ -36,7 +36,7 @@ import org.jspecify.annotations.Nullable;
  * and signals each child a price and a target. Its work depends on the number of children, never on orders.
  */
 public final class Clearing implements Allocator {
-    private final Boundary boundary;
+    private final AllowanceState allowanceState;
     private final Horizon horizon;
     private final QuoteHistory quotes;
     private final BiConsumer<String, Update> network;
@@ -71,19 +71,20 @@ public final class Clearing implements Allocator {
     private boolean periodReportsChanged;
 
     /** @param network takes a signal to a child on another shard */
-    public Clearing(Boundary boundary, QuoteHistory quotes, TickPace pace, BiConsumer<String, Update> network) {
+    public Clearing(
+            AllowanceState allowanceState, QuoteHistory quotes, TickPace pace, BiConsumer<String, Update> network) {
         this.quotes = quotes;
         this.pace = pace;
-        this.boundary = boundary;
+        this.allowanceState = allowanceState;
         this.network = network;
-        horizon = boundary.getHorizon();
+        horizon = allowanceState.getHorizon();
         sums = new CurveSums(horizon.getRowCount());
-        rebuild = new PledgeRebuild(boundary, this);
-        reservations = new Reservations(boundary, this);
+        rebuild = new PledgeRebuild(allowanceState, this);
+        reservations = new Reservations(allowanceState, this);
         schedule = new RowSchedule(horizon.getRowCount());
-        balancer = new SupplyBalancer(boundary, pace);
+        balancer = new SupplyBalancer(allowanceState, pace);
 
-        relief = new ReliefRouter(boundary, this, sums, network);
+        relief = new ReliefRouter(allowanceState, this, sums, network);
         linkChildren(List.of());
     }
 
@@ -100,7 +101,7 @@ public final class Clearing implements Allocator {
 
     /** Returns the operations that move a child of this market to another parent. */
     public ChildTransfer getChildTransfer() {
-        return new ChildTransfer(this, boundary, relief, rebuild, reservations);
+        return new ChildTransfer(this, allowanceState, relief, rebuild, reservations);
     }
 
     /** Removes a child, and returns it with its link. */
@@ -121,7 +122,7 @@ public final class Clearing implements Allocator {
         for (int row = 0; row < horizon.getRowCount(); row++) {
             sums.rebuildRow(children, row);
         }
-        review();
+        recomputeAllSlots();
     }
 
     private void linkChildren(List<String> childIds) {
@@ -132,10 +133,10 @@ public final class Clearing implements Allocator {
             child.getLink().setPromptRows(schedule.getPromptRows());
         }
         periodReportsChanged = true;
-        escrow = new Escrow(boundary, children, sums, relief, rebuild);
+        escrow = new Escrow(allowanceState, children, sums, relief, rebuild);
         pledges = new Pledges(children, sums, grossRows, this::requestRow);
-        summaries = new SummaryWriter(boundary, children, sums, escrow);
-        signals = new SignalWriter(boundary, quotes, children, sums, escrow, reservations, rebuild);
+        summaries = new SummaryWriter(allowanceState, children, sums, escrow);
+        signals = new SignalWriter(allowanceState, quotes, children, sums, escrow, reservations, rebuild);
     }
 
     Child[] getChildren() {
@@ -212,7 +213,7 @@ public final class Clearing implements Allocator {
                 return true;
             }
         }
-        return boundary.getRecoveryPhase() == RecoveryPhase.SYNCHRONIZING;
+        return allowanceState.getRecoveryPhase() == RecoveryPhase.SYNCHRONIZING;
     }
 
     public void receiveSummary(Link link, Update update) {
@@ -271,11 +272,12 @@ public final class Clearing implements Allocator {
             if (child.getAllowance(row) != oldAllowance || child.getLink().isRecovering()) {
                 pledges.receiveRelease(child, row, rebuild.isRebuilding(row));
                 schedule.requestGrants(row);
-                long repaidWatts = boundary.getCapacity()
+                long repaidWatts = allowanceState
+                        .getCapacity()
                         .getSwitches()
                         .repayBorrowedWatts(row, oldAllowance - child.getAllowance(row));
                 if (repaidWatts > 0) {
-                    boundary.releaseDownTo(row, boundary.getAllowance(row) - repaidWatts);
+                    allowanceState.releaseDownTo(row, allowanceState.getAllowance(row) - repaidWatts);
                 }
             }
             if (child.hasUnreservedFlow(row)) {
@@ -284,7 +286,7 @@ public final class Clearing implements Allocator {
         }
 
         private boolean isRationed(int row) {
-            return sums.get(row, Summary.BAND_POINTS) > boundary.getBudget(row);
+            return sums.get(row, Summary.BAND_POINTS) > allowanceState.getBudget(row);
         }
     }
 
@@ -301,10 +303,10 @@ public final class Clearing implements Allocator {
     public void updateForecasts() {
         Forecast total = Forecast.EMPTY;
         for (Child child : children) {
-            child.trackForecast(boundary.getCapacity());
+            child.trackForecast(allowanceState.getCapacity());
             total = total.plus(child.getForecast());
         }
-        boundary.getCapacity().setChildrenForecast(total);
+        allowanceState.getCapacity().setChildrenForecast(total);
         forecastChanged = false;
     }
 
@@ -335,7 +337,7 @@ public final class Clearing implements Allocator {
     }
 
     private boolean isDeferring() {
-        return pace.isDeferring() && boundary.getRecoveryPhase() == RecoveryPhase.NONE;
+        return pace.isDeferring() && allowanceState.getRecoveryPhase() == RecoveryPhase.NONE;
     }
 
     private boolean isDue(int row) {
@@ -343,13 +345,13 @@ public final class Clearing implements Allocator {
     }
 
     @Override
-    public void applySupply(Boundary.PriceListener listener) {
+    public void applySupply(AllowanceState.PriceListener listener) {
         balancer.applySignal(listener);
     }
 
     @Override
-    public void review() {
-        if (boundary.getRecoveryPhase() == RecoveryPhase.SYNCHRONIZING) {
+    public void recomputeAllSlots() {
+        if (allowanceState.getRecoveryPhase() == RecoveryPhase.SYNCHRONIZING) {
             rebuild.beginRebuild();
         }
         for (int row = 0; row < horizon.getRowCount(); row++) {
@@ -384,7 +386,7 @@ public final class Clearing implements Allocator {
             reportRow(row);
             // No row's input shows when a curtailment becomes due, or when a child that its targets depend on is cut
             // off.
-            if (boundary.isOpen(row) && (signals.exceedsCurtailmentLimit(row) || awaitsCurtailment(row))) {
+            if (allowanceState.isOpen(row) && (signals.exceedsCurtailmentLimit(row) || awaitsCurtailment(row))) {
                 markPrompt(row);
             } else {
                 rowsToReport.clear(row);
@@ -402,18 +404,18 @@ public final class Clearing implements Allocator {
             List<PeriodReport> reports = Arrays.stream(children)
                     .map(child -> child.getLink().getPeriodReport())
                     .toList();
-            boundary.getLink().setPeriodReport(PeriodReport.sumReports(reports));
+            allowanceState.getLink().setPeriodReport(PeriodReport.sumReports(reports));
         }
     }
 
     private boolean awaitsCurtailment(int row) {
-        Capacity capacity = boundary.getCapacity();
+        Capacity capacity = allowanceState.getCapacity();
         return !capacity.isCurtailmentDue() && sums.get(row, Summary.FLOOR) > capacity.getWatts(row);
     }
 
     private void reportRow(int row) {
         sums.copyTo(sum, row);
-        if (boundary.isOpen(row) && signals.hasOutdatedTerms(row, sum)) {
+        if (allowanceState.isOpen(row) && signals.hasOutdatedTerms(row, sum)) {
             schedule.requestClearing(row);
         }
         summaries.writeRow(row, sum, reviewedRows.get(row));
@@ -423,25 +425,27 @@ public final class Clearing implements Allocator {
 
     /** Releases the recalled allowance that no child holds or waits for. */
     private void releaseRecalled(int row, long floor) {
-        if (!boundary.isRoot() && boundary.getAllowance(row) > boundary.getTarget(row) && !relief.isLocked(row)) {
-            boundary.releaseUnused(
+        if (!allowanceState.isRoot()
+                && allowanceState.getAllowance(row) > allowanceState.getTarget(row)
+                && !relief.isLocked(row)) {
+            allowanceState.releaseUnused(
                     row, Math.max(Math.max(escrow.sumAllowances(row), floor), rebuild.getRetainedWatts(row)));
         }
     }
 
     /** Moves the allowance that a curtailment elsewhere may wait for. The next relief round can lock {@code row} before a tick does that. */
     void serveCurtailments(int row) {
-        if (boundary.isOpen(row) && hasAllForecasts()) {
+        if (allowanceState.isOpen(row) && hasAllForecasts()) {
             escrow.grantFloors(row);
-            releaseRecalled(row, boundary.getLink().getOutgoing(row, Summary.FLOOR));
+            releaseRecalled(row, allowanceState.getLink().getOutgoing(row, Summary.FLOOR));
         }
     }
 
     /** Returns whether {@code row} is closed, and so costs nothing, or a recovery or a curtailment may wait for it. */
     private boolean isUrgent(int row) {
-        return !boundary.allowsRelief(row, this)
+        return !allowanceState.allowsRelief(row, this)
                 || escrow.isOverloaded(row)
-                || boundary.getLink().getOutgoingHeader(Summary.Header.HAS_EXCESS) != 0;
+                || allowanceState.getLink().getOutgoingHeader(Summary.Header.HAS_EXCESS) != 0;
     }
 
     private void clearRow(int row) {
@@ -456,7 +460,7 @@ public final class Clearing implements Allocator {
         if (relief.hasOpenRound(row)) {
             pledges.selectRow(row);
         } else if (!relief.hasOpenRound(Horizon.toOppositeRow(row)) && !schedule.needsClearing(row)) {
-            pledges.updateSelection(row, boundary.getBudget(Horizon.toOppositeRow(row)));
+            pledges.updateSelection(row, allowanceState.getBudget(Horizon.toOppositeRow(row)));
         }
     }
 
@@ -477,14 +481,14 @@ public final class Clearing implements Allocator {
                     this::clearRow,
                     this::grantRow);
         }
-        int importPressure = ColdStart.computePressurePermille(boundary, Direction.IMPORT);
-        int exportPressure = ColdStart.computePressurePermille(boundary, Direction.EXPORT);
+        int importPressure = ColdStart.computePressurePermille(allowanceState, Direction.IMPORT);
+        int exportPressure = ColdStart.computePressurePermille(allowanceState, Direction.EXPORT);
         for (Child child : children) {
             child.getLink().setOutgoingHeader(Signal.Header.PRESSURE_PERMILLE, importPressure);
             child.getLink().setOutgoingHeader(Signal.Header.PRESSURE_PERMILLE + 1, exportPressure);
-            child.getLink().setCurves(boundary.getLink().getCurves());
-            child.getLink().setPeriods(boundary.getLink().getPeriods());
-            child.trackForecast(boundary.getCapacity());
+            child.getLink().setCurves(allowanceState.getLink().getCurves());
+            child.getLink().setPeriods(allowanceState.getLink().getPeriods());
+            child.trackForecast(allowanceState.getCapacity());
             if (!isDeferring() || child.isSwitching || !child.getLink().canDeferUpdate()) {
                 child.getLink().flush(network);
             }
@@ -515,44 +519,44 @@ public final class Clearing implements Allocator {
 
     @Override
     public int getPosition(int row) {
-        return boundary.getLink().getOutgoing(row, Summary.POSITION);
+        return allowanceState.getLink().getOutgoing(row, Summary.POSITION);
     }
 
     @Override
-    public void transfer(Codec codec) {
-        List<String> childIds = codec.transferList(listChildIds(), "", codec::transfer);
+    public void readOrWriteFields(Codec codec) {
+        List<String> childIds = codec.readOrWriteList(listChildIds(), "", codec::readOrWriteField);
         if (codec.isReading()) {
             linkChildren(childIds);
         }
         if (codec.getVersion() > 3) {
-            codec.transferBits(grossRows);
+            codec.readOrWriteBits(grossRows);
         }
         for (Child child : children) {
-            child.transfer(codec);
+            child.readOrWriteFields(codec);
             for (int row = 0; codec.isReading() && row < horizon.getRowCount(); row++) {
                 sums.addCurve(child, row);
             }
         }
         if (codec.getVersion() == 1) {
             // Skips the times until which this market counted as binding.
-            codec.transfer(new long[0]);
+            codec.readOrWriteField(new long[0]);
         }
 
-        balancer.transfer(codec);
-        codec.transferBits(rowsToReport);
-        schedule.transfer(codec);
-        headerChanged = codec.transfer(headerChanged);
+        balancer.readOrWriteFields(codec);
+        codec.readOrWriteBits(rowsToReport);
+        schedule.readOrWriteFields(codec);
+        headerChanged = codec.readOrWriteField(headerChanged);
         if (codec.getVersion() > 3) {
-            codec.transferBits(reviewedRows);
+            codec.readOrWriteBits(reviewedRows);
         } else {
-            reviewedRows.set(0, horizon.getRowCount(), codec.transfer(false));
+            reviewedRows.set(0, horizon.getRowCount(), codec.readOrWriteField(false));
         }
-        forecastChanged = codec.transfer(forecastChanged);
+        forecastChanged = codec.readOrWriteField(forecastChanged);
         if (codec.getVersion() > 1) {
-            relief.transfer(codec);
+            relief.readOrWriteFields(codec);
         }
         DiscardedTurns.skipDeadlockTimers(codec);
-        reservations.transfer(codec);
-        rebuild.transfer(codec);
+        reservations.readOrWriteFields(codec);
+        rebuild.readOrWriteFields(codec);
     }
 }

@@ -3,7 +3,7 @@ package org.gridmarket.core.clearing;
 import java.util.Arrays;
 import java.util.Map;
 import org.gridmarket.core.Apportionment;
-import org.gridmarket.core.allowance.Boundary;
+import org.gridmarket.core.allowance.AllowanceState;
 import org.gridmarket.core.allowance.Signal;
 import org.gridmarket.core.allowance.Summary;
 
@@ -12,7 +12,7 @@ import org.gridmarket.core.allowance.Summary;
  * have arrived, so safety depends on no curve and no clock. It holds scratch space only.
  */
 final class Escrow {
-    private final Boundary boundary;
+    private final AllowanceState allowanceState;
     private final Child[] children;
     private final CurveSums sums;
     private final ReliefRouter relief;
@@ -20,8 +20,13 @@ final class Escrow {
     private final long[] allowances;
     private final long[] requests;
 
-    Escrow(Boundary boundary, Child[] children, CurveSums sums, ReliefRouter relief, PledgeRebuild rebuild) {
-        this.boundary = boundary;
+    Escrow(
+            AllowanceState allowanceState,
+            Child[] children,
+            CurveSums sums,
+            ReliefRouter relief,
+            PledgeRebuild rebuild) {
+        this.allowanceState = allowanceState;
         this.children = children;
         this.sums = sums;
         this.relief = relief;
@@ -40,9 +45,9 @@ final class Escrow {
 
     /** Returns whether the children's sales in {@code row} must stop. Allowances bound only net flow, so they cannot do that. */
     boolean isOverloaded(int row) {
-        return boundary.isOverloaded(
+        return allowanceState.isOverloaded(
                 row,
-                boundary.getCapacity().getWatts(row) < 0
+                allowanceState.getCapacity().getWatts(row) < 0
                         ? Math.max(sumAllowances(row), sums.get(row, Summary.FLOOR))
                         : 0);
     }
@@ -51,20 +56,20 @@ final class Escrow {
     boolean isDrained(int row) {
         return isOverloaded(row)
                 && Arrays.stream(children).allMatch(child -> child.isDrained(row))
-                && !boundary.getCapacity().getSwitches().hasExcessFills(row, boundary.getCapacity());
+                && !allowanceState.getCapacity().getSwitches().hasExcessFills(row, allowanceState.getCapacity());
     }
 
     /** Returns the flow above which the children must curtail. Base load alone leaves them nothing to cut. */
     long getCurtailmentLimit(int row) {
-        long limit = boundary.getCurtailmentLimit(row, Long.MIN_VALUE);
+        long limit = allowanceState.getCurtailmentLimit(row, Long.MIN_VALUE);
         return Math.min(limit < 0 && isDrained(row) ? 0 : limit, rebuild.getCurtailmentLimit(row));
     }
 
     /** Grants toward the children's targets. A floor above an allowance, which a curtailment waits for, goes first. */
     void grant(int row) {
         long safeLimit = getUnwindLimit(row);
-        if (grantUpTo(row, true, safeLimit, safeLimit) && !boundary.isHeld() && !rebuild.isRebuilding(row)) {
-            grantUpTo(row, false, relief.limitGrants(row, boundary.getTradingLimit(row)), safeLimit);
+        if (grantUpTo(row, true, safeLimit, safeLimit) && !allowanceState.isHeld() && !rebuild.isRebuilding(row)) {
+            grantUpTo(row, false, relief.limitGrants(row, allowanceState.getTradingLimit(row)), safeLimit);
         }
     }
 
@@ -75,7 +80,7 @@ final class Escrow {
 
     /** Returns the sum of allowances that floors may reach. */
     long getUnwindLimit(int row) {
-        long limit = boundary.getUnwindLimit(row, isDrained(row));
+        long limit = allowanceState.getUnwindLimit(row, isDrained(row));
         return rebuild.canSelectRow(row) ? Math.max(limit, rebuild.getRetainedWatts(row)) : limit;
     }
 
@@ -114,7 +119,7 @@ final class Escrow {
         Arrays.setAll(
                 allowances,
                 index -> children[index].getAllowance(row) + wattsByChild.getOrDefault(children[index], 0L));
-        commitGrants(row, boundary.getSafeLimit(row));
+        commitGrants(row, allowanceState.getSafeLimit(row));
     }
 
     private void commitGrants(int row, long safeLimit) {

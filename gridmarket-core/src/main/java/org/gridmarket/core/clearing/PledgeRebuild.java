@@ -5,7 +5,7 @@ import java.util.List;
 import java.util.TreeMap;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
-import org.gridmarket.core.allowance.Boundary;
+import org.gridmarket.core.allowance.AllowanceState;
 import org.gridmarket.core.allowance.RecoveryPhase;
 import org.gridmarket.core.allowance.Summary;
 import org.gridmarket.core.state.Codec;
@@ -20,17 +20,17 @@ import org.gridmarket.core.time.Horizon;
 final class PledgeRebuild {
     private static final long NOT_RETAINED = Long.MIN_VALUE;
 
-    private final Boundary boundary;
+    private final AllowanceState allowanceState;
     private final Horizon horizon;
     private final Clearing clearing;
 
     /** Has both rows of each slot whose rebuild is unfinished. */
     private final TreeMap<Long, Long> retainedWattsByRowId = new TreeMap<>();
 
-    PledgeRebuild(Boundary boundary, Clearing clearing) {
-        this.boundary = boundary;
+    PledgeRebuild(AllowanceState allowanceState, Clearing clearing) {
+        this.allowanceState = allowanceState;
         this.clearing = clearing;
-        horizon = boundary.getHorizon();
+        horizon = allowanceState.getHorizon();
     }
 
     void beginRebuild() {
@@ -41,7 +41,7 @@ final class PledgeRebuild {
 
     /** A relief round that was open at the upgrade needs the headroom, and its pledges may be in flight, so it finishes first. */
     private void retainHeadroom(int row) {
-        long watts = boundary.getCapacity().getWatts(row);
+        long watts = allowanceState.getCapacity().getWatts(row);
         if (clearing.isLockedByRelief(row)) {
             watts = NOT_RETAINED;
         } else if (!clearing.isDrained(row)) {
@@ -77,7 +77,7 @@ final class PledgeRebuild {
                 ? NOT_RETAINED
                 : Math.min(
                         retainedWattsByRowId.getOrDefault(horizon.toRowId(row), NOT_RETAINED),
-                        boundary.getAllowance(row));
+                        allowanceState.getAllowance(row));
     }
 
     /** Finishes the rebuild of each slot that needs no curtailment. It must precede the grants of a tick. */
@@ -104,7 +104,8 @@ final class PledgeRebuild {
 
     /** Returns whether the slot of {@code row} has retained headroom, and the totals are current. */
     boolean canSelectRow(int row) {
-        return getRetainedWatts(row) != NOT_RETAINED && boundary.getRecoveryPhase() != RecoveryPhase.SYNCHRONIZING;
+        return getRetainedWatts(row) != NOT_RETAINED
+                && allowanceState.getRecoveryPhase() != RecoveryPhase.SYNCHRONIZING;
     }
 
     /** Returns whether the slot of {@code row} now has pledges in at most one row. */
@@ -126,7 +127,7 @@ final class PledgeRebuild {
 
     private boolean tryReturnPledges(int row, boolean usesRetainedWatts) {
         boolean fits = sumChildren(child -> Math.max(0, child.getAllowance(row)))
-                <= (usesRetainedWatts ? getLimit(row) : boundary.getUnwindLimit(row, clearing.isDrained(row)));
+                <= (usesRetainedWatts ? getLimit(row) : allowanceState.getUnwindLimit(row, clearing.isDrained(row)));
         if (fits) {
             clearing.getPledges().returnPledges(row);
         }
@@ -163,9 +164,9 @@ final class PledgeRebuild {
         return Arrays.stream(clearing.getChildren()).mapToLong(getWatts).sum();
     }
 
-    void transfer(Codec codec) {
+    void readOrWriteFields(Codec codec) {
         if (codec.getVersion() > 3) {
-            codec.transferMap(retainedWattsByRowId, 0L, watts -> codec.transfer((long) watts));
+            codec.readOrWriteMap(retainedWattsByRowId, 0L, watts -> codec.readOrWriteField((long) watts));
         } else {
             beginRebuild();
             continueRebuild();

@@ -131,11 +131,11 @@ final class ReliefParticipant {
         return child.getLink().getIncomingRelief().call();
     }
 
-    void transfer(Codec codec) {
-        bidLots = ReliefLot.transferLots(codec, bidLots);
-        requested = codec.transfer(requested);
+    void readOrWriteFields(Codec codec) {
+        bidLots = ReliefLot.readOrWriteLots(codec, bidLots);
+        requested = codec.readOrWriteField(requested);
         if (codec.getVersion() > 2) {
-            askLots = ReliefLot.transferLots(codec, askLots);
+            askLots = ReliefLot.readOrWriteLots(codec, askLots);
         }
     }
 }

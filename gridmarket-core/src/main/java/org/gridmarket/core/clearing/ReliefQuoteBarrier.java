@@ -57,8 +57,8 @@ final class ReliefQuoteBarrier {
                 && rowIds.stream().allMatch(rowId -> Collections.binarySearch(confirmedRowIds, rowId) >= 0);
     }
 
-    void transfer(Codec codec) {
-        deadlineMillis = codec.transfer(deadlineMillis);
-        waiting = codec.transfer(waiting);
+    void readOrWriteFields(Codec codec) {
+        deadlineMillis = codec.readOrWriteField(deadlineMillis);
+        waiting = codec.readOrWriteField(waiting);
     }
 }

@@ -10,8 +10,8 @@ import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
 import java.util.stream.Stream;
+import org.gridmarket.core.allowance.AllowanceState;
 import org.gridmarket.core.allowance.BidLimits;
-import org.gridmarket.core.allowance.Boundary;
 import org.gridmarket.core.allowance.Link;
 import org.gridmarket.core.allowance.RecoveryPhase;
 import org.gridmarket.core.allowance.ReliefCall;
@@ -34,7 +34,7 @@ import org.jspecify.annotations.Nullable;
 final class ReliefRouter implements ReliefExecutor {
     private static final int STEP_TIMEOUT_MILLIS = 3000;
 
-    private final Boundary boundary;
+    private final AllowanceState allowanceState;
     private final Horizon horizon;
     private final Clearing clearing;
     private final CurveSums sums;
@@ -51,12 +51,12 @@ final class ReliefRouter implements ReliefExecutor {
 
     private long deadlineMillis;
 
-    ReliefRouter(Boundary boundary, Clearing clearing, CurveSums sums, BiConsumer<String, Update> network) {
-        this.boundary = boundary;
+    ReliefRouter(AllowanceState allowanceState, Clearing clearing, CurveSums sums, BiConsumer<String, Update> network) {
+        this.allowanceState = allowanceState;
         this.clearing = clearing;
         this.sums = sums;
         this.network = network;
-        horizon = boundary.getHorizon();
+        horizon = allowanceState.getHorizon();
         quotes = new ChildReliefQuotes(horizon.getClock());
         barrier = new ReliefQuoteBarrier(horizon.getClock(), STEP_TIMEOUT_MILLIS);
     }
@@ -70,7 +70,7 @@ final class ReliefRouter implements ReliefExecutor {
         return !lockedRowIds.isEmpty()
                 && (lockedRowIds.contains(horizon.toRowId(row))
                         || lockedRowIds.contains(horizon.toRowId(Horizon.toOppositeRow(row))))
-                && boundary.allowsRelief(row, clearing);
+                && allowanceState.allowsRelief(row, clearing);
     }
 
     void removeChild(String childId) {
@@ -99,7 +99,7 @@ final class ReliefRouter implements ReliefExecutor {
 
     /** Returns whether the market holds allowance that has arrived with a step, and so belongs to the round. */
     private boolean hasUnforwardedTrade() {
-        Link link = boundary.getLink();
+        Link link = allowanceState.getLink();
         return link.hasReliefRequest()
                 && link.getIncomingRelief().call().step().isTrading()
                 && participantsById.values().stream().noneMatch(ReliefParticipant::isAwaited);
@@ -119,12 +119,12 @@ final class ReliefRouter implements ReliefExecutor {
             return limitWatts;
         }
         long unsoldWatts = limitWatts;
-        long unreservedWatts = boundary.getCapacity().getWatts(row);
+        long unreservedWatts = allowanceState.getCapacity().getWatts(row);
         for (ReliefParticipant participant : participantsById.values()) {
             unsoldWatts -= participant.getSoldWatts(horizon.toRowId(row));
             // In its own round, the market's sellers and buyers make room for each other.
             unreservedWatts -=
-                    participant.getRoundDepth() == boundary.getDepth() ? 0 : sumReservedWatts(participant, row);
+                    participant.getRoundDepth() == allowanceState.getDepth() ? 0 : sumReservedWatts(participant, row);
         }
         return Math.min(unsoldWatts, unreservedWatts);
     }
@@ -151,7 +151,7 @@ final class ReliefRouter implements ReliefExecutor {
         boolean wasOutdated = quotes.isOutdated();
         List<ReliefQuote> mergedQuotes = quotes.mergeQuotes();
         SortedSet<Long> rowIds =
-                new TreeSet<>(boundary.getLink().getIncomingRelief().offeredRowIds());
+                new TreeSet<>(allowanceState.getLink().getIncomingRelief().offeredRowIds());
         for (ReliefQuote quote : mergedQuotes) {
             int row = horizon.findTradingRow(quote.rowId());
             if (row >= 0 && quote.askWatts() > 0 && getExcessWatts(row) > 0) {
@@ -170,7 +170,7 @@ final class ReliefRouter implements ReliefExecutor {
     /** An ancestor's announcement can outlast the congestion, because it is not renewed during a round. */
     private boolean isCongested(long rowId) {
         int row = horizon.findTradingRow(rowId);
-        return row >= 0 && (getExcessWatts(row) > 0 || boundary.isAncestorBinding(row));
+        return row >= 0 && (getExcessWatts(row) > 0 || allowanceState.isAncestorBinding(row));
     }
 
     /** Closes the round at the children that have answered its purchase only after it closed here. No round may be open. */
@@ -208,7 +208,7 @@ final class ReliefRouter implements ReliefExecutor {
         return !quotes.isEmpty()
                 || !participantsById.isEmpty()
                 || !getAnnouncedRowIds()
-                        .equals(boundary.getLink().getIncomingRelief().offeredRowIds());
+                        .equals(allowanceState.getLink().getIncomingRelief().offeredRowIds());
     }
 
     @Override
@@ -223,13 +223,13 @@ final class ReliefRouter implements ReliefExecutor {
 
     @Override
     public long getExcessWatts(int row) {
-        return sums.get(row, Summary.BAND_POINTS) - boundary.getOwnLimit(row);
+        return sums.get(row, Summary.BAND_POINTS) - allowanceState.getOwnLimit(row);
     }
 
     @Override
     public BidLimits getBidLimits(int row) {
         return BidLimits.of(
-                boundary.getMaxFlow(row) - sums.get(row, Summary.FLOOR),
+                allowanceState.getMaxFlow(row) - sums.get(row, Summary.FLOOR),
                 getExcessWatts(row),
                 sums.get(row, Summary.OVERSIZED),
                 sums.get(row, Summary.UNSTARTED));
@@ -266,9 +266,9 @@ final class ReliefRouter implements ReliefExecutor {
 
     /** Returns what a later step of the round can grant. Below the round's own market, the allowance arrives with that step. */
     private long getGrantableWatts(ReliefCall request, int row) {
-        return request.depth() == boundary.getDepth()
+        return request.depth() == allowanceState.getDepth()
                 ? getFreeWatts(row)
-                : boundary.getCapacity().getWatts(row) - clearing.getExposure(row);
+                : allowanceState.getCapacity().getWatts(row) - clearing.getExposure(row);
     }
 
     private void sendRequests(ReliefCall request) {
@@ -278,7 +278,7 @@ final class ReliefRouter implements ReliefExecutor {
         }
         for (ReliefLot lot : request.lots()) {
             int row = horizon.findTradingRow(lot.rowId());
-            if (row >= 0 && boundary.allowsReliefStep(request.step(), row, clearing)) {
+            if (row >= 0 && allowanceState.allowsReliefStep(request.step(), row, clearing)) {
                 divideLot(request, lot, row, lotsByChildId);
             }
         }
@@ -315,7 +315,7 @@ final class ReliefRouter implements ReliefExecutor {
 
     /** Divides the sold relief that no bid can use between the children, in proportion to the offers that they have not sold. */
     private Map<String, List<ReliefLot>> divideUnusableLots(ReliefCall request) {
-        List<ReliefLot> lots = request.step() == ReliefStep.BUY && request.depth() == boundary.getDepth()
+        List<ReliefLot> lots = request.step() == ReliefStep.BUY && request.depth() == allowanceState.getDepth()
                 ? ReliefLot.mapWatts(request.lots(), lot -> lot.watts() - sumUsableWatts(request, lot))
                 : request.unusableLots();
         Map<String, List<ReliefLot>> lotsByChildId = new LinkedHashMap<>();
@@ -381,7 +381,7 @@ final class ReliefRouter implements ReliefExecutor {
         }
         int oppositeRow = Horizon.toOppositeRow(row);
         // In its own round, the market's sellers and buyers make room for each other.
-        boolean ownRound = request.depth() == boundary.getDepth();
+        boolean ownRound = request.depth() == allowanceState.getDepth();
         return Math.min(
                 lot.watts(),
                 switch (request.step()) {
@@ -392,7 +392,7 @@ final class ReliefRouter implements ReliefExecutor {
                         }
                         yield ownRound
                                 ? lot.watts()
-                                : (long) boundary.getCapacity().getWatts(oppositeRow)
+                                : (long) allowanceState.getCapacity().getWatts(oppositeRow)
                                         - sums.get(oppositeRow, Summary.FLOOR);
                     }
                     case BID, COMMIT_BID -> ownRound ? lot.watts() : getGrantableWatts(request, row);
@@ -439,7 +439,7 @@ final class ReliefRouter implements ReliefExecutor {
     }
 
     private long getFreeWatts(int row) {
-        return Math.max(0, boundary.getSafeLimit(row) - clearing.getExposure(row));
+        return Math.max(0, allowanceState.getSafeLimit(row) - clearing.getExposure(row));
     }
 
     @Override
@@ -453,8 +453,8 @@ final class ReliefRouter implements ReliefExecutor {
     private boolean hasTimedOut(ReliefCall request) {
         return horizon.getClock().getRealMillis() >= deadlineMillis
                 && (request.step() != ReliefStep.SELL
-                        || boundary.isHeld()
-                        || boundary.getRecoveryPhase() != RecoveryPhase.NONE
+                        || allowanceState.isHeld()
+                        || allowanceState.getRecoveryPhase() != RecoveryPhase.NONE
                         || request.lots().stream().allMatch(lot -> horizon.findTradingRow(lot.rowId()) < 0));
     }
 
@@ -514,17 +514,18 @@ final class ReliefRouter implements ReliefExecutor {
         quotes.invalidate();
     }
 
-    void transfer(Codec codec) {
-        quotes.transfer(codec, clearing.getChildren());
-        for (String childId : codec.transferList(List.copyOf(participantsById.keySet()), "", codec::transfer)) {
-            addParticipant(childId).transfer(codec);
+    void readOrWriteFields(Codec codec) {
+        quotes.readOrWriteFields(codec, clearing.getChildren());
+        for (String childId :
+                codec.readOrWriteList(List.copyOf(participantsById.keySet()), "", codec::readOrWriteField)) {
+            addParticipant(childId).readOrWriteFields(codec);
         }
-        lockedRowIds = codec.transferList(lockedRowIds, 0L, rowId -> codec.transfer((long) rowId));
-        recalling = codec.transfer(recalling);
-        deadlineMillis = codec.transfer(deadlineMillis);
+        lockedRowIds = codec.readOrWriteList(lockedRowIds, 0L, rowId -> codec.readOrWriteField((long) rowId));
+        recalling = codec.readOrWriteField(recalling);
+        deadlineMillis = codec.readOrWriteField(deadlineMillis);
         if (codec.getVersion() > 2) {
-            barrier.transfer(codec);
-            exhaustedRowIds = codec.transferList(exhaustedRowIds, 0L, rowId -> codec.transfer((long) rowId));
+            barrier.readOrWriteFields(codec);
+            exhaustedRowIds = codec.readOrWriteList(exhaustedRowIds, 0L, rowId -> codec.readOrWriteField((long) rowId));
         }
     }
 }

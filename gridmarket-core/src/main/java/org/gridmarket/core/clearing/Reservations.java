@@ -1,6 +1,6 @@
 package org.gridmarket.core.clearing;
 
-import org.gridmarket.core.allowance.Boundary;
+import org.gridmarket.core.allowance.AllowanceState;
 import org.gridmarket.core.allowance.Link;
 import org.gridmarket.core.state.Codec;
 
@@ -13,14 +13,14 @@ import org.gridmarket.core.state.Codec;
  */
 final class Reservations {
 
-    private final Boundary boundary;
+    private final AllowanceState allowanceState;
     private final Clearing clearing;
 
     /** The real time at which a child last began to report flow above its allowance. */
     private long reportMillis;
 
-    Reservations(Boundary boundary, Clearing clearing) {
-        this.boundary = boundary;
+    Reservations(AllowanceState allowanceState, Clearing clearing) {
+        this.allowanceState = allowanceState;
         this.clearing = clearing;
     }
 
@@ -35,9 +35,9 @@ final class Reservations {
 
     /** Notes a summary with flow above the child's allowance, which {@code isNew} if the last one had none in that row. */
     void receiveUnreservedFlow(boolean isNew) {
-        boundary.getCapacity().requestCheck();
+        allowanceState.getCapacity().requestCheck();
         if (isNew) {
-            reportMillis = boundary.getHorizon().getClock().getRealMillis();
+            reportMillis = allowanceState.getHorizon().getClock().getRealMillis();
         }
     }
 
@@ -52,9 +52,9 @@ final class Reservations {
         return true;
     }
 
-    void transfer(Codec codec) {
+    void readOrWriteFields(Codec codec) {
         if (codec.getVersion() > 3) {
-            reportMillis = codec.transfer(reportMillis);
+            reportMillis = codec.readOrWriteField(reportMillis);
         }
     }
 }

@@ -159,20 +159,20 @@ final class RowSchedule {
         }
     }
 
-    void transfer(Codec codec) {
-        codec.transferBits(rowsToClear);
-        codec.transferBits(rowsToGrant);
-        codec.transferBits(driftedRows);
-        nextDriftedRow = codec.transfer(nextDriftedRow);
+    void readOrWriteFields(Codec codec) {
+        codec.readOrWriteBits(rowsToClear);
+        codec.readOrWriteBits(rowsToGrant);
+        codec.readOrWriteBits(driftedRows);
+        nextDriftedRow = codec.readOrWriteField(nextDriftedRow);
         if (codec.getVersion() > 1) {
-            nextBatchRow = codec.transfer(nextBatchRow);
-            batchTick = codec.transfer(batchTick);
-            remainingRowCount = codec.transfer(remainingRowCount);
+            nextBatchRow = codec.readOrWriteField(nextBatchRow);
+            batchTick = codec.readOrWriteField(batchTick);
+            remainingRowCount = codec.readOrWriteField(remainingRowCount);
         }
         if (codec.getVersion() > 3) {
-            codec.transferBits(promptRows);
-            codec.transferBits(renewedPromptRows);
-            promptInterval = codec.transfer(promptInterval);
+            codec.readOrWriteBits(promptRows);
+            codec.readOrWriteBits(renewedPromptRows);
+            promptInterval = codec.readOrWriteField(promptInterval);
         }
     }
 }

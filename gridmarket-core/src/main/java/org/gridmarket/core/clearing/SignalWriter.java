@@ -1,7 +1,7 @@
 package org.gridmarket.core.clearing;
 
 import java.util.Arrays;
-import org.gridmarket.core.allowance.Boundary;
+import org.gridmarket.core.allowance.AllowanceState;
 import org.gridmarket.core.allowance.CurtailmentCauses;
 import org.gridmarket.core.allowance.Curve;
 import org.gridmarket.core.allowance.Signal;
@@ -21,7 +21,7 @@ final class SignalWriter {
     private final PledgeRebuild rebuild;
     private final Reservations reservations;
 
-    private final Boundary boundary;
+    private final AllowanceState allowanceState;
     private final Horizon horizon;
     private final QuoteHistory quotes;
     private final Child[] children;
@@ -29,14 +29,14 @@ final class SignalWriter {
     private final Curve scratchCurve = new Curve();
 
     SignalWriter(
-            Boundary boundary,
+            AllowanceState allowanceState,
             QuoteHistory quotes,
             Child[] children,
             CurveSums sums,
             Escrow escrow,
             Reservations reservations,
             PledgeRebuild rebuild) {
-        this.boundary = boundary;
+        this.allowanceState = allowanceState;
         this.quotes = quotes;
         this.children = children;
         this.sums = sums;
@@ -44,7 +44,7 @@ final class SignalWriter {
         this.rebuild = rebuild;
         this.reservations = reservations;
 
-        horizon = boundary.getHorizon();
+        horizon = allowanceState.getHorizon();
         planner = new TargetPlanner(children);
         curtailmentPlanner = new CurtailmentPlanner(children);
     }
@@ -66,28 +66,28 @@ final class SignalWriter {
      * @param hasReleases whether allowance has returned since the last grants
      */
     void clearRow(int row, boolean hasReleases) {
-        if (!boundary.isOpen(row)) {
+        if (!allowanceState.isOpen(row)) {
             return;
         }
         Curve sum = scratchCurve;
         sums.copyTo(sum, row);
-        quotes.setRent(row, RentCurve.computeRent(boundary, row, findRentLevel(row, sum)));
+        quotes.setRent(row, RentCurve.computeRent(allowanceState, row, findRentLevel(row, sum)));
         int terms = computeTerms(row, sum);
         long curtailmentLimit = escrow.getCurtailmentLimit(row);
         boolean curtailing = sum.get(Summary.FLOOR) > curtailmentLimit
                 || isCurtailmentUnfinished(row, curtailmentLimit)
                 || rebuild.isUnwinding(row);
-        if (!curtailing && hasReleases && sum.get(Summary.RENT_POINTS) <= boundary.getBudget(row)) {
+        if (!curtailing && hasReleases && sum.get(Summary.RENT_POINTS) <= allowanceState.getBudget(row)) {
             // Releases go to the targets that recalled them. Shared with each new request, they would complete none.
             grantRow(row);
         }
 
         // Unsold allowance goes to a waiting curtailment now. Counting on a later grant would let a sibling sell it
         // first.
-        long budget = escrow.sumAllowances(row) > boundary.getAllowance(row)
+        long budget = escrow.sumAllowances(row) > allowanceState.getAllowance(row)
                         || Arrays.stream(children).anyMatch(child -> child.hasWaitingCurtailment(row))
-                ? Math.min(boundary.getBudget(row), boundary.getAllowance(row))
-                : boundary.getBudget(row);
+                ? Math.min(allowanceState.getBudget(row), allowanceState.getAllowance(row))
+                : allowanceState.getBudget(row);
         boolean ranked = horizon.isRanked(Horizon.toSlot(row));
         long[] targets = curtailing
                 ? curtailmentPlanner.planTargets(row, curtailmentLimit)
@@ -96,7 +96,7 @@ final class SignalWriter {
             planner.applyDeadband(row, sum, budget, horizon.getRules().get(Parameter.DEADBAND_PERMILLE));
         }
 
-        long unsoldWatts = boundary.getMaxFlow(row) - sum.get(Summary.FLOOR);
+        long unsoldWatts = allowanceState.getMaxFlow(row) - sum.get(Summary.FLOOR);
         long missingWatts = computeMissingGoldWatts(row, sum, unsoldWatts);
         if (curtailing || (terms & Signal.CURTAIL_ALL) != 0) {
             signalCause(row, sum);
@@ -117,15 +117,16 @@ final class SignalWriter {
     private void signalCause(int row, Curve sum) {
         long flowWatts = sum.get(Summary.FLOOR) - sum.get(Summary.REQUIRED);
         int cause = rebuild.isUnwinding(row) || Arrays.stream(children).anyMatch(child -> child.hasUnreservedFlow(row))
-                ? CurtailmentCauses.pack(CauseKind.UNRESERVED_FLOW, boundary.getDepth())
-                : boundary.getCapacity()
+                ? CurtailmentCauses.pack(CauseKind.UNRESERVED_FLOW, allowanceState.getDepth())
+                : allowanceState
+                        .getCapacity()
                         .getCauses()
                         .findCause(
-                                boundary,
+                                allowanceState,
                                 row,
-                                flowWatts > boundary.getCapacity().getWatts(row));
+                                flowWatts > allowanceState.getCapacity().getWatts(row));
         if (cause == CurtailmentCauses.NONE && !hasMandatoryTargets(row)) {
-            cause = CurtailmentCauses.pack(CauseKind.LOST_OFFSET, boundary.getDepth());
+            cause = CurtailmentCauses.pack(CauseKind.LOST_OFFSET, allowanceState.getDepth());
         }
         for (int index = 0; cause != CurtailmentCauses.NONE && index < children.length; index++) {
             children[index].getLink().setOutgoing(row, Signal.CAUSE, cause);
@@ -134,7 +135,7 @@ final class SignalWriter {
 
     /** Returns the least headroom that the children must free for an oversized gold order, below this market or an ancestor. */
     private long computeMissingGoldWatts(int row, Curve sum, long unsoldWatts) {
-        int goldFloor = boundary.getGoldFloor(row);
+        int goldFloor = allowanceState.getGoldFloor(row);
         long watts = goldFloor == Integer.MIN_VALUE ? Integer.MAX_VALUE : sum.get(Summary.FLOOR) - goldFloor;
         long stepWatts = sum.get(Summary.GOLD_STEP) == 0 ? 0 : SummaryWriter.mergeGoldSteps(children, row, unsoldWatts);
         return stepWatts == 0 ? watts : Math.min(watts, stepWatts - unsoldWatts);
@@ -169,41 +170,41 @@ final class SignalWriter {
     }
 
     void grantRow(int row) {
-        if (boundary.isOpen(row)) {
+        if (allowanceState.isOpen(row)) {
             escrow.grant(row);
         }
     }
 
     private int findRentLevel(int row, Curve sum) {
-        return Math.max(sum.findRentLevel(boundary.getOwnLimit(row)), boundary.getRentLevel(row));
+        return Math.max(sum.findRentLevel(allowanceState.getOwnLimit(row)), allowanceState.getRentLevel(row));
     }
 
     /** Returns the terms for the children that follow from the summed curve. */
     private int computeTerms(int row, Curve sum) {
         int slot = Horizon.toSlot(row);
-        long ownLimit = boundary.getOwnLimit(row);
+        long ownLimit = allowanceState.getOwnLimit(row);
         int rentLevel = findRentLevel(row, sum);
-        int openLevelCount = boundary.getOpenLevelCount(row);
+        int openLevelCount = allowanceState.getOpenLevelCount(row);
         while (openLevelCount > 0 && isHeldBack(sum, ownLimit, slot, openLevelCount - 1)) {
             openLevelCount--;
         }
         boolean binding = rentLevel > 0
-                ? rentLevel > boundary.getRentLevel(row)
-                : openLevelCount < boundary.getOpenLevelCount(row);
+                ? rentLevel > allowanceState.getRentLevel(row)
+                : openLevelCount < allowanceState.getOpenLevelCount(row);
         int terms = Signal.packTerms(
-                rentLevel, openLevelCount, binding ? boundary.getDepth() : boundary.getBindingDepth(row));
+                rentLevel, openLevelCount, binding ? allowanceState.getDepth() : allowanceState.getBindingDepth(row));
         long unclaimedWatts = Math.max(0, ownLimit - sum.get(Summary.FLOOR)) - sum.get(Summary.GOLD_CLAIM);
         // A release precedes gold, and may stop at its minimum power with part of its grant unused.
         boolean isGoldUnmet = sum.get(Summary.GOLD_CLAIM) > 0 && unclaimedWatts < sums.getReleaseWatts(row);
-        terms |= boundary.getClaimFlags(row)
+        terms |= allowanceState.getClaimFlags(row)
                 | (sum.get(Summary.GOLD_STEP) > 0 ? Signal.GOLD_OVERSIZED : 0)
                 | (isGoldUnmet ? Signal.GOLD_ONLY : 0)
                 | (unclaimedWatts < sum.get(Summary.SILVER_CLAIM) ? Signal.NO_BRONZE : 0);
         if (rentLevel == RentCurve.TOP_LEVEL) {
-            if (!boundary.isAncestorRationing(row) && fitsWithoutDemand(row, sum, Summary.OVERSIZED)) {
+            if (!allowanceState.isAncestorRationing(row) && fitsWithoutDemand(row, sum, Summary.OVERSIZED)) {
                 terms |= Signal.OVERSIZED_ONLY;
             }
-            if (!boundary.isAncestorRationingStarted(row) && fitsWithoutDemand(row, sum, Summary.UNSTARTED)) {
+            if (!allowanceState.isAncestorRationingStarted(row) && fitsWithoutDemand(row, sum, Summary.UNSTARTED)) {
                 terms |= Signal.UNSTARTED_ONLY;
             }
         }
@@ -215,19 +216,19 @@ final class SignalWriter {
 
     /** Returns whether the congested {@code row} fits this market's own limit without the demand in {@code column}. */
     private boolean fitsWithoutDemand(int row, Curve sum, int column) {
-        return (boundary.isAncestorBinding(row) || sum.get(column) > 0)
-                && sum.get(Summary.BAND_POINTS) - sum.get(column) <= boundary.getOwnLimit(row);
+        return (allowanceState.isAncestorBinding(row) || sum.get(column) > 0)
+                && sum.get(Summary.BAND_POINTS) - sum.get(column) <= allowanceState.getOwnLimit(row);
     }
 
     /** Returns whether the overloaded {@code row} may have fills, and no mandatory targets can make the flow fit a negative capacity. */
     private boolean mustCurtailAll(int row) {
-        long capacityWatts = boundary.getCapacity().getWatts(row);
-        return boundary.mustCurtailAll(row)
+        long capacityWatts = allowanceState.getCapacity().getWatts(row);
+        return allowanceState.mustCurtailAll(row)
                 || (capacityWatts < 0
                         && escrow.getCurtailmentLimit(row) <= capacityWatts
                         && Math.max(
                                         curtailmentPlanner.sumLowestFloors(row),
-                                        -boundary.getCapacity().getWatts(Horizon.toOppositeRow(row)))
+                                        -allowanceState.getCapacity().getWatts(Horizon.toOppositeRow(row)))
                                 > capacityWatts);
     }
 

@@ -1,6 +1,6 @@
 package org.gridmarket.core.clearing;
 
-import org.gridmarket.core.allowance.Boundary;
+import org.gridmarket.core.allowance.AllowanceState;
 import org.gridmarket.core.allowance.Curve;
 import org.gridmarket.core.allowance.Summary;
 import org.gridmarket.core.time.Horizon;
@@ -10,49 +10,49 @@ final class SummaryWriter {
     /** Only views read a root's bands, and cutting them visits every child. A wider root shows its queue as one band. */
     private static final int MAX_BANDED_ROOT_CHILD_COUNT = 1000;
 
-    private final Boundary boundary;
+    private final AllowanceState allowanceState;
     private final Horizon horizon;
     private final Child[] children;
     private final CurveSums sums;
     private final Escrow escrow;
 
-    SummaryWriter(Boundary boundary, Child[] children, CurveSums sums, Escrow escrow) {
-        this.boundary = boundary;
+    SummaryWriter(AllowanceState allowanceState, Child[] children, CurveSums sums, Escrow escrow) {
+        this.allowanceState = allowanceState;
         this.children = children;
         this.sums = sums;
         this.escrow = escrow;
 
-        horizon = boundary.getHorizon();
+        horizon = allowanceState.getHorizon();
     }
 
     /** Caps {@code sum}, and writes it if {@code exact} or past the deadband. */
     void writeRow(int row, Curve sum, boolean exact) {
-        if (boundary.isAncestorOverloaded(row)) {
-            boundary.reportDrained(row, escrow.isDrained(row));
+        if (allowanceState.isAncestorOverloaded(row)) {
+            allowanceState.reportDrained(row, escrow.isDrained(row));
         }
         capFloor(row, sum);
-        if (boundary.isTargetMandatory(row)) {
+        if (allowanceState.isTargetMandatory(row)) {
             excludeCutOffChildren(row, sum);
         }
-        if (sum.get(Summary.GOLD_STEP) > 0 && !boundary.isRoot()) {
-            long unsoldWatts = boundary.getMaxFlow(row) - sum.get(Summary.FLOOR);
+        if (sum.get(Summary.GOLD_STEP) > 0 && !allowanceState.isRoot()) {
+            long unsoldWatts = allowanceState.getMaxFlow(row) - sum.get(Summary.FLOOR);
             sum.add(Summary.GOLD_STEP, mergeGoldSteps(children, row, unsoldWatts) - sum.get(Summary.GOLD_STEP));
         }
-        sum.applyCapacity(boundary, row);
+        sum.applyCapacity(allowanceState, row);
         long stepWatts = sum.get(Summary.MIN_STEP);
-        if (stepWatts > 0 && !boundary.isRoot()) {
+        if (stepWatts > 0 && !allowanceState.isRoot()) {
             sum.add(Summary.MIN_STEP, sums.findMinStepWatts(children, row) - stepWatts);
         }
         if (exact
                 || horizon.isRanked(Horizon.toSlot(row))
                 || sums.hasPendingRelease(row)
-                || sum.passesDeadband(boundary, row)) {
-            if (boundary.isRoot() && children.length > MAX_BANDED_ROOT_CHILD_COUNT) {
+                || sum.passesDeadband(allowanceState, row)) {
+            if (allowanceState.isRoot() && children.length > MAX_BANDED_ROOT_CHILD_COUNT) {
                 sum.getQueue().add(0, sum.get(Summary.BAND_POINTS) - sum.get(Summary.FLOOR));
             } else {
                 TargetPlanner.collectQueues(children, row, sum);
             }
-            sum.writeSummary(boundary.getLink(), row);
+            sum.writeSummary(allowanceState.getLink(), row);
         }
     }
 
@@ -73,7 +73,7 @@ final class SummaryWriter {
     /** Allowance above this market's capacity can unblock no curtailment below it, and an ancestor may need it back. */
     private void capFloor(int row, Curve sum) {
         long floor = sum.get(Summary.FLOOR);
-        long capacityWatts = Math.max(0, boundary.getCapacity().getWatts(row));
+        long capacityWatts = Math.max(0, allowanceState.getCapacity().getWatts(row));
         if (floor > capacityWatts) {
             long committedWatts = Math.max(escrow.sumAllowances(row), sum.get(Summary.POSITION));
             sum.add(Summary.FLOOR, Math.min(0, Math.max(capacityWatts, committedWatts) - floor));
@@ -101,7 +101,7 @@ final class SummaryWriter {
             }
         }
         for (int field = Summary.Header.FINAL_SECOND; field < totals.length; field++) {
-            boundary.getLink().setOutgoingHeader(field, totals[field]);
+            allowanceState.getLink().setOutgoingHeader(field, totals[field]);
         }
     }
 }

@@ -38,12 +38,13 @@ public final class Rules {
     }
 
     /** Transfers the values by key, so that a release can add or reorder parameters. */
-    public void transfer(Codec codec) {
+    public void readOrWriteFields(Codec codec) {
         Map<String, Long> values = new LinkedHashMap<>();
-        codec.transferList(
+        codec.readOrWriteList(
                         List.copyOf(parameters.toMap().entrySet()),
                         Map.entry("", 0L),
-                        entry -> Map.entry(codec.transfer(entry.getKey()), codec.transfer((long) entry.getValue())))
+                        entry -> Map.entry(codec.readOrWriteField(entry.getKey()), codec.readOrWriteField((long)
+                                entry.getValue())))
                 .forEach(entry -> values.put(entry.getKey(), entry.getValue()));
         setParameters(MarketParameters.fromStoredValues(values));
     }

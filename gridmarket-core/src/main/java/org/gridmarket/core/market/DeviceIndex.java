@@ -5,7 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import org.gridmarket.core.Hashing;
-import org.gridmarket.core.Limits;
+import org.gridmarket.core.InputBounds;
 import org.gridmarket.core.book.CommandPrefetcher;
 import org.gridmarket.core.book.Feeder;
 import org.gridmarket.core.order.Command;
@@ -68,7 +68,7 @@ final class DeviceIndex {
     }
 
     Market getMarket(int location) {
-        return Objects.requireNonNull(feeders.get(location / Limits.MAX_DEVICES_PER_FEEDER));
+        return Objects.requireNonNull(feeders.get(location / InputBounds.MAX_DEVICES_PER_FEEDER));
     }
 
     Feeder getFeeder(int location) {
@@ -76,7 +76,7 @@ final class DeviceIndex {
     }
 
     static int getRow(int location) {
-        return location % Limits.MAX_DEVICES_PER_FEEDER;
+        return location % InputBounds.MAX_DEVICES_PER_FEEDER;
     }
 
     /** Indexes the devices of {@code market} from {@code firstRow} on. */
@@ -87,7 +87,7 @@ final class DeviceIndex {
             }
             feeders.set(feeders.indexOf(null), market);
         }
-        int firstLocation = feeders.indexOf(market) * Limits.MAX_DEVICES_PER_FEEDER;
+        int firstLocation = feeders.indexOf(market) * InputBounds.MAX_DEVICES_PER_FEEDER;
         for (int row = firstRow; row < devices.getDeviceCount(); row++) {
             locationsByHash.put(Hashing.hashText(devices.getId(row)), firstLocation + row);
         }

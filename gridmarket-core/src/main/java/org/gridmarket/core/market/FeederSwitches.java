@@ -92,15 +92,15 @@ final class FeederSwitches {
             throw new InvalidInputException("feeder '" + begin.marketId() + "' is not attached to its parent yet");
         }
         // The old ancestors stop relying on the feeder's base load while they can still curtail its fills.
-        SwitchState.FeederFlow baseLoad =
-                new SwitchState.FeederFlow(feeder.getBoundary().getCapacity().getSubtreeForecast(), new TreeMap<>());
+        SwitchState.FeederFlow baseLoad = new SwitchState.FeederFlow(
+                feeder.getAllowanceState().getCapacity().getSubtreeForecast(), new TreeMap<>());
         for (String marketId : opened.listInvolvedIds()) {
             markets.get(marketId).prepareForChange();
             FeederTransfer.recordCause(markets.get(marketId));
             if (!opened.newAncestorIds().contains(marketId)) {
                 Market market = markets.get(marketId);
                 market.getSwitches().addReservation(begin.marketId(), baseLoad, /* isDetached= */ false);
-                market.getBoundary().getCapacity().requestVersion();
+                market.getAllowanceState().getCapacity().requestVersion();
                 market.review();
             }
         }
@@ -121,7 +121,7 @@ final class FeederSwitches {
         boolean isReserved = open.phase() == Phase.TRANSFERRED
                 && open.versionsByMarketId().entrySet().stream()
                         .allMatch(entry -> markets.get(entry.getKey())
-                                        .getBoundary()
+                                        .getAllowanceState()
                                         .getCapacity()
                                         .getEffectiveVersion()
                                 >= entry.getValue());
@@ -129,17 +129,17 @@ final class FeederSwitches {
             throw new InvalidInputException(
                     "the switch of feeder '" + feeder.getNode().id() + "' is not reserved, so it cannot be confirmed");
         }
-        feeder.getBoundary().getHorizon().deferTradingTo(fromMillis / 1000);
+        feeder.getAllowanceState().getHorizon().deferTradingTo(fromMillis / 1000);
         endSwitch(markets, feeder, open);
         open.listInvolvedIds()
-                .forEach(id -> markets.get(id).getBoundary().getHorizon().deferTradingTo(fromMillis / 1000));
+                .forEach(id -> markets.get(id).getAllowanceState().getHorizon().deferTradingTo(fromMillis / 1000));
     }
 
     private static void endSwitch(MarketRegistry markets, Market feeder, FeederSwitch open) {
         for (String marketId : open.listInvolvedIds()) {
             Market market = markets.get(marketId);
             market.prepareForChange();
-            if (market.getBoundary()
+            if (market.getAllowanceState()
                     .getCapacity()
                     .endReservation(feeder.getNode().id())) {
                 market.applyMeasuredExcess();

@@ -7,7 +7,7 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
-import org.gridmarket.core.allowance.Boundary;
+import org.gridmarket.core.allowance.AllowanceState;
 import org.gridmarket.core.allowance.Capacity;
 import org.gridmarket.core.allowance.SupplySignal;
 import org.gridmarket.core.allowance.SwitchState;
@@ -50,7 +50,7 @@ final class FeederTransfer {
                 .skip(open.findCommonDepth())
                 .map(markets::get)
                 .toList();
-        allowances = new long[feeder.getBoundary().getHorizon().getRowCount()];
+        allowances = new long[feeder.getAllowanceState().getHorizon().getRowCount()];
         Arrays.setAll(allowances, row -> Math.max(0, feeder.getAllocator().getPosition(row)));
     }
 
@@ -62,7 +62,7 @@ final class FeederTransfer {
     boolean isReady() {
         if (!isSettled(getLast(source), feeder)
                 || IntStream.range(0, allowances.length)
-                        .anyMatch(row -> feeder.getBoundary().getAllowance(row) < allowances[row])) {
+                        .anyMatch(row -> feeder.getAllowanceState().getAllowance(row) < allowances[row])) {
             return false;
         }
         for (int index = 1; index < source.size(); index++) {
@@ -76,7 +76,7 @@ final class FeederTransfer {
         return isReturn
                 || (isEffective(feeder)
                         && source.stream().skip(1).allMatch(FeederTransfer::isEffective)
-                        && !getLast(destination).getBoundary().isRetired());
+                        && !getLast(destination).getAllowanceState().isRetired());
     }
 
     private static boolean isSettled(Market parent, Market child) {
@@ -90,7 +90,7 @@ final class FeederTransfer {
     }
 
     private static boolean isEffective(Market market) {
-        Capacity capacity = market.getBoundary().getCapacity();
+        Capacity capacity = market.getAllowanceState().getCapacity();
         return capacity.getEffectiveVersion() == capacity.getRequestedVersion()
                 && !capacity.hasExcess()
                 && capacity.computeExcessWatts(market::computeExcessWatts) <= 0;
@@ -99,7 +99,7 @@ final class FeederTransfer {
     /** Where {@code child} nets the feeder's flow against a sibling's pledge, {@code parent} must accept that pledge. */
     private boolean canRelease(Market parent, Market child) {
         IntPredicate needsPledge =
-                row -> allowances[row] > Math.max(0, child.getBoundary().getAllowance(row));
+                row -> allowances[row] > Math.max(0, child.getAllowanceState().getAllowance(row));
         return IntStream.range(0, allowances.length)
                 .filter(needsPledge)
                 .allMatch(
@@ -111,11 +111,11 @@ final class FeederTransfer {
         source.forEach(Market::prepareForChange);
         destination.forEach(Market::prepareForChange);
         feeder.prepareForChange();
-        Boundary boundary = feeder.getBoundary();
+        AllowanceState allowanceState = feeder.getAllowanceState();
         for (int row = 0; row < allowances.length; row++) {
-            boundary.releaseDownTo(row, allowances[row]);
+            allowanceState.releaseDownTo(row, allowances[row]);
         }
-        feeder.flushLink(boundary.getLink());
+        feeder.flushLink(allowanceState.getLink());
         getLast(source).getSwitches().addFormerChild(feederId);
         destination.stream().skip(1).forEach(FeederTransfer::recordCause);
         getTransfer(getLast(destination)).takeChild(getTransfer(getLast(source)), feederId);
@@ -144,9 +144,9 @@ final class FeederTransfer {
     }
 
     private Map<String, Long> updateReservations() {
-        Horizon horizon = feeder.getBoundary().getHorizon();
-        SwitchState.FeederFlow flow =
-                new SwitchState.FeederFlow(feeder.getBoundary().getCapacity().getSubtreeForecast(), new TreeMap<>());
+        Horizon horizon = feeder.getAllowanceState().getHorizon();
+        SwitchState.FeederFlow flow = new SwitchState.FeederFlow(
+                feeder.getAllowanceState().getCapacity().getSubtreeForecast(), new TreeMap<>());
         for (int row = 0; row < allowances.length; row++) {
             if (allowances[row] > 0 || !feeder.getAllocator().isDrained(row)) {
                 flow.wattsByRowId().put(horizon.toRowId(row), allowances[row]);
@@ -166,7 +166,7 @@ final class FeederTransfer {
                                     source.contains(market));
                     versionsByMarketId.put(
                             market.getNode().id(),
-                            market.getBoundary().getCapacity().requestVersion());
+                            market.getAllowanceState().getCapacity().requestVersion());
                 }
             }
         }
@@ -182,7 +182,7 @@ final class FeederTransfer {
 
     /** Below a new ancestor that has no room for the feeder, no sibling may use that part of the feeder's allowance. */
     private void recordBorrowedAllowance() {
-        Horizon horizon = feeder.getBoundary().getHorizon();
+        Horizon horizon = feeder.getAllowanceState().getHorizon();
         for (int row = 0; row < allowances.length; row++) {
             long excessWatts = 0;
             for (int index = 2; index < destination.size() && allowances[row] > 0; index++) {
@@ -190,7 +190,7 @@ final class FeederTransfer {
                 excessWatts = Math.max(
                         excessWatts,
                         parent.getAllocator().getExposure(row)
-                                - parent.getBoundary().getCapacity().getWatts(row));
+                                - parent.getAllowanceState().getCapacity().getWatts(row));
                 destination
                         .get(index)
                         .getSwitches()
@@ -203,26 +203,27 @@ final class FeederTransfer {
 
     /** Adds the feeder to each link of {@code path}, or with a {@code sign} of -1 subtracts it. */
     private void shiftPath(List<Market> path, int sign) {
-        SupplySignal supply = feeder.getBoundary().getLink().getSupplySignal();
+        SupplySignal supply = feeder.getAllowanceState().getLink().getSupplySignal();
         for (int index = path.size() - 1; index > 0; index--) {
             Market market = path.get(index);
-            Boundary boundary = market.getBoundary();
+            AllowanceState allowanceState = market.getAllowanceState();
             getTransfer(path.get(index - 1)).shiftSignal(market.getNode().id(), sign, allowances, supply);
             for (int row = 0; sign < 0 && row < allowances.length; row++) {
-                boundary.releaseDownTo(row, boundary.getAllowance(row) - allowances[row]);
+                allowanceState.releaseDownTo(row, allowanceState.getAllowance(row) - allowances[row]);
             }
             ((Clearing) market.getAllocator()).refreshTotals();
-            boundary.getCapacity()
-                    .exemptSwitchedLoad(feeder.getBoundary().getCapacity().getSubtreeForecast(), sign);
+            allowanceState
+                    .getCapacity()
+                    .exemptSwitchedLoad(feeder.getAllowanceState().getCapacity().getSubtreeForecast(), sign);
             market.applyForecastChange(CauseKind.UNRESERVED_FLOW);
-            market.getAllocator().review();
-            market.flushLink(boundary.getLink());
+            market.getAllocator().recomputeAllSlots();
+            market.flushLink(allowanceState.getLink());
         }
     }
 
     /** The feeder's flow can cause an excess in a row whose capacity does not fall. */
     static void recordCause(Market market) {
-        Capacity capacity = market.getBoundary().getCapacity();
+        Capacity capacity = market.getAllowanceState().getCapacity();
         capacity.getCauses().recordAddedFlow(capacity, market.getAllocator());
     }
 

@@ -2,7 +2,7 @@ package org.gridmarket.core.market;
 
 import java.util.ArrayList;
 import java.util.List;
-import org.gridmarket.core.allowance.Boundary;
+import org.gridmarket.core.allowance.AllowanceState;
 import org.gridmarket.core.allowance.SwitchState;
 import org.gridmarket.core.book.Feeder;
 import org.gridmarket.core.clearing.Clearing;
@@ -31,14 +31,15 @@ final class JointOutage {
 
     private static void curtailSlot(MarketRegistry markets, Market parent, int slot) {
         boolean isPledged = Direction.BOTH.stream()
-                .anyMatch(direction -> parent.getBoundary().getAllowance(Horizon.toRow(slot, direction)) < 0);
+                .anyMatch(direction -> parent.getAllowanceState().getAllowance(Horizon.toRow(slot, direction)) < 0);
         List<Market> feeders = new ArrayList<>();
-        long tradingSecond = parent.getBoundary().getHorizon().getTradingSecond();
+        long tradingSecond = parent.getAllowanceState().getHorizon().getTradingSecond();
         if (!isPledged
                 && collectFeeders(markets, parent, slot, feeders)
                 // In the running slot, all fills must end in the same second.
                 && feeders.stream()
-                        .allMatch(market -> market.getBoundary().getHorizon().getTradingSecond() == tradingSecond)) {
+                        .allMatch(market ->
+                                market.getAllowanceState().getHorizon().getTradingSecond() == tradingSecond)) {
             for (Market market : feeders) {
                 market.prepareForChange();
                 ((Feeder) market.getAllocator()).curtailSlot(slot);
@@ -59,10 +60,10 @@ final class JointOutage {
                 return true;
             }
             feeders.add(market);
-            Boundary boundary = market.getBoundary();
+            AllowanceState allowanceState = market.getAllowanceState();
             // With fills on one side only, no position overflows during the cut.
-            return boundary.mustCurtailAll(row)
-                    && boundary.mustCurtailAll(oppositeRow)
+            return allowanceState.mustCurtailAll(row)
+                    && allowanceState.mustCurtailAll(oppositeRow)
                     && (feeder.isDrained(row) || feeder.isDrained(oppositeRow));
         }
         return market.listChildIds().stream()

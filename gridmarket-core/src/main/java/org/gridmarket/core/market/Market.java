@@ -7,7 +7,7 @@ import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 import org.gridmarket.core.InvalidInputException;
 import org.gridmarket.core.allowance.Allocator;
-import org.gridmarket.core.allowance.Boundary;
+import org.gridmarket.core.allowance.AllowanceState;
 import org.gridmarket.core.allowance.Capacity;
 import org.gridmarket.core.allowance.Link;
 import org.gridmarket.core.allowance.RecoveryPhase;
@@ -42,14 +42,14 @@ import org.gridmarket.core.view.Quote;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One node of the network as a market. Its {@link Boundary} says what it may do, from the parent's signals or, at a
+ * One node of the network as a market. Its {@link AllowanceState} says what it may do, from the parent's signals or, at a
  * root, from supply. Its {@link Allocator} hands that on, to orders or to children.
  */
 final class Market {
     private List<String> ancestorIds;
     private final ShardContext context;
     private final Horizon horizon;
-    private final Boundary boundary;
+    private final AllowanceState allowanceState;
     private final Supply supply;
     private final OperatorState operatorState;
     private final ClosingCorrections corrections;
@@ -58,7 +58,7 @@ final class Market {
     private final @Nullable FeederSupply feederSupply;
     private final ReliefCoordinator relief;
     private final BiConsumer<String, Update> network;
-    private final Boundary.PriceListener priceListener = this::applyPriceChange;
+    private final AllowanceState.PriceListener priceListener = this::applyPriceChange;
 
     private boolean open;
 
@@ -95,20 +95,20 @@ final class Market {
         this.context = context;
         horizon = new Horizon(context.rules, context.clock);
         nextReviewMillis = horizon.getNextReviewMillis();
-        boundary = new Boundary(node, ancestorIds.size(), horizon);
-        supply = new Supply(boundary);
+        allowanceState = new AllowanceState(node, ancestorIds.size(), horizon);
+        supply = new Supply(allowanceState);
         operatorState = new OperatorState(horizon);
-        corrections = new ClosingCorrections(node.id(), boundary, this::emitPosting, context.output::onSettled);
-        quotes = new QuoteHistory(boundary);
+        corrections = new ClosingCorrections(node.id(), allowanceState, this::emitPosting, context.output::onSettled);
+        quotes = new QuoteHistory(allowanceState);
         network = (recipientId, update) -> context.send(node.id(), recipientId, update);
         List<String> pathIds = new ArrayList<>(ancestorIds);
         pathIds.add(node.id());
         allocator = node.kind() == NodeKind.FEEDER
-                ? new Feeder(pathIds, boundary, quotes, context.workspace, context.pace, FairSharePolicy::new)
-                : new Clearing(boundary, quotes, context.pace, network);
+                ? new Feeder(pathIds, allowanceState, quotes, context.scratch, context.pace, FairSharePolicy::new)
+                : new Clearing(allowanceState, quotes, context.pace, network);
         feederSupply = allocator instanceof Feeder feeder ? feeder.getSupply() : null;
         relief = new ReliefCoordinator(
-                boundary,
+                allowanceState,
                 allocator,
                 allocator instanceof Feeder feeder
                         ? feeder.getReliefExecutor()
@@ -117,7 +117,7 @@ final class Market {
     }
 
     NetworkNode getNode() {
-        return boundary.getCapacity().getNode();
+        return allowanceState.getCapacity().getNode();
     }
 
     /** Returns the node with the parent that the operator has last confirmed. */
@@ -138,11 +138,11 @@ final class Market {
             }
         }
         ancestorIds = newAncestorIds;
-        boundary.setParentId(ancestorIds.get(ancestorIds.size() - 1));
+        allowanceState.setParentId(ancestorIds.get(ancestorIds.size() - 1));
     }
 
     SwitchState getSwitches() {
-        return boundary.getCapacity().getSwitches();
+        return allowanceState.getCapacity().getSwitches();
     }
 
     boolean isInReliefRound() {
@@ -158,7 +158,7 @@ final class Market {
     void setLocalPeer(Link link, @Nullable Market peer, Link peerLink) {
         link.setLocalPeer(
                 peer == null ? null : update -> peer.receive(peerLink, update), peer != null && peer.isFeeder());
-        if (link == boundary.getLink()) {
+        if (link == allowanceState.getLink()) {
             localParent = peer;
             localParentLink = peerLink;
         }
@@ -175,8 +175,8 @@ final class Market {
         }
     }
 
-    Boundary getBoundary() {
-        return boundary;
+    AllowanceState getAllowanceState() {
+        return allowanceState;
     }
 
     OperatorState getOperatorState() {
@@ -200,11 +200,11 @@ final class Market {
     }
 
     boolean isRecovering() {
-        return boundary.getRecoveryPhase() != RecoveryPhase.NONE;
+        return allowanceState.getRecoveryPhase() != RecoveryPhase.NONE;
     }
 
     long getIdleUntilMillis() {
-        if (open && !boundary.isRoot() && boundary.getLink().isRemote()) {
+        if (open && !allowanceState.isRoot() && allowanceState.getLink().isRemote()) {
             return 0;
         }
         return open ? Math.min(wakeMillis, context.clock.toMarketMillis(nextScanMillis)) : Long.MAX_VALUE;
@@ -283,18 +283,18 @@ final class Market {
         saveForSnapshot();
         nextHeartbeatMillis = 0;
         for (int count = 0; count < horizon.getSlotCount() && horizon.hasCurrentSlotEnded(); count++) {
-            Quote.SlotPrice price = boundary.isRoot() ? quotes.findLatestPrice(0) : null;
+            Quote.SlotPrice price = allowanceState.isRoot() ? quotes.findLatestPrice(0) : null;
             if (price != null) {
                 context.output.onFinalPrice(getNode().id(), price.startMillis(), price.energyPrice());
             }
             allocator.closeSlot();
             corrections.closeSlot();
-            boundary.closeSlot();
+            allowanceState.closeSlot();
             quotes.closeSlot();
             horizon.closeSlot();
         }
         // A review would also move the reduction to the next slot, but without naming it as the cause.
-        if (boundary.getCapacity().getMeter().hasReduction()) {
+        if (allowanceState.getCapacity().getMeter().hasReduction()) {
             applyMeasuredExcess();
         }
         if (!horizon.hasReachedGate(0) || horizon.hasCurrentSlotEnded()) {
@@ -309,19 +309,19 @@ final class Market {
         prepareForChange();
         horizon.review();
         nextReviewMillis = horizon.getNextReviewMillis();
-        boundary.getCapacity().recompute(row -> {}, row -> {});
-        allocator.review();
+        allowanceState.getCapacity().recompute(row -> {}, row -> {});
+        allocator.recomputeAllSlots();
     }
 
     void open() {
         open = true;
         mayLackChildren = false;
         applyForecastChange(CauseKind.BASE_LOAD);
-        allocator.review();
+        allocator.recomputeAllSlots();
     }
 
     void setBaseLoad(List<BaseLoad> loads) {
-        boundary.getCapacity().setBaseLoad(loads, open);
+        allowanceState.getCapacity().setBaseLoad(loads, open);
         applyForecastChange(CauseKind.BASE_LOAD);
     }
 
@@ -331,8 +331,9 @@ final class Market {
         Operation.Publication.checkNotFuture("measurement time", timeMillis, nowMillis);
         saveForSnapshot();
         recordExpectedFlow();
-        if (!boundary.isRetired()
-                && boundary.getCapacity()
+        if (!allowanceState.isRetired()
+                && allowanceState
+                        .getCapacity()
                         .getMeter()
                         .acceptMeasurement(
                                 timeMillis, watts, nowMillis, context.rules.get(Parameter.DEADBAND_PERMILLE))) {
@@ -342,7 +343,7 @@ final class Market {
 
     void applyMeasuredExcess() {
         prepareForChange();
-        Capacity capacity = boundary.getCapacity();
+        Capacity capacity = allowanceState.getCapacity();
         capacity.getCauses()
                 .recordChange(
                         CauseKind.MEASUREMENT,
@@ -359,7 +360,7 @@ final class Market {
 
     private void recordExpectedFlow(long sinceMillis) {
         for (int row = 0; row < Horizon.ROWS_PER_SLOT; row++) {
-            boundary.getCapacity().recordExpectedFlow(row, allocator.getPosition(row), sinceMillis);
+            allowanceState.getCapacity().recordExpectedFlow(row, allocator.getPosition(row), sinceMillis);
         }
     }
 
@@ -368,7 +369,7 @@ final class Market {
     }
 
     void publishSupply(List<SlotSupply> slots) {
-        if (!boundary.isRoot()) {
+        if (!allowanceState.isRoot()) {
             throw new InvalidInputException(
                     "node '" + getNode().id() + "' has a parent; supply is published at roots only");
         }
@@ -378,7 +379,7 @@ final class Market {
 
     private void updateSupply() {
         boolean curvesChanged = supply.updateBoundary(allocator, priceListener);
-        if (boundary.isRoot() && !isFeeder()) {
+        if (allowanceState.isRoot() && !isFeeder()) {
             corrections.updatePeriods(curvesChanged);
         }
     }
@@ -398,12 +399,14 @@ final class Market {
     }
 
     void applyForecastChange(CauseKind kind) {
-        boundary.getLink().setOutgoingForecast(boundary.getCapacity().getSubtreeForecast());
+        allowanceState
+                .getLink()
+                .setOutgoingForecast(allowanceState.getCapacity().getSubtreeForecast());
         applyCapacityChange(kind);
     }
 
     void applyCapacityChange(CauseKind kind) {
-        Capacity capacity = boundary.getCapacity();
+        Capacity capacity = allowanceState.getCapacity();
         capacity.getCauses()
                 .recordChange(
                         kind,
@@ -417,7 +420,7 @@ final class Market {
     @Nullable
     Link findLink(String peerId) {
         if (peerId.equals(getNode().parentId())) {
-            return boundary.getLink();
+            return allowanceState.getLink();
         }
         return allocator instanceof Clearing clearing ? clearing.findLink(peerId) : null;
     }
@@ -432,11 +435,11 @@ final class Market {
         if (open && update.hasRelief()) {
             context.scheduleRelief(this);
         }
-        if (link != boundary.getLink()) {
+        if (link != allowanceState.getLink()) {
             ((Clearing) allocator).receiveSummary(link, update);
             return;
         }
-        BitSet changedRows = boundary.receive(update);
+        BitSet changedRows = allowanceState.receive(update);
         allocator.applySupply(priceListener);
         allocator.invalidateAll(changedRows, update);
         mayHaveSupplyRequest |= update.hasSupplySignal();
@@ -470,7 +473,7 @@ final class Market {
     }
 
     private boolean wasOrIsCapped(int row, int priceChange) {
-        int price = boundary.getEnergyPrice(row);
+        int price = allowanceState.getEnergyPrice(row);
         return RentCurve.isCapped(context.rules, price) || RentCurve.isCapped(context.rules, price - priceChange);
     }
 
@@ -483,14 +486,14 @@ final class Market {
         allocator.report();
         corrections.settleEndedPeriods();
         updateSupply();
-        Link link = boundary.getLink();
+        Link link = allowanceState.getLink();
         boolean forecastComplete = !(allocator instanceof Clearing clearing) || clearing.hasAllForecasts();
         confirmChanges();
         if (isRecovering()) {
             MarketRecovery.continueRecovery(this);
         }
         // A first summary with part of the base load would let the parent grant the rest to a sibling.
-        if (!boundary.isRoot() && (forecastComplete || link.hasSent())) {
+        if (!allowanceState.isRoot() && (forecastComplete || link.hasSent())) {
             link.flush(network);
         }
     }
@@ -502,14 +505,14 @@ final class Market {
     }
 
     long computeExcessWatts(int row) {
-        return boundary.computeExcessWatts(row, allocator);
+        return allowanceState.computeExcessWatts(row, allocator);
     }
 
     private void confirmChanges() {
-        Capacity capacity = boundary.getCapacity();
-        Link link = boundary.getLink();
+        Capacity capacity = allowanceState.getCapacity();
+        Link link = allowanceState.getLink();
         link.setOutgoingHeader(Summary.Header.FORECAST_VERSION, capacity.getForecastVersion());
-        long reservedVersion = boundary.isRoot()
+        long reservedVersion = allowanceState.isRoot()
                 ? capacity.getForecastVersion()
                 : link.getIncomingHeader(Signal.Header.RESERVED_FORECAST_VERSION);
         boolean hadExcess = capacity.hasExcess();
@@ -556,7 +559,7 @@ final class Market {
     /** Does the part of {@link #report} that a feeder never defers. */
     void answerSupplyRound() {
         if (mayHaveSupplyRequest && isAwake() && feederSupply != null) {
-            Link link = boundary.getLink();
+            Link link = allowanceState.getLink();
             if (link.hasSupplyRequest()) {
                 prepareForDeferrableChange();
                 feederSupply.report();
@@ -589,13 +592,13 @@ final class Market {
         if (relief.startTick()) {
             context.scheduleRelief(this);
         }
-        Capacity capacity = boundary.getCapacity();
+        Capacity capacity = allowanceState.getCapacity();
         boolean isChangePending = capacity.hasExcess()
                 || isRecovering()
                 || capacity.getReservedForecastVersion() < capacity.getForecastVersion();
         boolean busy = isChangePending
                 || quotes.hasChanges()
-                || (!boundary.isRoot() && boundary.getLink().hasUnsentChanges());
+                || (!allowanceState.isRoot() && allowanceState.getLink().hasUnsentChanges());
         nextHeartbeatMillis = 0;
         wakeMillis = busy ? 0 : allocator.getIdleUntilMillis();
         nextScanMillis = allocator instanceof Feeder feeder ? feeder.getNextScanMillis() : Long.MAX_VALUE;
@@ -609,8 +612,10 @@ final class Market {
     void sendHeartbeat() {
         long nowMillis = context.clock.getRealMillis();
         // A deferred change can have brought the heartbeat forward.
-        if ((nextHeartbeatMillis <= nowMillis || (isAwake() && localParent == null)) && open && !boundary.isRoot()) {
-            Link link = boundary.getLink();
+        if ((nextHeartbeatMillis <= nowMillis || (isAwake() && localParent == null))
+                && open
+                && !allowanceState.isRoot()) {
+            Link link = allowanceState.getLink();
             if (link.hasSent() && link.getNextSendMillis() <= nowMillis) {
                 if (isFeeder() || link.isFresh()) {
                     saveForSnapshot();
@@ -632,8 +637,8 @@ final class Market {
         if (relief.advanceRounds()) {
             wake();
         }
-        if (!boundary.isRoot()) {
-            boundary.getLink().flushRelief(network);
+        if (!allowanceState.isRoot()) {
+            allowanceState.getLink().flushRelief(network);
         }
     }
 
@@ -647,28 +652,29 @@ final class Market {
     }
 
     void write(Codec writer) {
-        writer.transfer(getNode().id());
-        writer.transfer(getNode().kind().name());
-        writer.transfer(new long[] {getNode().importLimitWatts(), getNode().exportLimitWatts()});
-        writer.transferList(ancestorIds, "", writer::transfer);
-        transferState(writer);
+        writer.readOrWriteField(getNode().id());
+        writer.readOrWriteField(getNode().kind().name());
+        writer.readOrWriteField(
+                new long[] {getNode().importLimitWatts(), getNode().exportLimitWatts()});
+        writer.readOrWriteList(ancestorIds, "", writer::readOrWriteField);
+        readOrWriteState(writer);
     }
 
     static Market read(Codec reader, ShardContext context) {
-        String id = reader.transfer("");
-        NodeKind kind = NodeKind.valueOf(reader.transfer(""));
-        long[] limits = reader.transfer(new long[0]);
-        List<String> ancestorIds = reader.transferList(List.of(), "", reader::transfer);
+        String id = reader.readOrWriteField("");
+        NodeKind kind = NodeKind.valueOf(reader.readOrWriteField(""));
+        long[] limits = reader.readOrWriteField(new long[0]);
+        List<String> ancestorIds = reader.readOrWriteList(List.of(), "", reader::readOrWriteField);
         String parentId = ancestorIds.isEmpty() ? null : ancestorIds.get(ancestorIds.size() - 1);
         Market market = new Market(new NetworkNode(id, parentId, kind, limits[0], limits[1]), ancestorIds, context);
-        market.transferState(reader);
-        if (market.boundary.getCapacity().assumeMissingLoads(reader.getVersion())) {
+        market.readOrWriteState(reader);
+        if (market.allowanceState.getCapacity().assumeMissingLoads(reader.getVersion())) {
             market.applyForecastChange(CauseKind.BASE_LOAD);
             market.wake();
         }
         if (reader.getVersion() < 4) {
             // Earlier rules allowed fills in an outage, and grants above a pending capacity.
-            market.boundary.getCapacity().requestCheck();
+            market.allowanceState.getCapacity().requestCheck();
             // A review reports the minimum powers that earlier summaries lack, and retries the trades that waited for
             // supply.
             market.nextReviewMillis = Math.min(market.nextReviewMillis, context.clock.getMarketMillis());
@@ -677,26 +683,26 @@ final class Market {
         return market;
     }
 
-    private void transferState(Codec codec) {
-        horizon.transfer(codec);
-        boundary.transfer(codec);
-        supply.transfer(codec);
+    private void readOrWriteState(Codec codec) {
+        horizon.readOrWriteFields(codec);
+        allowanceState.readOrWriteFields(codec);
+        supply.readOrWriteFields(codec);
         if (codec.getVersion() > 3) {
-            operatorState.transfer(codec);
+            operatorState.readOrWriteFields(codec);
         } else {
-            operatorState.completeUpgrade(boundary.getCapacity(), supply);
+            operatorState.completeUpgrade(allowanceState.getCapacity(), supply);
         }
-        corrections.transfer(codec);
-        quotes.transfer(codec);
-        allocator.transfer(codec);
-        open = codec.transfer(open);
-        wakeMillis = codec.transfer(wakeMillis);
-        nextScanMillis = codec.transfer(nextScanMillis);
-        nextReviewMillis = codec.transfer(nextReviewMillis);
+        corrections.readOrWriteFields(codec);
+        quotes.readOrWriteFields(codec);
+        allocator.readOrWriteFields(codec);
+        open = codec.readOrWriteField(open);
+        wakeMillis = codec.readOrWriteField(wakeMillis);
+        nextScanMillis = codec.readOrWriteField(nextScanMillis);
+        nextReviewMillis = codec.readOrWriteField(nextReviewMillis);
         if (codec.getVersion() > 1) {
-            relief.transfer(codec);
-            mayLackChildren = codec.transfer(mayLackChildren);
+            relief.readOrWriteFields(codec);
+            mayLackChildren = codec.readOrWriteField(mayLackChildren);
         }
-        urgent = codec.getVersion() < 4 || codec.transfer(urgent);
+        urgent = codec.getVersion() < 4 || codec.readOrWriteField(urgent);
     }
 }

@@ -4,7 +4,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.gridmarket.core.IntegerMath;
 import org.gridmarket.core.allowance.Allocator;
-import org.gridmarket.core.allowance.Boundary;
+import org.gridmarket.core.allowance.AllowanceState;
 import org.gridmarket.core.allowance.Capacity;
 import org.gridmarket.core.allowance.Link;
 import org.gridmarket.core.allowance.Summary;
@@ -26,7 +26,7 @@ final class MarketDescriber {
     private static final int MAX_LOADING_PERMILLE = 9999;
 
     private final Market market;
-    private final Boundary boundary;
+    private final AllowanceState allowanceState;
     private final Capacity capacity;
     private final Horizon horizon;
     private final Link link;
@@ -34,10 +34,10 @@ final class MarketDescriber {
 
     MarketDescriber(Market market) {
         this.market = market;
-        boundary = market.getBoundary();
-        capacity = boundary.getCapacity();
-        horizon = boundary.getHorizon();
-        link = boundary.getLink();
+        allowanceState = market.getAllowanceState();
+        capacity = allowanceState.getCapacity();
+        horizon = allowanceState.getHorizon();
+        link = allowanceState.getLink();
         allocator = market.getAllocator();
     }
 
@@ -52,7 +52,7 @@ final class MarketDescriber {
     }
 
     private long getBoundaryAgeMillis() {
-        return boundary.isRoot() ? 0 : link.getSilenceMillis();
+        return allowanceState.isRoot() ? 0 : link.getSilenceMillis();
     }
 
     MarketOverview describeOverview() {
@@ -77,7 +77,7 @@ final class MarketDescriber {
                 countAssumedSlots(),
                 price != null,
                 capacity.getMeter().describeMeasurement(horizon.getClock().getMarketMillis()),
-                boundary.isRetired(),
+                allowanceState.isRetired(),
                 market.getSwitches().getOwnSwitch());
     }
 
@@ -104,7 +104,9 @@ final class MarketDescriber {
     private int countAssumedSlots() {
         int count = 0;
         for (int slot = 0; slot < horizon.getSlotCount(); slot++) {
-            count += capacity.isForecastMissing(slot) && boundary.isOpen(Horizon.toRow(slot, Direction.IMPORT)) ? 1 : 0;
+            count += capacity.isForecastMissing(slot) && allowanceState.isOpen(Horizon.toRow(slot, Direction.IMPORT))
+                    ? 1
+                    : 0;
         }
         return count;
     }
@@ -159,8 +161,8 @@ final class MarketDescriber {
         List<Integer> shortfalls = ServiceLevel.ALL.stream()
                 .map(level -> Summary.Header.toGroup(Direction.IMPORT, level.ordinal()))
                 .map(group -> IntegerMath.toSharePpm(
-                        boundary.getLink().getOutgoingHeader(Summary.Header.UNSERVED_WH + group),
-                        boundary.getLink().getOutgoingHeader(Summary.Header.DEMAND_WH + group)))
+                        allowanceState.getLink().getOutgoingHeader(Summary.Header.UNSERVED_WH + group),
+                        allowanceState.getLink().getOutgoingHeader(Summary.Header.DEMAND_WH + group)))
                 .toList();
 
         return new MarketDetail(
@@ -175,7 +177,7 @@ final class MarketDescriber {
                         .toList(),
                 capacity.listScheduledLimits(),
                 capacity.hasForecastBelow(),
-                boundary.getUnconfirmedEpoch());
+                allowanceState.getUnconfirmedEpoch());
     }
 
     private MarketDetail.Slot describeSlot(int slot) {
@@ -192,8 +194,8 @@ final class MarketDescriber {
         return new MarketDetail.Flow(
                 capacity.getLimitWatts(row),
                 capacity.getReportedWatts(row),
-                boundary.isRoot() ? Math.max(0, boundary.getBudget(row)) : boundary.getAllowance(row),
-                boundary.isRoot() ? boundary.getBudget(row) : boundary.getTarget(row),
+                allowanceState.isRoot() ? Math.max(0, allowanceState.getBudget(row)) : allowanceState.getAllowance(row),
+                allowanceState.isRoot() ? allowanceState.getBudget(row) : allowanceState.getTarget(row),
                 allocator.getPosition(row),
                 allocator.getExposure(row),
                 (long) link.getOutgoing(row, Summary.BAND_POINTS) - link.getOutgoing(row, Summary.FLOOR),

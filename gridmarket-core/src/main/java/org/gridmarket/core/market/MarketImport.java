@@ -6,8 +6,8 @@ import java.util.List;
 import java.util.function.ObjIntConsumer;
 import java.util.function.ToLongBiFunction;
 import org.gridmarket.core.Hashing;
+import org.gridmarket.core.InputBounds;
 import org.gridmarket.core.InvalidInputException;
-import org.gridmarket.core.Limits;
 import org.gridmarket.core.book.Feeder;
 import org.gridmarket.core.order.DeviceTable;
 import org.gridmarket.core.state.Codec;
@@ -23,14 +23,14 @@ public final class MarketImport {
     MarketImport(ShardContext context, MarketRegistry registry, List<byte[]> encodedMarkets) {
         this.context = context;
         this.registry = registry;
-        Limits.checkRange(
+        InputBounds.checkRange(
                 "market count of a shard",
                 (long) registry.listParentsFirst().length + encodedMarkets.size(),
                 1,
-                Limits.MAX_MARKETS_PER_SHARD);
+                InputBounds.MAX_MARKETS_PER_SHARD);
         for (byte[] encodedMarket : encodedMarkets) {
             Codec reader = Codec.createReader(ByteBuffer.wrap(encodedMarket));
-            sourceClock.transfer(reader);
+            sourceClock.readOrWriteFields(reader);
             Market market = Market.read(reader, context);
             if (registry.find(market.getNode().id()) != null) {
                 throw new InvalidInputException("market '" + market.getNode().id() + "' already exists");

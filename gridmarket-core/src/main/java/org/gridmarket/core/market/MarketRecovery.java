@@ -4,7 +4,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.gridmarket.core.allowance.Boundary;
+import org.gridmarket.core.allowance.AllowanceState;
 import org.gridmarket.core.allowance.Capacity;
 import org.gridmarket.core.allowance.Link;
 import org.gridmarket.core.allowance.RecoveryPhase;
@@ -25,8 +25,8 @@ final class MarketRecovery {
         market.prepareForChange();
         market.mayLackChildren = market.isOpen() && !market.isFeeder();
         listLinks(market).forEach(Link::beginRecovery);
-        market.getBoundary().getCapacity().skipForecastVersions();
-        market.getOperatorState().skipVersions(market.getBoundary().getCapacity());
+        market.getAllowanceState().getCapacity().skipForecastVersions();
+        market.getOperatorState().skipVersions(market.getAllowanceState().getCapacity());
         if (!market.isFeeder()) {
             market.getCorrections().beginRecovery();
         }
@@ -35,7 +35,7 @@ final class MarketRecovery {
 
     /** Runs on each tick of a recovering market, just before it sends its summary. */
     static void continueRecovery(Market market) {
-        Boundary boundary = market.getBoundary();
+        AllowanceState allowanceState = market.getAllowanceState();
         List<Link> links = listLinks(market);
         for (Link link : links) {
             if (!link.isRecovering()) {
@@ -47,26 +47,26 @@ final class MarketRecovery {
         if (market.mayLackChildren || !links.stream().allMatch(Link::isSynchronized)) {
             return;
         }
-        if (boundary.getRecoveryPhase() == RecoveryPhase.SYNCHRONIZING) {
+        if (allowanceState.getRecoveryPhase() == RecoveryPhase.SYNCHRONIZING) {
             // The children's totals can exceed a capacity that has not fallen, if the lost entries had raised it.
-            boundary.getCapacity().requestCheck();
+            allowanceState.getCapacity().requestCheck();
             enterPhase(market, RecoveryPhase.RECONCILING);
-        } else if (!boundary.getLink().isPeerRecovering() && isWithinSafeLimits(market)) {
+        } else if (!allowanceState.getLink().isPeerRecovering() && isWithinSafeLimits(market)) {
             links.forEach(Link::finishRecovery);
             enterPhase(market, RecoveryPhase.NONE);
         }
     }
 
     private static void enterPhase(Market market, RecoveryPhase phase) {
-        market.getBoundary().setRecoveryPhase(phase);
-        market.getAllocator().review();
+        market.getAllowanceState().setRecoveryPhase(phase);
+        market.getAllocator().recomputeAllSlots();
     }
 
     private static boolean isWithinSafeLimits(Market market) {
-        Horizon horizon = market.getBoundary().getHorizon();
+        Horizon horizon = market.getAllowanceState().getHorizon();
         return IntStream.range(horizon.getFirstTradingRow(), horizon.getRowCount())
                 .allMatch(row -> market.getAllocator().getExposure(row)
-                                <= market.getBoundary().getAllowance(row)
+                                <= market.getAllowanceState().getAllowance(row)
                         && (market.computeExcessWatts(row) <= 0 || awaitsSwitch(market, row)));
     }
 
@@ -78,7 +78,7 @@ final class MarketRecovery {
 
     /** Such an excess ends only with the switch, and an abandoned switch ends only after the recovery. */
     private static boolean awaitsSwitch(Market market, int row) {
-        Capacity capacity = market.getBoundary().getCapacity();
+        Capacity capacity = market.getAllowanceState().getCapacity();
         return market.getSwitches().hasExcessFills(row, capacity)
                 || market.getSwitches().hasExcessFills(Horizon.toOppositeRow(row), capacity);
     }

@@ -9,8 +9,8 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
+import org.gridmarket.core.InputBounds;
 import org.gridmarket.core.InvalidInputException;
-import org.gridmarket.core.Limits;
 import org.gridmarket.core.allowance.Link;
 import org.gridmarket.core.book.Feeder;
 import org.gridmarket.core.clearing.Clearing;
@@ -53,7 +53,8 @@ final class MarketRegistry {
         if (marketsByDepth == null) {
             marketsByDepth = marketsById.values().stream()
                     .sorted(Comparator.comparing(Market::isFeeder)
-                            .thenComparingInt(market -> market.getBoundary().getDepth()))
+                            .thenComparingInt(
+                                    market -> market.getAllowanceState().getDepth()))
                     .toArray(Market[]::new);
         }
         return marketsByDepth;
@@ -64,7 +65,8 @@ final class MarketRegistry {
     }
 
     void add(Market market) {
-        Limits.checkRange("market count of a shard", marketsById.size() + 1L, 1, Limits.MAX_MARKETS_PER_SHARD);
+        InputBounds.checkRange(
+                "market count of a shard", marketsById.size() + 1L, 1, InputBounds.MAX_MARKETS_PER_SHARD);
         if (marketsById.putIfAbsent(market.getNode().id(), market) != null) {
             throw new InvalidInputException("market '" + market.getNode().id() + "' already exists");
         }
@@ -72,7 +74,7 @@ final class MarketRegistry {
         if (market.getAllocator() instanceof Feeder feeder) {
             deviceIndex.addDevices(market, feeder.getDevices(), 0);
             homeIndex.addHomes(market, 0);
-            int slotCount = market.getBoundary().getHorizon().getSlotCount();
+            int slotCount = market.getAllowanceState().getHorizon().getSlotCount();
             feeder.getSupply()
                     .join(positionsByRootId.computeIfAbsent(market.getRootId(), id -> new SupplyPosition(slotCount)));
         } else {

@@ -47,7 +47,7 @@ public final class MarketShard {
     public MarketShard(ShardOutput output) {
         context = new ShardContext(output);
         priceRound = new PriceRound(context, markets);
-        prefetcher = new CommandPrefetcher(context.workspace);
+        prefetcher = new CommandPrefetcher(context.scratch);
         operationHandler = new OperationHandler(context, markets);
         messageReceiver = new MessageReceiver(context, markets);
         queries = new ShardQueries(context, markets);
@@ -101,7 +101,9 @@ public final class MarketShard {
         List<String> confirmedIds = new ArrayList<>();
         for (Market market : markets.listParentsFirst()) {
             Integer epoch = epochsByMarketId.get(market.getNode().id());
-            if (epoch != null && epoch != 0 && epoch == market.getBoundary().getUnconfirmedEpoch()) {
+            if (epoch != null
+                    && epoch != 0
+                    && epoch == market.getAllowanceState().getUnconfirmedEpoch()) {
                 setUnconfirmedEpoch(market, 0);
                 confirmedIds.add(market.getNode().id());
             }
@@ -111,8 +113,8 @@ public final class MarketShard {
 
     private static void setUnconfirmedEpoch(Market market, int epoch) {
         market.prepareForChange();
-        market.getBoundary().setUnconfirmedEpoch(epoch);
-        market.getAllocator().review();
+        market.getAllowanceState().setUnconfirmedEpoch(epoch);
+        market.getAllocator().recomputeAllSlots();
     }
 
     private void wakeAllMarkets() {
@@ -218,7 +220,7 @@ public final class MarketShard {
     /** Returns the encoding of one market, equal on all replicas, for a handoff or a comparison. */
     public byte[] encodeMarket(String marketId) {
         Codec writer = Codec.createWriter();
-        context.clock.transfer(writer);
+        context.clock.readOrWriteFields(writer);
         markets.get(marketId).write(writer);
         return writer.drainToArray();
     }
@@ -249,15 +251,15 @@ public final class MarketShard {
             market.snapshotPending = true;
             snapshotQueue.add(market);
         }
-        context.startSnapshot(sink, codec -> transferHeader(codec, snapshotQueue.size()));
+        context.startSnapshot(sink, codec -> readOrWriteHeader(codec, snapshotQueue.size()));
     }
 
     /** Transfers the shard's own state, and returns the number of markets. */
-    private int transferHeader(Codec codec, int marketCount) {
-        context.clock.transfer(codec);
-        context.rules.transfer(codec);
-        priceRound.transfer(codec);
-        return codec.transfer(marketCount);
+    private int readOrWriteHeader(Codec codec, int marketCount) {
+        context.clock.readOrWriteFields(codec);
+        context.rules.readOrWriteFields(codec);
+        priceRound.readOrWriteFields(codec);
+        return codec.readOrWriteField(marketCount);
     }
 
     /** Writes up to {@code marketCount} more markets, and returns whether the snapshot is complete. */
@@ -281,7 +283,7 @@ public final class MarketShard {
         int expectedCount = -1;
         for (ByteBuffer chunk : chunks) {
             if (expectedCount < 0) {
-                expectedCount = shard.transferHeader(Codec.createReader(chunk), 0);
+                expectedCount = shard.readOrWriteHeader(Codec.createReader(chunk), 0);
             } else {
                 shard.markets.add(Market.read(Codec.createReader(chunk), shard.context));
             }
@@ -297,7 +299,7 @@ public final class MarketShard {
     public static List<String> readMarketIds(Iterable<ByteBuffer> chunks) {
         return StreamSupport.stream(chunks.spliterator(), false)
                 .skip(1)
-                .map(chunk -> Codec.createReader(chunk).transfer(""))
+                .map(chunk -> Codec.createReader(chunk).readOrWriteField(""))
                 .toList();
     }
 

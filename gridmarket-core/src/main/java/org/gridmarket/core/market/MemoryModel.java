@@ -97,13 +97,14 @@ public final class MemoryModel {
     /** Returns the memory of the stored supply and limits, in constant time. */
     static long estimateScheduleBytes(Market market) {
         return market.getSupply().getAllocatedBytes()
-                + SCHEDULED_LIMIT_BYTES * market.getBoundary().getCapacity().getScheduledLimitCount();
+                + SCHEDULED_LIMIT_BYTES
+                        * market.getAllowanceState().getCapacity().getScheduledLimitCount();
     }
 
     /** Returns the memory that {@code loads} add beyond the stored forecast of {@code market} and the next week. */
     private static long estimateForecastGrowthBytes(@Nullable Market market, List<BaseLoad> loads, long nowMillis) {
         long storedEndMillis =
-                market == null ? 0 : market.getBoundary().getLink().getOutgoingForecastEndMillis();
+                market == null ? 0 : market.getAllowanceState().getLink().getOutgoingForecastEndMillis();
         long oldEndMillis = Math.max(storedEndMillis, nowMillis + UNCONDITIONAL_FORECAST_LEAD.toMillis());
         long endMillis = loads.stream()
                 .mapToLong(load -> load.startMillis() + BaseLoad.PERIOD_MILLIS)
@@ -113,9 +114,9 @@ public final class MemoryModel {
 
     /** Includes the fills that queued orders have yet to receive. */
     static long estimateBytes(MarketParameters parameters, Market market) {
-        long forecastBytes = market.getBoundary().getLink().estimateForecastBytes()
+        long forecastBytes = market.getAllowanceState().getLink().estimateForecastBytes()
                 + CURVE_TRANCHE_BYTES
-                        * market.getBoundary().getLink().getCurves().getTrancheCount()
+                        * market.getAllowanceState().getLink().getCurves().getTrancheCount()
                 + estimateScheduleBytes(market)
                 + market.getOperatorState().getAllocatedBytes();
         if (!(market.getAllocator() instanceof Feeder feeder)) {

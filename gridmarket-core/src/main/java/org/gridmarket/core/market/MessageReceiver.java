@@ -56,7 +56,7 @@ final class MessageReceiver {
 
     /** The sender frees the feeder's headroom, so the feeder's own parent must count its flow first. */
     private void rejectSignal(Market feeder, String senderId, Update signal) {
-        Link link = feeder.getBoundary().getLink();
+        Link link = feeder.getAllowanceState().getLink();
         if (link.isFresh() && link.isSynchronized()) {
             context.send(feeder.getNode().id(), senderId, link.createRejection(signal));
         }

@@ -16,13 +16,13 @@ final class NetworkChanges {
         if (change instanceof Operation.SetRating rating) {
             requireActive(market);
             setRating(market, rating);
-        } else if (!market.getBoundary().isRetired()) {
+        } else if (!market.getAllowanceState().isRetired()) {
             retireMarket(market, (Operation.RetireMarket) change);
         }
     }
 
     static void requireActive(Market market) {
-        if (market.getBoundary().isRetired()) {
+        if (market.getAllowanceState().isRetired()) {
             throw new InvalidInputException("market '" + market.getNode().id() + "' is retired");
         }
     }
@@ -30,7 +30,7 @@ final class NetworkChanges {
     private static void setRating(Market market, Operation.SetRating rating) {
         for (Direction direction : Direction.BOTH) {
             if (rating.getWatts(direction) != ScheduledLimit.UNCHANGED) {
-                market.getBoundary().getCapacity().setRating(direction, rating.getWatts(direction));
+                market.getAllowanceState().getCapacity().setRating(direction, rating.getWatts(direction));
             }
         }
         market.applyCapacityChange(CauseKind.LIMIT);
@@ -46,8 +46,8 @@ final class NetworkChanges {
                 feeder.getEnrolment().setRemoved(device, true);
             }
         }
-        market.getBoundary().getLink().setOutgoingHeader(Summary.Header.RETIRED, 1);
-        market.getBoundary().getCapacity().clearBaseLoad();
+        market.getAllowanceState().getLink().setOutgoingHeader(Summary.Header.RETIRED, 1);
+        market.getAllowanceState().getCapacity().clearBaseLoad();
         market.applyForecastChange(CauseKind.BASE_LOAD);
     }
 

@@ -79,19 +79,19 @@ final class OperationHandler {
                 changeLimits(market, settings, change);
             }
         } else {
-            market.getBoundary().getCapacity().setMargin(((Operation.SetMargin) operation).marginWatts());
+            market.getAllowanceState().getCapacity().setMargin(((Operation.SetMargin) operation).marginWatts());
             market.applyCapacityChange(CauseKind.MARGIN);
         }
     }
 
     private void restrictNewMarket(Market market, Operation.OpenMarket opening) {
         if (opening.needsForecast()) {
-            market.getBoundary().getCapacity().requireForecast();
+            market.getAllowanceState().getCapacity().requireForecast();
         }
         // The recovery may have lost this very market, with its limits.
-        market.getBoundary()
+        market.getAllowanceState()
                 .setUnconfirmedEpoch(Arrays.stream(markets.listParentsFirst())
-                        .mapToInt(other -> other.getBoundary().getUnconfirmedEpoch())
+                        .mapToInt(other -> other.getAllowanceState().getUnconfirmedEpoch())
                         .reduce(opening.unconfirmedEpoch(), Math::max));
     }
 
@@ -111,7 +111,7 @@ final class OperationHandler {
         } else if (change instanceof Operation.RemoveLimit removal && !settings.hasLimit(removal.limitId())) {
             throw new InvalidInputException(removal.describeUnknownId());
         }
-        market.getBoundary().getCapacity().editLimits(change.toEdit());
+        market.getAllowanceState().getCapacity().editLimits(change.toEdit());
         if (change instanceof Operation.SetLimit row) {
             market.getOperatorState().recordRow(row.row());
         }
@@ -143,7 +143,7 @@ final class OperationHandler {
     void recordChange(String marketId, Change change, long previousVersion, byte[] description) {
         Market market = markets.get(marketId);
         market.saveForSnapshot();
-        Capacity capacity = market.getBoundary().getCapacity();
+        Capacity capacity = market.getAllowanceState().getCapacity();
         capacity.raiseVersion(previousVersion + 1);
         ChangeLog log = market.getOperatorState().getChangeLog();
         long oldBytes = log.getAllocatedBytes();

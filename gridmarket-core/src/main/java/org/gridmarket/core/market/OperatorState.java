@@ -103,13 +103,13 @@ final class OperatorState {
         return changeLog.getAllocatedBytes() + baseLoadTimes.getAllocatedBytes() + supplyTimes.getAllocatedBytes();
     }
 
-    void transfer(Codec codec) {
-        changeLog.transfer(codec);
-        baseLoadTimes.transfer(codec);
-        supplyTimes.transfer(codec);
-        lastRows = codec.transferList(
+    void readOrWriteFields(Codec codec) {
+        changeLog.readOrWriteFields(codec);
+        baseLoadTimes.readOrWriteFields(codec);
+        supplyTimes.readOrWriteFields(codec);
+        lastRows = codec.readOrWriteList(
                 lastRows,
                 FileRow.NONE,
-                row -> new FileRow(codec.transfer(row.fileHash()), codec.transfer(row.number())));
+                row -> new FileRow(codec.readOrWriteField(row.fileHash()), codec.readOrWriteField(row.number())));
     }
 }

@@ -128,7 +128,7 @@ final class PriceRound {
      * that came with it.
      */
     private static void answerReliefRequest(Market market) {
-        if (market.isFeeder() && market.getBoundary().getLink().hasReliefRequest()) {
+        if (market.isFeeder() && market.getAllowanceState().getLink().hasReliefRequest()) {
             market.advanceRelief();
         }
     }
@@ -161,7 +161,7 @@ final class PriceRound {
     /** Prepares the unfinished phases before {@code endPhase}, which end {@code endMillis} after the last tick. */
     private void startPhases(int endPhase, long endMillis) {
         int marketCount = markets.listParentsFirst().length;
-        context.workspace.renewBudgets(marketCount, endMillis - (long) finishedPhaseCount * PHASE_MILLIS);
+        context.scratch.renewBudgets(marketCount, endMillis - (long) finishedPhaseCount * PHASE_MILLIS);
         rotation = Math.floorMod(
                 Hashing.combine(0, clock.getSteadyMillis()), Math.max(1, marketCount - markets.getParentCount()));
         for (int index = markets.getParentCount(); index < marketCount; index++) {
@@ -223,10 +223,10 @@ final class PriceRound {
         return Math.max(idleUntilMillis, nowMillis);
     }
 
-    void transfer(Codec codec) {
-        finishedPhaseCount = codec.transfer(finishedPhaseCount);
-        lastTickMarketMillis = codec.transfer(lastTickMarketMillis);
-        context.workspace.transfer(codec);
-        context.pace.transfer(codec);
+    void readOrWriteFields(Codec codec) {
+        finishedPhaseCount = codec.readOrWriteField(finishedPhaseCount);
+        lastTickMarketMillis = codec.readOrWriteField(lastTickMarketMillis);
+        context.scratch.readOrWriteFields(codec);
+        context.pace.readOrWriteFields(codec);
     }
 }

@@ -32,7 +32,7 @@ public final class SettingQueries {
     SettingQueries(Market market, DeviceIndex deviceIndex) {
         this.market = market;
         this.deviceIndex = deviceIndex;
-        capacity = market.getBoundary().getCapacity();
+        capacity = market.getAllowanceState().getCapacity();
     }
 
     public boolean isOpen() {
@@ -72,7 +72,7 @@ public final class SettingQueries {
     }
 
     private long getMarketMillis() {
-        return market.getBoundary().getHorizon().getClock().getMarketMillis();
+        return market.getAllowanceState().getHorizon().getClock().getMarketMillis();
     }
 
     /** Returns the part of {@code operation} that no later issue or row has outdated and no limit repeats, or null if there is none. */
@@ -80,9 +80,11 @@ public final class SettingQueries {
         OperatorState state = market.getOperatorState();
         if (operation instanceof Operation.ConfirmSwitch) {
             return new Operation.ConfirmSwitch(
-                    operation.marketId(), market.getBoundary().getHorizon().getTradingSecond() * 1000);
+                    operation.marketId(),
+                    market.getAllowanceState().getHorizon().getTradingSecond() * 1000);
         }
-        if (operation instanceof Operation.RetireMarket && market.getBoundary().isRetired()) {
+        if (operation instanceof Operation.RetireMarket
+                && market.getAllowanceState().isRetired()) {
             return null;
         }
         if (operation instanceof Operation.Publication publication
@@ -103,7 +105,7 @@ public final class SettingQueries {
     /** A retirement or an open switch counts as a later issue of the base load, so that a file for the whole network still loads. */
     private boolean isOutdated(Operation.Publication publication, long startMillis) {
         boolean hasFixedBaseLoad =
-                market.getBoundary().isRetired() || market.getSwitches().isTransferred();
+                market.getAllowanceState().isRetired() || market.getSwitches().isTransferred();
         return (publication instanceof Operation.SetBaseLoad && hasFixedBaseLoad)
                 || market.getOperatorState().hasLaterIssue(publication, startMillis);
     }
@@ -131,7 +133,9 @@ public final class SettingQueries {
         return ((Operation.PublishSupply) outdated)
                 .slots().stream()
                         .filter(slot -> slot.startMillis()
-                                        >= market.getBoundary().getHorizon().getStartMillis(0)
+                                        >= market.getAllowanceState()
+                                                .getHorizon()
+                                                .getStartMillis(0)
                                 && !slot.equals(market.getSupply().findSlot(slot.startMillis())))
                         .map(SlotSupply::startMillis)
                         .toList();

@@ -6,7 +6,7 @@ import java.nio.ByteBuffer;
 import java.util.Objects;
 import java.util.function.Consumer;
 import org.gridmarket.core.allowance.Update;
-import org.gridmarket.core.book.Workspace;
+import org.gridmarket.core.book.ScratchBuffers;
 import org.gridmarket.core.config.Rules;
 import org.gridmarket.core.state.Codec;
 import org.gridmarket.core.time.ShardClock;
@@ -17,7 +17,7 @@ final class ShardContext {
     final ShardClock clock = new ShardClock();
     final TickPace pace = new TickPace();
     final Rules rules = new Rules();
-    final Workspace workspace;
+    final ScratchBuffers scratch;
     final ShardOutput output;
 
     /** The markets with relief work. It is empty between inputs. */
@@ -38,7 +38,7 @@ final class ShardContext {
 
     ShardContext(ShardOutput output) {
         this.output = output;
-        workspace = new Workspace(clock, output);
+        scratch = new ScratchBuffers(clock, output);
     }
 
     void send(String senderId, String recipientId, Update update) {

@@ -56,10 +56,10 @@ public final class ShardQueries {
     /** Returns the epoch of each market that waits for {@link MarketShard#confirmRecovery}. */
     public Map<String, Integer> getUnconfirmedEpochs() {
         return Arrays.stream(markets.listParentsFirst())
-                .filter(market -> market.getBoundary().getUnconfirmedEpoch() != 0)
+                .filter(market -> market.getAllowanceState().getUnconfirmedEpoch() != 0)
                 .collect(Collectors.toMap(
                         market -> market.getNode().id(),
-                        market -> market.getBoundary().getUnconfirmedEpoch()));
+                        market -> market.getAllowanceState().getUnconfirmedEpoch()));
     }
 
     /** Returns the recovering parents that wait for an {@link Operation.OpenMarket} to declare their children complete. */
@@ -102,7 +102,7 @@ public final class ShardQueries {
 
     /** Returns a counter of the memory for the fills of accepted commands, forecasts, supply and limits. Unlike an estimate, it takes constant time. */
     public long getAdmittedBytes() {
-        return MemoryModel.FILL_BYTES * context.workspace.getAdmittedFillCount() + context.admittedForecastBytes;
+        return MemoryModel.FILL_BYTES * context.scratch.getAdmittedFillCount() + context.admittedForecastBytes;
     }
 
     /** Returns the devices whose ids are new, or throws the exception with which this shard would refuse the enrolment. */
@@ -141,7 +141,7 @@ public final class ShardQueries {
     }
 
     public LimitProjection createLimitProjection(String marketId) {
-        return markets.get(marketId).getBoundary().getCapacity().createLimitProjection();
+        return markets.get(marketId).getAllowanceState().getCapacity().createLimitProjection();
     }
 
     public boolean hasMarket(String marketId) {
@@ -176,7 +176,8 @@ public final class ShardQueries {
     /** Returns the measured reductions that are not zero. */
     public List<MeasuredReduction> listReductions() {
         return Arrays.stream(markets.listParentsFirst())
-                .filter(market -> market.getBoundary().getCapacity().getMeter().hasReduction())
+                .filter(market ->
+                        market.getAllowanceState().getCapacity().getMeter().hasReduction())
                 .map(market -> new MarketDescriber(market).describeReduction())
                 .toList();
     }

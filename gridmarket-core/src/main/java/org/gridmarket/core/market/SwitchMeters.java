@@ -33,18 +33,18 @@ final class SwitchMeters {
     private static long getDepartedWatts(Market oldParent, Market feeder) {
         Direction direction =
                 sumFlowWatts(feeder, Horizon.toRow(0, Direction.IMPORT)) >= 0 ? Direction.IMPORT : Direction.EXPORT;
-        return oldParent.getBoundary().getCapacity().getMeter().getDepartedWatts(direction);
+        return oldParent.getAllowanceState().getCapacity().getMeter().getDepartedWatts(direction);
     }
 
     private static long sumFlowWatts(Market feeder, int row) {
-        return feeder.getBoundary().getCapacity().getBaseWatts(row)
+        return feeder.getAllowanceState().getCapacity().getBaseWatts(row)
                 + feeder.getAllocator().getPosition(row);
     }
 
     private static void updateMeter(Market ancestor, Market feeder, long departedWatts) {
         String feederId = feeder.getNode().id();
         int sign = feeder.getAncestorIds().contains(ancestor.getNode().id()) ? -1 : 1;
-        Horizon horizon = feeder.getBoundary().getHorizon();
+        Horizon horizon = feeder.getAllowanceState().getHorizon();
         NavigableMap<Long, Long> wattsByRowId = new TreeMap<>();
         for (int row = 0; row < horizon.getRowCount(); row++) {
             wattsByRowId.put(horizon.toRowId(row), sign * sumFlowWatts(feeder, row));
@@ -52,7 +52,7 @@ final class SwitchMeters {
         MeteredFeeder meteredFeeder = new MeteredFeeder(wattsByRowId, departedWatts);
         if (!meteredFeeder.equals(ancestor.getSwitches().getMeteredFeeder(feederId))) {
             ancestor.prepareForChange();
-            Capacity capacity = ancestor.getBoundary().getCapacity();
+            Capacity capacity = ancestor.getAllowanceState().getCapacity();
             if (capacity.setMeteredFeeder(feederId, meteredFeeder)) {
                 ancestor.applyMeasuredExcess();
             }

@@ -37,8 +37,8 @@ final class SwitchReservations {
     private static void lowerReservation(Market ancestor, Market feeder) {
         String feederId = feeder.getNode().id();
         SwitchState switches = ancestor.getSwitches();
-        Capacity capacity = ancestor.getBoundary().getCapacity();
-        Horizon horizon = ancestor.getBoundary().getHorizon();
+        Capacity capacity = ancestor.getAllowanceState().getCapacity();
+        Horizon horizon = ancestor.getAllowanceState().getHorizon();
         FeederFlow reservedFlow = switches.getReservedFlow(feederId);
         FeederFlow ownFlow = feeder.getSwitches().getOwnFlow();
         NavigableMap<Long, Long> reservedWattsByRowId = new TreeMap<>(reservedFlow.wattsByRowId());

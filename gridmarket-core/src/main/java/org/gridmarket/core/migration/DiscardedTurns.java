@@ -11,20 +11,20 @@ public final class DiscardedTurns {
 
     public static void skipDeadlockTimers(Codec codec) {
         if (codec.getVersion() == 3) {
-            codec.transferMap(new TreeMap<Long, Long>(), 0L, millis -> codec.transfer((long) millis));
+            codec.readOrWriteMap(new TreeMap<Long, Long>(), 0L, millis -> codec.readOrWriteField((long) millis));
         }
     }
 
     public static void skipRecentCurtailments(Codec codec) {
         if (codec.getVersion() == 3) {
-            codec.transfer(new long[0]);
+            codec.readOrWriteField(new long[0]);
         }
     }
 
     public static void skipConfirmedLimits(Codec codec, Horizon horizon, Runnable skipSchedule) {
         if (codec.getVersion() <= 3) {
             skipSchedule.run();
-            new Table(horizon.getRowCount(), 2).transfer(codec);
+            new Table(horizon.getRowCount(), 2).readOrWriteFields(codec);
         }
     }
 
@@ -32,13 +32,13 @@ public final class DiscardedTurns {
     public static void skipPendingForecast(Codec codec, Runnable skipRange) {
         if (codec.getVersion() <= 3) {
             skipRange.run();
-            codec.transfer(0L);
+            codec.readOrWriteField(0L);
         }
     }
 
     public static void skipNumbers(Codec codec, int count) {
         for (int index = 0; index < count && codec.getVersion() <= 3; index++) {
-            codec.transfer(0L);
+            codec.readOrWriteField(0L);
         }
     }
 }

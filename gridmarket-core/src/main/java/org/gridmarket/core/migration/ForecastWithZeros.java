@@ -18,12 +18,12 @@ public final class ForecastWithZeros {
 
     /** Reads the forecast, and puts {@code missingValue} in each half hour that may be a gap. */
     public static ForecastWithZeros read(Codec reader, long missingValue) {
-        long firstPeriod = reader.transfer(0L);
-        long[] values = reader.transfer(new long[0]);
+        long firstPeriod = reader.readOrWriteField(0L);
+        long[] values = reader.readOrWriteField(new long[0]);
         if (reader.getVersion() == 1) {
-            reader.transfer(new long[0]); // The same values, as the other end of a range.
+            reader.readOrWriteField(new long[0]); // The same values, as the other end of a range.
         } else {
-            reader.transfer(0L); // The value outside the array, which is missingValue.
+            reader.readOrWriteField(0L); // The value outside the array, which is missingValue.
         }
         // A gap is never last. If all values are 0 W, so is the load that a gap takes.
         if (Arrays.stream(values).anyMatch(value -> value != 0 && value != missingValue)) {

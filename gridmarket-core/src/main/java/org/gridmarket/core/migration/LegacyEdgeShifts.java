@@ -27,8 +27,8 @@ public final class LegacyEdgeShifts {
     }
 
     void readPreparedTransfers(Codec reader) {
-        long epochSlot = reader.transfer(0L);
-        for (long transferWh : reader.transfer(NO_VALUES)) {
+        long epochSlot = reader.readOrWriteField(0L);
+        for (long transferWh : reader.readOrWriteField(NO_VALUES)) {
             preparedTransfersWh.put(epochSlot++, transferWh);
         }
     }
@@ -40,8 +40,8 @@ public final class LegacyEdgeShifts {
 
     private static void readEdgeValues(Codec reader, Map<Long, long[]> valuesByEpochSlot) {
         if (reader.getVersion() > 2) {
-            long epochSlot = reader.transfer(0L);
-            for (long[] values : reader.transferList(List.of(), NO_VALUES, reader::transfer)) {
+            long epochSlot = reader.readOrWriteField(0L);
+            for (long[] values : reader.readOrWriteList(List.of(), NO_VALUES, reader::readOrWriteField)) {
                 valuesByEpochSlot.put(epochSlot++, values);
             }
         }

@@ -28,7 +28,7 @@ public final class LegacySlices {
     }
 
     public static <T> Signal<T> readSignal(Codec reader, Function<Codec, T> readValues, LegacyEdgeShifts shifts) {
-        int share = reader.transfer(0);
+        int share = reader.readOrWriteField(0);
         skipNumbers(reader, 2);
         skipSlotValues(reader, 1);
         T levelsWh = readValues.apply(reader);
@@ -36,14 +36,14 @@ public final class LegacySlices {
         skipNumbers(reader, reader.getVersion() > 2 ? 1 : 0);
         T transferredWh = readValues.apply(reader);
         shifts.readOffsets(reader);
-        return new Signal<>(share, levelsWh, transferredWh, reader.transfer(false));
+        return new Signal<>(share, levelsWh, transferredWh, reader.readOrWriteField(false));
     }
 
     public static <T> Report<T> readReport(Codec reader, Function<Codec, T> readValues, LegacyEdgeShifts shifts) {
-        long weight = reader.transfer(0L);
-        int heldShare = reader.transfer(0);
+        long weight = reader.readOrWriteField(0L);
+        int heldShare = reader.readOrWriteField(0);
         skipNumbers(reader, 2);
-        long preparedRoundId = reader.transfer(0L);
+        long preparedRoundId = reader.readOrWriteField(0L);
         shifts.readPreparedTransfers(reader);
         T importsWh = readValues.apply(reader);
         skipSlotValues(reader, reader.getVersion() > 2 ? 7 : 3);
@@ -62,7 +62,7 @@ public final class LegacySlices {
 
     public static void skipBalancer(Codec reader) {
         if (reader.getVersion() > 1) {
-            reader.transfer(new long[0]);
+            reader.readOrWriteField(new long[0]);
             skipNumbers(reader, reader.getVersion() > 2 ? 3 : 2);
         }
     }
@@ -75,22 +75,22 @@ public final class LegacySlices {
         skipNumbers(reader, 1);
         skipSlotValues(reader, reader.getVersion() == 2 ? 1 : 0);
         List<BitSet> slotSets = IntStream.range(0, 5)
-                .mapToObj(index -> BitSet.valueOf(reader.transfer(new long[0])))
+                .mapToObj(index -> BitSet.valueOf(reader.readOrWriteField(new long[0])))
                 .toList();
         skipNumbers(reader, 1);
-        reader.transfer(new long[0]);
+        reader.readOrWriteField(new long[0]);
         if (reader.getVersion() == 2) {
             skipNumbers(reader, 2);
             return slotSets.get(2);
         }
-        reader.transfer(new long[0]);
-        reader.transferDeltas(new int[0]);
+        reader.readOrWriteField(new long[0]);
+        reader.readOrWriteDeltas(new int[0]);
         skipMap(reader, 2);
         skipMap(reader, 2);
         skipSlotValues(reader, 3);
         // The waits of fills and of releases, and the credits of releases.
         for (int wait = 0; wait < 2; wait++) {
-            reader.transfer(new long[0]);
+            reader.readOrWriteField(new long[0]);
             skipMap(reader, 3);
             skipMap(reader, 1);
             skipNumbers(reader, 1);
@@ -109,25 +109,25 @@ public final class LegacySlices {
     /** Skips the deadlines or the targets of deferred recalls. */
     public static void skipDeferredRecalls(Codec reader) {
         if (reader.getVersion() == 3) {
-            reader.transfer(new long[0]);
+            reader.readOrWriteField(new long[0]);
         }
     }
 
     private static void skipNumbers(Codec reader, int count) {
         for (int index = 0; index < count; index++) {
-            reader.transfer(0L);
+            reader.readOrWriteField(0L);
         }
     }
 
     private static void skipSlotValues(Codec reader, int count) {
         for (int index = 0; index < count; index++) {
             skipNumbers(reader, 1);
-            reader.transfer(new long[0]);
+            reader.readOrWriteField(new long[0]);
         }
     }
 
     private static void skipMap(Codec reader, int numbersPerValue) {
-        reader.transfer(new long[0]);
-        skipNumbers(reader, reader.transfer(0) * numbersPerValue);
+        reader.readOrWriteField(new long[0]);
+        skipNumbers(reader, reader.readOrWriteField(0) * numbersPerValue);
     }
 }

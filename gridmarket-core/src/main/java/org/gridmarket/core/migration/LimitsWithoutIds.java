@@ -4,7 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import org.gridmarket.core.Limits;
+import org.gridmarket.core.InputBounds;
 import org.gridmarket.core.network.Direction;
 import org.gridmarket.core.network.LimitSource;
 import org.gridmarket.core.network.ScheduledLimit;
@@ -37,7 +37,7 @@ public final class LimitsWithoutIds {
         long startMillis = 0;
         long watts = ratingWatts;
         for (Map.Entry<Long, long[]> step :
-                steps.headMap(Limits.MAX_TIME_MILLIS).entrySet()) {
+                steps.headMap(InputBounds.MAX_TIME_MILLIS).entrySet()) {
             long stepWatts = step.getValue()[direction.getIndex()];
             if (stepWatts != watts) {
                 if (watts != ratingWatts) {
@@ -48,17 +48,17 @@ public final class LimitsWithoutIds {
             }
         }
         if (watts != ratingWatts) {
-            addLimit(direction, startMillis, Limits.MAX_TIME_MILLIS, watts);
+            addLimit(direction, startMillis, InputBounds.MAX_TIME_MILLIS, watts);
         }
     }
 
     private void readEntries(Codec reader) {
-        for (int remainingCount = reader.transfer(0); remainingCount > 0; remainingCount--) {
-            Direction direction = reader.transfer(false) ? Direction.IMPORT : Direction.EXPORT;
-            addLimit(direction, reader.transfer(0L), reader.transfer(0L), reader.transfer(0L));
+        for (int remainingCount = reader.readOrWriteField(0); remainingCount > 0; remainingCount--) {
+            Direction direction = reader.readOrWriteField(false) ? Direction.IMPORT : Direction.EXPORT;
+            addLimit(direction, reader.readOrWriteField(0L), reader.readOrWriteField(0L), reader.readOrWriteField(0L));
             if (reader.getVersion() == 3) {
                 // The requested start, by which a later call selected the limit that it superseded.
-                reader.transfer(0L);
+                reader.readOrWriteField(0L);
             }
         }
     }

@@ -10,8 +10,8 @@ public final class ReliefLocks {
     /** Skips the homes whose commands a lock had deferred, and the end of their retry window. */
     public static void skipRetries(Codec codec) {
         if (codec.getVersion() == 3) {
-            codec.transferBits(new BitSet());
-            codec.transfer(0L);
+            codec.readOrWriteBits(new BitSet());
+            codec.readOrWriteField(0L);
         }
     }
 }

@@ -225,13 +225,13 @@ public final class DeviceTable {
         return deviceIds.prefetchRow(device);
     }
 
-    public void transfer(Codec codec) {
-        devices.transfer(codec, MIN_WATTS_OFFSET);
-        deviceIds.transfer(codec);
-        homes.transfer(codec);
-        homeIds.transfer(codec);
+    public void readOrWriteFields(Codec codec) {
+        devices.readOrWriteFields(codec, MIN_WATTS_OFFSET);
+        deviceIds.readOrWriteFields(codec);
+        homes.readOrWriteFields(codec);
+        homeIds.readOrWriteFields(codec);
         if (codec.getVersion() > 3) {
-            aggregatorIds = codec.transferList(aggregatorIds, "", codec::transfer);
+            aggregatorIds = codec.readOrWriteList(aggregatorIds, "", codec::readOrWriteField);
         }
     }
 

@@ -89,9 +89,9 @@ public final class OrderIndex {
         return devices.prefetchAll() + homes.prefetchAll();
     }
 
-    void transfer(Codec codec) {
-        devices.transfer(codec);
-        homes.transferColumns(codec, codec.getVersion() > 3 ? HomeRow.COLUMN_COUNT : HomeRow.ACCOUNTS);
+    void readOrWriteFields(Codec codec) {
+        devices.readOrWriteFields(codec);
+        homes.readOrWriteColumns(codec, codec.getVersion() > 3 ? HomeRow.COLUMN_COUNT : HomeRow.ACCOUNTS);
     }
 
     void collectHotObjects(List<Object> objects) {

@@ -584,29 +584,29 @@ public final class OrderTable {
     }
 
     /** {@code devices} must have been transferred already. */
-    public void transfer(Codec codec, DeviceTable devices) {
-        orders.transfer(codec, PREVIOUS);
-        ids.transfer(codec);
-        schedules.transfer(codec);
+    public void readOrWriteFields(Codec codec, DeviceTable devices) {
+        orders.readOrWriteFields(codec, PREVIOUS);
+        ids.readOrWriteFields(codec);
+        schedules.readOrWriteFields(codec);
         if (codec.getVersion() == 1) {
             readVersionOneLists(codec, devices);
         } else {
-            index.transfer(codec);
-            lastArrivalMillis = codec.transfer(lastArrivalMillis);
-            countedUntilSecond = codec.transfer(countedUntilSecond);
+            index.readOrWriteFields(codec);
+            lastArrivalMillis = codec.readOrWriteField(lastArrivalMillis);
+            countedUntilSecond = codec.readOrWriteField(countedUntilSecond);
         }
-        firstFreeRow = codec.transfer(firstFreeRow);
-        liveCount = codec.transfer(liveCount);
-        scatteredCount = codec.transfer(scatteredCount);
-        queuedBuyCount = codec.transfer(queuedBuyCount);
-        queuedSellCount = codec.transfer(queuedSellCount);
-        releasePendingCount = codec.transfer(releasePendingCount);
+        firstFreeRow = codec.readOrWriteField(firstFreeRow);
+        liveCount = codec.readOrWriteField(liveCount);
+        scatteredCount = codec.readOrWriteField(scatteredCount);
+        queuedBuyCount = codec.readOrWriteField(queuedBuyCount);
+        queuedSellCount = codec.readOrWriteField(queuedSellCount);
+        releasePendingCount = codec.readOrWriteField(releasePendingCount);
     }
 
     /** Format version 1 has one list for each home, newest first, and no arrival stamps. */
     private void readVersionOneLists(Codec codec, DeviceTable devices) {
         Table firstOrderByHome = new Table(0, 1);
-        firstOrderByHome.transfer(codec);
+        firstOrderByHome.readOrWriteFields(codec);
         for (int device = 0; device < devices.getDeviceCount(); device++) {
             index.addDevice(devices.getHome(device));
         }

@@ -3,7 +3,7 @@ package org.gridmarket.core.order;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.Arrays;
 import org.gridmarket.core.Hashing;
-import org.gridmarket.core.Limits;
+import org.gridmarket.core.InputBounds;
 import org.gridmarket.core.state.Codec;
 
 /**
@@ -17,7 +17,7 @@ public final class UnsettledOrderIds {
     private final Long2IntOpenHashMap expiries = new Long2IntOpenHashMap(0);
 
     private static long toKey(int device, String orderId) {
-        return Hashing.hashText(orderId) * Limits.MAX_DEVICES_PER_FEEDER + device;
+        return Hashing.hashText(orderId) * InputBounds.MAX_DEVICES_PER_FEEDER + device;
     }
 
     public void add(int device, String orderId, long untilSecond) {
@@ -33,11 +33,11 @@ public final class UnsettledOrderIds {
         expiries.trim();
     }
 
-    public void transfer(Codec codec) {
+    public void readOrWriteFields(Codec codec) {
         long[] keys = expiries.keySet().toLongArray();
         Arrays.sort(keys);
-        for (long key : codec.transfer(keys)) {
-            expiries.put(key, codec.transfer(expiries.get(key)));
+        for (long key : codec.readOrWriteField(keys)) {
+            expiries.put(key, codec.readOrWriteField(expiries.get(key)));
         }
     }
 

@@ -1,7 +1,7 @@
 package org.gridmarket.core.policy;
 
 import java.util.List;
-import org.gridmarket.core.allowance.Boundary;
+import org.gridmarket.core.allowance.AllowanceState;
 import org.gridmarket.core.network.Direction;
 import org.gridmarket.core.order.DeviceTable;
 import org.gridmarket.core.order.OrderTable;
@@ -14,7 +14,7 @@ import org.gridmarket.core.state.Codec;
 public interface AllocationPolicy {
     /** Creates the policy of one feeder. */
     interface Factory {
-        AllocationPolicy createPolicy(Boundary boundary, DeviceTable devices, OrderTable orders);
+        AllocationPolicy createPolicy(AllowanceState allowanceState, DeviceTable devices, OrderTable orders);
     }
 
     /** Ranks orders for one scan. It caches totals, so it is valid only until an order changes. */
@@ -102,7 +102,7 @@ public interface AllocationPolicy {
 
     // State
 
-    void transfer(Codec codec);
+    void readOrWriteFields(Codec codec);
 
     void collectHotObjects(List<Object> objects);
 }

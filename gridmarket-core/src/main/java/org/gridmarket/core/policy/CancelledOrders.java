@@ -83,15 +83,15 @@ final class CancelledOrders {
         totalsByKey.values().removeIf(totals -> totals.deadlineSecond <= horizon.getEndSecond(0));
     }
 
-    void transfer(Codec codec) {
+    void readOrWriteFields(Codec codec) {
         NavigableMap<Long, Totals> sorted = new TreeMap<>(totalsByKey);
-        codec.transferMap(sorted, new Totals(), totals -> {
+        codec.readOrWriteMap(sorted, new Totals(), totals -> {
             Totals copy = new Totals();
-            copy.filledWh = codec.transfer(totals.filledWh);
-            copy.deniedWh = codec.transfer(totals.deniedWh);
-            copy.startSecond = codec.transfer(totals.startSecond);
-            copy.deadlineSecond = codec.transfer(totals.deadlineSecond);
-            copy.elapsedPercent = codec.transfer(totals.elapsedPercent);
+            copy.filledWh = codec.readOrWriteField(totals.filledWh);
+            copy.deniedWh = codec.readOrWriteField(totals.deniedWh);
+            copy.startSecond = codec.readOrWriteField(totals.startSecond);
+            copy.deadlineSecond = codec.readOrWriteField(totals.deadlineSecond);
+            copy.elapsedPercent = codec.readOrWriteField(totals.elapsedPercent);
             return copy;
         });
         totalsByKey.putAll(sorted);

@@ -5,7 +5,7 @@ import java.util.Collections;
 import java.util.List;
 import org.gridmarket.core.IntegerMath;
 import org.gridmarket.core.Units;
-import org.gridmarket.core.allowance.Boundary;
+import org.gridmarket.core.allowance.AllowanceState;
 import org.gridmarket.core.allowance.Link;
 import org.gridmarket.core.allowance.Signal;
 import org.gridmarket.core.allowance.Summary;
@@ -40,7 +40,7 @@ public final class ColdStart {
     /** The pressure is rounded to this step, so that it rarely causes a signal. */
     private static final int PRESSURE_STEP_PERMILLE = 10;
 
-    private final Boundary boundary;
+    private final AllowanceState allowanceState;
     private final Horizon horizon;
     private final DeviceTable devices;
     private final OrderTable orders;
@@ -55,20 +55,20 @@ public final class ColdStart {
     private long observedWh;
     private long endSecond;
 
-    ColdStart(Boundary boundary, DeviceTable devices, OrderTable orders) {
-        this.boundary = boundary;
+    ColdStart(AllowanceState allowanceState, DeviceTable devices, OrderTable orders) {
+        this.allowanceState = allowanceState;
         this.devices = devices;
         this.orders = orders;
-        horizon = boundary.getHorizon();
+        horizon = allowanceState.getHorizon();
     }
 
     /** Returns the highest pressure of a market and its ancestors, up to 100%. */
-    public static int computePressurePermille(Boundary boundary, Direction direction) {
-        Link link = boundary.getLink();
+    public static int computePressurePermille(AllowanceState allowanceState, Direction direction) {
+        Link link = allowanceState.getLink();
         long dailyWh = link.getOutgoingHeader(Summary.Header.TYPICAL_DAILY_WH + direction.getIndex());
         long ownPermille = dailyWh
                 * IntegerMath.PERMILLE
-                / Math.max(1, boundary.getCapacity().getDailyWh(direction));
+                / Math.max(1, allowanceState.getCapacity().getDailyWh(direction));
         long inheritedPermille = link.getIncomingHeader(Signal.Header.PRESSURE_PERMILLE + direction.getIndex());
         return (int) IntegerMath.clamp(
                 ownPermille - ownPermille % PRESSURE_STEP_PERMILLE, inheritedPermille, IntegerMath.PERMILLE);
@@ -144,7 +144,7 @@ public final class ColdStart {
         Rules rules = horizon.getRules();
         for (Direction direction : Direction.BOTH) {
             long excessPermille = isActive()
-                    ? computePressurePermille(boundary, direction)
+                    ? computePressurePermille(allowanceState, direction)
                             - (long) rules.get(Parameter.COLD_START_PRESSURE_PERMILLE)
                     : 0;
             deferredPpm[direction.getIndex()] = (int) IntegerMath.clamp(
@@ -162,17 +162,17 @@ public final class ColdStart {
         }
     }
 
-    void transfer(Codec codec) {
-        typicalDailyWh = codec.transfer(typicalDailyWh);
-        demandRatiosPermille = codec.transfer(demandRatiosPermille);
-        codec.transferInts(deferredPpm, deferredPpm.length);
-        observedWh = codec.transfer(observedWh);
-        endSecond = codec.transfer(endSecond);
+    void readOrWriteFields(Codec codec) {
+        typicalDailyWh = codec.readOrWriteField(typicalDailyWh);
+        demandRatiosPermille = codec.readOrWriteField(demandRatiosPermille);
+        codec.readOrWriteInts(deferredPpm, deferredPpm.length);
+        observedWh = codec.readOrWriteField(observedWh);
+        endSecond = codec.readOrWriteField(endSecond);
     }
 
     /** Reads the deferred shares of format version 1, and derives the rest. An unfinished cold start begins again. */
     void readVersionOne(Codec codec, boolean hasEnded) {
-        codec.transferInts(deferredPpm, deferredPpm.length);
+        codec.readOrWriteInts(deferredPpm, deferredPpm.length);
         for (int device = 0; device < devices.getDeviceCount(); device++) {
             if (!devices.isRemoved(device)) {
                 countDevice(device, 1);

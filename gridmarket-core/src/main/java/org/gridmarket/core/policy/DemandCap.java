@@ -79,8 +79,8 @@ final class DemandCap {
                 upperPermille + spreadMultiple * (upperPermille - medianPermille), MIN_CAP_PERMILLE, Integer.MAX_VALUE);
     }
 
-    void transfer(Codec codec) {
-        codec.transferInts(capsPermille, capsPermille.length);
+    void readOrWriteFields(Codec codec) {
+        codec.readOrWriteInts(capsPermille, capsPermille.length);
     }
 
     void collectHotObjects(List<Object> objects) {

@@ -4,7 +4,7 @@ import java.util.Collections;
 import java.util.List;
 import org.gridmarket.core.IntegerMath;
 import org.gridmarket.core.InvalidInputException;
-import org.gridmarket.core.allowance.Boundary;
+import org.gridmarket.core.allowance.AllowanceState;
 import org.gridmarket.core.allowance.Summary;
 import org.gridmarket.core.config.Parameter;
 import org.gridmarket.core.config.Rules;
@@ -17,7 +17,7 @@ import org.gridmarket.core.time.Horizon;
 
 /** The allocation rules of docs/allocation-policy.md, which give the homes of a service level equal shares of their demand over time. */
 public final class FairSharePolicy implements AllocationPolicy {
-    /** The layout of {@link #transfer}. It can change without {@link Codec#FORMAT_VERSION}. Version 1 stored no number. */
+    /** The layout of {@link #readOrWriteFields}. It can change without {@link Codec#FORMAT_VERSION}. Version 1 stored no number. */
     private static final int STATE_VERSION = 3;
 
     /** A gold or silver order may always book this share ahead, less {@link #SHORTFALL_MULTIPLE} times its level's shortfall. */
@@ -32,7 +32,7 @@ public final class FairSharePolicy implements AllocationPolicy {
     /** The result of {@link #beginRevision} while the level has no shortfall, so that inflating an order gains nothing. */
     private static final int UNTRACKED_CLAIM = -1;
 
-    private final Boundary boundary;
+    private final AllowanceState allowanceState;
     private final Horizon horizon;
     private final Rules rules;
     private final DeviceTable devices;
@@ -45,19 +45,19 @@ public final class FairSharePolicy implements AllocationPolicy {
     private final ScarcityForecast scarcity;
     private final ColdStart coldStart;
 
-    public FairSharePolicy(Boundary boundary, DeviceTable devices, OrderTable orders) {
+    public FairSharePolicy(AllowanceState allowanceState, DeviceTable devices, OrderTable orders) {
         this.devices = devices;
         this.orders = orders;
-        this.boundary = boundary;
-        horizon = boundary.getHorizon();
+        this.allowanceState = allowanceState;
+        horizon = allowanceState.getHorizon();
         rules = horizon.getRules();
         accounts = new HomeAccounts(orders.getIndex().getHomes());
         shortfalls = new Shortfalls(orders, accounts);
         demandCap = new DemandCap(orders, accounts);
         cancelledOrders = new CancelledOrders(horizon, orders);
-        withdrawalPenalty = new WithdrawalPenalty(boundary, orders, accounts, cancelledOrders);
+        withdrawalPenalty = new WithdrawalPenalty(allowanceState, orders, accounts, cancelledOrders);
         scarcity = new ScarcityForecast(horizon, devices);
-        coldStart = new ColdStart(boundary, devices, orders);
+        coldStart = new ColdStart(allowanceState, devices, orders);
     }
 
     private boolean isFirstCome() {
@@ -68,7 +68,7 @@ public final class FairSharePolicy implements AllocationPolicy {
     public Ranker createRanker() {
         return isFirstCome()
                 ? new ArrivalRanker(horizon, orders)
-                : new ShortfallRanker(boundary, devices, orders, shortfalls, demandCap);
+                : new ShortfallRanker(allowanceState, devices, orders, shortfalls, demandCap);
     }
 
     @Override
@@ -235,23 +235,23 @@ public final class FairSharePolicy implements AllocationPolicy {
 
     @Override
     public void report() {
-        coldStart.report(boundary.getLink());
-        shortfalls.report(boundary.getLink());
+        coldStart.report(allowanceState.getLink());
+        shortfalls.report(allowanceState.getLink());
     }
 
     @Override
-    public void transfer(Codec codec) {
-        int version = codec.getVersion() == 1 ? 1 : codec.transfer(STATE_VERSION);
+    public void readOrWriteFields(Codec codec) {
+        int version = codec.getVersion() == 1 ? 1 : codec.readOrWriteField(STATE_VERSION);
         if (version == 1) {
             readVersionOne(codec);
         } else if (version >= 2 && version <= STATE_VERSION) {
-            accounts.transfer(codec);
-            shortfalls.transfer(codec);
-            scarcity.transfer(codec);
-            demandCap.transfer(codec);
-            coldStart.transfer(codec);
+            accounts.readOrWriteFields(codec);
+            shortfalls.readOrWriteFields(codec);
+            scarcity.readOrWriteFields(codec);
+            demandCap.readOrWriteFields(codec);
+            coldStart.readOrWriteFields(codec);
             if (version > 2) {
-                cancelledOrders.transfer(codec);
+                cancelledOrders.readOrWriteFields(codec);
             }
         } else {
             throw new InvalidInputException("allocation policy state has version " + version
@@ -261,17 +261,17 @@ public final class FairSharePolicy implements AllocationPolicy {
 
     private void readVersionOne(Codec codec) {
         accounts.readVersionOneTable(codec, 0);
-        shortfalls.transfer(codec);
+        shortfalls.readOrWriteFields(codec);
         // Cancelled orders that were provisionally left out of the history stay out of it.
-        for (int exemptionCount = codec.transferDeltas(new int[0]).length; exemptionCount > 0; exemptionCount--) {
-            codec.transfer(0L);
+        for (int exemptionCount = codec.readOrWriteDeltas(new int[0]).length; exemptionCount > 0; exemptionCount--) {
+            codec.readOrWriteField(0L);
         }
         scarcity.readVersionOne(codec);
-        int unobservedRowCount = codec.transfer(0);
+        int unobservedRowCount = codec.readOrWriteField(0);
         accounts.readVersionOneTable(codec, 1);
-        demandCap.transfer(codec);
+        demandCap.readOrWriteFields(codec);
         // The levels' shortfalls follow from their totals.
-        codec.transferInts(new int[Summary.Header.GROUP_COUNT], Summary.Header.GROUP_COUNT);
+        codec.readOrWriteInts(new int[Summary.Header.GROUP_COUNT], Summary.Header.GROUP_COUNT);
         coldStart.readVersionOne(codec, unobservedRowCount == 0);
     }
 

@@ -91,7 +91,7 @@ final class HomeAccounts {
     }
 
     /** Must follow the transfer of the orders, which includes the accounts from format version 4 on. */
-    void transfer(Codec codec) {
+    void readOrWriteFields(Codec codec) {
         if (codec.getVersion() < 4) {
             readColumns(codec, HomeRow.ACCOUNTS, HomeRow.ACCOUNT_COUNT);
         }
@@ -105,7 +105,7 @@ final class HomeAccounts {
 
     private void readColumns(Codec codec, int firstColumn, int columnCount) {
         Table stored = new Table(0, columnCount);
-        stored.transfer(codec);
+        stored.readOrWriteFields(codec);
         for (int home = 0; home < stored.getRowCount(); home++) {
             for (int column = 0; column < columnCount; column++) {
                 homes.set(home, firstColumn + column, stored.get(home, column));

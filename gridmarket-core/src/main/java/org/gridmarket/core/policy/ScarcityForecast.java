@@ -102,17 +102,17 @@ final class ScarcityForecast {
         }
     }
 
-    void transfer(Codec codec) {
-        waitingPercents = codec.transfer(waitingPercents);
-        shortagePercents = codec.transfer(shortagePercents);
-        peakPercents = codec.transfer(peakPercents);
-        waitedSeconds = codec.transfer(waitedSeconds);
+    void readOrWriteFields(Codec codec) {
+        waitingPercents = codec.readOrWriteField(waitingPercents);
+        shortagePercents = codec.readOrWriteField(shortagePercents);
+        peakPercents = codec.readOrWriteField(peakPercents);
+        waitedSeconds = codec.readOrWriteField(waitedSeconds);
     }
 
     /** Format version 1 has the waiting share of every slot, and a separate factor that is positive for a short one. */
     void readVersionOne(Codec codec) {
-        byte[] factorPercents = codec.transfer(new byte[0]);
-        transfer(codec);
+        byte[] factorPercents = codec.readOrWriteField(new byte[0]);
+        readOrWriteFields(codec);
         for (int dayRow = 0; dayRow < factorPercents.length; dayRow++) {
             waitingPercents[dayRow] = (byte) Math.min(waitingPercents[dayRow], shortagePercents[dayRow]);
             shortagePercents[dayRow] =

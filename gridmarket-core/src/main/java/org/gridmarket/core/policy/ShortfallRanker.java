@@ -4,7 +4,7 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Objects;
 import org.gridmarket.core.IntegerMath;
 import org.gridmarket.core.Units;
-import org.gridmarket.core.allowance.Boundary;
+import org.gridmarket.core.allowance.AllowanceState;
 import org.gridmarket.core.allowance.RankHistogram;
 import org.gridmarket.core.config.Parameter;
 import org.gridmarket.core.config.Rules;
@@ -57,7 +57,7 @@ final class ShortfallRanker implements AllocationPolicy.Ranker {
         }
     }
 
-    private final Boundary boundary;
+    private final AllowanceState allowanceState;
     private final Horizon horizon;
     private final DeviceTable devices;
     private final OrderTable orders;
@@ -71,13 +71,17 @@ final class ShortfallRanker implements AllocationPolicy.Ranker {
     private @Nullable Demand[] demandsByOrder = {};
 
     ShortfallRanker(
-            Boundary boundary, DeviceTable devices, OrderTable orders, Shortfalls shortfalls, DemandCap demandCap) {
-        this.boundary = boundary;
+            AllowanceState allowanceState,
+            DeviceTable devices,
+            OrderTable orders,
+            Shortfalls shortfalls,
+            DemandCap demandCap) {
+        this.allowanceState = allowanceState;
         this.devices = devices;
         this.orders = orders;
         this.shortfalls = shortfalls;
         this.demandCap = demandCap;
-        horizon = boundary.getHorizon();
+        horizon = allowanceState.getHorizon();
         lastRankedSlot = horizon.countRankedSlots() - 1;
     }
 
@@ -165,7 +169,8 @@ final class ShortfallRanker implements AllocationPolicy.Ranker {
                 Math.max(lastRankedSlot, horizon.getSlot(orders.getEarliestStart(order))),
                 0,
                 horizon.countSlotsBefore(orders.getDeadline(order)) - 1L);
-        return orders.acceptsPrice(order, boundary.getEnergyPrice(Horizon.toRow(slot, orders.getDirection(order))));
+        return orders.acceptsPrice(
+                order, allowanceState.getEnergyPrice(Horizon.toRow(slot, orders.getDirection(order))));
     }
 
     static int toRank(Rules rules, int level, long shortfallPpm) {

@@ -77,9 +77,9 @@ final class Shortfalls {
         }
     }
 
-    void transfer(Codec codec) {
-        groupDemandWh = codec.transfer(groupDemandWh);
-        groupUnservedWh = codec.transfer(groupUnservedWh);
+    void readOrWriteFields(Codec codec) {
+        groupDemandWh = codec.readOrWriteField(groupDemandWh);
+        groupUnservedWh = codec.readOrWriteField(groupUnservedWh);
         Arrays.setAll(groupShortfallsPpm, this::computeGroupShortfallPpm);
     }
 

@@ -1,7 +1,7 @@
 package org.gridmarket.core.policy;
 
 import org.gridmarket.core.IntegerMath;
-import org.gridmarket.core.allowance.Boundary;
+import org.gridmarket.core.allowance.AllowanceState;
 import org.gridmarket.core.order.OrderTable;
 import org.gridmarket.core.time.Horizon;
 
@@ -31,15 +31,16 @@ final class WithdrawalPenalty {
     /** A finished order drains this share of its demand from the bucket. */
     private static final int DRAINED_PERCENT = 10;
 
-    private final Boundary boundary;
+    private final AllowanceState allowanceState;
     private final Horizon horizon;
     private final OrderTable orders;
     private final HomeAccounts accounts;
     private final CancelledOrders cancelledOrders;
 
-    WithdrawalPenalty(Boundary boundary, OrderTable orders, HomeAccounts accounts, CancelledOrders cancelledOrders) {
-        this.boundary = boundary;
-        horizon = boundary.getHorizon();
+    WithdrawalPenalty(
+            AllowanceState allowanceState, OrderTable orders, HomeAccounts accounts, CancelledOrders cancelledOrders) {
+        this.allowanceState = allowanceState;
+        horizon = allowanceState.getHorizon();
         this.orders = orders;
         this.accounts = accounts;
         this.cancelledOrders = cancelledOrders;
@@ -87,7 +88,7 @@ final class WithdrawalPenalty {
 
     private long computeClaimedWh(int order) {
         long windowWh =
-                orders.acceptsPrice(order, boundary.getEnergyPrice(Horizon.toRow(0, orders.getDirection(order))))
+                orders.acceptsPrice(order, allowanceState.getEnergyPrice(Horizon.toRow(0, orders.getDirection(order))))
                         ? orders.computeWindowWh(order, horizon.getTradingSecond())
                         : 0;
         return orders.getFilledWh(order) + Math.min(orders.getUnfilledWh(order), CLAIMED_WINDOW_MULTIPLE * windowWh);

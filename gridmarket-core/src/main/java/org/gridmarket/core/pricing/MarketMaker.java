@@ -3,7 +3,7 @@ package org.gridmarket.core.pricing;
 import java.util.Collections;
 import java.util.List;
 import org.gridmarket.core.Units;
-import org.gridmarket.core.allowance.Boundary;
+import org.gridmarket.core.allowance.AllowanceState;
 import org.gridmarket.core.allowance.Row;
 import org.gridmarket.core.allowance.Summary;
 import org.gridmarket.core.network.Direction;
@@ -24,19 +24,19 @@ import org.gridmarket.core.time.Horizon;
  * as the {@link RentBalances} cover it.
  */
 public final class MarketMaker {
-    private final Boundary boundary;
+    private final AllowanceState allowanceState;
     private final Horizon horizon;
     private final Ledger ledger;
     private final Table rows;
     private final EnergyPricer energy;
     private final RentBalances rentBalances;
 
-    public MarketMaker(Boundary boundary, Ledger ledger, EnergyPricer energy) {
+    public MarketMaker(AllowanceState allowanceState, Ledger ledger, EnergyPricer energy) {
         this.energy = energy;
-        this.boundary = boundary;
+        this.allowanceState = allowanceState;
         this.ledger = ledger;
-        horizon = boundary.getHorizon();
-        rows = boundary.getRows();
+        horizon = allowanceState.getHorizon();
+        rows = allowanceState.getRows();
         rentBalances = new RentBalances(horizon);
     }
 
@@ -79,11 +79,11 @@ public final class MarketMaker {
 
     /** Returns the depth of the market that constrains {@code row}: an ancestor that signals scarcity, or the feeder. */
     public int getBindingDepth(int row) {
-        boolean signalled =
-                boundary.getRentLevel(row) > 0 || boundary.getOpenLevelCount(row) < Summary.SERVICE_LEVEL_COUNT;
-        return signalled && boundary.getTradingLimit(row) < boundary.getOwnLimit(row)
-                ? boundary.getBindingDepth(row)
-                : boundary.getDepth();
+        boolean signalled = allowanceState.getRentLevel(row) > 0
+                || allowanceState.getOpenLevelCount(row) < Summary.SERVICE_LEVEL_COUNT;
+        return signalled && allowanceState.getTradingLimit(row) < allowanceState.getOwnLimit(row)
+                ? allowanceState.getBindingDepth(row)
+                : allowanceState.getDepth();
     }
 
     /**
@@ -113,7 +113,7 @@ public final class MarketMaker {
 
     /** Returns the cost at a rent level of {@code row}, with no rent in the opposite direction. */
     public int computeCostAtLevel(int row, int level) {
-        return Horizon.toDirection(row).getSign() * boundary.getEnergyPrice(row) + computeRent(row, level);
+        return Horizon.toDirection(row).getSign() * allowanceState.getEnergyPrice(row) + computeRent(row, level);
     }
 
     /** Returns the highest rent level of {@code row} whose cost is at most {@code maxCost}, or -1. */
@@ -136,8 +136,8 @@ public final class MarketMaker {
     public int computeBoundaryCost(int row) {
         int oppositeRow = Horizon.toOppositeRow(row);
         return Horizon.toDirection(row).getSign() * energy.getCrossingPrice(Horizon.toSlot(row))
-                + computeRent(row, boundary.getRentLevel(row))
-                - computeRent(oppositeRow, boundary.getRentLevel(oppositeRow));
+                + computeRent(row, allowanceState.getRentLevel(row))
+                - computeRent(oppositeRow, allowanceState.getRentLevel(oppositeRow));
     }
 
     /** Returns how much of {@code energyWh} can trade in {@code row} before the cost passes {@code maxCost}. */
@@ -173,7 +173,9 @@ public final class MarketMaker {
             long unfundedRent = computeUnfundedRent(payingRow, receivedRent);
             ledger.postRent(
                     slot,
-                    boundary.getRentLevel(payingRow) > 0 ? boundary.getBindingDepth(payingRow) : boundary.getDepth(),
+                    allowanceState.getRentLevel(payingRow) > 0
+                            ? allowanceState.getBindingDepth(payingRow)
+                            : allowanceState.getDepth(),
                     unfundedRent);
             rent += unfundedRent;
             rentBalances.addRent(slot, rent);
@@ -186,42 +188,42 @@ public final class MarketMaker {
     }
 
     /** Must follow the transfer of the ledger. */
-    public void transfer(Codec codec) {
-        rentBalances.transfer(codec, ledger);
+    public void readOrWriteFields(Codec codec) {
+        rentBalances.readOrWriteFields(codec, ledger);
     }
 
     /** Returns the rent of {@code row}, at the boundary's level and above it, for {@code energyWh} more in its direction. */
     private long sumRents(int row, long energyWh) {
         long netWh = rows.get(row, Row.NET_WH);
-        return energyWh * computeRent(row, boundary.getRentLevel(row))
+        return energyWh * computeRent(row, allowanceState.getRentLevel(row))
                 + computeCumulativeOwnRent(row, netWh + energyWh)
                 - computeCumulativeOwnRent(row, netWh);
     }
 
     /** The operator funds the rent of a row that base load alone overloads, because no fill can reverse that relief. */
     private long computeUnfundedRent(int row, long rent) {
-        return boundary.getCapacity().getWatts(row) < 0
+        return allowanceState.getCapacity().getWatts(row) < 0
                 ? 0
                 : rentBalances.computeUnfundedRent(Horizon.toSlot(row), rent);
     }
 
     private long chargeRent(int row, int energyWh, boolean crossed) {
         int slot = Horizon.toSlot(row);
-        int level = boundary.getRentLevel(row);
+        int level = allowanceState.getRentLevel(row);
         long boundaryAmount = (long) energyWh * computeRent(row, level);
 
         long netWh = rows.get(row, Row.NET_WH);
         long ownAmount =
                 crossed ? 0 : computeCumulativeOwnRent(row, netWh + energyWh) - computeCumulativeOwnRent(row, netWh);
-        ledger.postRent(slot, boundary.getBindingDepth(row), boundaryAmount);
+        ledger.postRent(slot, allowanceState.getBindingDepth(row), boundaryAmount);
 
-        ledger.postRent(slot, boundary.getDepth(), ownAmount);
+        ledger.postRent(slot, allowanceState.getDepth(), ownAmount);
         return boundaryAmount + ownAmount;
     }
 
     /** Returns the integral, up to {@code netWh}, of the rent above the boundary's. */
     private long computeCumulativeOwnRent(int row, long netWh) {
-        int boundaryLevel = boundary.getRentLevel(row);
+        int boundaryLevel = allowanceState.getRentLevel(row);
         int topLevel = findLevel(row, netWh);
         if (topLevel == boundaryLevel) {
             return 0;
@@ -240,7 +242,7 @@ public final class MarketMaker {
 
     /** Returns the rent level of the Wh that takes the row's net energy from {@code netWh} to one more. */
     private int findLevel(int row, long netWh) {
-        int level = boundary.getRentLevel(row);
+        int level = allowanceState.getRentLevel(row);
         if (horizon.hasReachedGate(Horizon.toSlot(row))) {
             return Math.max(level, rows.get(row, Row.GATE_LEVEL));
         }
@@ -255,10 +257,10 @@ public final class MarketMaker {
     }
 
     private long getAllowanceWh(int row) {
-        return Units.computeEnergyWh(boundary.getTradingLimit(row), horizon.getSlotSeconds());
+        return Units.computeEnergyWh(allowanceState.getTradingLimit(row), horizon.getSlotSeconds());
     }
 
     private int computeRent(int row, int level) {
-        return RentCurve.computeRent(boundary, row, level);
+        return RentCurve.computeRent(allowanceState, row, level);
     }
 }

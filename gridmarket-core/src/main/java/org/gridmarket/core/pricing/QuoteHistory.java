@@ -1,12 +1,12 @@
 package org.gridmarket.core.pricing;
 
-import static org.gridmarket.core.allowance.Boundary.NO_PRICE;
+import static org.gridmarket.core.allowance.AllowanceState.NO_PRICE;
 
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
-import org.gridmarket.core.allowance.Boundary;
+import org.gridmarket.core.allowance.AllowanceState;
 import org.gridmarket.core.network.Direction;
 import org.gridmarket.core.state.Codec;
 import org.gridmarket.core.state.Table;
@@ -26,7 +26,7 @@ public final class QuoteHistory {
     private static final int START_SECOND = 2;
     private static final int PRICES = 3;
 
-    private final Boundary boundary;
+    private final AllowanceState allowanceState;
     private final Horizon horizon;
 
     /** A ring of entries, each with the price of every slot. */
@@ -47,9 +47,9 @@ public final class QuoteHistory {
 
     private long latestPricesStartSecond;
 
-    public QuoteHistory(Boundary boundary) {
-        this.boundary = boundary;
-        horizon = boundary.getHorizon();
+    public QuoteHistory(AllowanceState allowanceState) {
+        this.allowanceState = allowanceState;
+        horizon = allowanceState.getHorizon();
         nextEntry = new int[PRICES + horizon.getSlotCount()];
         Arrays.fill(nextEntry, NO_PRICE);
         entries = new Table(ENTRY_COUNT, nextEntry.length);
@@ -62,7 +62,7 @@ public final class QuoteHistory {
         changed |= nextRents[row] != rent;
         nextRents[row] = rent;
         int slot = Horizon.toSlot(row);
-        int price = boundary.getEnergyPrice(row)
+        int price = allowanceState.getEnergyPrice(row)
                 + Horizon.toDirection(row).getSign() * (rent - nextRents[Horizon.toOppositeRow(row)]);
         changed |= nextEntry[PRICES + slot] != price;
         nextEntry[PRICES + slot] = price;
@@ -99,7 +99,7 @@ public final class QuoteHistory {
         System.arraycopy(nextRents, Horizon.ROWS_PER_SLOT, nextRents, 0, nextRents.length - Horizon.ROWS_PER_SLOT);
     }
 
-    /** Returns the price of {@code slot} in the valid quote {@code version}, or {@link Boundary#NO_PRICE}. */
+    /** Returns the price of {@code slot} in the valid quote {@code version}, or {@link AllowanceState#NO_PRICE}. */
     public int getPrice(long version, int slot) {
         for (int age = 0; age < ENTRY_COUNT; age++) {
             int entry = Math.floorMod(latestEntry - age, ENTRY_COUNT);
@@ -148,13 +148,13 @@ public final class QuoteHistory {
         return recorded ? entries.get(entry, PRICES + entrySlot) : NO_PRICE;
     }
 
-    public void transfer(Codec codec) {
+    public void readOrWriteFields(Codec codec) {
         latestPrices = null;
-        entries.transfer(codec);
+        entries.readOrWriteFields(codec);
         for (int[] values : List.of(latestRents, nextEntry, nextRents)) {
-            codec.transferInts(values, values.length);
+            codec.readOrWriteInts(values, values.length);
         }
-        changed = codec.transfer(changed);
-        latestEntry = codec.transfer(latestEntry);
+        changed = codec.readOrWriteField(changed);
+        latestEntry = codec.readOrWriteField(latestEntry);
     }
 }

@@ -40,9 +40,9 @@ final class RentBalances {
     }
 
     /** Must follow the transfer of {@code ledger}, whose network rent stands in for the balances before format version 3. */
-    void transfer(Codec codec, Ledger ledger) {
+    void readOrWriteFields(Codec codec, Ledger ledger) {
         if (codec.getVersion() > 2) {
-            codec.transferMap(balancesByEpochSlot, 0L, balance -> codec.transfer((long) balance));
+            codec.readOrWriteMap(balancesByEpochSlot, 0L, balance -> codec.readOrWriteField((long) balance));
             return;
         }
         for (int slot = 0; slot < horizon.getSlotCount(); slot++) {

@@ -1,7 +1,7 @@
 package org.gridmarket.core.pricing;
 
 import org.gridmarket.core.IntegerMath;
-import org.gridmarket.core.allowance.Boundary;
+import org.gridmarket.core.allowance.AllowanceState;
 import org.gridmarket.core.allowance.Summary;
 import org.gridmarket.core.config.Parameter;
 import org.gridmarket.core.config.Rules;
@@ -18,13 +18,14 @@ public final class RentCurve {
     private RentCurve() {}
 
     /** Returns the {@linkplain #capRent capped} rent of {@code level}. */
-    public static int computeRent(Boundary boundary, int row, int level) {
+    public static int computeRent(AllowanceState allowanceState, int row, int level) {
         if (level == 0) {
             return 0;
         }
-        Rules rules = boundary.getHorizon().getRules();
+        Rules rules = allowanceState.getHorizon().getRules();
         long topRent = rules.get(Parameter.MAX_CURVE_RENT);
-        return capRent(rules, row, boundary.getEnergyPrice(row), topRent * level * level / (TOP_LEVEL * TOP_LEVEL));
+        return capRent(
+                rules, row, allowanceState.getEnergyPrice(row), topRent * level * level / (TOP_LEVEL * TOP_LEVEL));
     }
 
     /** Returns {@code rent}, cut so that the price stays inside the operator's caps. */

@@ -6,12 +6,12 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import org.gridmarket.core.InputBounds;
 import org.gridmarket.core.IntegerMath;
 import org.gridmarket.core.InvalidInputException;
-import org.gridmarket.core.Limits;
 import org.gridmarket.core.Units;
 import org.gridmarket.core.allowance.Allocator;
-import org.gridmarket.core.allowance.Boundary;
+import org.gridmarket.core.allowance.AllowanceState;
 import org.gridmarket.core.allowance.SupplyCurves;
 import org.gridmarket.core.network.Direction;
 import org.gridmarket.core.state.Codec;
@@ -26,13 +26,13 @@ public final class Supply {
     private static final long TRANCHE_BYTES = 28;
 
     private final NavigableMap<Long, List<Tranche>> tranchesByStartMillis = new TreeMap<>();
-    private final Boundary boundary;
+    private final AllowanceState allowanceState;
     private final Horizon horizon;
     private long allocatedBytes;
 
-    public Supply(Boundary boundary) {
-        this.boundary = boundary;
-        horizon = boundary.getHorizon();
+    public Supply(AllowanceState allowanceState) {
+        this.allowanceState = allowanceState;
+        horizon = allowanceState.getHorizon();
     }
 
     public void publish(List<SlotSupply> slots) {
@@ -72,8 +72,8 @@ public final class Supply {
     }
 
     /** Opens and bounds every published slot, and sets the supply curves. Returns whether they changed. */
-    public boolean updateBoundary(Allocator allocator, Boundary.PriceListener listener) {
-        if (!boundary.isRoot()) {
+    public boolean updateBoundary(Allocator allocator, AllowanceState.PriceListener listener) {
+        if (!allowanceState.isRoot()) {
             return false;
         }
         while (tranchesByStartMillis.lowerKey(horizon.getStartMillis(0)) != null) {
@@ -89,39 +89,40 @@ public final class Supply {
             if (tranches != null) {
                 int importRow = Horizon.toRow(slot, Direction.IMPORT);
                 int exportRow = Horizon.toOppositeRow(importRow);
-                long flexibleWatts = -boundary.getCapacity().getBaseWatts(importRow);
+                long flexibleWatts = -allowanceState.getCapacity().getBaseWatts(importRow);
                 for (Tranche tranche : tranches) {
                     flexibleWatts += tranche.quantityWatts();
                     prices.add(tranche.price());
                     upperEdgesWh.add(
                             IntegerMath.saturate(Units.computeEnergyWh(flexibleWatts, horizon.getSlotSeconds())));
                 }
-                changedRows.set(importRow, boundary.setSupply(importRow, (int)
-                        IntegerMath.clamp(flexibleWatts, 0, Limits.MAX_FLEXIBLE_WATTS)));
-                changedRows.set(exportRow, boundary.setSupply(exportRow, Limits.MAX_FLEXIBLE_WATTS));
+                changedRows.set(importRow, allowanceState.setSupply(importRow, (int)
+                        IntegerMath.clamp(flexibleWatts, 0, InputBounds.MAX_FLEXIBLE_WATTS)));
+                changedRows.set(exportRow, allowanceState.setSupply(exportRow, InputBounds.MAX_FLEXIBLE_WATTS));
             }
             firstTranches[slot + 1] = prices.size();
         }
         SupplyCurves curves =
                 new SupplyCurves(horizon.toEpochSlot(0), firstTranches, prices.toIntArray(), upperEdgesWh.toIntArray());
-        boolean curvesChanged = !curves.isEqualTo(boundary.getLink().getCurves());
+        boolean curvesChanged = !curves.isEqualTo(allowanceState.getLink().getCurves());
         if (curvesChanged) {
-            boundary.getLink().setCurves(curves);
+            allowanceState.getLink().setCurves(curves);
         }
         allocator.applySupply(listener);
         changedRows.stream().forEach(allocator::invalidate);
         return curvesChanged;
     }
 
-    public void transfer(Codec codec) {
-        codec.transferMap(
+    public void readOrWriteFields(Codec codec) {
+        codec.readOrWriteMap(
                 tranchesByStartMillis,
                 List.of(),
-                tranches -> codec.transferList(
+                tranches -> codec.readOrWriteList(
                         tranches,
                         new Tranche(0, 0),
-                        tranche ->
-                                new Tranche(codec.transfer(tranche.price()), codec.transfer(tranche.quantityWatts()))));
+                        tranche -> new Tranche(
+                                codec.readOrWriteField(tranche.price()),
+                                codec.readOrWriteField(tranche.quantityWatts()))));
         allocatedBytes = tranchesByStartMillis.values().stream()
                 .mapToLong(Supply::estimateBytes)
                 .sum();

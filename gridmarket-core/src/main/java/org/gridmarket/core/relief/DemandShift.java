@@ -94,9 +94,9 @@ final class DemandShift {
         return hasMovedDemand;
     }
 
-    void transfer(Codec codec) {
-        demandLots = ReliefLot.transferLots(codec, demandLots);
-        excessLots = ReliefLot.transferLots(codec, excessLots);
-        hasMovedDemand = codec.transfer(hasMovedDemand);
+    void readOrWriteFields(Codec codec) {
+        demandLots = ReliefLot.readOrWriteLots(codec, demandLots);
+        excessLots = ReliefLot.readOrWriteLots(codec, excessLots);
+        hasMovedDemand = codec.readOrWriteField(hasMovedDemand);
     }
 }

@@ -2,7 +2,7 @@ package org.gridmarket.core.relief;
 
 import java.util.Comparator;
 import java.util.List;
-import org.gridmarket.core.allowance.Boundary;
+import org.gridmarket.core.allowance.AllowanceState;
 import org.gridmarket.core.allowance.ReliefCall;
 import org.gridmarket.core.allowance.ReliefLot;
 import org.gridmarket.core.allowance.ReliefSelection;
@@ -20,7 +20,7 @@ final class MatchSearch {
 
     private static final int MAX_LISTINGS_PER_ROW = 3;
 
-    private final Boundary boundary;
+    private final AllowanceState allowanceState;
 
     /** The most power and the highest bid of the row that is being searched, and of those that follow. */
     private List<ReliefLot> remainingLots = List.of();
@@ -29,8 +29,8 @@ final class MatchSearch {
     private long lastRowId;
     private int listingCount;
 
-    MatchSearch(Boundary boundary) {
-        this.boundary = boundary;
+    MatchSearch(AllowanceState allowanceState) {
+        this.allowanceState = allowanceState;
     }
 
     void startRound(List<ReliefLot> lots) {
@@ -43,8 +43,8 @@ final class MatchSearch {
 
     /** The excess deducts headroom from the demand of orders that cannot start on it. The market's own summary has that part. */
     private ReliefLot addUnusableHeadroom(ReliefLot lot) {
-        int row = boundary.getHorizon().findTradingRow(lot.rowId());
-        return lot.withWatts(lot.watts() + boundary.getLink().getOutgoing(row, Summary.OVERSIZED));
+        int row = allowanceState.getHorizon().findTradingRow(lot.rowId());
+        return lot.withWatts(lot.watts() + allowanceState.getLink().getOutgoing(row, Summary.OVERSIZED));
     }
 
     /** Returns whether the search lists more power than one of {@code lots}, so that further offers may fit. */
@@ -105,10 +105,10 @@ final class MatchSearch {
         return planNextRow(request);
     }
 
-    void transfer(Codec codec) {
-        remainingLots = ReliefLot.transferLots(codec, remainingLots);
-        offers = ReliefLot.transferLots(codec, offers);
-        lastRowId = codec.transfer(lastRowId);
-        listingCount = codec.transfer(listingCount);
+    void readOrWriteFields(Codec codec) {
+        remainingLots = ReliefLot.readOrWriteLots(codec, remainingLots);
+        offers = ReliefLot.readOrWriteLots(codec, offers);
+        lastRowId = codec.readOrWriteField(lastRowId);
+        listingCount = codec.readOrWriteField(listingCount);
     }
 }

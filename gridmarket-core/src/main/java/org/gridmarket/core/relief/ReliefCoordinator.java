@@ -5,7 +5,7 @@ import java.util.List;
 import org.gridmarket.core.Hashing;
 import org.gridmarket.core.IntegerMath;
 import org.gridmarket.core.allowance.Allocator;
-import org.gridmarket.core.allowance.Boundary;
+import org.gridmarket.core.allowance.AllowanceState;
 import org.gridmarket.core.allowance.Link;
 import org.gridmarket.core.allowance.ReliefCall;
 import org.gridmarket.core.allowance.ReliefLot;
@@ -40,7 +40,7 @@ public final class ReliefCoordinator {
     /** How long a market without commitments waits for its parent's next step before it leaves the round. */
     private static final int ROUND_TIMEOUT_MILLIS = 10_000;
 
-    private final Boundary boundary;
+    private final AllowanceState allowanceState;
     private final Horizon horizon;
     private final ShardClock clock;
     private final TickPace pace;
@@ -72,14 +72,15 @@ public final class ReliefCoordinator {
     private int roundCountInTick;
     private boolean hasCrossedQuotes;
 
-    public ReliefCoordinator(Boundary boundary, Allocator allocator, ReliefExecutor executor, TickPace pace) {
+    public ReliefCoordinator(
+            AllowanceState allowanceState, Allocator allocator, ReliefExecutor executor, TickPace pace) {
         this.pace = pace;
-        this.boundary = boundary;
+        this.allowanceState = allowanceState;
         this.allocator = allocator;
         this.executor = executor;
-        horizon = boundary.getHorizon();
+        horizon = allowanceState.getHorizon();
         clock = horizon.getClock();
-        planner = new ReliefPlanner(boundary);
+        planner = new ReliefPlanner(allowanceState);
     }
 
     /** Renews the tick's limit on rounds, and returns whether the tick must call {@link #advanceRounds}. */
@@ -88,7 +89,7 @@ public final class ReliefCoordinator {
         return isBusy()
                 || executor.hasQuotes()
                 || !listConfirmedRowIds()
-                        .equals(boundary.getLink().getOutgoingRelief().offeredRowIds());
+                        .equals(allowanceState.getLink().getOutgoingRelief().offeredRowIds());
     }
 
     public boolean hasOutdatedQuotes() {
@@ -97,7 +98,7 @@ public final class ReliefCoordinator {
 
     /** Returns whether the market takes part in a round, or has been asked to. */
     public boolean isInRound() {
-        return running || isRoundOpen() || boundary.getLink().hasReliefRequest();
+        return running || isRoundOpen() || allowanceState.getLink().hasReliefRequest();
     }
 
     private boolean isBusy() {
@@ -119,7 +120,7 @@ public final class ReliefCoordinator {
             }
             finishedStep = true;
             running = false;
-            if (request.depth() == boundary.getDepth()) {
+            if (request.depth() == allowanceState.getDepth()) {
                 continueOwnRound(executedLots);
             } else {
                 respondToParent(executedLots);
@@ -139,12 +140,13 @@ public final class ReliefCoordinator {
 
     /** An end of the link that has lost entries may have lost the round, and would then never close it. */
     private boolean isLinkRecovering() {
-        return boundary.getLink().isRecovering() || boundary.getLink().isPeerRecovering();
+        return allowanceState.getLink().isRecovering()
+                || allowanceState.getLink().isPeerRecovering();
     }
 
     private boolean startNextStep() {
-        if (boundary.getLink().hasReliefRequest()) {
-            startStep(boundary.getLink().getIncomingRelief().call());
+        if (allowanceState.getLink().hasReliefRequest()) {
+            startStep(allowanceState.getLink().getIncomingRelief().call());
         } else if (!isRoundOpen()) {
             List<ReliefQuote> quotes = executor.refreshQuotes();
             // With both directions in one round, an order could count as a seller and as a buyer.
@@ -168,12 +170,12 @@ public final class ReliefCoordinator {
                         repeated ? Math.min(MAX_RETRY_DELAY_MILLIS, 2 * retryDelayMillis) : MIN_RETRY_DELAY_MILLIS;
                 roundCountInTick++;
                 direction = switchesDirection ? direction.getOpposite() : direction;
-                startStep(planner.startRound(boundary.getDepth(), lots, quotes));
+                startStep(planner.startRound(allowanceState.getDepth(), lots, quotes));
             } else {
                 publishQuotes(quotes);
             }
         } else if ((clock.getRealMillis() >= dueMillis && !isPrepared()) || isLinkRecovering()) {
-            startStep(new ReliefCall(0, ReliefStep.CLOSE, boundary.getDepth(), List.of()));
+            startStep(new ReliefCall(0, ReliefStep.CLOSE, allowanceState.getDepth(), List.of()));
         }
         return running;
     }
@@ -223,12 +225,13 @@ public final class ReliefCoordinator {
             if (row >= 0
                     && Horizon.toDirection(row) == congestedDirection
                     && quote.isCrossed()
-                    && boundary.allowsRelief(row, allocator)) {
+                    && allowanceState.allowsRelief(row, allocator)) {
                 long excessWatts = executor.getExcessWatts(row);
                 if (excessWatts > 0
-                        && allocator.getExposure(row) <= boundary.getCapacity().getWatts(row)) {
+                        && allocator.getExposure(row)
+                                <= allowanceState.getCapacity().getWatts(row)) {
                     long watts = Math.max(ReliefLot.MIN_WATTS, excessWatts);
-                    lots.add(new ReliefLot(quote.rowId(), quote.bidCost(), boundary.getEnergyPrice(row), watts)
+                    lots.add(new ReliefLot(quote.rowId(), quote.bidCost(), allowanceState.getEnergyPrice(row), watts)
                             .withBidLimits(executor.getBidLimits(row)));
                 }
             }
@@ -241,31 +244,31 @@ public final class ReliefCoordinator {
         List<ReliefQuote> publishedQuotes = new ArrayList<>();
         for (ReliefQuote quote : quotes) {
             int row = horizon.findTradingRow(quote.rowId());
-            if (row >= 0 && boundary.isAncestorBinding(row) && boundary.allowsRelief(row, allocator)) {
+            if (row >= 0 && allowanceState.isAncestorBinding(row) && allowanceState.allowsRelief(row, allocator)) {
                 publishedQuotes.add(quote.limitWatts(getSpareWatts(Horizon.toOppositeRow(row)), getSpareWatts(row)));
             }
         }
-        Link link = boundary.getLink();
+        Link link = allowanceState.getLink();
         link.setOutgoingRelief(
                 new ReliefMessage(link.getOutgoingRelief().call(), publishedQuotes, listConfirmedRowIds()));
     }
 
     /** Returns the announced rows for which the parent need not wait. An announcement can overtake the signal that a limit binds. */
     private List<Long> listConfirmedRowIds() {
-        List<Long> rowIds = boundary.getLink().getIncomingRelief().offeredRowIds();
+        List<Long> rowIds = allowanceState.getLink().getIncomingRelief().offeredRowIds();
         if (rowIds.isEmpty() || !executor.hasCompleteQuotes()) {
             return List.of();
         }
         return rowIds.stream()
                 .filter(rowId -> {
                     int row = horizon.findTradingRow(rowId);
-                    return row < 0 || boundary.isAncestorBinding(row);
+                    return row < 0 || allowanceState.isAncestorBinding(row);
                 })
                 .toList();
     }
 
     private long getSpareWatts(int row) {
-        long watts = (long) boundary.getCapacity().getWatts(row) - allocator.getPosition(row);
+        long watts = (long) allowanceState.getCapacity().getWatts(row) - allocator.getPosition(row);
         return watts < ReliefLot.MIN_WATTS ? 0 : watts;
     }
 
@@ -305,14 +308,14 @@ public final class ReliefCoordinator {
                 // The round nets in the congested row, so a pledge in the opposite one would be of no use.
                 long minWatts =
                         Math.max(allocator.getExposure(row), request.step() == ReliefStep.RECALL ? 0 : Long.MIN_VALUE);
-                boundary.releaseDownTo(row, Math.max(minWatts, boundary.getAllowance(row) - lot.watts()));
+                allowanceState.releaseDownTo(row, Math.max(minWatts, allowanceState.getAllowance(row) - lot.watts()));
                 allocator.invalidate(row);
             }
         }
         if (request.step() == ReliefStep.COMMIT_ASK) {
             reserveCapacity(ReliefLot.sumParts(request.lots(), executedLots));
         }
-        Link link = boundary.getLink();
+        Link link = allowanceState.getLink();
         link.setOutgoingRelief(link.getOutgoingRelief().withCall(request.withLots(request.step(), executedLots)));
         dueMillis = clock.getRealMillis() + ROUND_TIMEOUT_MILLIS;
     }
@@ -321,35 +324,37 @@ public final class ReliefCoordinator {
     private void reserveCapacity(List<ReliefLot> offers) {
         for (ReliefLot offer : offers) {
             int row = Horizon.toOppositeRow(horizon.findTradingRow(offer.rowId()));
-            boundary.releaseDownTo(
+            allowanceState.releaseDownTo(
                     row,
-                    Math.max(allocator.getExposure(row), boundary.getCapacity().getWatts(row) - offer.watts()));
+                    Math.max(
+                            allocator.getExposure(row),
+                            allowanceState.getCapacity().getWatts(row) - offer.watts()));
             allocator.invalidate(row);
         }
     }
 
     /** The next round can start before the curves are rebuilt, and must not buy relief for the same excess again. */
     private void lowerReportedDemand(int row, long watts) {
-        Link link = boundary.getLink();
+        Link link = allowanceState.getLink();
         for (int column = Summary.RENT_POINTS; column <= Summary.FLOOR; column++) {
             link.setOutgoing(row, column, IntegerMath.saturate(link.getOutgoing(row, column) - watts));
         }
         link.setOutgoing(row, Summary.POSITION, IntegerMath.saturate(link.getOutgoing(row, Summary.POSITION) - watts));
     }
 
-    public void transfer(Codec codec) {
-        request = request.transfer(codec);
-        running = codec.transfer(running);
-        dueMillis = codec.transfer(dueMillis);
-        direction = Direction.values()[codec.transfer(direction.ordinal())];
-        lastInputHash = codec.transfer(lastInputHash);
-        retryDelayMillis = codec.transfer(retryDelayMillis);
-        roundCountInTick = codec.transfer(roundCountInTick);
-        hasCrossedQuotes = codec.transfer(hasCrossedQuotes);
+    public void readOrWriteFields(Codec codec) {
+        request = request.readOrWriteFields(codec);
+        running = codec.readOrWriteField(running);
+        dueMillis = codec.readOrWriteField(dueMillis);
+        direction = Direction.values()[codec.readOrWriteField(direction.ordinal())];
+        lastInputHash = codec.readOrWriteField(lastInputHash);
+        retryDelayMillis = codec.readOrWriteField(retryDelayMillis);
+        roundCountInTick = codec.readOrWriteField(roundCountInTick);
+        hasCrossedQuotes = codec.readOrWriteField(hasCrossedQuotes);
         if (codec.getVersion() > 2) {
-            planner.transfer(codec);
-            retryMillis = codec.transfer(retryMillis);
-            curvesDueMillis = codec.transfer(curvesDueMillis);
+            planner.readOrWriteFields(codec);
+            retryMillis = codec.readOrWriteField(retryMillis);
+            curvesDueMillis = codec.readOrWriteField(curvesDueMillis);
         }
     }
 }

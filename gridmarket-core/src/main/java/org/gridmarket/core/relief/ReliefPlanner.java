@@ -1,7 +1,7 @@
 package org.gridmarket.core.relief;
 
 import java.util.List;
-import org.gridmarket.core.allowance.Boundary;
+import org.gridmarket.core.allowance.AllowanceState;
 import org.gridmarket.core.allowance.ReliefCall;
 import org.gridmarket.core.allowance.ReliefLot;
 import org.gridmarket.core.allowance.ReliefQuote;
@@ -31,9 +31,9 @@ final class ReliefPlanner {
     private int bandCount;
     private int commitCount;
 
-    ReliefPlanner(Boundary boundary) {
-        search = new MatchSearch(boundary);
-        shift = new DemandShift(boundary.getHorizon());
+    ReliefPlanner(AllowanceState allowanceState) {
+        search = new MatchSearch(allowanceState);
+        shift = new DemandShift(allowanceState.getHorizon());
     }
 
     boolean hasMovedDemand() {
@@ -149,15 +149,15 @@ final class ReliefPlanner {
                         : 0);
     }
 
-    void transfer(Codec codec) {
-        askedLots = ReliefLot.transferLots(codec, askedLots);
-        offeredLots = ReliefLot.transferLots(codec, offeredLots);
-        pricedLots = ReliefLot.transferLots(codec, pricedLots);
-        bidLots = ReliefLot.transferLots(codec, bidLots);
-        askCount = codec.transfer(askCount);
-        bandCount = codec.transfer(bandCount);
-        commitCount = codec.transfer(commitCount);
-        search.transfer(codec);
-        shift.transfer(codec);
+    void readOrWriteFields(Codec codec) {
+        askedLots = ReliefLot.readOrWriteLots(codec, askedLots);
+        offeredLots = ReliefLot.readOrWriteLots(codec, offeredLots);
+        pricedLots = ReliefLot.readOrWriteLots(codec, pricedLots);
+        bidLots = ReliefLot.readOrWriteLots(codec, bidLots);
+        askCount = codec.readOrWriteField(askCount);
+        bandCount = codec.readOrWriteField(bandCount);
+        commitCount = codec.readOrWriteField(commitCount);
+        search.readOrWriteFields(codec);
+        shift.readOrWriteFields(codec);
     }
 }

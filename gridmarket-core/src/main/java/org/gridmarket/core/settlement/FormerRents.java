@@ -42,17 +42,17 @@ final class FormerRents {
         partsByStartSecond.headMap(second).clear();
     }
 
-    void transfer(Codec codec) {
-        codec.transferMap(
+    void readOrWriteFields(Codec codec) {
+        codec.readOrWriteMap(
                 partsByStartSecond,
                 List.of(),
-                parts -> codec.transferList(
+                parts -> codec.readOrWriteList(
                         parts,
                         BLANK,
                         part -> new Part(
-                                codec.transfer(part.depth),
-                                codec.transfer(part.marketId),
-                                new BigInteger(codec.transfer(part.rent.toByteArray())),
-                                new BigInteger(codec.transfer(part.unfundedPremium.toByteArray())))));
+                                codec.readOrWriteField(part.depth),
+                                codec.readOrWriteField(part.marketId),
+                                new BigInteger(codec.readOrWriteField(part.rent.toByteArray())),
+                                new BigInteger(codec.readOrWriteField(part.unfundedPremium.toByteArray())))));
     }
 }

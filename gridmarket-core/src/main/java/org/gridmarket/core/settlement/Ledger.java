@@ -13,8 +13,8 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.function.LongPredicate;
+import org.gridmarket.core.InputBounds;
 import org.gridmarket.core.IntegerMath;
-import org.gridmarket.core.Limits;
 import org.gridmarket.core.allowance.Link;
 import org.gridmarket.core.allowance.Summary;
 import org.gridmarket.core.config.Parameter;
@@ -74,7 +74,7 @@ public final class Ledger {
     public void replaceAncestor(int depth, String marketId) {
         String oldId = pathIds.get(depth);
         List<SettlementRow> rows = new ArrayList<>();
-        forEachRow(0, Limits.MAX_TIME_MILLIS, rows::add);
+        forEachRow(0, InputBounds.MAX_TIME_MILLIS, rows::add);
         rows.removeIf(row -> !row.nodeId().equals(oldId));
         formerRents.replaceParts(depth, oldId, rows);
         pathIds.set(depth, marketId);
@@ -230,12 +230,12 @@ public final class Ledger {
 
     private static byte[] pack(LongArrayList values) {
         Codec writer = Codec.createWriter();
-        writer.transfer(values.toLongArray());
+        writer.readOrWriteField(values.toLongArray());
         return writer.drainToArray();
     }
 
     private static long[] unpack(byte[] packed) {
-        return Codec.createReader(ByteBuffer.wrap(packed)).transfer(new long[0]);
+        return Codec.createReader(ByteBuffer.wrap(packed)).readOrWriteField(new long[0]);
     }
 
     /** Passes the rows of the retained and open slots that start in {@code [fromMillis, toMillis)} to {@code consumer}. */
@@ -364,19 +364,19 @@ public final class Ledger {
         Collections.addAll(objects, this, openSlots, totals);
     }
 
-    public void transfer(Codec codec) {
+    public void readOrWriteFields(Codec codec) {
         int storedAccountCount = switch (codec.getVersion()) {
             case 1 -> releaseMarginAccount;
             case 2, 3 -> premiumAccount;
             default -> accountCount;
         };
-        openSlots.transferColumns(codec, storedAccountCount * 2);
-        codec.transferMap(closedSlotsByDay, new byte[0], codec::transfer);
-        codec.transferMap(carriesBySlot, new long[0], codec::transfer);
-        totals = codec.transfer(totals);
-        totalCarries = codec.transfer(totalCarries);
+        openSlots.readOrWriteColumns(codec, storedAccountCount * 2);
+        codec.readOrWriteMap(closedSlotsByDay, new byte[0], codec::readOrWriteField);
+        codec.readOrWriteMap(carriesBySlot, new long[0], codec::readOrWriteField);
+        totals = codec.readOrWriteField(totals);
+        totalCarries = codec.readOrWriteField(totalCarries);
         if (codec.getVersion() > 3) {
-            formerRents.transfer(codec);
+            formerRents.readOrWriteFields(codec);
         }
         if (storedAccountCount < accountCount) {
             appendRentParts(storedAccountCount);

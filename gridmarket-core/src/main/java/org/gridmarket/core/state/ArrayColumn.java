@@ -95,13 +95,13 @@ public final class ArrayColumn {
     }
 
     /** Transfers the arena as it is, size included, so that a restored replica compacts at the same points. */
-    public void transfer(Codec codec) {
-        int arenaLength = codec.transfer(arena.length);
-        usedLength = codec.transfer(usedLength);
+    public void readOrWriteFields(Codec codec) {
+        int arenaLength = codec.readOrWriteField(arena.length);
+        usedLength = codec.readOrWriteField(usedLength);
         if (codec.isReading()) {
             arena = new int[arenaLength];
         }
-        codec.transferInts(arena, usedLength);
+        codec.readOrWriteInts(arena, usedLength);
     }
 
     public long getAllocatedBytes() {

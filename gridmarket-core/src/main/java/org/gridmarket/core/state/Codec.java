@@ -13,7 +13,7 @@ import org.gridmarket.core.InvalidInputException;
 /**
  * Writes or reads binary state through one set of calls, so that a class lists its fields once:
  *
- * <pre>{@code version = codec.transfer(version);}</pre>
+ * <pre>{@code version = codec.readOrWriteField(version);}</pre>
  *
  * A writer appends the argument and returns it. A reader ignores the argument and returns the next value.
  */
@@ -31,7 +31,7 @@ public final class Codec {
     private Codec(ByteBuffer buffer, boolean reading) {
         this.buffer = buffer.order(ByteOrder.LITTLE_ENDIAN);
         this.reading = reading;
-        this.version = transfer(FORMAT_VERSION);
+        this.version = readOrWriteField(FORMAT_VERSION);
         if (version < OLDEST_FORMAT_VERSION || version > FORMAT_VERSION) {
             throw new InvalidInputException("market state has format version " + version
                     + ", but this release reads versions " + OLDEST_FORMAT_VERSION + " to " + FORMAT_VERSION);
@@ -59,7 +59,7 @@ public final class Codec {
     public ByteBuffer drain() {
         ByteBuffer written = buffer.duplicate().flip();
         buffer.clear();
-        transfer(FORMAT_VERSION);
+        readOrWriteField(FORMAT_VERSION);
         return written;
     }
 
@@ -71,7 +71,7 @@ public final class Codec {
     }
 
     /** Transfers a zigzag varint. */
-    public long transfer(long value) {
+    public long readOrWriteField(long value) {
         if (reading) {
             long bits = 0;
             for (int shift = 0, next = -1; next < 0; shift += 7) {
@@ -89,20 +89,20 @@ public final class Codec {
         return value;
     }
 
-    public int transfer(int value) {
-        return (int) transfer((long) value);
+    public int readOrWriteField(int value) {
+        return (int) readOrWriteField((long) value);
     }
 
-    public boolean transfer(boolean value) {
-        return transfer(value ? 1 : 0) != 0;
+    public boolean readOrWriteField(boolean value) {
+        return readOrWriteField(value ? 1 : 0) != 0;
     }
 
-    public String transfer(String value) {
-        return new String(transfer(value.getBytes(StandardCharsets.UTF_8)), StandardCharsets.UTF_8);
+    public String readOrWriteField(String value) {
+        return new String(readOrWriteField(value.getBytes(StandardCharsets.UTF_8)), StandardCharsets.UTF_8);
     }
 
-    public byte[] transfer(byte[] values) {
-        int length = transfer(values.length);
+    public byte[] readOrWriteField(byte[] values) {
+        int length = readOrWriteField(values.length);
         if (reading) {
             byte[] bytes = new byte[length];
             buffer.get(bytes);
@@ -113,28 +113,28 @@ public final class Codec {
         return values;
     }
 
-    public long[] transfer(long[] values) {
-        int length = transfer(values.length);
+    public long[] readOrWriteField(long[] values) {
+        int length = readOrWriteField(values.length);
         long[] result = reading ? new long[length] : values;
         for (int index = 0; index < length; index++) {
-            result[index] = transfer(result[index]);
+            result[index] = readOrWriteField(result[index]);
         }
         return result;
     }
 
     /** Transfers each element as its difference from the one before, so that equal neighbours take one byte. */
-    public int[] transferDeltas(int[] values) {
-        int length = transfer(values.length);
+    public int[] readOrWriteDeltas(int[] values) {
+        int length = readOrWriteField(values.length);
         int[] result = reading ? new int[length] : values;
         for (int index = 0, previous = 0; index < length; index++) {
-            previous += transfer(result[index] - previous);
+            previous += readOrWriteField(result[index] - previous);
             result[index] = previous;
         }
         return result;
     }
 
     /** Transfers the first {@code count} elements of {@code values} in place, as one memory copy. */
-    public void transferInts(int[] values, int count) {
+    public void readOrWriteInts(int[] values, int count) {
         if (reading) {
             buffer.asIntBuffer().get(values, 0, count);
         } else {
@@ -145,8 +145,8 @@ public final class Codec {
     }
 
     /** Transfers {@code bits} in place. */
-    public void transferBits(BitSet bits) {
-        long[] words = transfer(bits.toLongArray());
+    public void readOrWriteBits(BitSet bits) {
+        long[] words = readOrWriteField(bits.toLongArray());
         if (reading) {
             bits.clear();
             bits.or(BitSet.valueOf(words));
@@ -154,8 +154,8 @@ public final class Codec {
     }
 
     /** Transfers a list. A reader passes {@code blank} to {@code transferElement}. */
-    public <T> List<T> transferList(List<T> values, T blank, Function<T, T> transferElement) {
-        int size = transfer(values.size());
+    public <T> List<T> readOrWriteList(List<T> values, T blank, Function<T, T> transferElement) {
+        int size = readOrWriteField(values.size());
         List<T> result = new ArrayList<>(size);
         for (int index = 0; index < size; index++) {
             result.add(transferElement.apply(reading ? blank : values.get(index)));
@@ -164,9 +164,9 @@ public final class Codec {
     }
 
     /** Transfers {@code map} in place. A reader passes {@code blank} to {@code transferValue}. */
-    public <T> void transferMap(NavigableMap<Long, T> map, T blank, Function<T, T> transferValue) {
-        List<Long> keys = transferList(List.copyOf(map.keySet()), 0L, key -> transfer((long) key));
-        List<T> values = transferList(List.copyOf(map.values()), blank, transferValue);
+    public <T> void readOrWriteMap(NavigableMap<Long, T> map, T blank, Function<T, T> transferValue) {
+        List<Long> keys = readOrWriteList(List.copyOf(map.keySet()), 0L, key -> readOrWriteField((long) key));
+        List<T> values = readOrWriteList(List.copyOf(map.values()), blank, transferValue);
         if (reading) {
             map.clear();
             for (int index = 0; index < keys.size(); index++) {

@@ -161,12 +161,12 @@ public final class PackedTable implements RowStore {
     }
 
     @Override
-    public void transfer(Codec codec) {
+    public void readOrWriteFields(Codec codec) {
         if (codec.getVersion() == 1) {
             // Version 1 has the layout of a Table.
             int[] values = new int[columnCount];
-            for (int row = 0, rowCount = codec.transfer(0); row < rowCount; row++) {
-                codec.transferInts(values, columnCount);
+            for (int row = 0, rowCount = codec.readOrWriteField(0); row < rowCount; row++) {
+                codec.readOrWriteInts(values, columnCount);
                 copyRowFrom(row, values, 0);
             }
             return;
@@ -174,9 +174,9 @@ public final class PackedTable implements RowStore {
         if (!isCompact) {
             compactRecords();
         }
-        cellCount = codec.transfer(cellCount);
+        cellCount = codec.readOrWriteField(cellCount);
         cells = IntArrays.ensureCapacity(cells, cellCount);
-        codec.transferInts(cells, cellCount);
-        codec.transferInts(offsets, offsets.length);
+        codec.readOrWriteInts(cells, cellCount);
+        codec.readOrWriteInts(offsets, offsets.length);
     }
 }

@@ -32,5 +32,5 @@ public interface RowStore {
 
     void copyRowFrom(int row, int[] source, int offset);
 
-    void transfer(Codec codec);
+    void readOrWriteFields(Codec codec);
 }

@@ -114,18 +114,18 @@ public final class Table implements RowStore {
     }
 
     /** Transfers a table that had only the first {@code version1ColumnCount} columns in format version 1. */
-    public void transfer(Codec codec, int version1ColumnCount) {
-        transferColumns(codec, codec.getVersion() == 1 ? version1ColumnCount : columnCount);
+    public void readOrWriteFields(Codec codec, int version1ColumnCount) {
+        readOrWriteColumns(codec, codec.getVersion() == 1 ? version1ColumnCount : columnCount);
     }
 
     /** Transfers a table that an earlier format version may have stored with more or fewer columns at its end. */
-    public void transferColumns(Codec codec, int storedColumnCount) {
+    public void readOrWriteColumns(Codec codec, int storedColumnCount) {
         if (storedColumnCount == columnCount) {
-            transfer(codec);
+            readOrWriteFields(codec);
             return;
         }
         Table stored = new Table(0, storedColumnCount);
-        stored.transfer(codec);
+        stored.readOrWriteFields(codec);
         rowCount = stored.rowCount;
         cells = new int[rowCount * columnCount];
         for (int row = 0; row < rowCount; row++) {
@@ -139,12 +139,12 @@ public final class Table implements RowStore {
     }
 
     @Override
-    public void transfer(Codec codec) {
-        rowCount = codec.transfer(rowCount);
+    public void readOrWriteFields(Codec codec) {
+        rowCount = codec.readOrWriteField(rowCount);
         if (codec.isReading()) {
             cells = new int[rowCount * columnCount];
         }
-        codec.transferInts(cells, rowCount * columnCount);
+        codec.readOrWriteInts(cells, rowCount * columnCount);
     }
 
     public long getAllocatedBytes() {

@@ -96,8 +96,8 @@ public final class TextColumn {
         return table.get(row, firstColumn + inlineWordCount) == 0 ? 0 : overflow.prefetchRow(row, PREFETCH_WORD_COUNT);
     }
 
-    public void transfer(Codec codec) {
-        overflow.transfer(codec);
+    public void readOrWriteFields(Codec codec) {
+        overflow.readOrWriteFields(codec);
     }
 
     public long getAllocatedBytes() {

@@ -6,7 +6,7 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import org.gridmarket.core.allowance.Boundary;
+import org.gridmarket.core.allowance.AllowanceState;
 import org.gridmarket.core.allowance.CurvePeriods;
 import org.gridmarket.core.allowance.Link;
 import org.gridmarket.core.allowance.PeriodReport;
@@ -29,7 +29,7 @@ import org.gridmarket.core.time.Horizon;
  */
 public final class ClosingCorrections {
     private final String marketId;
-    private final Boundary boundary;
+    private final AllowanceState allowanceState;
     private final Horizon horizon;
     private final Link link;
     private final Consumer<Posting> onPosting;
@@ -47,13 +47,16 @@ public final class ClosingCorrections {
 
     /** @param onSettled receives each amount once, and not before its slot has closed */
     public ClosingCorrections(
-            String marketId, Boundary boundary, Consumer<Posting> onPosting, Consumer<SettlementRow> onSettled) {
+            String marketId,
+            AllowanceState allowanceState,
+            Consumer<Posting> onPosting,
+            Consumer<SettlementRow> onSettled) {
         this.marketId = marketId;
-        this.boundary = boundary;
+        this.allowanceState = allowanceState;
         this.onPosting = onPosting;
         this.onSettled = onSettled;
-        horizon = boundary.getHorizon();
-        link = boundary.getLink();
+        horizon = allowanceState.getHorizon();
+        link = allowanceState.getLink();
     }
 
     /** Must follow each update of the link's curves at a root that is no feeder. */
@@ -91,7 +94,7 @@ public final class ClosingCorrections {
      * recovery keeps that entry and loses them. The market must be no feeder.
      */
     public void beginRecovery() {
-        if (boundary.isRoot()) {
+        if (allowanceState.isRoot()) {
             lastPeriodId = horizon.getClock().computeRecoveryVersion(lastPeriodId);
             updatePeriods(false);
         }
@@ -123,7 +126,7 @@ public final class ClosingCorrections {
     }
 
     public void closeSlot() {
-        if (!boundary.isRoot()) {
+        if (!allowanceState.isRoot()) {
             return;
         }
         long startSecond = horizon.getStartSecond(0);
@@ -139,7 +142,7 @@ public final class ClosingCorrections {
 
     /** Posts the corrections of the periods that have ended at every feeder. It must follow each change of the market's summary. */
     public void settleEndedPeriods() {
-        if (boundary.getRecoveryPhase() != RecoveryPhase.NONE) {
+        if (allowanceState.getRecoveryPhase() != RecoveryPhase.NONE) {
             // A summary can show a slot as final before the child has sent the lost accounts again.
             return;
         }
@@ -195,20 +198,21 @@ public final class ClosingCorrections {
         return new Money(0, 0, amount, -amount, 0, -amount);
     }
 
-    public void transfer(Codec codec) {
-        if (codec.getVersion() > 2 && boundary.isRoot()) {
-            codec.transferMap(
+    public void readOrWriteFields(Codec codec) {
+        if (codec.getVersion() > 2 && allowanceState.isRoot()) {
+            codec.readOrWriteMap(
                     periodsByEpochSlot,
                     List.of(),
-                    periods -> codec.transferList(periods, CurvePeriod.BLANK, period -> period.transfer(codec)));
-            lastPeriodId = codec.transfer(lastPeriodId);
-            codec.transferMap(amountsBySlot, 0L, amount -> codec.transfer((long) amount));
-            totalAmount = codec.transfer(totalAmount);
+                    periods -> codec.readOrWriteList(
+                            periods, CurvePeriod.BLANK, period -> period.readOrWriteFields(codec)));
+            lastPeriodId = codec.readOrWriteField(lastPeriodId);
+            codec.readOrWriteMap(amountsBySlot, 0L, amount -> codec.readOrWriteField((long) amount));
+            totalAmount = codec.readOrWriteField(totalAmount);
         }
-        if (codec.getVersion() == 2 && boundary.isRoot()) {
+        if (codec.getVersion() == 2 && allowanceState.isRoot()) {
             startPeriods(VersionTwoPayments.PERIOD_ID, true);
         }
         // Earlier versions changed the curves without a new id, so the next update starts new periods.
-        lastPeriodId += codec.getVersion() < 4 && boundary.isRoot() ? 1 : 0;
+        lastPeriodId += codec.getVersion() < 4 && allowanceState.isRoot() ? 1 : 0;
     }
 }

@@ -34,11 +34,11 @@ record CurvePeriod(long id, long epochSlot, SupplyCurves curves, long carriedAmo
         return 0;
     }
 
-    CurvePeriod transfer(Codec codec) {
-        long newId = codec.transfer(id);
-        long newEpochSlot = codec.transfer(epochSlot);
-        SupplyCurves newCurves = curves.transfer(codec);
+    CurvePeriod readOrWriteFields(Codec codec) {
+        long newId = codec.readOrWriteField(id);
+        long newEpochSlot = codec.readOrWriteField(epochSlot);
+        SupplyCurves newCurves = curves.readOrWriteFields(codec);
         LegacySlices.skipPeriodMarks(codec);
-        return new CurvePeriod(newId, newEpochSlot, newCurves, codec.transfer(carriedAmount));
+        return new CurvePeriod(newId, newEpochSlot, newCurves, codec.readOrWriteField(carriedAmount));
     }
 }

@@ -1,6 +1,6 @@
 package org.gridmarket.core.supply;
 
-import org.gridmarket.core.allowance.Boundary;
+import org.gridmarket.core.allowance.AllowanceState;
 import org.gridmarket.core.allowance.SupplyCurves;
 import org.gridmarket.core.network.Direction;
 import org.gridmarket.core.settlement.Ledger;
@@ -11,7 +11,7 @@ import org.gridmarket.core.time.Horizon;
  * root has closed it first, keeps the price of its row.
  */
 public final class EnergyPricer {
-    private final Boundary boundary;
+    private final AllowanceState allowanceState;
     private final Horizon horizon;
     private final Ledger ledger;
     private final FeederSupply supply;
@@ -19,11 +19,11 @@ public final class EnergyPricer {
     /** The net import of the crossed trades since {@link #finishCrossing}. It outlives no input. */
     private long crossedWh;
 
-    public EnergyPricer(Boundary boundary, Ledger ledger, FeederSupply supply) {
-        this.boundary = boundary;
+    public EnergyPricer(AllowanceState allowanceState, Ledger ledger, FeederSupply supply) {
+        this.allowanceState = allowanceState;
         this.ledger = ledger;
         this.supply = supply;
-        horizon = boundary.getHorizon();
+        horizon = allowanceState.getHorizon();
     }
 
     private long toEpochSlot(int row) {
@@ -31,10 +31,10 @@ public final class EnergyPricer {
     }
 
     private boolean hasSupply(int row) {
-        return getCosts()[row] != Boundary.NO_PRICE;
+        return getCosts()[row] != AllowanceState.NO_PRICE;
     }
 
-    /** Returns the energy cost of the next Wh by row, or {@link Boundary#NO_PRICE}. Each trade of the shard updates the array. */
+    /** Returns the energy cost of the next Wh by row, or {@link AllowanceState#NO_PRICE}. Each trade of the shard updates the array. */
     public int[] getCosts() {
         return supply.getPosition().getCosts(horizon.toEpochSlot(0));
     }
@@ -43,7 +43,7 @@ public final class EnergyPricer {
     public int computePrice(int row, long tradedWh) {
         return hasSupply(row)
                 ? supply.getPosition().findPrice(toEpochSlot(row), Horizon.toDirection(row), tradedWh)
-                : boundary.getEnergyPrice(row);
+                : allowanceState.getEnergyPrice(row);
     }
 
     /** Returns the energy in the row's direction at which the tranche of the Wh after {@code tradedWh} ends. */
@@ -57,7 +57,7 @@ public final class EnergyPricer {
     public long computeAmount(int row, long energyWh) {
         return hasSupply(row)
                 ? supply.getPosition().computeAmount(toEpochSlot(row), Horizon.toDirection(row), energyWh)
-                : Horizon.toDirection(row).getSign() * energyWh * boundary.getEnergyPrice(row);
+                : Horizon.toDirection(row).getSign() * energyWh * allowanceState.getEnergyPrice(row);
     }
 
     /** Returns by how much the mean cost of the energy from {@code startWh} to {@code endWh} exceeds that of the next Wh. */

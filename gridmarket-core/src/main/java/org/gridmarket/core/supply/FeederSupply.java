@@ -5,7 +5,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import org.gridmarket.core.IntegerMath;
-import org.gridmarket.core.allowance.Boundary;
+import org.gridmarket.core.allowance.AllowanceState;
 import org.gridmarket.core.allowance.Link;
 import org.gridmarket.core.allowance.Row;
 import org.gridmarket.core.allowance.SlotValues;
@@ -30,7 +30,7 @@ public final class FeederSupply {
     /** The first round after an upgrade can have an old level. The answer to the third follows the result of one with a current level. */
     private static final int UPGRADE_ROUND_COUNT = 3;
 
-    private final Boundary boundary;
+    private final AllowanceState allowanceState;
     private final Horizon horizon;
     private final Link link;
     private final Ledger ledger;
@@ -76,12 +76,12 @@ public final class FeederSupply {
 
     private boolean tradeReported;
 
-    public FeederSupply(Boundary boundary, Ledger ledger) {
-        this.boundary = boundary;
+    public FeederSupply(AllowanceState allowanceState, Ledger ledger) {
+        this.allowanceState = allowanceState;
         this.ledger = ledger;
-        horizon = boundary.getHorizon();
-        link = boundary.getLink();
-        periodReporter = new PeriodReporter(boundary, ledger);
+        horizon = allowanceState.getHorizon();
+        link = allowanceState.getLink();
+        periodReporter = new PeriodReporter(allowanceState, ledger);
         position = new SupplyPosition(horizon.getSlotCount());
         transferredWh = new long[horizon.getSlotCount()];
         offsetsWh = new long[horizon.getSlotCount()];
@@ -129,7 +129,7 @@ public final class FeederSupply {
     }
 
     private long getLoadWh(int slot) {
-        return boundary.getNetImportWh(slot) - transferredWh[slot] - offsetsWh[slot];
+        return allowanceState.getNetImportWh(slot) - transferredWh[slot] - offsetsWh[slot];
     }
 
     /**
@@ -189,8 +189,8 @@ public final class FeederSupply {
 
     /** Moves the slot's net import by {@code importWh}, and its load by {@code loadWh}. The caller refreshes what depends on the prices. */
     void addTrade(int slot, int importWh, long loadWh) {
-        boundary.getRows().add(Horizon.toRow(slot, Direction.IMPORT), Row.NET_WH, importWh);
-        boundary.getRows().add(Horizon.toRow(slot, Direction.EXPORT), Row.NET_WH, -importWh);
+        allowanceState.getRows().add(Horizon.toRow(slot, Direction.IMPORT), Row.NET_WH, importWh);
+        allowanceState.getRows().add(Horizon.toRow(slot, Direction.EXPORT), Row.NET_WH, -importWh);
         if (loadWh != importWh) {
             offsetsWh[slot] += importWh - loadWh;
         }
@@ -198,7 +198,7 @@ public final class FeederSupply {
         addTurnover(slot, loadWh >= 0 ? Direction.IMPORT : Direction.EXPORT, Math.abs(loadWh));
         changed = true;
         tradeUnreported = true;
-        updatePrices(slot, Boundary.PriceListener.NONE);
+        updatePrices(slot, AllowanceState.PriceListener.NONE);
     }
 
     /** Returns whether {@link #refresh} may have an effect. */
@@ -216,7 +216,7 @@ public final class FeederSupply {
     }
 
     /** Adopts the curves, copies the position's prices into the rows, and returns whether the feeder changed. */
-    public boolean refresh(Boundary.PriceListener listener) {
+    public boolean refresh(AllowanceState.PriceListener listener) {
         boolean updated = adoptCurves();
         BitSet slots = position.findNewPrices(horizon.toEpochSlot(0), knownVersion);
         for (int slot = slots.nextSetBit(0);
@@ -228,11 +228,12 @@ public final class FeederSupply {
         return updated;
     }
 
-    private boolean updatePrices(int slot, Boundary.PriceListener listener) {
+    private boolean updatePrices(int slot, AllowanceState.PriceListener listener) {
         int[] costs = position.getCosts(horizon.toEpochSlot(0));
         int importCost = costs[Horizon.toRow(slot, Direction.IMPORT)];
-        return importCost != Boundary.NO_PRICE
-                && boundary.setEnergyPrices(slot, importCost, -costs[Horizon.toRow(slot, Direction.EXPORT)], listener);
+        return importCost != AllowanceState.NO_PRICE
+                && allowanceState.setEnergyPrices(
+                        slot, importCost, -costs[Horizon.toRow(slot, Direction.EXPORT)], listener);
     }
 
     /** Loads what {@link #addTrade} reads of {@code slot} into the cache. */
@@ -241,9 +242,9 @@ public final class FeederSupply {
     }
 
     /** Adopts the link's curves and signal. It must follow every change of either. */
-    public void applySignal(Boundary.PriceListener listener) {
+    public void applySignal(AllowanceState.PriceListener listener) {
         SupplyCurves linkCurves = link.getCurves();
-        if (boundary.isRoot()
+        if (allowanceState.isRoot()
                 ? !linkCurves.isEqualTo(position.getCurves())
                 : position.isOlderThan(linkCurves, link.getPeriods())) {
             position.setCurves(linkCurves, link.getPeriods());
@@ -288,7 +289,7 @@ public final class FeederSupply {
      * always reported. A limit order makes it with the depth from that round, and the next round would otherwise have the level before it.
      */
     public boolean isReportDue() {
-        return !boundary.isRoot()
+        return !allowanceState.isRoot()
                 && (isAnswerDue()
                         || (changed && !link.getSupplyReport().requestsRound())
                         || (tradeUnreported && !tradeReported));
@@ -311,14 +312,14 @@ public final class FeederSupply {
         tradeUnreported = false;
         long firstEpochSlot = horizon.toEpochSlot(0);
         long[] importsWh = new long[horizon.getSlotCount()];
-        Arrays.setAll(importsWh, boundary::getNetImportWh);
+        Arrays.setAll(importsWh, allowanceState::getNetImportWh);
         if (answering && round.movesShares()) {
             releaseExcessShare(signal.targetShare());
         }
         boolean requestsRound = !answering || round.isRecovery() || round.movesShares() || !makeOffers(round);
         boolean isReleasing = releasedShare > 0 && !round.isRecovery();
         link.setSupplyReport(new SupplyReport(
-                Math.max(1, boundary.getRatingWatts()),
+                Math.max(1, allowanceState.getRatingWatts()),
                 share,
                 0,
                 SlotValues.copyOf(firstEpochSlot, importsWh),
@@ -419,7 +420,7 @@ public final class FeederSupply {
     }
 
     /** Must follow the transfer of the boundary and the ledger. */
-    public void transfer(Codec codec) {
+    public void readOrWriteFields(Codec codec) {
         if (codec.getVersion() < 4) {
             curves = link.getCurves();
             share = link.getSupplySignal().share();
@@ -428,24 +429,24 @@ public final class FeederSupply {
             BitSet republishedSlots = LegacySlices.readFeederSlices(codec);
             periodReporter.setPeriods(
                     codec.getVersion() == 2
-                            ? VersionTwoPayments.openPeriods(boundary, ledger, republishedSlots)
+                            ? VersionTwoPayments.openPeriods(allowanceState, ledger, republishedSlots)
                             : link.getPeriods());
             return;
         }
-        curves = curves.transfer(codec);
-        periodReporter.setPeriods(periodReporter.getPeriods().transfer(codec));
-        share = codec.transfer(share);
-        releasedShare = codec.transfer(releasedShare);
-        transferredWh = codec.transfer(transferredWh);
-        offsetsWh = codec.transfer(offsetsWh);
-        offeredWh = codec.transfer(offeredWh);
-        turnoversWh = codec.transfer(turnoversWh);
-        withheldRoundCount = codec.transfer(withheldRoundCount);
+        curves = curves.readOrWriteFields(codec);
+        periodReporter.setPeriods(periodReporter.getPeriods().readOrWriteFields(codec));
+        share = codec.readOrWriteField(share);
+        releasedShare = codec.readOrWriteField(releasedShare);
+        transferredWh = codec.readOrWriteField(transferredWh);
+        offsetsWh = codec.readOrWriteField(offsetsWh);
+        offeredWh = codec.readOrWriteField(offeredWh);
+        turnoversWh = codec.readOrWriteField(turnoversWh);
+        withheldRoundCount = codec.readOrWriteField(withheldRoundCount);
         if (withheldRoundCount > 0) {
-            withheldWh = codec.transfer(withheldWh);
+            withheldWh = codec.readOrWriteField(withheldWh);
         }
-        changed = codec.transfer(changed);
-        tradeUnreported = codec.transfer(tradeUnreported);
-        tradeReported = codec.transfer(tradeReported);
+        changed = codec.readOrWriteField(changed);
+        tradeUnreported = codec.readOrWriteField(tradeUnreported);
+        tradeReported = codec.readOrWriteField(tradeReported);
     }
 }

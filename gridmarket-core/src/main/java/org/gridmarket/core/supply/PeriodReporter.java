@@ -2,7 +2,7 @@ package org.gridmarket.core.supply;
 
 import java.util.ArrayList;
 import java.util.List;
-import org.gridmarket.core.allowance.Boundary;
+import org.gridmarket.core.allowance.AllowanceState;
 import org.gridmarket.core.allowance.CurvePeriods;
 import org.gridmarket.core.allowance.Link;
 import org.gridmarket.core.allowance.PeriodReport;
@@ -12,7 +12,7 @@ import org.gridmarket.core.time.Horizon;
 
 /** Writes a feeder's {@link PeriodReport} for the root's {@link ClosingCorrections}. */
 final class PeriodReporter {
-    private final Boundary boundary;
+    private final AllowanceState allowanceState;
     private final Horizon horizon;
     private final Link link;
     private final Ledger ledger;
@@ -20,11 +20,11 @@ final class PeriodReporter {
     /** The periods of the curves on which the feeder trades. */
     private CurvePeriods periods = CurvePeriods.NONE;
 
-    PeriodReporter(Boundary boundary, Ledger ledger) {
-        this.boundary = boundary;
+    PeriodReporter(AllowanceState allowanceState, Ledger ledger) {
+        this.allowanceState = allowanceState;
         this.ledger = ledger;
-        horizon = boundary.getHorizon();
-        link = boundary.getLink();
+        horizon = allowanceState.getHorizon();
+        link = allowanceState.getLink();
     }
 
     CurvePeriods getPeriods() {
@@ -55,14 +55,14 @@ final class PeriodReporter {
     }
 
     void closeSlot() {
-        if (!boundary.isRoot()) {
+        if (!allowanceState.isRoot()) {
             sendReport(List.of(createAccount(0, periods.currentIds().get(horizon.toEpochSlot(0)))));
         }
     }
 
     /** Returns the account of the slot's trades since its last reported period. */
     private Account createAccount(int slot, long periodId) {
-        long importWh = boundary.getNetImportWh(slot);
+        long importWh = allowanceState.getNetImportWh(slot);
         long amount = ledger.getPaidToSupply(slot);
         long epochSlot = horizon.toEpochSlot(slot);
         for (Account account : link.getPeriodReport().accounts()) {

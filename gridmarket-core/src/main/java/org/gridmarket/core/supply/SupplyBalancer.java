@@ -8,7 +8,7 @@ import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
 import org.gridmarket.core.Apportionment;
 import org.gridmarket.core.IntegerMath;
-import org.gridmarket.core.allowance.Boundary;
+import org.gridmarket.core.allowance.AllowanceState;
 import org.gridmarket.core.allowance.Link;
 import org.gridmarket.core.allowance.RecoveryPhase;
 import org.gridmarket.core.allowance.SlotValues;
@@ -37,7 +37,7 @@ public final class SupplyBalancer {
     /** The same while the root's shard defers work. Each round sends every feeder two signals. */
     private static final int BUSY_ROUND_INTERVAL_MILLIS = 4000;
 
-    private final Boundary boundary;
+    private final AllowanceState allowanceState;
     private final Horizon horizon;
     private final Link link;
     private final TickPace pace;
@@ -57,11 +57,11 @@ public final class SupplyBalancer {
     /** The id of the periods, and so of the curves, with which a root opened its last round. */
     private long roundPeriodId;
 
-    public SupplyBalancer(Boundary boundary, TickPace pace) {
+    public SupplyBalancer(AllowanceState allowanceState, TickPace pace) {
         this.pace = pace;
-        this.boundary = boundary;
-        horizon = boundary.getHorizon();
-        link = boundary.getLink();
+        this.allowanceState = allowanceState;
+        horizon = allowanceState.getHorizon();
+        link = allowanceState.getLink();
         signal = link.getSupplySignal();
     }
 
@@ -93,7 +93,7 @@ public final class SupplyBalancer {
     }
 
     /** Adopts the link's curves and signal. It must follow every change of either. */
-    public void applySignal(Boundary.PriceListener priceListener) {
+    public void applySignal(AllowanceState.PriceListener priceListener) {
         SupplySignal oldSignal = signal;
         signal = link.getSupplySignal();
         if (!signal.equals(oldSignal)) {
@@ -110,7 +110,7 @@ public final class SupplyBalancer {
             if (curves.countTranches(epochSlot) > 0) {
                 int price = curves.findPrice(
                         epochSlot, WHOLE_SHARE, signal.round().levelsWh().get(epochSlot));
-                boundary.setEnergyPrices(slot, price, price, priceListener);
+                allowanceState.setEnergyPrices(slot, price, price, priceListener);
             }
         }
     }
@@ -121,7 +121,7 @@ public final class SupplyBalancer {
 
     /** Returns whether a child's answer to the recovery round, or the parent's current signal, has yet to arrive. */
     private boolean isAwaitingRecovery() {
-        return boundary.getRecoveryPhase() == RecoveryPhase.SYNCHRONIZING
+        return allowanceState.getRecoveryPhase() == RecoveryPhase.SYNCHRONIZING
                 || Arrays.stream(children).anyMatch(child -> hasRecoveryRound(child) && hasMissedRound(child));
     }
 
@@ -208,7 +208,7 @@ public final class SupplyBalancer {
                     division.getTargetShare(index),
                     signal.round(),
                     SlotValues.copyOf(firstEpochSlot, transferredWh[index]),
-                    !boundary.canReachRoot()));
+                    !allowanceState.canReachRoot()));
         }
     }
 
@@ -245,7 +245,7 @@ public final class SupplyBalancer {
 
     /** The upward half of a tick. At a root it changes the link's signal. */
     public void report() {
-        boolean cutOff = !boundary.canReachRoot();
+        boolean cutOff = !allowanceState.canReachRoot();
         for (Link child : children) {
             SupplySignal sent = child.getSupplySignal();
             if (sent.cutOff() != cutOff) {
@@ -277,7 +277,7 @@ public final class SupplyBalancer {
         reportDue = waiting;
         if (!waiting) {
             link.setSupplyReport(sumReports(signal.round().open(), true));
-            if (boundary.isRoot()) {
+            if (allowanceState.isRoot()) {
                 link.setSupplySignal(signal.withRound(planNextRound(), false));
             }
         }
@@ -297,7 +297,7 @@ public final class SupplyBalancer {
         link.setSupplyReport(sumReports(answering, answering && round.isRecovery()));
         if (!awaiting && !round.open()) {
             signalChildren(divideShare());
-        } else if (!awaiting && boundary.isRoot()) {
+        } else if (!awaiting && allowanceState.isRoot()) {
             link.setSupplySignal(signal.withRound(planNextRound(), false));
         }
         reportDue = true;
@@ -387,14 +387,14 @@ public final class SupplyBalancer {
     }
 
     /** Must follow the transfer of the boundary. */
-    public void transfer(Codec codec) {
+    public void readOrWriteFields(Codec codec) {
         signal = link.getSupplySignal();
         if (codec.getVersion() < 4) {
             LegacySlices.skipBalancer(codec);
         } else {
-            reportDue = codec.transfer(reportDue);
-            roundDue = codec.transfer(roundDue);
-            roundPeriodId = codec.transfer(roundPeriodId);
+            reportDue = codec.readOrWriteField(reportDue);
+            roundDue = codec.readOrWriteField(roundDue);
+            roundPeriodId = codec.readOrWriteField(roundPeriodId);
         }
     }
 }

@@ -4,7 +4,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.stream.IntStream;
 import org.gridmarket.core.IntegerMath;
-import org.gridmarket.core.allowance.Boundary;
+import org.gridmarket.core.allowance.AllowanceState;
 import org.gridmarket.core.allowance.CurvePeriods;
 import org.gridmarket.core.allowance.SupplyCurves;
 import org.gridmarket.core.allowance.SupplySignal.Round;
@@ -89,7 +89,7 @@ public final class SupplyPosition {
         return curveVersion;
     }
 
-    /** Returns the energy cost of the next Wh by row of the horizon from {@code firstEpochSlot}, or {@link Boundary#NO_PRICE}. */
+    /** Returns the energy cost of the next Wh by row of the horizon from {@code firstEpochSlot}, or {@link AllowanceState#NO_PRICE}. */
     int[] getCosts(long firstEpochSlot) {
         if (firstEpochSlot != costsEpochSlot) {
             costsEpochSlot = firstEpochSlot;
@@ -104,7 +104,7 @@ public final class SupplyPosition {
         for (int row = slot * Horizon.ROWS_PER_SLOT; Horizon.toSlot(row) == slot; row++) {
             NextTranche next = getNextTranche(costsEpochSlot + slot, Horizon.toDirection(row));
             costs[row] = next.index == NextTranche.NO_SUPPLY
-                    ? Boundary.NO_PRICE
+                    ? AllowanceState.NO_PRICE
                     : Horizon.toDirection(row).getSign() * next.price;
         }
     }

@@ -197,11 +197,11 @@ public final class Horizon {
                 (second + rules.get(Parameter.GATE_SECONDS)) / REVIEW_SECONDS * REVIEW_SECONDS);
     }
 
-    public void transfer(Codec codec) {
-        if (codec.transfer(slotSeconds) != slotSeconds || codec.transfer(slotCount) != slotCount) {
+    public void readOrWriteFields(Codec codec) {
+        if (codec.readOrWriteField(slotSeconds) != slotSeconds || codec.readOrWriteField(slotCount) != slotCount) {
             throw new InvalidInputException("the market's slot_minutes or horizon_hours differs from this shard's");
         }
-        setWindow(codec.transfer(startSecond), codec.transfer(gateSecond));
-        notBeforeSecond = codec.transfer(notBeforeSecond);
+        setWindow(codec.readOrWriteField(startSecond), codec.readOrWriteField(gateSecond));
+        notBeforeSecond = codec.readOrWriteField(notBeforeSecond);
     }
 }

@@ -1,6 +1,6 @@
 package org.gridmarket.core.time;
 
-import org.gridmarket.core.Limits;
+import org.gridmarket.core.InputBounds;
 import org.gridmarket.core.state.Codec;
 
 /**
@@ -10,7 +10,7 @@ import org.gridmarket.core.state.Codec;
  * forward at a change of leader, because nobody measured the gap.
  */
 public final class ShardClock {
-    public static final int TICK_MILLIS = Limits.TICK_MILLIS;
+    public static final int TICK_MILLIS = InputBounds.TICK_MILLIS;
     public static final int MAX_QUOTE_AGE_MILLIS = 1000;
 
     /** How many consecutive quote versions can be valid at once. */
@@ -129,17 +129,17 @@ public final class ShardClock {
         return index >= 0 && index < VALID_QUOTE_COUNT && realMillis - tickMillis[(int) index] <= MAX_QUOTE_AGE_MILLIS;
     }
 
-    public void transfer(Codec codec) {
-        term = codec.transfer(term);
-        marketMillis = codec.transfer(marketMillis);
-        realMillis = codec.transfer(realMillis);
-        realOffsetMillis = codec.transfer(realOffsetMillis);
-        stalledMillis = codec.transfer(stalledMillis);
+    public void readOrWriteFields(Codec codec) {
+        term = codec.readOrWriteField(term);
+        marketMillis = codec.readOrWriteField(marketMillis);
+        realMillis = codec.readOrWriteField(realMillis);
+        realOffsetMillis = codec.readOrWriteField(realOffsetMillis);
+        stalledMillis = codec.readOrWriteField(stalledMillis);
 
-        quoteVersion = codec.transfer(quoteVersion);
-        tickMillis = codec.transfer(tickMillis);
+        quoteVersion = codec.readOrWriteField(quoteVersion);
+        tickMillis = codec.readOrWriteField(tickMillis);
         if (codec.getVersion() > 3) {
-            recoveryEpoch = codec.transfer(recoveryEpoch);
+            recoveryEpoch = codec.readOrWriteField(recoveryEpoch);
         }
     }
 }

@@ -65,12 +65,12 @@ public final class TickPace {
         return level == Level.SATURATED;
     }
 
-    public void transfer(Codec codec) {
+    public void readOrWriteFields(Codec codec) {
         if (codec.getVersion() > 3) {
-            level = Level.values()[codec.transfer(level.ordinal())];
-            minLevel = Level.values()[codec.transfer(minLevel.ordinal())];
-            commandCount = codec.transfer(commandCount);
-            smoothedCommandSum = codec.transfer(smoothedCommandSum);
+            level = Level.values()[codec.readOrWriteField(level.ordinal())];
+            minLevel = Level.values()[codec.readOrWriteField(minLevel.ordinal())];
+            commandCount = codec.readOrWriteField(commandCount);
+            smoothedCommandSum = codec.readOrWriteField(smoothedCommandSum);
         }
     }
 }

@@ -30,15 +30,15 @@ class ForecastTest {
     void gapThatFormatVersionOneStoredAsZeroIsMissing() {
         Codec writer = Codec.createWriter();
         long[] storedWatts = {6000, 0, -3000};
-        writer.transfer(0L);
-        writer.transfer(storedWatts);
-        writer.transfer(storedWatts);
+        writer.readOrWriteField(0L);
+        writer.readOrWriteField(storedWatts);
+        writer.readOrWriteField(storedWatts);
         byte[] bytes = writer.drainToArray();
         // The first byte is the format version, as a zigzag varint.
         bytes[0] = 2;
 
         LoadRange range = PublishedLoads.NONE
-                .transfer(Codec.createReader(ByteBuffer.wrap(bytes)))
+                .readOrWriteFields(Codec.createReader(ByteBuffer.wrap(bytes)))
                 .toRange(0);
 
         assertThat(range.getFlowWatts(BaseLoad.PERIOD_MILLIS, Direction.IMPORT)).isEqualTo(6000);
@@ -51,13 +51,13 @@ class ForecastTest {
     @CsvSource({"2, 6000", "3, 6000", "4, 0"})
     void zeroThatMayBeAGapOfVersionOneIsMissing(int formatVersion, long expectedWatts) {
         Codec writer = Codec.createWriter();
-        new HalfHourSeries(0, new long[] {6000, 0, -3000, 0}, Long.MIN_VALUE).transfer(writer);
-        writer.transfer(false);
+        new HalfHourSeries(0, new long[] {6000, 0, -3000, 0}, Long.MIN_VALUE).readOrWriteFields(writer);
+        writer.readOrWriteField(false);
         byte[] bytes = writer.drainToArray();
         // The first byte is the format version, as a zigzag varint.
         bytes[0] = (byte) (2 * formatVersion);
 
-        PublishedLoads loads = PublishedLoads.NONE.transfer(Codec.createReader(ByteBuffer.wrap(bytes)));
+        PublishedLoads loads = PublishedLoads.NONE.readOrWriteFields(Codec.createReader(ByteBuffer.wrap(bytes)));
 
         assertThat(loads.toRange(0).getFlowWatts(BaseLoad.PERIOD_MILLIS, Direction.IMPORT))
                 .isEqualTo(expectedWatts);

@@ -30,7 +30,7 @@ class LimitScheduleTest {
     @ParameterizedTest
     @CsvSource({"1, 600000", "1, 4102444800000", "2, 600000", "2, 4102444800000", "3, 600000", "3, 4102444800000"})
     void storedOutageOutlivesHigherLimitsUntilItIsRemovedById(int formatVersion, long endMillis) {
-        schedule.transfer(Codec.createReader(encodeOutage(formatVersion, endMillis)));
+        schedule.readOrWriteFields(Codec.createReader(encodeOutage(formatVersion, endMillis)));
 
         applyChange(new Operation.AddLimit("f", "higher", 0, endMillis, 50_000, 50_000));
         applyChange(new Operation.SetLimit("f", 0, endMillis, 60_000, 60_000, new FileRow(1, 1)));
@@ -70,15 +70,15 @@ class LimitScheduleTest {
     /** Returns the schedule of an earlier format with a running import limit of 0. */
     private static ByteBuffer encodeOutage(int formatVersion, long endMillis) {
         Codec writer = Codec.createWriter();
-        writer.transfer(formatVersion);
+        writer.readOrWriteField(formatVersion);
         long[] outage = {0, RATING_WATTS};
-        writer.transferMap(
+        writer.readOrWriteMap(
                 new TreeMap<>(Map.of(0L, outage, NOW_MILLIS + 1, outage, endMillis, RATINGS)),
                 new long[0],
-                writer::transfer);
+                writer::readOrWriteField);
         // The entry count, and then the entry's direction, start, end, power and requested start.
         for (long value : new long[] {1, 1, 60_017, endMillis, 0, 0}) {
-            writer.transfer(value);
+            writer.readOrWriteField(value);
         }
         // Skips the writer's own version.
         return writer.drain().position(1);

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
-import org.gridmarket.core.allowance.Boundary;
+import org.gridmarket.core.allowance.AllowanceState;
 import org.gridmarket.core.config.Rules;
 import org.gridmarket.core.fixture.GridBuilder;
 import org.gridmarket.core.fixture.TestGrid;
@@ -41,10 +41,10 @@ class CrossingTest {
         ShardClock clock = new ShardClock();
         clock.advance(1, START_MILLIS, 0);
         clock.issueQuoteVersion();
-        Boundary boundary = new Boundary(
+        AllowanceState allowanceState = new AllowanceState(
                 new NetworkNode("feeder", null, NodeKind.FEEDER, 1, 1), 0, new Horizon(new Rules(), clock));
-        boundary.getCapacity().recompute(row -> {}, row -> {});
-        Workspace workspace = new Workspace(clock, event -> {
+        allowanceState.getCapacity().recompute(row -> {}, row -> {});
+        ScratchBuffers scratch = new ScratchBuffers(clock, event -> {
             if (event.getChangeCount() > 0) {
                 filledDeviceIds.add(event.getDeviceId());
             }
@@ -52,17 +52,17 @@ class CrossingTest {
         });
         Feeder feeder = new Feeder(
                 List.of("feeder"),
-                boundary,
-                new QuoteHistory(boundary),
-                workspace,
+                allowanceState,
+                new QuoteHistory(allowanceState),
+                scratch,
                 new TickPace(),
                 FairSharePolicy::new);
         placeOrder(feeder, "buyer", Side.BUY, OrderTerms.NO_LIMIT_PRICE);
         placeOrder(feeder, "limited-seller", Side.SELL, -28);
 
-        boundary.setEnergyPrices(0, ENERGY_PRICE, ENERGY_PRICE, Boundary.PriceListener.NONE);
+        allowanceState.setEnergyPrices(0, ENERGY_PRICE, ENERGY_PRICE, AllowanceState.PriceListener.NONE);
         for (Direction direction : List.of(Direction.IMPORT, Direction.EXPORT)) {
-            boundary.setSupply(Horizon.toRow(0, direction), 0);
+            allowanceState.setSupply(Horizon.toRow(0, direction), 0);
             feeder.invalidate(Horizon.toRow(0, direction));
             feeder.allocate();
             assertThat(filledDeviceIds).isEmpty();

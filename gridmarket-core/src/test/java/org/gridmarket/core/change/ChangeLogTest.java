@@ -30,9 +30,9 @@ class ChangeLogTest {
             addChange(ChangeKind.DEVICE, callId, 0, "other");
         }
         Codec writer = Codec.createWriter();
-        log.transfer(writer);
+        log.readOrWriteFields(writer);
         ChangeLog restored = new ChangeLog();
-        restored.transfer(Codec.createReader(writer.drain()));
+        restored.readOrWriteFields(Codec.createReader(writer.drain()));
 
         Change delayed = createChange(ChangeKind.DEVICE, 2, 0, "removed");
 

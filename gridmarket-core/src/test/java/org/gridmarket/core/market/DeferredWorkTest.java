@@ -50,7 +50,7 @@ class DeferredWorkTest {
                         "d" + feeder + "-" + device, buy(500).withPower(1000).withSlots(2, 2))));
         grid.runTicks(40);
         ShardContext context = grid.getShard("gsp").getEngine().getContext();
-        long startCount = context.workspace.getCurveScanCount();
+        long startCount = context.scratch.getCurveScanCount();
 
         int stepCount = 8;
         for (int step = 1; step <= stepCount; step++) {
@@ -60,7 +60,7 @@ class DeferredWorkTest {
         countTicksUntil(grid, () -> !grid.getChangeStatus("gsp").isPending());
 
         assertThat(grid.getFlowWatts("gsp", 2)).isBetween(18_000_000L, 18_400_000L);
-        assertThat(context.workspace.getCurveScanCount() - startCount).isLessThan(6L * FEEDER_COUNT);
+        assertThat(context.scratch.getCurveScanCount() - startCount).isLessThan(6L * FEEDER_COUNT);
     }
 
     @ParameterizedTest

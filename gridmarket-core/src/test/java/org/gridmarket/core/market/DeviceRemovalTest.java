@@ -11,7 +11,7 @@ import static org.gridmarket.core.fixture.TestOrder.sell;
 
 import java.util.List;
 import java.util.stream.IntStream;
-import org.gridmarket.core.Limits;
+import org.gridmarket.core.InputBounds;
 import org.gridmarket.core.fixture.GridBuilder;
 import org.gridmarket.core.fixture.RecordedEvent;
 import org.gridmarket.core.fixture.TestGrid;
@@ -61,7 +61,7 @@ class DeviceRemovalTest {
     @Test
     void removedDeviceCountsTowardsItsHomesLimitAndReturnsInItsOwnRow() {
         TestGrid grid = GridBuilder.describeFeeder(10_000).build();
-        List<Device> devices = IntStream.rangeClosed(0, Limits.MAX_DEVICES_PER_HOME)
+        List<Device> devices = IntStream.rangeClosed(0, InputBounds.MAX_DEVICES_PER_HOME)
                 .mapToObj(index -> new Device("van-" + index, "depot", "feeder", DeviceKind.EV, 7000, 0))
                 .toList();
         grid.apply(new Operation.EnrolDevices("feeder", devices.subList(1, devices.size())));

@@ -8,7 +8,7 @@ import java.util.stream.IntStream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.ShrinkingMode;
-import org.gridmarket.core.Limits;
+import org.gridmarket.core.InputBounds;
 import org.gridmarket.core.config.Parameter;
 import org.gridmarket.core.fixture.GridBuilder;
 import org.gridmarket.core.fixture.Snapshots;
@@ -45,7 +45,7 @@ class ExtremeValuesTest {
         }
         assertThat(Snapshots.listViews(grid.getQueries("gsp"))).doesNotContainNull();
         grid.getShard("gsp").restart();
-        grid.advanceTo(Limits.MAX_TIME_MILLIS);
+        grid.advanceTo(InputBounds.MAX_TIME_MILLIS);
 
         assertThat(grid.getMarket("gsp").overview().liveOrderCount()).isZero();
         grid.finishAudit();
@@ -53,11 +53,11 @@ class ExtremeValuesTest {
 
     private TestGrid createGrid() {
         GridBuilder builder = GridBuilder.describeTree(
-                        Limits.MAX_NODE_WATTS, Limits.MAX_NODE_WATTS, Limits.MAX_NODE_WATTS)
+                        InputBounds.MAX_NODE_WATTS, InputBounds.MAX_NODE_WATTS, InputBounds.MAX_NODE_WATTS)
                 .set(Parameter.HORIZON_HOURS, 1)
-                .set(Parameter.MAX_CURVE_RENT, drawValue(1, Limits.MAX_PRICE))
-                .set(Parameter.PRICE_CAP, drawValue(0, Limits.MAX_PRICE))
-                .set(Parameter.PRICE_FLOOR, drawValue(0, -Limits.MAX_PRICE))
+                .set(Parameter.MAX_CURVE_RENT, drawValue(1, InputBounds.MAX_PRICE))
+                .set(Parameter.PRICE_CAP, drawValue(0, InputBounds.MAX_PRICE))
+                .set(Parameter.PRICE_FLOOR, drawValue(0, -InputBounds.MAX_PRICE))
                 .set(Parameter.GATE_SECONDS, drawValue(0, 1800));
         for (String feederId : List.of("left", "right")) {
             builder.addSetup(new Operation.EnrolDevices(
@@ -68,8 +68,8 @@ class ExtremeValuesTest {
                                     feederId + index / 5,
                                     feederId,
                                     DeviceKind.HEAT_PUMP,
-                                    Limits.MAX_DEVICE_WATTS,
-                                    Limits.MAX_DEVICE_WATTS))
+                                    InputBounds.MAX_DEVICE_WATTS,
+                                    InputBounds.MAX_DEVICE_WATTS))
                             .toList()));
         }
         return (random.drawChance(50) ? builder.useDefaultPolicy() : builder).build();
@@ -80,17 +80,21 @@ class ExtremeValuesTest {
         long nowMillis = grid.getMarketMillis();
         Side side = random.drawChance(50) ? Side.BUY : Side.SELL;
         long endMillis = drawValue(
-                nowMillis + 1, nowMillis + 2000, nowMillis + 3_600_000, Limits.MAX_TIME_MILLIS, Limits.MAX_TIME_MILLIS);
+                nowMillis + 1,
+                nowMillis + 2000,
+                nowMillis + 3_600_000,
+                InputBounds.MAX_TIME_MILLIS,
+                InputBounds.MAX_TIME_MILLIS);
         TestOrder order = new TestOrder(
                 side,
-                drawValue(1, Limits.MAX_ORDER_WH, Limits.MAX_ORDER_WH),
+                drawValue(1, InputBounds.MAX_ORDER_WH, InputBounds.MAX_ORDER_WH),
                 drawValue(0, 0, endMillis - 1),
                 endMillis,
-                drawValue(1, Limits.MAX_DEVICE_WATTS, Limits.MAX_DEVICE_WATTS),
+                drawValue(1, InputBounds.MAX_DEVICE_WATTS, InputBounds.MAX_DEVICE_WATTS),
                 random.chooseElement(ServiceLevel.ALL),
                 random.drawChance(70) ? OrderTerms.NO_LIMIT_PRICE : drawPrice());
         Action action = random.chooseElement(List.of(Action.PLACE, Action.PLACE, Action.AMEND, Action.CANCEL));
-        String orderId = ("" + side.ordinal() + random.drawInt(0, 1)).repeat(Limits.MAX_ID_BYTES / 2);
+        String orderId = ("" + side.ordinal() + random.drawInt(0, 1)).repeat(InputBounds.MAX_ID_BYTES / 2);
         String feederId = random.drawChance(50) ? "left" : "right";
         IntStream.range(0, random.chooseInt(1, 50))
                 .forEach(index -> grid.submit(feederId + index, action, orderId, order, Command.NO_QUOTE));
@@ -101,7 +105,8 @@ class ExtremeValuesTest {
         long slotStartMillis =
                 (grid.getMarketMillis() / grid.getSlotMillis() + random.drawInt(0, 2)) * grid.getSlotMillis();
         return switch (random.drawInt(0, 5)) {
-            case 0, 1 -> new Operation.SetLimit(nodeId, 0, Limits.MAX_TIME_MILLIS, drawNodeWatts(), drawNodeWatts());
+            case 0, 1 ->
+                new Operation.SetLimit(nodeId, 0, InputBounds.MAX_TIME_MILLIS, drawNodeWatts(), drawNodeWatts());
             case 2 -> new Operation.SetMargin(nodeId, drawNodeWatts());
             case 3 ->
                 new Operation.SetBaseLoad(
@@ -112,16 +117,17 @@ class ExtremeValuesTest {
                         List.of(new SlotSupply(
                                 slotStartMillis,
                                 Collections.nCopies(
-                                        Limits.MAX_TRANCHES_PER_SLOT, new Tranche(drawPrice(), drawNodeWatts())))));
+                                        InputBounds.MAX_TRANCHES_PER_SLOT,
+                                        new Tranche(drawPrice(), drawNodeWatts())))));
         };
     }
 
     private long drawNodeWatts() {
-        return drawValue(0, 1, Integer.MAX_VALUE, Limits.MAX_NODE_WATTS, Limits.MAX_NODE_WATTS);
+        return drawValue(0, 1, Integer.MAX_VALUE, InputBounds.MAX_NODE_WATTS, InputBounds.MAX_NODE_WATTS);
     }
 
     private int drawPrice() {
-        return random.chooseInt(-Limits.MAX_PRICE, 0, Limits.MAX_PRICE);
+        return random.chooseInt(-InputBounds.MAX_PRICE, 0, InputBounds.MAX_PRICE);
     }
 
     private long drawValue(long... values) {

@@ -10,7 +10,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
-import org.gridmarket.core.Limits;
+import org.gridmarket.core.InputBounds;
 import org.gridmarket.core.config.Parameter;
 import org.gridmarket.core.fixture.GridBuilder;
 import org.gridmarket.core.fixture.Snapshots;
@@ -309,7 +309,7 @@ class FeederSwitchTest {
         placeOrder(grid, "c", buy(5000));
         placeOrder(grid, "a", buy(500));
         List<SettlementRow> rows = grid.listSettlement();
-        assertThat(grid.getQueries("moving").listSettlement(0, Limits.MAX_TIME_MILLIS))
+        assertThat(grid.getQueries("moving").listSettlement(0, InputBounds.MAX_TIME_MILLIS))
                 .extracting(SettlementRow::nodeId)
                 .contains("old");
 

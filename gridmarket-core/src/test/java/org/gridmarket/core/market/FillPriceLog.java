@@ -5,7 +5,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.IntStream;
-import org.gridmarket.core.allowance.Boundary;
+import org.gridmarket.core.allowance.AllowanceState;
 import org.gridmarket.core.allowance.SupplyCurves;
 import org.gridmarket.core.settlement.Posting;
 
@@ -20,10 +20,11 @@ public final class FillPriceLog {
         if (posting.energyWh() == 0 || posting.deviceAmount() != posting.supplyAmount() + posting.supplySpread()) {
             return;
         }
-        Boundary boundary = getMarkets(shard).find(posting.feederId()).getBoundary();
-        SupplyCurves curves = boundary.getLink().getCurves();
+        AllowanceState allowanceState =
+                getMarkets(shard).find(posting.feederId()).getAllowanceState();
+        SupplyCurves curves = allowanceState.getLink().getCurves();
         long epochSlot =
-                posting.slotStartMillis() / 1000 / boundary.getHorizon().getSlotSeconds();
+                posting.slotStartMillis() / 1000 / allowanceState.getHorizon().getSlotSeconds();
         long energyWh = Math.abs(posting.energyWh());
         Trade trade =
                 new Trade(posting.feederId(), posting.slotStartMillis(), posting.energyWh(), posting.deviceAmount());

@@ -6,7 +6,7 @@ import static org.gridmarket.core.fixture.TestGrid.toSlotMillis;
 import static org.gridmarket.core.fixture.TestOrder.buy;
 
 import java.util.List;
-import org.gridmarket.core.Limits;
+import org.gridmarket.core.InputBounds;
 import org.gridmarket.core.fixture.GridBuilder;
 import org.gridmarket.core.fixture.TestGrid;
 import org.gridmarket.core.network.BaseLoad;
@@ -55,7 +55,7 @@ class NetworkChangeTest {
     @Test
     void noLimitOrScenarioRowLiftsALowerRating() {
         TestGrid grid = GridBuilder.describeFeeder(100_000).build();
-        grid.apply(new Operation.AddLimit("feeder", "earlier", 0, Limits.MAX_TIME_MILLIS, 50_000, UNCHANGED));
+        grid.apply(new Operation.AddLimit("feeder", "earlier", 0, InputBounds.MAX_TIME_MILLIS, 50_000, UNCHANGED));
 
         grid.apply(new Operation.SetRating("feeder", 20_000, UNCHANGED));
         assertThat(getImportLimitWatts(grid, "feeder")).isEqualTo(20_000);
@@ -116,7 +116,7 @@ class NetworkChangeTest {
         assertThat(grid.getMarket("gsp").overview().retired()).isFalse();
         for (Operation operation : List.of(
                 new Operation.SetRating("left", 1000, 1000),
-                new Operation.AddLimit("left", "above", 0, Limits.MAX_TIME_MILLIS, 1000, 1000, true, false),
+                new Operation.AddLimit("left", "above", 0, InputBounds.MAX_TIME_MILLIS, 1000, 1000, true, false),
                 new Operation.EnrolDevices("left", List.of(TestGrid.createDevice("a", "left"))))) {
             assertThatThrownBy(() -> grid.apply(operation)).hasMessageContaining("'left' is retired");
         }

@@ -7,8 +7,8 @@ import static org.gridmarket.core.fixture.TestOrder.buy;
 
 import java.util.List;
 import java.util.Map;
+import org.gridmarket.core.InputBounds;
 import org.gridmarket.core.InvalidInputException;
-import org.gridmarket.core.Limits;
 import org.gridmarket.core.config.MarketParameters;
 import org.gridmarket.core.fixture.GridBuilder;
 import org.gridmarket.core.fixture.Snapshots;
@@ -87,7 +87,8 @@ class OperationTest {
                 new Operation.EnrolDevices("gsp", List.of(TestGrid.createDevice("e", "gsp"))),
                 new Operation.RemoveDevices("left", List.of("a", "c")),
                 new Operation.SetBaseLoad(
-                        "left", List.of(new BaseLoad(toSlotMillis(1), 1), new BaseLoad(Limits.MAX_TIME_MILLIS, 1))),
+                        "left",
+                        List.of(new BaseLoad(toSlotMillis(1), 1), new BaseLoad(InputBounds.MAX_TIME_MILLIS, 1))),
                 new Operation.PublishSupply("left", List.of(validSupply)),
                 new Operation.PublishSupply(
                         "gsp", List.of(validSupply, new SlotSupply(toSlotMillis(2) + 1, tranches))));

@@ -14,7 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
-import org.gridmarket.core.Limits;
+import org.gridmarket.core.InputBounds;
 import org.gridmarket.core.Units;
 import org.gridmarket.core.config.Parameter;
 import org.gridmarket.core.fixture.RecordedEvent;
@@ -220,7 +220,7 @@ class ReleasedStateTest {
 
         for (int tick = 0; tick < 60; tick++) {
             if (tick == 20) {
-                shards.get(0).apply(new Operation.SetLimit("substation", 0, Limits.MAX_TIME_MILLIS, 5000, 5000));
+                shards.get(0).apply(new Operation.SetLimit("substation", 0, InputBounds.MAX_TIME_MILLIS, 5000, 5000));
             }
             runTick(TestGrid.START_MILLIS);
         }

@@ -15,7 +15,7 @@ import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.stream.Stream;
-import org.gridmarket.core.Limits;
+import org.gridmarket.core.InputBounds;
 import org.gridmarket.core.fixture.Snapshots;
 import org.gridmarket.core.fixture.TestGrid;
 import org.gridmarket.core.simulation.FaultSimulation;
@@ -90,7 +90,7 @@ public final class RulesDigest {
     /** Lists the engine's classes and the value types of gridmarket-api, which may be in a jar. */
     private static List<String> listEngineClassNames() throws IOException, URISyntaxException {
         List<String> classNames = new ArrayList<>();
-        for (Class<?> member : List.of(MarketShard.class, Limits.class)) {
+        for (Class<?> member : List.of(MarketShard.class, InputBounds.class)) {
             Path location = Path.of(
                     member.getProtectionDomain().getCodeSource().getLocation().toURI());
             if (Files.isDirectory(location)) {

@@ -12,7 +12,7 @@ import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
-import org.gridmarket.core.Limits;
+import org.gridmarket.core.InputBounds;
 import org.gridmarket.core.config.Parameter;
 import org.gridmarket.core.fixture.GridBuilder;
 import org.gridmarket.core.fixture.TestGrid;
@@ -80,25 +80,26 @@ class SettlementTest {
     /** Each round trip buys the largest fill at the highest price, and releases it at the lowest. */
     @Test
     void accountsStayExactBeyondTheRangeOfLong() {
-        TestGrid grid = GridBuilder.describeTree(Limits.MAX_NODE_WATTS, Limits.MAX_NODE_WATTS, Limits.MAX_NODE_WATTS)
+        TestGrid grid = GridBuilder.describeTree(
+                        InputBounds.MAX_NODE_WATTS, InputBounds.MAX_NODE_WATTS, InputBounds.MAX_NODE_WATTS)
                 .set(Parameter.HORIZON_HOURS, 1)
                 .build();
         List<String> deviceIds =
                 IntStream.range(0, 40).mapToObj(index -> "plant-" + index).toList();
-        deviceIds.forEach(
-                id -> grid.enrolDevice(new Device(id, id, "left", DeviceKind.BATTERY, Limits.MAX_DEVICE_WATTS, 0)));
-        long energyWh = Limits.MAX_DEVICE_WATTS / 2;
+        deviceIds.forEach(id ->
+                grid.enrolDevice(new Device(id, id, "left", DeviceKind.BATTERY, InputBounds.MAX_DEVICE_WATTS, 0)));
+        long energyWh = InputBounds.MAX_DEVICE_WATTS / 2;
         int roundCount = 100;
         for (int round = 0; round < roundCount; round++) {
             for (Action action : List.of(Action.PLACE, Action.CANCEL)) {
-                grid.setPrice("gsp", 1, action == Action.PLACE ? Limits.MAX_PRICE : -Limits.MAX_PRICE);
+                grid.setPrice("gsp", 1, action == Action.PLACE ? InputBounds.MAX_PRICE : -InputBounds.MAX_PRICE);
                 grid.runTicks(4);
                 for (String deviceId : deviceIds) {
                     grid.submit(
                             deviceId,
                             action,
                             "order-" + round,
-                            buy(energyWh).withPower(Limits.MAX_DEVICE_WATTS),
+                            buy(energyWh).withPower(InputBounds.MAX_DEVICE_WATTS),
                             Command.NO_QUOTE);
                 }
                 grid.runTicks(4);
@@ -107,7 +108,7 @@ class SettlementTest {
         grid.getShard("left").restart();
         grid.advanceTo(toSlotMillis(2));
 
-        BigInteger charged = BigInteger.valueOf(2 * energyWh * Limits.MAX_PRICE)
+        BigInteger charged = BigInteger.valueOf(2 * energyWh * InputBounds.MAX_PRICE)
                 .multiply(BigInteger.valueOf((long) roundCount * deviceIds.size()));
         Money expected = new Money(
                 charged, BigInteger.ZERO, charged, BigInteger.ZERO, BigInteger.ZERO, BigInteger.ZERO, BigInteger.ZERO);
@@ -130,7 +131,7 @@ class SettlementTest {
     void copyKeepsItsRowsWhileTheLedgersChange() {
         TestGrid grid = createTreeWithPostings();
         List<SettlementRow> expectedRows = grid.listSettlement();
-        SettlementCopy copy = grid.getQueries("left").copySettlement(0, Limits.MAX_TIME_MILLIS, 16);
+        SettlementCopy copy = grid.getQueries("left").copySettlement(0, InputBounds.MAX_TIME_MILLIS, 16);
 
         grid.cancel("a");
         grid.advanceTo(toSlotMillis(3));
@@ -144,7 +145,7 @@ class SettlementTest {
     void copyStopsAtTheFirstLedgerBeyondItsLimit() {
         ShardQueries queries = createTreeWithPostings().getQueries("left");
 
-        assertThat(queries.copySettlement(0, Limits.MAX_TIME_MILLIS, 7).getSlotCount())
+        assertThat(queries.copySettlement(0, InputBounds.MAX_TIME_MILLIS, 7).getSlotCount())
                 .isEqualTo(8);
     }
 

@@ -9,7 +9,7 @@ import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
-import org.gridmarket.core.Limits;
+import org.gridmarket.core.InputBounds;
 import org.gridmarket.core.config.Parameter;
 import org.gridmarket.core.fixture.GridBuilder;
 import org.gridmarket.core.fixture.TestGrid;
@@ -98,7 +98,7 @@ final class MixedWorkload {
                         .sum();
         NodeLedger.Limit rating = new NodeLedger.Limit(
                 0,
-                Limits.MAX_TIME_MILLIS,
+                InputBounds.MAX_TIME_MILLIS,
                 Math.max(1000, baseWatts + drawCapacityWatts(node)),
                 Math.max(1000, drawCapacityWatts(node) - baseWatts));
         node.requestSettings(new NodeLedger.Settings(List.of(rating), 0, Collections.nCopies(Slots.COUNT, ownWatts)));
@@ -234,7 +234,7 @@ final class MixedWorkload {
         long ratingWatts = node.getRatingWatts(direction);
         int flowWatts = (int) Math.max(0, direction.getSign() * node.netImport.getWatts(toSlotMillis(slot + 1) - 1));
         long capacityWatts = switch (random.drawInt(0, 9)) {
-            case 0, 1, 2 -> Limits.MAX_NODE_WATTS;
+            case 0, 1, 2 -> InputBounds.MAX_NODE_WATTS;
             case 3, 4, 5 -> roundSometimes(random.drawInt(0, flowWatts));
             case 6 -> 0;
             case 7, 8 -> features.contains(Feature.OVERLOADS) ? -random.drawInt(1, 5000) : drawCapacityWatts(node);

@@ -3,7 +3,7 @@ package org.gridmarket.core.mixed;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import org.gridmarket.core.Limits;
+import org.gridmarket.core.InputBounds;
 import org.gridmarket.core.fixture.TestGrid;
 import org.gridmarket.core.market.Operation;
 import org.gridmarket.core.network.Direction;
@@ -70,7 +70,7 @@ final class NetworkInjector {
                     Math.min(limit.importWatts(), importWatts),
                     Math.min(limit.exportWatts(), exportWatts)));
         }
-        limits.set(0, new NodeLedger.Limit(0, Limits.MAX_TIME_MILLIS, importWatts, exportWatts));
+        limits.set(0, new NodeLedger.Limit(0, InputBounds.MAX_TIME_MILLIS, importWatts, exportWatts));
         node.changeKinds.addAll(List.of(CauseKind.LIMIT, CauseKind.BASE_LOAD));
         boolean isLower = importWatts < node.getRatingWatts(Direction.IMPORT)
                 || exportWatts < node.getRatingWatts(Direction.EXPORT);
@@ -87,7 +87,7 @@ final class NetworkInjector {
         NodeLedger node = new NodeLedger((isFeeder ? "f" : "n") + ledger.nodes.size(), parent);
         long watts = random.drawInt(1000, 25_000);
         node.requestSettings(new NodeLedger.Settings(
-                List.of(new NodeLedger.Limit(0, Limits.MAX_TIME_MILLIS, watts, watts)),
+                List.of(new NodeLedger.Limit(0, InputBounds.MAX_TIME_MILLIS, watts, watts)),
                 0,
                 Collections.nCopies(Slots.COUNT, 0L)));
         node.updateVersions(0, 0);

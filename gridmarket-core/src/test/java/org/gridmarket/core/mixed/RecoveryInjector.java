@@ -72,7 +72,7 @@ final class RecoveryInjector {
         grid.getShards().forEach(this::confirmRecovery);
     }
 
-    /** Also tells each recovered parent that it knows all its children, as a node's census does. */
+    /** Also tells each recovered parent that it knows all its children, as a node's RecoveryReconciler does. */
     private void confirmRecovery(TestShard shard) {
         shard.getEngine()
                 .getQueries()

@@ -8,7 +8,7 @@ import java.util.Random;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.gridmarket.core.Limits;
+import org.gridmarket.core.InputBounds;
 import org.gridmarket.core.config.Parameter;
 import org.gridmarket.core.fixture.GridBuilder;
 import org.gridmarket.core.fixture.RecordedEvent;
@@ -134,7 +134,7 @@ final class ScarceFeeder {
                 "feeder",
                 grid.getMarketMillis(),
                 toSlotMillis(firstSlot + WINDOW_SLOT_COUNT),
-                new Tranche(TestGrid.ENERGY_PRICE, Limits.MAX_NODE_WATTS));
+                new Tranche(TestGrid.ENERGY_PRICE, InputBounds.MAX_NODE_WATTS));
         grid.runPriceRounds();
     }
 

@@ -7,7 +7,7 @@ import static org.gridmarket.core.fixture.TestOrder.buy;
 
 import java.util.List;
 import java.util.stream.IntStream;
-import org.gridmarket.core.Limits;
+import org.gridmarket.core.InputBounds;
 import org.gridmarket.core.fixture.GridBuilder;
 import org.gridmarket.core.fixture.TestGrid;
 import org.gridmarket.core.fixture.TestOrder;
@@ -44,7 +44,7 @@ class SplitOrderTest {
                     "feeder",
                     toSlotMillis(firstSlot),
                     toSlotMillis(firstSlot + 6),
-                    new Tranche(TestGrid.ENERGY_PRICE, Limits.MAX_NODE_WATTS));
+                    new Tranche(TestGrid.ENERGY_PRICE, InputBounds.MAX_NODE_WATTS));
             grid.runPriceRounds();
             for (String deviceId : deviceIds) {
                 int count = deviceId.equals(splittingId) ? partCount : 1;

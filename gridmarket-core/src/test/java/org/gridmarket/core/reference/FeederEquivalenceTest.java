@@ -11,7 +11,7 @@ import java.util.stream.IntStream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.ShrinkingMode;
-import org.gridmarket.core.Limits;
+import org.gridmarket.core.InputBounds;
 import org.gridmarket.core.config.Parameter;
 import org.gridmarket.core.fixture.GridBuilder;
 import org.gridmarket.core.fixture.RecordedEvent;
@@ -39,8 +39,8 @@ class FeederEquivalenceTest {
                 .addDevices("feeder", "d", "e", "f")
                 .set(Parameter.MAX_CURVE_RENT, ReferenceSlot.MAX_RENT)
                 .set(Parameter.HOLDBACK_PERMILLE, 150)
-                .set(Parameter.PRICE_CAP, Limits.MAX_PRICE)
-                .set(Parameter.PRICE_FLOOR, -Limits.MAX_PRICE)
+                .set(Parameter.PRICE_CAP, InputBounds.MAX_PRICE)
+                .set(Parameter.PRICE_FLOOR, -InputBounds.MAX_PRICE)
                 .build();
         grid.advanceTo(START_MILLIS + 1000L * random.drawInt(0, 1799));
         reference = new ReferenceFeeder(grid.getMarketMillis(), SLOT_COUNT);

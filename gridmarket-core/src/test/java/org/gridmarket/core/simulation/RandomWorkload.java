@@ -5,7 +5,7 @@ import static org.gridmarket.core.fixture.TestGrid.START_MILLIS;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
-import org.gridmarket.core.Limits;
+import org.gridmarket.core.InputBounds;
 import org.gridmarket.core.config.Parameter;
 import org.gridmarket.core.fixture.GridBuilder;
 import org.gridmarket.core.fixture.TestGrid;
@@ -162,7 +162,7 @@ public final class RandomWorkload {
     void addLongQueue() {
         String deviceId = random.chooseElement(grid.listDeviceIds());
         TestOrder order =
-                TestOrder.buy(1000).withWindow(0, Limits.MAX_TIME_MILLIS).withLimitPrice(-Limits.MAX_PRICE);
+                TestOrder.buy(1000).withWindow(0, InputBounds.MAX_TIME_MILLIS).withLimitPrice(-InputBounds.MAX_PRICE);
         for (int count = random.drawInt(20, 60); count > 0; count--) {
             grid.submit(deviceId, Action.PLACE, "queued-" + count, order, Command.NO_QUOTE);
         }

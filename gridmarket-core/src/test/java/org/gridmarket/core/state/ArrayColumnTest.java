@@ -29,9 +29,9 @@ class ArrayColumnTest {
             }
             column.set(row, expected[row], expected[row].length);
             if (random.nextInt(20) == 0) {
-                Codec reader = CodecTest.createReaderOf(this::transferColumn);
+                Codec reader = CodecTest.createReaderOf(this::readOrWriteColumn);
                 createColumn();
-                transferColumn(reader);
+                readOrWriteColumn(reader);
             }
 
             assertThat(IntStream.range(0, ROW_COUNT)).allMatch(index -> Arrays.equals(readRow(index), expected[index]));
@@ -43,9 +43,9 @@ class ArrayColumnTest {
         column = new ArrayColumn(table, 1);
     }
 
-    private void transferColumn(Codec codec) {
-        table.transfer(codec);
-        column.transfer(codec);
+    private void readOrWriteColumn(Codec codec) {
+        table.readOrWriteFields(codec);
+        column.readOrWriteFields(codec);
     }
 
     private int[] readRow(int row) {

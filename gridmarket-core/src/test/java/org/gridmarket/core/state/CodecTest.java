@@ -26,16 +26,16 @@ class CodecTest {
     void numbersAndBytesSurviveRoundTrip(
             @ForAll long[] longs, @ForAll int number, @ForAll boolean flag, @ForAll byte[] bytes) {
         Codec reader = createReaderOf(writer -> {
-            writer.transfer(longs);
-            writer.transfer(number);
-            writer.transfer(flag);
-            writer.transfer(bytes);
+            writer.readOrWriteField(longs);
+            writer.readOrWriteField(number);
+            writer.readOrWriteField(flag);
+            writer.readOrWriteField(bytes);
         });
 
-        assertThat(reader.transfer(new long[0])).isEqualTo(longs);
-        assertThat(reader.transfer(0)).isEqualTo(number);
-        assertThat(reader.transfer(false)).isEqualTo(flag);
-        assertThat(reader.transfer(new byte[0])).isEqualTo(bytes);
+        assertThat(reader.readOrWriteField(new long[0])).isEqualTo(longs);
+        assertThat(reader.readOrWriteField(0)).isEqualTo(number);
+        assertThat(reader.readOrWriteField(false)).isEqualTo(flag);
+        assertThat(reader.readOrWriteField(new byte[0])).isEqualTo(bytes);
     }
 
     @Test
@@ -43,14 +43,14 @@ class CodecTest {
         Map<Long, String> expectedMap = Map.of(-1L, "", Long.MAX_VALUE, "Tromsø 🔌");
         BitSet expectedBits = BitSet.valueOf(new long[] {5, 0, -1});
         Codec reader = createReaderOf(writer -> {
-            writer.transferMap(new TreeMap<>(expectedMap), "", writer::transfer);
-            writer.transferBits(expectedBits);
+            writer.readOrWriteMap(new TreeMap<>(expectedMap), "", writer::readOrWriteField);
+            writer.readOrWriteBits(expectedBits);
         });
         NavigableMap<Long, String> map = new TreeMap<>(Map.of(7L, "old"));
         BitSet bits = BitSet.valueOf(new long[] {2});
 
-        reader.transferMap(map, "", reader::transfer);
-        reader.transferBits(bits);
+        reader.readOrWriteMap(map, "", reader::readOrWriteField);
+        reader.readOrWriteBits(bits);
 
         assertThat(map).isEqualTo(expectedMap);
         assertThat(bits).isEqualTo(expectedBits);
@@ -59,11 +59,11 @@ class CodecTest {
     @Test
     void drainStartsAnIndependentEncoding() {
         Codec writer = Codec.createWriter();
-        writer.transfer("first");
+        writer.readOrWriteField("first");
         writer.drain();
-        writer.transfer("second");
+        writer.readOrWriteField("second");
 
-        assertThat(Codec.createReader(writer.drain()).transfer("")).isEqualTo("second");
+        assertThat(Codec.createReader(writer.drain()).readOrWriteField("")).isEqualTo("second");
     }
 
     @Test

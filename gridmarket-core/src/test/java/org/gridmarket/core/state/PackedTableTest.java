@@ -12,7 +12,7 @@ class PackedTableTest {
 
     private static byte[] encodeRows(RowStore rows) {
         Codec writer = Codec.createWriter();
-        rows.transfer(writer);
+        rows.readOrWriteFields(writer);
         return writer.drainToArray();
     }
 

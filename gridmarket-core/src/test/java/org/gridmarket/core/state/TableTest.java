@@ -25,7 +25,7 @@ class TableTest {
         Table original = new Table(0, 1);
         IntStream.rangeClosed(1, 6).forEach(value -> original.set(original.appendRow(), 0, value));
         Table table = new Table(0, 1);
-        table.transfer(CodecTest.createReaderOf(original::transfer));
+        table.readOrWriteFields(CodecTest.createReaderOf(original::readOrWriteFields));
 
         table.add(table.appendRow(), 0, 7);
         table.clearRow(3);

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.BitSet;
 import java.util.Random;
-import org.gridmarket.core.allowance.Boundary;
+import org.gridmarket.core.allowance.AllowanceState;
 import org.gridmarket.core.allowance.CurvePeriods;
 import org.gridmarket.core.allowance.SupplyCurves;
 import org.gridmarket.core.network.Direction;
@@ -44,7 +44,7 @@ class SupplyPositionTest {
                         .as("row %d is listed or unchanged in step %d", row, step)
                         .isTrue();
             }
-            assertThat(position.getCosts(FIRST_SLOT)).endsWith(Boundary.NO_PRICE, Boundary.NO_PRICE);
+            assertThat(position.getCosts(FIRST_SLOT)).endsWith(AllowanceState.NO_PRICE, AllowanceState.NO_PRICE);
         }
     }
 

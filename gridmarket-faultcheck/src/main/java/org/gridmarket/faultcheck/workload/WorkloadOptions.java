@@ -2,7 +2,7 @@ package org.gridmarket.faultcheck.workload;
 
 import java.time.Duration;
 import java.util.Set;
-import org.gridmarket.core.Limits;
+import org.gridmarket.core.InputBounds;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,9 +18,9 @@ public record WorkloadOptions(
         @Nullable Duration retention,
         Set<ExtraWorkload> extraWorkloads) {
     public WorkloadOptions {
-        Limits.checkRange("rate", commandsPerSecond, 200, 100_000);
+        InputBounds.checkRange("rate", commandsPerSecond, 200, 100_000);
         if (retention != null) {
-            Limits.checkRange("retention in seconds", retention.toSeconds(), 10, 86_400);
+            InputBounds.checkRange("retention in seconds", retention.toSeconds(), 10, 86_400);
         }
     }
 }

@@ -12,7 +12,7 @@ import java.util.stream.Stream;
 import org.eclipse.jetty.http.HttpMethod;
 import org.gridmarket.client.ClientException;
 import org.gridmarket.client.GridClient;
-import org.gridmarket.core.Limits;
+import org.gridmarket.core.InputBounds;
 import org.gridmarket.core.view.DeviceDetail;
 import org.gridmarket.gateway.http.Gateway;
 import org.gridmarket.gateway.http.HttpException;
@@ -40,9 +40,9 @@ final class ExplanationRoutes {
     private static CompletableFuture<Response> explainOrder(Request request, GridClient client) {
         String deviceId = request.getPathId("deviceId");
         String orderId = request.getPathId("orderId");
-        long atMillis = request.getQueryParameter("at").asTimeMillisOrElse(Limits.MAX_TIME_MILLIS);
+        long atMillis = request.getQueryParameter("at").asTimeMillisOrElse(InputBounds.MAX_TIME_MILLIS);
         return readLiveOrderIds(client, deviceId).thenCompose(liveIds -> {
-            if (liveIds.contains(orderId) && atMillis == Limits.MAX_TIME_MILLIS) {
+            if (liveIds.contains(orderId) && atMillis == InputBounds.MAX_TIME_MILLIS) {
                 return explainLiveOrder(client, deviceId, orderId);
             }
             OrderHistory history = new OrderHistory(
@@ -52,7 +52,7 @@ final class ExplanationRoutes {
                         if (history.isEmpty()) {
                             throw HttpException.notFound("device '" + deviceId + "' has no live order '" + orderId
                                     + "', and no retained event of one"
-                                    + (atMillis == Limits.MAX_TIME_MILLIS
+                                    + (atMillis == InputBounds.MAX_TIME_MILLIS
                                             ? ""
                                             : " that was placed by " + Instant.ofEpochMilli(atMillis)));
                         }

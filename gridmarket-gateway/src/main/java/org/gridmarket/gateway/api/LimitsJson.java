@@ -4,7 +4,7 @@ import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import java.math.BigDecimal;
 import java.time.Instant;
 import java.util.List;
-import org.gridmarket.core.Limits;
+import org.gridmarket.core.InputBounds;
 import org.gridmarket.core.Units;
 import org.gridmarket.core.network.Direction;
 import org.gridmarket.core.network.LimitSource;
@@ -56,7 +56,7 @@ record LimitsJson(
                     limit.direction(),
                     Units.toKilo(limit.watts()),
                     Instant.ofEpochMilli(limit.startMillis()),
-                    limit.endMillis() == Limits.MAX_TIME_MILLIS ? null : Instant.ofEpochMilli(limit.endMillis()));
+                    limit.endMillis() == InputBounds.MAX_TIME_MILLIS ? null : Instant.ofEpochMilli(limit.endMillis()));
         }
     }
 }

@@ -7,7 +7,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.eclipse.jetty.http.HttpMethod;
 import org.gridmarket.client.GridClient;
-import org.gridmarket.core.Limits;
+import org.gridmarket.core.InputBounds;
 import org.gridmarket.core.network.Device;
 import org.gridmarket.core.view.QueuedPower;
 import org.gridmarket.gateway.http.ChangeConditions;
@@ -77,7 +77,7 @@ final class MarketRoutes {
                 request.getQueryParameter("homeId").asOptional().map(Field::asId);
         long offset = request.getQueryParameter("offset").asLongOrElse(0, Integer.MAX_VALUE, 0);
         long limit = request.getQueryParameter("limit")
-                .asLongOrElse(1, Limits.MAX_DEVICES_PER_FEEDER, Limits.MAX_DEVICES_PER_FEEDER);
+                .asLongOrElse(1, InputBounds.MAX_DEVICES_PER_FEEDER, InputBounds.MAX_DEVICES_PER_FEEDER);
         return client.getQueries().listDevices(request.getPathId("marketId")).thenApply(devices -> {
             List<Device> matches = devices.stream()
                     .filter(device -> homeId.map(device.homeId()::equals).orElse(true))

@@ -1,7 +1,7 @@
 package org.gridmarket.gateway.api;
 
 import java.time.Instant;
-import org.gridmarket.core.Limits;
+import org.gridmarket.core.InputBounds;
 import org.gridmarket.gateway.http.Field;
 import org.gridmarket.gateway.http.Request;
 
@@ -11,7 +11,7 @@ record Period(long fromMillis, long toMillis) {
     static Period read(Request request) {
         long fromMillis = request.getQueryParameter("from").asTimeMillisOrElse(0);
         Field to = request.getQueryParameter("to");
-        long toMillis = to.asTimeMillisOrElse(Limits.MAX_TIME_MILLIS);
+        long toMillis = to.asTimeMillisOrElse(InputBounds.MAX_TIME_MILLIS);
         if (toMillis <= fromMillis) {
             throw to.reject("expected a time after " + Instant.ofEpochMilli(fromMillis));
         }

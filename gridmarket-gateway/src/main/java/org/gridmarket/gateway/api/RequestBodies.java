@@ -5,7 +5,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
-import org.gridmarket.core.Limits;
+import org.gridmarket.core.InputBounds;
 import org.gridmarket.core.Units;
 import org.gridmarket.core.market.Operation;
 import org.gridmarket.core.network.BaseLoad;
@@ -61,7 +61,7 @@ final class RequestBodies {
     static Operation.AddLimit readLimit(String marketId, String limitId, Field body) {
         body.asObject("start", "end", "importLimitKw", "exportLimitKw", "aboveRating", "replace");
         long startMillis = body.get("start").asTimeMillisOrElse(0);
-        long endMillis = body.get("end").asTimeMillisOrElse(Limits.MAX_TIME_MILLIS);
+        long endMillis = body.get("end").asTimeMillisOrElse(InputBounds.MAX_TIME_MILLIS);
         long importWatts = readLimitWatts(body.get("importLimitKw"));
         long exportWatts = readLimitWatts(body.get("exportLimitKw"));
         if (importWatts == ScheduledLimit.UNCHANGED && exportWatts == ScheduledLimit.UNCHANGED) {
@@ -104,7 +104,7 @@ final class RequestBodies {
         Set<Long> startsMillis = new HashSet<>();
         return list.asList(element -> {
             Field start = element.asObject("start", "loadKw").get("start");
-            long watts = readWatts(element.get("loadKw"), -Limits.MAX_NODE_WATTS, Limits.MAX_NODE_WATTS);
+            long watts = readWatts(element.get("loadKw"), -InputBounds.MAX_NODE_WATTS, InputBounds.MAX_NODE_WATTS);
             return start.validate(() -> new BaseLoad(readUniqueStart(start, startsMillis), watts));
         });
     }
@@ -152,20 +152,20 @@ final class RequestBodies {
     }
 
     private static @Nullable Long readOptionalWatts(Field kilowatts) {
-        return kilowatts.isPresent() ? readWatts(kilowatts, 0, Limits.MAX_DEVICE_WATTS) : null;
+        return kilowatts.isPresent() ? readWatts(kilowatts, 0, InputBounds.MAX_DEVICE_WATTS) : null;
     }
 
     static long readNodeWatts(Field kilowatts) {
-        return readWatts(kilowatts, 0, Limits.MAX_NODE_WATTS);
+        return readWatts(kilowatts, 0, InputBounds.MAX_NODE_WATTS);
     }
 
     private static OrderTerms readTerms(Field body, Side side) {
         Field energy = body.get("energyKwh");
-        long energyWh = energy.validate(() -> Limits.checkEnergy("energy", Units.fromKilo(energy.asDecimal())));
+        long energyWh = energy.validate(() -> InputBounds.checkEnergy("energy", Units.fromKilo(energy.asDecimal())));
         long startMillis = body.get("earliestStart").asTimeMillisOrElse(0);
         Field deadline = body.get("deadline");
         long deadlineMillis = deadline.asTimeMillis();
-        long maxWatts = readWatts(body.get("maxPowerKw"), 1, Limits.MAX_DEVICE_WATTS);
+        long maxWatts = readWatts(body.get("maxPowerKw"), 1, InputBounds.MAX_DEVICE_WATTS);
         Field minPower = body.get("minPowerKw");
         long minWatts = minPower.isPresent() ? readWatts(minPower, 0, maxWatts) : OrderTerms.DEVICE_MIN_POWER;
         ServiceLevel level = body.get("serviceLevel").asEnum(ServiceLevel.class);
@@ -199,14 +199,16 @@ final class RequestBodies {
                 device.get("homeId").asId(),
                 feederId,
                 kind,
-                readWatts(device.get("maxImportKw"), 0, Limits.MAX_DEVICE_WATTS),
-                readWatts(device.get("maxExportKw"), 0, Limits.MAX_DEVICE_WATTS),
-                minPower.isPresent() ? readWatts(minPower, 0, Limits.MAX_DEVICE_WATTS) : kind.getDefaultMinPowerWatts(),
+                readWatts(device.get("maxImportKw"), 0, InputBounds.MAX_DEVICE_WATTS),
+                readWatts(device.get("maxExportKw"), 0, InputBounds.MAX_DEVICE_WATTS),
+                minPower.isPresent()
+                        ? readWatts(minPower, 0, InputBounds.MAX_DEVICE_WATTS)
+                        : kind.getDefaultMinPowerWatts(),
                 device.get("aggregatorId").asOptional().map(Field::asId).orElse(ownerId));
     }
 
     private static long readWatts(Field kilowatts, long minimumWatts, long maximumWatts) {
-        return kilowatts.validate(
-                () -> Limits.checkPower("power", Units.fromKilo(kilowatts.asDecimal()), minimumWatts, maximumWatts));
+        return kilowatts.validate(() ->
+                InputBounds.checkPower("power", Units.fromKilo(kilowatts.asDecimal()), minimumWatts, maximumWatts));
     }
 }

@@ -15,8 +15,8 @@ import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.gridmarket.core.InputBounds;
 import org.gridmarket.core.InvalidInputException;
-import org.gridmarket.core.Limits;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -104,7 +104,7 @@ public final class Field {
     public String asId() {
         String id = asText();
         return validate(() -> {
-            Limits.checkId("id", id);
+            InputBounds.checkId("id", id);
             return id;
         });
     }
@@ -147,7 +147,7 @@ public final class Field {
         try {
             long millis = OffsetDateTime.parse(value.textValue()).toInstant().toEpochMilli();
             return validate(() -> {
-                Limits.checkTime("time", millis);
+                InputBounds.checkTime("time", millis);
                 return millis;
             });
         } catch (DateTimeException | ArithmeticException exception) {

@@ -1,7 +1,7 @@
 package org.gridmarket.gateway.stream;
 
 import org.gridmarket.client.GridClient;
-import org.gridmarket.protocol.Rounds;
+import org.gridmarket.protocol.BatchSchedule;
 import org.gridmarket.protocol.access.Caller;
 
 /** What a gateway needs from the process that hosts it. */
@@ -10,7 +10,7 @@ public interface GatewayHost {
     /** Returns a client that acts for the caller of the current gRPC call. */
     GridClient getClient();
 
-    Rounds getRounds();
+    BatchSchedule getRounds();
 
     /** Counts a batch against the caller's rate limits, and returns whether it is within them. */
     boolean admitBatch(Caller caller, int commandCount);

@@ -23,8 +23,8 @@ import org.gridmarket.client.Subscription;
 import org.gridmarket.core.InvalidInputException;
 import org.gridmarket.core.market.MarketShard;
 import org.gridmarket.core.view.Quote;
+import org.gridmarket.protocol.BatchSchedule;
 import org.gridmarket.protocol.DecodedEvent;
-import org.gridmarket.protocol.Rounds;
 import org.gridmarket.protocol.access.Caller;
 import org.gridmarket.protocol.access.CallerCounter;
 import org.gridmarket.protocol.v1.GatewayResponse;
@@ -155,7 +155,7 @@ final class ResponseSender {
     }
 
     /** Tells the client, in the next response, when the request that has just arrived should have left. */
-    synchronized void setPacing(Rounds arrivals, long sendNanos) {
+    synchronized void setPacing(BatchSchedule arrivals, long sendNanos) {
         intervalMillis = arrivals.getIntervalMillis();
         idealSendNanos = arrivals.computeIdealSendNanos(sendNanos);
     }

@@ -8,7 +8,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import org.gridmarket.core.Limits;
+import org.gridmarket.core.InputBounds;
 import org.gridmarket.core.Units;
 import org.gridmarket.core.change.ChangeLog;
 import org.gridmarket.core.market.SettingValues;
@@ -110,7 +110,7 @@ public final class ChangeRecords {
 
     /** Returns the records that {@code request} selects among {@code entries}, which are in order of execution. */
     public static ListChangesResponse selectRecords(List<ChangeLog.Entry> entries, ListChangesRequest request) {
-        Limits.checkRange("max_count", request.getMaxCount(), 1, MAX_LISTED_COUNT);
+        InputBounds.checkRange("max_count", request.getMaxCount(), 1, MAX_LISTED_COUNT);
         List<ChangeRecord> latestFirst = Lists.reverse(entries).stream()
                 .filter(entry -> !request.hasBeforeMillis() || entry.getTimeMillis() < request.getBeforeMillis())
                 .map(ChangeRecords::decodeEntry)

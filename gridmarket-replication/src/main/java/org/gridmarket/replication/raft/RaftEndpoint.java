@@ -32,7 +32,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.gridmarket.replication.proto.GroupMembership;
-import org.gridmarket.replication.rejoin.RejoinGate;
+import org.gridmarket.replication.rejoin.ElectionBarrier;
 import org.gridmarket.replication.storage.LogPosition;
 import org.gridmarket.replication.storage.Memberships;
 import org.gridmarket.replication.transport.ChannelType;
@@ -51,7 +51,7 @@ public final class RaftEndpoint {
 
     private final ReplicaContext context;
     private final NodeImpl node;
-    private final RejoinGate gate;
+    private final ElectionBarrier gate;
     private final Supplier<@Nullable String> standbyId;
     private final BooleanSupplier hasDeferredEntries;
     private final PreVoteArbiter arbiter;
@@ -74,7 +74,7 @@ public final class RaftEndpoint {
     public RaftEndpoint(
             ReplicaContext context,
             NodeImpl node,
-            RejoinGate gate,
+            ElectionBarrier gate,
             Supplier<@Nullable String> standbyId,
             BooleanSupplier hasDeferredEntries) {
         this.context = context;

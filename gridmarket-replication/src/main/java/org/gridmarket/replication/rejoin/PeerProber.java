@@ -61,7 +61,8 @@ public final class PeerProber {
      * Probes the newest known members and {@code hintedMembers}, and waits for all of them or for {@code cancellation}.
      * Waiting for all lets a hinted peer reveal a newer membership before the reports are judged.
      */
-    public void collectReports(ReportSet reports, Collection<String> hintedMembers, CompletableFuture<?> cancellation) {
+    public void collectReports(
+            PeerLogStates reports, Collection<String> hintedMembers, CompletableFuture<?> cancellation) {
         ProbeRequest probe = request.toBuilder()
                 .setSenderId(transport.getNodeId())
                 .setSenderTerm(reports.getOwnTerm())

@@ -12,7 +12,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import org.gridmarket.core.Limits;
+import org.gridmarket.core.InputBounds;
 
 /**
  * Writes a UTF-8 CSV file. Integers in the markets' units and times are formatted straight into a byte buffer, because
@@ -21,8 +21,8 @@ import org.gridmarket.core.Limits;
 public final class CsvOutput implements AutoCloseable {
     private static final int FLUSH_BYTES = 1 << 16;
 
-    /** A row has a few ids of at most {@link Limits#MAX_ID_BYTES}, and numbers. */
-    private static final int MAX_ROW_BYTES = 64 * Limits.MAX_ID_BYTES;
+    /** A row has a few ids of at most {@link InputBounds#MAX_ID_BYTES}, and numbers. */
+    private static final int MAX_ROW_BYTES = 64 * InputBounds.MAX_ID_BYTES;
 
     private static final long DAY_MILLIS = 86_400_000;
     private static final int DATE_CACHE_SIZE = 8;

@@ -17,8 +17,8 @@ import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
 import java.util.regex.Pattern;
+import org.gridmarket.core.InputBounds;
 import org.gridmarket.core.InvalidInputException;
-import org.gridmarket.core.Limits;
 import org.gridmarket.core.Units;
 import org.jspecify.annotations.Nullable;
 
@@ -173,7 +173,7 @@ public final class CsvTable implements AutoCloseable {
             throw createError(column, "the text is not valid UTF-8; save the file with the UTF-8 encoding");
         }
         try {
-            Limits.checkId("the id", id);
+            InputBounds.checkId("the id", id);
         } catch (InvalidInputException exception) {
             throw createError(column, exception);
         }
@@ -334,7 +334,7 @@ public final class CsvTable implements AutoCloseable {
     private long parseTime(String column, String text) {
         try {
             long millis = timeParser.parse(text);
-            Limits.checkTime("the time", millis);
+            InputBounds.checkTime("the time", millis);
             return millis;
         } catch (InvalidInputException exception) {
             throw createError(column, exception);

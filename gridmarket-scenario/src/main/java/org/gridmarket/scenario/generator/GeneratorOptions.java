@@ -1,8 +1,8 @@
 package org.gridmarket.scenario.generator;
 
 import java.time.LocalDate;
+import org.gridmarket.core.InputBounds;
 import org.gridmarket.core.InvalidInputException;
-import org.gridmarket.core.Limits;
 
 /**
  * Everything that determines a generated scenario.
@@ -29,7 +29,7 @@ public record GeneratorOptions(
             throw new InvalidInputException("scale " + scale + " is outside the range 0.000002 to 10");
         }
         ScenarioCalendar.checkDays(startDate, dayCount);
-        Limits.checkRange("shortage percent", shortagePercent, 0, kind == ScenarioKind.AMPLE ? 0 : 50);
+        InputBounds.checkRange("shortage percent", shortagePercent, 0, kind == ScenarioKind.AMPLE ? 0 : 50);
     }
 
     /** Returns the defaults of {@code kind}. */

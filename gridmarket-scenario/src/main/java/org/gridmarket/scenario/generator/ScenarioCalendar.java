@@ -6,7 +6,7 @@ import java.time.LocalTime;
 import java.time.ZoneId;
 import java.util.List;
 import java.util.stream.LongStream;
-import org.gridmarket.core.Limits;
+import org.gridmarket.core.InputBounds;
 import org.gridmarket.core.network.BaseLoad;
 
 /** The local days of a generated scenario, with their weather. Habits follow the local clock across clock changes. */
@@ -38,8 +38,8 @@ public final class ScenarioCalendar {
     }
 
     public static void checkDays(LocalDate startDate, int dayCount) {
-        Limits.checkRange("year of the start date", startDate.getYear(), 1972, 2097);
-        Limits.checkRange("day count", dayCount, 1, MAX_DAY_COUNT);
+        InputBounds.checkRange("year of the start date", startDate.getYear(), 1972, 2097);
+        InputBounds.checkRange("day count", dayCount, 1, MAX_DAY_COUNT);
     }
 
     /** Returns the local time of day in hours. */

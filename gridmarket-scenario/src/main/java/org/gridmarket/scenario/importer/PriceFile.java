@@ -18,8 +18,8 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import org.gridmarket.core.InputBounds;
 import org.gridmarket.core.InvalidInputException;
-import org.gridmarket.core.Limits;
 import org.gridmarket.core.Units;
 import org.gridmarket.scenario.csv.CsvTable;
 import org.gridmarket.scenario.csv.LoggedTime;
@@ -60,7 +60,7 @@ final class PriceFile {
     PriceFile(Path file, PriceSeries.Options options, Consumer<String> notes) {
         statedLength = options.periodLength();
         if (statedLength != null) {
-            Limits.checkRange("period minutes", statedLength.toMinutes(), 1, DAY.toMinutes());
+            InputBounds.checkRange("period minutes", statedLength.toMinutes(), 1, DAY.toMinutes());
         }
         this.file = file;
         this.notes = notes;
@@ -142,7 +142,7 @@ final class PriceFile {
         List<TimedRow> rows = new ArrayList<>();
         forEachRow(PriceColumn.START, row -> {
             List<LoggedTime> times = row.getLoggedTimes(column);
-            Limits.checkTime(
+            InputBounds.checkTime(
                     row.describeField(column) + ": the time", times.get(0).earlierMillis());
             LoggedTime end = readEnd(row, times);
             // With stated ends, an omitted row cannot lengthen another one. It is an error only if a slot needs it.
@@ -213,7 +213,8 @@ final class PriceFile {
                         Collectors.collectingAndThen(Collectors.toList(), starts -> selectLength(starts, fileLength))));
         NavigableMap<Long, Period> periods = new TreeMap<>();
         rowsByStart.forEach((startMillis, row) -> {
-            long nextMillis = Objects.requireNonNullElse(rowsByStart.higherKey(startMillis), Limits.MAX_TIME_MILLIS);
+            long nextMillis =
+                    Objects.requireNonNullElse(rowsByStart.higherKey(startMillis), InputBounds.MAX_TIME_MILLIS);
             LoggedTime end = row.end();
             long endMillis = end != null
                     ? resolveEnd(startMillis, end, nextMillis, row.location())

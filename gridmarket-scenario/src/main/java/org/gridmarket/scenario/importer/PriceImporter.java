@@ -12,8 +12,8 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.gridmarket.core.InputBounds;
 import org.gridmarket.core.InvalidInputException;
-import org.gridmarket.core.Limits;
 import org.gridmarket.core.market.Operation;
 import org.gridmarket.core.network.BaseLoad;
 import org.gridmarket.core.network.NetworkNode;
@@ -51,11 +51,11 @@ public final class PriceImporter {
         LongSummaryStatistics times = collectTimes(scenario);
         startMillis = times.getMin() - times.getMin() % BaseLoad.PERIOD_MILLIS;
         endMillis = times.getMax();
-        Limits.checkRange(
+        InputBounds.checkRange(
                 "scenario length in days",
                 Duration.ofMillis(endMillis - startMillis).toDays(),
                 0,
-                Limits.MAX_FORECAST_DAYS);
+                InputBounds.MAX_FORECAST_DAYS);
         startDate = prices.toLocalTime(startMillis + MIN_FIRST_DAY_MILLIS).toLocalDate();
         priceDate = Objects.requireNonNullElse(
                 requestedDate, prices.coversTime(startMillis) ? startDate : prices.getFirstWholeDate());

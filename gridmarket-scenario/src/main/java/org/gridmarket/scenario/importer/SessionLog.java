@@ -13,8 +13,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import org.gridmarket.core.InputBounds;
 import org.gridmarket.core.InvalidInputException;
-import org.gridmarket.core.Limits;
 import org.gridmarket.core.Units;
 import org.gridmarket.scenario.csv.CsvTable;
 import org.gridmarket.scenario.csv.LoggedTime;
@@ -130,7 +130,7 @@ public final class SessionLog {
     private static @Nullable String findDefect(ChargingSession session) {
         long stayMillis = session.endMillis() - session.startMillis();
         if (session.startMillis() < MIN_PLAUSIBLE_MILLIS
-                || session.endMillis() > Limits.MAX_TIME_MILLIS
+                || session.endMillis() > InputBounds.MAX_TIME_MILLIS
                 || stayMillis > MAX_PLAUSIBLE_STAY_MILLIS) {
             return "a time is a placeholder: before 2005, after 2099 or over a year from the other";
         }
@@ -140,7 +140,7 @@ public final class SessionLog {
         if (session.energyWh() <= 0) {
             return "the energy is not above 0";
         }
-        return session.energyWh() > Limits.MAX_ORDER_WH || session.computePowerWatts(0) > MAX_PLAUSIBLE_WATTS
+        return session.energyWh() > InputBounds.MAX_ORDER_WH || session.computePowerWatts(0) > MAX_PLAUSIBLE_WATTS
                 ? "the mean power is over " + MAX_PLAUSIBLE_WATTS / 1000 + " kW"
                 : null;
     }

@@ -11,8 +11,8 @@ import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import java.util.stream.LongStream;
 import org.gridmarket.core.Hashing;
+import org.gridmarket.core.InputBounds;
 import org.gridmarket.core.InvalidInputException;
-import org.gridmarket.core.Limits;
 import org.gridmarket.core.config.MarketParameters;
 import org.gridmarket.core.network.BaseLoad;
 import org.gridmarket.core.network.Device;
@@ -45,7 +45,7 @@ public final class SessionScenario implements Scenario {
      */
     public record Options(long chargerWatts, long seed) {
         public Options {
-            Limits.checkPower("charger power", chargerWatts, 100, Limits.MAX_DEVICE_WATTS);
+            InputBounds.checkPower("charger power", chargerWatts, 100, InputBounds.MAX_DEVICE_WATTS);
         }
     }
 
@@ -78,7 +78,7 @@ public final class SessionScenario implements Scenario {
 
     /** Puts the sessions on a new network in which each limit is {@code capacityPercent} of the unmanaged peak. */
     public static Scenario createWithNetwork(List<ChargingSession> sessions, Options options, int capacityPercent) {
-        Limits.checkRange("capacity percent", capacityPercent, 1, 1000);
+        InputBounds.checkRange("capacity percent", capacityPercent, 1, 1000);
         SessionNetwork network = new SessionNetwork(sessions, options.chargerWatts());
         return new SessionScenario(network.buildScenario(capacityPercent), sessions, options, network::getFeederId);
     }

@@ -4,7 +4,7 @@ import java.io.DataInputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
-import org.gridmarket.core.Limits;
+import org.gridmarket.core.InputBounds;
 import org.gridmarket.core.order.DeviceEvent;
 import org.gridmarket.core.order.FillKind;
 import org.gridmarket.scenario.csv.CsvOutput;
@@ -39,7 +39,7 @@ final class FillRecord {
     private static final int TIME_OFFSET = 4;
     private static final int SEQUENCE_OFFSET = 12;
     private static final int DEVICE_ID_OFFSET = 20;
-    private static final int MAX_HEADER_BYTES = 32 + 3 * (2 * Limits.MAX_ID_BYTES + 8);
+    private static final int MAX_HEADER_BYTES = 32 + 3 * (2 * InputBounds.MAX_ID_BYTES + 8);
     private static final int CHANGE_BYTES = 23;
 
     private final ByteBuffer bytes;

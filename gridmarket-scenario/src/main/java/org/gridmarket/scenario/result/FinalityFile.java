@@ -4,7 +4,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.atomic.LongAccumulator;
-import org.gridmarket.core.Limits;
+import org.gridmarket.core.InputBounds;
 import org.gridmarket.scenario.TemporaryDirectory;
 import org.gridmarket.scenario.csv.CsvOutput;
 import org.gridmarket.scenario.csv.CsvTable;
@@ -34,7 +34,7 @@ public final class FinalityFile {
         if (!Files.exists(file)) {
             return 0;
         }
-        LongAccumulator millis = new LongAccumulator(Math::min, Limits.MAX_TIME_MILLIS);
+        LongAccumulator millis = new LongAccumulator(Math::min, InputBounds.MAX_TIME_MILLIS);
         CsvTable.readNonEmpty(
                 file, List.of(COLUMN), ProblemHandler.THROWING, row -> millis.accumulate(row.getTime(COLUMN)));
         return millis.get();

@@ -12,8 +12,8 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import org.gridmarket.core.InputBounds;
 import org.gridmarket.core.InvalidInputException;
-import org.gridmarket.core.Limits;
 import org.gridmarket.core.Units;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -137,7 +137,7 @@ class CsvTableTest {
         try (CsvOutput output = new CsvOutput(file, List.of("integer", "kilo", "pounds", "time"))) {
             for (int index = 0; index < 10_000; index++) {
                 long value = random.nextLong() >> random.nextInt(64);
-                long millis = random.nextLong(Limits.MAX_TIME_MILLIS);
+                long millis = random.nextLong(InputBounds.MAX_TIME_MILLIS);
                 output.addInteger(value)
                         .addKilo(value)
                         .addPounds(value)

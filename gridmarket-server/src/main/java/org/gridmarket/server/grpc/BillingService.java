@@ -6,8 +6,8 @@ import io.grpc.stub.StreamObserver;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.concurrent.TimeUnit;
+import org.gridmarket.core.InputBounds;
 import org.gridmarket.core.InvalidInputException;
-import org.gridmarket.core.Limits;
 import org.gridmarket.protocol.access.Caller;
 import org.gridmarket.protocol.access.Permission;
 import org.gridmarket.protocol.v1.BillingServiceGrpc;
@@ -48,7 +48,7 @@ final class BillingService extends BillingServiceGrpc.BillingServiceImplBase {
             if (request.getEpochsHash() != state.getEpochs().hashCode()) {
                 throw createExpiry("a restore or a forced recovery has interrupted the invoice; request it again");
             }
-            Limits.checkRange(
+            InputBounds.checkRange(
                     "end_offset", request.getEndOffset(), 0, state.getHistory().getEndPosition());
             ReadChargesResponse page =
                     new ChargeReader(state.getHistory(), request, caller.getScope(), MAX_RESPONSE_BYTES).readPage();
@@ -89,13 +89,14 @@ final class BillingService extends BillingServiceGrpc.BillingServiceImplBase {
                 .setEpochsHash(view.epochs().hashCode());
         for (String marketId : view.queries().listMarketIds()) {
             plan.putStartOffsetsByMarketId(
-                    marketId, view.handoff().getArrivals().getArrival(marketId).getStartPosition());
+                    marketId,
+                    view.handoff().getImportedMarkets().getArrival(marketId).getStartPosition());
         }
         return plan.build();
     }
 
     private static void checkBoundary(String name, long millis, long slotMillis) {
-        Limits.checkTime(name, millis);
+        InputBounds.checkTime(name, millis);
         if (millis % slotMillis != 0) {
             throw new InvalidInputException(name + " " + Instant.ofEpochMilli(millis) + " is not the start of a "
                     + TimeUnit.MILLISECONDS.toMinutes(slotMillis) + "-minute slot");
@@ -104,7 +105,7 @@ final class BillingService extends BillingServiceGrpc.BillingServiceImplBase {
 
     private static void checkRetention(ShardState state, PlanChargesRequest period) throws IOException {
         long completeFromMillis = StatementReader.readCompleteFromMillis(
-                state.getHistory(), state.getArrivals().getMissingBeforeMillis());
+                state.getHistory(), state.getImportedMarkets().getMissingBeforeMillis());
         if (period.getFromMillis() < completeFromMillis) {
             throw createExpiry("the earlier charges are no longer retained, so 'from' must be "
                     + Instant.ofEpochMilli(completeFromMillis) + " or later");

@@ -7,8 +7,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
+import org.gridmarket.core.InputBounds;
 import org.gridmarket.core.InvalidInputException;
-import org.gridmarket.core.Limits;
 import org.gridmarket.protocol.EventBatchWriter;
 import org.gridmarket.protocol.EventFields;
 import org.gridmarket.protocol.HistoryEpochs;
@@ -45,7 +45,7 @@ final class EventSubscription {
         this.state = leader.getState();
         this.recentRecords = leader.getRecentRecords();
         long endPosition = state.getHistory().getEndPosition();
-        Limits.checkRange("feeder count", request.getFeederIdsCount(), 0, Limits.MAX_MARKETS_PER_SHARD);
+        InputBounds.checkRange("feeder count", request.getFeederIdsCount(), 0, InputBounds.MAX_MARKETS_PER_SHARD);
         this.scope = scope;
         this.requiredOwner = scope.findRequiredOwner();
         this.isIndexExact = scope.hasOnlyTerminatedPrefixes();
@@ -57,7 +57,7 @@ final class EventSubscription {
                 request.hasFromPosition() ? state.getEpochs().toHistoryOffset(request.getFromPosition()) : endPosition;
         this.unsentSourcePositions = request.hasFromPosition() ? Map.of() : findSourcePositions();
         this.positionVerified = position == endPosition;
-        Limits.checkRange("from position", request.getFromPosition(), 0, Long.MAX_VALUE);
+        InputBounds.checkRange("from position", request.getFromPosition(), 0, Long.MAX_VALUE);
         if (state.getEpochs().isLost(request.getFromPosition(), endPosition)) {
             throw Status.OUT_OF_RANGE
                     .withDescription(
@@ -83,8 +83,8 @@ final class EventSubscription {
 
     private Map<Integer, Long> findSourcePositions() {
         return feederIds.isEmpty()
-                ? state.getArrivals().getSourcePositions()
-                : state.getArrivals().getSourcePositions(feederIds);
+                ? state.getImportedMarkets().getSourcePositions()
+                : state.getImportedMarkets().getSourcePositions(feederIds);
     }
 
     long getPosition() {

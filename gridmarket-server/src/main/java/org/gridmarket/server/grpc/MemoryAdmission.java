@@ -6,8 +6,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Supplier;
+import org.gridmarket.core.InputBounds;
 import org.gridmarket.core.InvalidInputException;
-import org.gridmarket.core.Limits;
 import org.gridmarket.core.allowance.LimitProjection;
 import org.gridmarket.core.market.MemoryModel;
 import org.gridmarket.core.market.Operation;
@@ -44,7 +44,7 @@ final class MemoryAdmission {
         requiredBytes = memory.usedBytes();
         maxTrancheCount = operations.stream().anyMatch(OperationProto.Operation::hasPublishSupply)
                 ? computeMaxTrancheCount(host.computeCurveBytesPerMarket())
-                : Limits.MAX_TRANCHES_PER_SLOT;
+                : InputBounds.MAX_TRANCHES_PER_SLOT;
         growthsByIndex = needsState(operations)
                 ? leader.getState()
                         .query(view -> operations.stream()

@@ -4,7 +4,7 @@ import com.google.protobuf.ByteString;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
-import org.gridmarket.core.Limits;
+import org.gridmarket.core.InputBounds;
 import org.gridmarket.core.market.ShardQueries;
 import org.gridmarket.core.order.DeviceEvent;
 import org.gridmarket.core.view.DeviceDetail;
@@ -46,11 +46,11 @@ final class OrderScan {
     private long responseCost;
 
     OrderScan(Caller caller, ScanOrdersRequest request) {
-        Limits.checkRange(
+        InputBounds.checkRange(
                 "device_index",
                 Integer.toUnsignedLong(request.getState().getDeviceIndex()),
                 0,
-                Limits.MAX_DEVICES_PER_FEEDER);
+                InputBounds.MAX_DEVICES_PER_FEEDER);
         this.caller = caller;
         this.scope = caller.getScope();
         this.state = request.getState().toBuilder();
@@ -103,7 +103,7 @@ final class OrderScan {
     }
 
     private static long getArrivalOffset(ShardView view, String marketId) {
-        return view.handoff().getArrivals().getArrival(marketId).getStartPosition();
+        return view.handoff().getImportedMarkets().getArrival(marketId).getStartPosition();
     }
 
     /** Returns whether the pass has ended within {@code maxCost}. */

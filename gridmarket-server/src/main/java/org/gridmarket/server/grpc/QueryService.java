@@ -9,8 +9,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.gridmarket.core.InputBounds;
 import org.gridmarket.core.InvalidInputException;
-import org.gridmarket.core.Limits;
 import org.gridmarket.core.config.Parameter;
 import org.gridmarket.core.market.ShardQueries;
 import org.gridmarket.core.settlement.SettlementCopy;
@@ -128,7 +128,8 @@ final class QueryService extends QueryServiceGrpc.QueryServiceImplBase {
                         queries.findQuote(request.getMarketId()), "market '" + request.getMarketId() + "'");
                 return queries.listDevices(request.getMarketId());
             });
-            Limits.checkRange("offset", Integer.toUnsignedLong(request.getOffset()), 0, Limits.MAX_DEVICES_PER_FEEDER);
+            InputBounds.checkRange(
+                    "offset", Integer.toUnsignedLong(request.getOffset()), 0, InputBounds.MAX_DEVICES_PER_FEEDER);
             var readable = devices.stream().filter(caller::canReadDevice).toList();
             ListDevicesResponse.Builder response = ListDevicesResponse.newBuilder();
             int index = request.getOffset();

@@ -5,7 +5,7 @@ import com.google.common.collect.Interner;
 import com.google.common.collect.Interners;
 import com.google.protobuf.ByteString;
 import java.util.List;
-import org.gridmarket.core.Limits;
+import org.gridmarket.core.InputBounds;
 import org.gridmarket.shard.ShardLeader;
 
 /** The quotes of some markets on every tick, as differences. It is not thread-safe. */
@@ -18,7 +18,7 @@ final class QuoteSubscription {
     private final long[] knownTicks;
 
     QuoteSubscription(ShardLeader leader, List<String> marketIds) {
-        Limits.checkRange("quote market count", marketIds.size(), 1, Limits.MAX_MARKETS_PER_SHARD);
+        InputBounds.checkRange("quote market count", marketIds.size(), 1, InputBounds.MAX_MARKETS_PER_SHARD);
         this.leader = leader;
         this.marketIds = MARKET_ID_LISTS.intern(ImmutableSet.copyOf(marketIds).asList());
         this.knownTicks = new long[this.marketIds.size()];

@@ -7,8 +7,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import org.gridmarket.core.InputBounds;
 import org.gridmarket.core.InvalidInputException;
-import org.gridmarket.core.Limits;
 import org.gridmarket.protocol.access.Caller;
 import org.gridmarket.protocol.access.DeviceScope;
 import org.gridmarket.protocol.v1.ChangeFeeds;
@@ -51,9 +51,9 @@ final class StreamFeeds {
 
     void applyChange(ChangeFeeds change) {
         change.getClosedIdsList().forEach(this::removeFeed);
-        Limits.checkRange("feed count", (long) feedsById.size() + change.getOpenedCount(), 0, MAX_FEED_COUNT);
+        InputBounds.checkRange("feed count", (long) feedsById.size() + change.getOpenedCount(), 0, MAX_FEED_COUNT);
         for (ChangeFeeds.Feed request : change.getOpenedList()) {
-            Limits.checkRange("feed id", request.getId(), 1, Integer.MAX_VALUE);
+            InputBounds.checkRange("feed id", request.getId(), 1, Integer.MAX_VALUE);
             removeFeed(request.getId());
             Feed feed = openFeed(request);
             byteCount.addAndGet(feed.byteCount());
@@ -107,7 +107,7 @@ final class StreamFeeds {
     private Feed openFeed(ChangeFeeds.Feed request) {
         try {
             DeviceScope scope = new DeviceScope(request.getDeviceIdPrefixesList(), request.getAggregatorId());
-            Limits.checkRange(
+            InputBounds.checkRange(
                     "device id prefix count",
                     scope.prefixes().size(),
                     scope.hasAggregatorId() ? 0 : 1,

@@ -11,7 +11,7 @@ import java.io.IOException;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.gridmarket.client.EventPage;
-import org.gridmarket.core.Limits;
+import org.gridmarket.core.InputBounds;
 import org.gridmarket.core.market.ShardQueries;
 import org.gridmarket.core.view.DeviceDetail;
 import org.gridmarket.protocol.WireLimits;
@@ -78,7 +78,7 @@ final class TradingService extends TradingServiceGrpc.TradingServiceImplBase {
     @Override
     public void locateDevices(LocateDevicesRequest request, StreamObserver<LocateDevicesResponse> observer) {
         QueryRunner.Query<LocateDevicesResponse> query = (caller, leader) -> {
-            Limits.checkRange("device count", request.getDeviceIdsCount(), 0, WireLimits.MAX_LOCATED_DEVICES);
+            InputBounds.checkRange("device count", request.getDeviceIdsCount(), 0, WireLimits.MAX_LOCATED_DEVICES);
             return leader.getState().query(view -> findDevices(request, caller, view));
         };
         if (request.getAllowsStaleRead()) {
@@ -97,9 +97,9 @@ final class TradingService extends TradingServiceGrpc.TradingServiceImplBase {
     private static ListDeviceEventsResponse readEventPage(
             ListDeviceEventsRequest request, Caller caller, ShardState state) throws IOException {
         String deviceId = request.getDeviceId();
-        long afterSequence = Limits.checkRange(
+        long afterSequence = InputBounds.checkRange(
                 "after sequence", request.getAfterSequence(), EventPage.OLDEST_RETAINED, Long.MAX_VALUE);
-        long limit = Limits.checkRange("limit", request.getLimit(), 0, Integer.MAX_VALUE);
+        long limit = InputBounds.checkRange("limit", request.getLimit(), 0, Integer.MAX_VALUE);
         ListDeviceEventsResponse.Builder response = ListDeviceEventsResponse.newBuilder();
         DeviceDetail device = state.query(view -> {
             DeviceDetail found = DeviceAccess.requireReadable(

@@ -252,7 +252,7 @@ public record ClusterBackup(Path directory) {
 
     /**
      * Exports every shard, and returns a control state that lists only markets that the snapshots are sure to hold. A restored
-     * cluster's census adds any others. A shard is exported again if it has gained a feeder that the parent's snapshot may know.
+     * cluster's RecoveryReconciler adds any others. A shard is exported again if it has gained a feeder that the parent's snapshot may know.
      */
     private static ControlState exportCluster(
             ClusterMaintenance cluster, BackupSources sources, Map<Integer, RemoteSnapshot> snapshots) {

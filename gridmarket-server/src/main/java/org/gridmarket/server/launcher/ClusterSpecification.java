@@ -11,8 +11,8 @@ import org.gridmarket.control.ControlView;
 import org.gridmarket.control.MemberAddresses;
 import org.gridmarket.control.Sites;
 import org.gridmarket.control.placement.CellLayout;
+import org.gridmarket.core.InputBounds;
 import org.gridmarket.core.InvalidInputException;
-import org.gridmarket.core.Limits;
 import org.gridmarket.core.config.MarketParameters;
 import org.gridmarket.core.market.MarketShard;
 import org.gridmarket.protocol.access.Tokens;
@@ -112,7 +112,7 @@ public record ClusterSpecification(
         List<Member> members = new ArrayList<>();
         for (String host : hosts) {
             int firstPort = nextPortsByHost.getOrDefault(host, basePort);
-            Limits.checkRange("base port", firstPort, 1, MemberAddresses.MAX_PORT + 1 - PORTS_PER_NODE);
+            InputBounds.checkRange("base port", firstPort, 1, MemberAddresses.MAX_PORT + 1 - PORTS_PER_NODE);
             nextPortsByHost.put(host, firstPort + PORTS_PER_NODE);
             members.add(Member.newBuilder()
                     .setId(formatNodeId(state.getMembersCount() + state.getRemovedMemberIdsCount() + members.size()))

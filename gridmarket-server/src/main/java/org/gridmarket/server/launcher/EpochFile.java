@@ -6,8 +6,8 @@ import java.nio.channels.FileLock;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import org.gridmarket.core.InputBounds;
 import org.gridmarket.core.InvalidInputException;
-import org.gridmarket.core.Limits;
 import org.gridmarket.files.DurableFiles;
 import org.gridmarket.replication.storage.RecoveryEpochs;
 
@@ -19,7 +19,7 @@ record EpochFile(Path path) {
         try (FileChannel channel = FileChannel.open(lockFile, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
                 FileLock lock = channel.lock()) {
             long epoch = Math.max(readEpoch(), knownEpoch) + 1L;
-            Limits.checkRange("the next epoch of " + path, epoch, 1, RecoveryEpochs.MAX_EPOCH);
+            InputBounds.checkRange("the next epoch of " + path, epoch, 1, RecoveryEpochs.MAX_EPOCH);
             writeEpoch((int) epoch);
             return (int) epoch;
         }

@@ -3,7 +3,7 @@ package org.gridmarket.server.launcher;
 import java.nio.file.Path;
 import java.util.List;
 import org.gridmarket.control.placement.CellLayout;
-import org.gridmarket.core.Limits;
+import org.gridmarket.core.InputBounds;
 import org.gridmarket.shard.clock.ClockDefinition;
 
 /**
@@ -33,7 +33,7 @@ public record LocalClusterOptions(
     }
 
     public LocalClusterOptions {
-        Limits.checkRange("node count", nodeCount, CellLayout.CELL_SIZE, CellLayout.MAX_NODE_COUNT);
+        InputBounds.checkRange("node count", nodeCount, CellLayout.CELL_SIZE, CellLayout.MAX_NODE_COUNT);
         cpuLists = List.copyOf(cpuLists);
         jvmOptions = List.copyOf(jvmOptions);
     }

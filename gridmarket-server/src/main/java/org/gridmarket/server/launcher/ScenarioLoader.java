@@ -29,7 +29,7 @@ import org.gridmarket.protocol.control.FinishLoadRequest;
 import org.gridmarket.protocol.control.Load;
 import org.gridmarket.protocol.control.Parameters;
 import org.gridmarket.scenario.Scenario;
-import org.gridmarket.scenario.Timetable;
+import org.gridmarket.scenario.ScheduledOperations;
 import org.gridmarket.scenario.UploadFiles;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -203,7 +203,7 @@ public final class ScenarioLoader {
 
     private void publishSupply(GridClient client, long nowMillis) {
         boolean isReplaced =
-                Futures.await(client.getOperations().registerSupplyFile(Timetable.hashSupplyRows(scenario)));
+                Futures.await(client.getOperations().registerSupplyFile(ScheduledOperations.hashSupplyRows(scenario)));
         List<Operation.OnMarket> publications = listKnownOperations(nowMillis, isReplaced).stream()
                 .filter(Operation.PublishSupply.class::isInstance)
                 .toList();
@@ -214,14 +214,14 @@ public final class ScenarioLoader {
     private void publish(GridClient client, List<? extends Operation> operations) {
         List<Operation.Publication> outdated =
                 Futures.await(client.getOperations().publish(operations));
-        outdated.stream().map(Timetable::describeOutdated).forEach(LOGGER::warn);
+        outdated.stream().map(ScheduledOperations::describeOutdated).forEach(LOGGER::warn);
         omissionCount += outdated.size();
     }
 
     /** Returns the supply and limits in force at {@code nowMillis}, without the values that they superseded. */
     List<Operation.OnMarket> listKnownOperations(long nowMillis, boolean isSupplyReplaced) {
-        return Timetable.coalesceRows(
-                Timetable.listRows(scenario, isSupplyReplaced).stream()
+        return ScheduledOperations.coalesceRows(
+                ScheduledOperations.listRows(scenario, isSupplyReplaced).stream()
                         .filter(row -> row.timeMillis() <= nowMillis)
                         .toList(),
                 nowMillis - nowMillis % scenario.getParameters().getSlotMillis());

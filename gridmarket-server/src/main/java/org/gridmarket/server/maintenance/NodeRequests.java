@@ -114,7 +114,8 @@ public final class NodeRequests implements AutoCloseable {
                         .getLog()
                         .requestReadBarrier()
                         .thenApplyAsync(
-                                index -> RecoveryCensus.describeMarkets(leader, request.getStaySelection()), executor);
+                                index -> RecoveryReconciler.describeMarkets(leader, request.getStaySelection()),
+                                executor);
             }
             case CONFIRM_RECOVERY_SHARD_ID -> {
                 return RecoveryConfirmer.confirmMarkets(

@@ -66,10 +66,10 @@ final class RecoveryConfirmer {
             }
         });
         if (report.getProblemsCount() == 0) {
-            MarketCensus census = new MarketCensus(view, responses);
-            if (census.hasLostMarket()) {
+            MarketInventory inventory = new MarketInventory(view, responses);
+            if (inventory.hasLostMarket()) {
                 report.addProblems("a market whose move was lost has not returned to its source");
-            } else if (census.hasRunningMove()) {
+            } else if (inventory.hasRunningMove()) {
                 report.addProblems("a market is moving");
             }
         }

@@ -42,7 +42,7 @@ public final class SwitchDriver implements AutoCloseable {
         try {
             for (Operation transfer :
                     leader.getState().query(view -> view.queries().listDueTransfers())) {
-                RecoveryCensus.commitBatch(
+                RecoveryReconciler.commitBatch(
                         leader,
                         OperationBatch.newBuilder()
                                 .addOperations(OperationCodec.encode(transfer).toByteString()));

@@ -10,7 +10,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
-import org.gridmarket.core.Limits;
+import org.gridmarket.core.InputBounds;
 import org.gridmarket.replication.SystemProperties;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -35,7 +35,7 @@ final class CompilerPriority {
     private CompilerPriority() {}
 
     static void startThread(BooleanSupplier isReady) {
-        long nice = Limits.checkRange(NICE_PROPERTY, SystemProperties.readLong(NICE_PROPERTY, 0), 0, MAX_NICE);
+        long nice = InputBounds.checkRange(NICE_PROPERTY, SystemProperties.readLong(NICE_PROPERTY, 0), 0, MAX_NICE);
         if (nice > 0) {
             new DefaultThreadFactory("compiler-priority", true)
                     .newThread(() -> lowerWhenReady(isReady, nice))

@@ -20,8 +20,8 @@ import org.gridmarket.control.ControlDirectory;
 import org.gridmarket.control.ControlView;
 import org.gridmarket.control.TokenRecovery;
 import org.gridmarket.control.placement.CellLayout;
+import org.gridmarket.core.InputBounds;
 import org.gridmarket.core.InvalidInputException;
-import org.gridmarket.core.Limits;
 import org.gridmarket.files.DurableFiles;
 import org.gridmarket.protocol.access.Tokens;
 import org.gridmarket.protocol.control.RecoveryStart;
@@ -114,7 +114,7 @@ public final class DataDirectory {
      */
     public Optional<String> forceRecovery(int epoch) throws IOException, InterruptedException {
         try (Closeable lock = acquireLock()) {
-            Limits.checkRange(
+            InputBounds.checkRange(
                     "the epoch of a recovery of " + bundle.getNodeId(),
                     epoch,
                     readEpoch() + 1L,

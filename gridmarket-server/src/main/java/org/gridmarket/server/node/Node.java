@@ -54,7 +54,7 @@ import org.gridmarket.server.grpc.LiftGuard;
 import org.gridmarket.server.grpc.ShardServices;
 import org.gridmarket.server.maintenance.MaintenanceService;
 import org.gridmarket.server.maintenance.NodeRequests;
-import org.gridmarket.server.maintenance.RecoveryCensus;
+import org.gridmarket.server.maintenance.RecoveryReconciler;
 import org.gridmarket.server.maintenance.SwitchDriver;
 import org.gridmarket.server.monitoring.CertificateMetrics;
 import org.gridmarket.server.monitoring.CurtailmentCounter;
@@ -151,7 +151,7 @@ public final class Node {
                 data.getControlDirectory(), bundle.initialState(), cache, transport, replication, shards));
         NodeRequests nodeRequests = addComponent(new NodeRequests(transport, control, shards));
         control.start();
-        addComponent(new RecoveryCensus(control.createProposer(), shards, nodeRequests));
+        addComponent(new RecoveryReconciler(control.createProposer(), shards, nodeRequests));
         addComponent(new SwitchDriver(shards));
         addComponent(new MoveSupervisor(cache, control, transport, shards));
 

@@ -2,7 +2,7 @@ package org.gridmarket.server.node;
 
 import org.gridmarket.client.GridClient;
 import org.gridmarket.gateway.stream.GatewayHost;
-import org.gridmarket.protocol.Rounds;
+import org.gridmarket.protocol.BatchSchedule;
 import org.gridmarket.protocol.access.Caller;
 import org.gridmarket.server.grpc.CallerRates;
 import org.gridmarket.shard.ShardHost;
@@ -26,7 +26,7 @@ final class NodeGatewayHost implements GatewayHost {
     }
 
     @Override
-    public Rounds getRounds() {
+    public BatchSchedule getRounds() {
         return shards.getRounds();
     }
 

@@ -5,7 +5,7 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import io.netty.util.concurrent.EventExecutor;
 import java.io.UncheckedIOException;
 import org.gridmarket.control.ControlCache;
-import org.gridmarket.protocol.Rounds;
+import org.gridmarket.protocol.BatchSchedule;
 import org.gridmarket.protocol.access.Caller;
 import org.gridmarket.protocol.v1.RelayFrame;
 import org.gridmarket.replication.transport.ChannelType;
@@ -52,7 +52,7 @@ final class NodeRelayHost implements RelayHost {
     }
 
     @Override
-    public Rounds getRounds() {
+    public BatchSchedule getRounds() {
         return shards.getRounds();
     }
 

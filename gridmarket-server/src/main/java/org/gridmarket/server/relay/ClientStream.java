@@ -7,9 +7,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import org.gridmarket.core.InputBounds;
 import org.gridmarket.core.InvalidInputException;
-import org.gridmarket.core.Limits;
-import org.gridmarket.protocol.Rounds;
+import org.gridmarket.protocol.BatchSchedule;
 import org.gridmarket.protocol.v1.CallMessage;
 import org.gridmarket.protocol.v1.RelayRequest;
 import org.gridmarket.protocol.v1.RelayResponse;
@@ -60,7 +60,7 @@ final class ClientStream {
         if (ended) {
             return;
         }
-        Rounds rounds = host.getRounds();
+        BatchSchedule rounds = host.getRounds();
         if (request.getSendNanos() != 0) {
             response.setBatchIntervalMillis(rounds.getIntervalMillis())
                     .setIdealSendNanos(rounds.getGatewayArrivals().computeIdealSendNanos(request.getSendNanos()));
@@ -117,7 +117,7 @@ final class ClientStream {
     private void handleMessage(CallMessage message) {
         Call call = findCall(message.getCallId());
         if (message.hasStartShardId() && call == null) {
-            Limits.checkRange("call count of a stream", calls.size() + 1L, 1, MAX_CALL_COUNT);
+            InputBounds.checkRange("call count of a stream", calls.size() + 1L, 1, MAX_CALL_COUNT);
             calls.add(new Call(message.getCallId(), message.getStartShardId()));
         } else if (!message.hasPayload() && !message.hasEnd()) {
             throw new InvalidInputException("a message of call " + message.getCallId() + " has the kind "

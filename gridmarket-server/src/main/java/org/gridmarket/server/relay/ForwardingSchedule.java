@@ -1,7 +1,7 @@
 package org.gridmarket.server.relay;
 
 import java.util.concurrent.TimeUnit;
-import org.gridmarket.protocol.Rounds;
+import org.gridmarket.protocol.BatchSchedule;
 
 /**
  * Chooses when a relay passes on a round's requests: as soon after the clients' common arrival time as about 98% of their requests
@@ -18,8 +18,8 @@ final class ForwardingSchedule {
     private long nextForwardNanos;
 
     /** Chooses and returns the time to forward the next round. Call it once for each round. */
-    long advanceRound(Rounds rounds, long nowNanos) {
-        Rounds arrivals = rounds.getGatewayArrivals();
+    long advanceRound(BatchSchedule rounds, long nowNanos) {
+        BatchSchedule arrivals = rounds.getGatewayArrivals();
         long maxMarginNanos = rounds.getLeaderArrivals().originNanos() - arrivals.originNanos();
         marginNanos = Math.max(MIN_MARGIN_NANOS, Math.min(maxMarginNanos, marginNanos));
         // A correction of the phase must not repeat the present round.
@@ -28,7 +28,7 @@ final class ForwardingSchedule {
     }
 
     /** Records a request, and returns whether its round's frame has left although the leaders may still be waiting. */
-    boolean recordRequest(Rounds rounds, long nowNanos) {
+    boolean recordRequest(BatchSchedule rounds, long nowNanos) {
         boolean isLate = nextForwardNanos - rounds.findNextStart(nowNanos) > 0;
         marginNanos += isLate ? TIMELY_REQUESTS_PER_LATE * MARGIN_STEP_NANOS : -MARGIN_STEP_NANOS;
         return isLate;

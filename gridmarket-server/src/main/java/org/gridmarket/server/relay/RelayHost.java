@@ -2,7 +2,7 @@ package org.gridmarket.server.relay;
 
 import com.google.protobuf.ByteString;
 import java.util.function.BooleanSupplier;
-import org.gridmarket.protocol.Rounds;
+import org.gridmarket.protocol.BatchSchedule;
 import org.gridmarket.protocol.v1.RelayFrame;
 import org.gridmarket.server.grpc.TradeChannel;
 import org.gridmarket.server.grpc.TradeStream;
@@ -14,7 +14,7 @@ public interface RelayHost {
     @Nullable
     String findLeaderId(int shardId);
 
-    Rounds getRounds();
+    BatchSchedule getRounds();
 
     /** Reports that a relay has delivered its requests of the coming round, and that another's are due. */
     void holdRound();

@@ -11,7 +11,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
-import org.gridmarket.protocol.Rounds;
+import org.gridmarket.protocol.BatchSchedule;
 import org.gridmarket.protocol.access.Caller;
 import org.gridmarket.protocol.access.CallerCounter;
 import org.gridmarket.protocol.access.TokenInterceptor;
@@ -108,7 +108,7 @@ public final class RelayService extends RelayServiceGrpc.RelayServiceImplBase {
     }
 
     /** Requests wait for the round's frame, unless the node has spare CPU, or that frame has left and they may still catch up. */
-    void forwardIfDue(Rounds rounds) {
+    void forwardIfDue(BatchSchedule rounds) {
         boolean isLate = schedule.recordRequest(rounds, System.nanoTime());
         if (!forwardScheduled && (isLate || rounds.getIntervalMillis() <= IDLE_INTERVAL_MILLIS)) {
             forwardScheduled = true;
@@ -193,7 +193,7 @@ public final class RelayService extends RelayServiceGrpc.RelayServiceImplBase {
     private void scheduleRound() {
         if (!roundScheduled) {
             roundScheduled = true;
-            Rounds rounds = host.getRounds();
+            BatchSchedule rounds = host.getRounds();
             long nowNanos = System.nanoTime();
             loop.schedule(
                     () -> runRound(rounds.intervalNanos()),

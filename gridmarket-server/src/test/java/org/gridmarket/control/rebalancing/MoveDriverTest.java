@@ -76,7 +76,10 @@ class MoveDriverTest {
 
             cluster.advanceAndRestart(Duration.ZERO);
 
-            assertThat(cluster.getState(2).getArrivals().getSourcePositions().get(1))
+            assertThat(cluster.getState(2)
+                            .getImportedMarkets()
+                            .getSourcePositions()
+                            .get(1))
                     .isBetween(startPosition, endPosition);
         }
     }

@@ -19,7 +19,7 @@ import org.gridmarket.client.CommandResult;
 import org.gridmarket.client.EventSelection;
 import org.gridmarket.client.EventSubscription;
 import org.gridmarket.client.GridClient;
-import org.gridmarket.core.Limits;
+import org.gridmarket.core.InputBounds;
 import org.gridmarket.core.market.Operation;
 import org.gridmarket.core.network.BaseLoad;
 import org.gridmarket.protocol.control.RebalancingGrpc;
@@ -78,7 +78,7 @@ class MovesUnderLoadTest {
             long eventCount =
                     reader.getQueries().listDeviceEvents(DEVICE_ID, 0, 1).join().lastSequence();
             Map<Integer, Long> positions = reader.getQueries()
-                    .getSettlement(0, Limits.MAX_TIME_MILLIS)
+                    .getSettlement(0, InputBounds.MAX_TIME_MILLIS)
                     .join()
                     .positionsByShardId();
             subscribers.forEach(subscriber -> subscriber.checkSequences(positions, eventCount));

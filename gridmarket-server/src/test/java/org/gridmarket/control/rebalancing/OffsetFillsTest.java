@@ -10,7 +10,7 @@ import java.util.UUID;
 import java.util.concurrent.Callable;
 import org.gridmarket.client.CommandRequest;
 import org.gridmarket.client.GridClient;
-import org.gridmarket.core.Limits;
+import org.gridmarket.core.InputBounds;
 import org.gridmarket.core.market.Operation;
 import org.gridmarket.core.network.BaseLoad;
 import org.gridmarket.core.order.OrderTerms;
@@ -110,7 +110,12 @@ class OffsetFillsTest {
     private static void derateMarket(GridClient client, String marketId, long importWatts, long exportWatts) {
         client.getOperations()
                 .apply(new Operation.AddLimit(
-                        marketId, UUID.randomUUID().toString(), 0, Limits.MAX_TIME_MILLIS, importWatts, exportWatts))
+                        marketId,
+                        UUID.randomUUID().toString(),
+                        0,
+                        InputBounds.MAX_TIME_MILLIS,
+                        importWatts,
+                        exportWatts))
                 .join();
         waitUntil(() -> !client.getQueries()
                 .getMarket(marketId)

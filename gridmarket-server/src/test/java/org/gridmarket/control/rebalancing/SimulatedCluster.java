@@ -18,7 +18,7 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.assertj.core.groups.Tuple;
 import org.gridmarket.control.ControlView;
-import org.gridmarket.core.Limits;
+import org.gridmarket.core.InputBounds;
 import org.gridmarket.core.audit.EventAudit;
 import org.gridmarket.core.market.MarketShard;
 import org.gridmarket.core.market.Operation;
@@ -282,7 +282,7 @@ final class SimulatedCluster implements MoveDriver.Cluster, AutoCloseable {
     DeviceStatement readStatement(int shardId, long fromMillis) throws IOException {
         ShardState state = getState(shardId);
         return state.readStatement(
-                state.query(view -> view.queries().findDevice(DEVICE_ID)), fromMillis, Limits.MAX_TIME_MILLIS, 0);
+                state.query(view -> view.queries().findDevice(DEVICE_ID)), fromMillis, InputBounds.MAX_TIME_MILLIS, 0);
     }
 
     /** Compares each order's energy and amount with the emitted events. */
@@ -335,11 +335,11 @@ final class SimulatedCluster implements MoveDriver.Cluster, AutoCloseable {
         ReadChargesRequest.Builder request = ReadChargesRequest.newBuilder()
                 .setPeriod(PlanChargesRequest.newBuilder()
                         .setFromMillis(TestClusters.CLOCK.startMillis())
-                        .setToMillis(Limits.MAX_TIME_MILLIS)
+                        .setToMillis(InputBounds.MAX_TIME_MILLIS)
                         .setIncludesPrices(true))
                 .setEndOffset(state.getHistory().getEndPosition());
         MARKET_IDS.forEach(id -> request.putStartOffsetsByMarketId(
-                id, state.getArrivals().getArrival(id).getStartPosition()));
+                id, state.getImportedMarkets().getArrival(id).getStartPosition()));
         List<ReadChargesResponse> pages = new ArrayList<>();
         ReadChargesResponse page;
         do {
@@ -445,13 +445,13 @@ final class SimulatedCluster implements MoveDriver.Cluster, AutoCloseable {
     private long sumSettledCharges(int shardId) {
         ShardView view = getState(shardId).query(current -> current);
         try {
-            return TestCommands.sumCharges(view.listOpenSettlement(0, Limits.MAX_TIME_MILLIS))
+            return TestCommands.sumCharges(view.listOpenSettlement(0, InputBounds.MAX_TIME_MILLIS))
                     + TestCommands.sumCharges(new SettlementIndex()
                             .listRows(
                                     getState(shardId).getHistory(),
                                     view.lastSettlementPosition(),
                                     0,
-                                    Limits.MAX_TIME_MILLIS,
+                                    InputBounds.MAX_TIME_MILLIS,
                                     Integer.MAX_VALUE));
         } catch (IOException exception) {
             throw new UncheckedIOException(exception);

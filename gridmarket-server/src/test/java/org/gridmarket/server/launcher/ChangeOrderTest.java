@@ -31,7 +31,7 @@ import org.gridmarket.client.Futures;
 import org.gridmarket.client.GridClient;
 import org.gridmarket.control.StatusReports;
 import org.gridmarket.control.rebalancing.MarketMover;
-import org.gridmarket.core.Limits;
+import org.gridmarket.core.InputBounds;
 import org.gridmarket.core.config.Parameter;
 import org.gridmarket.core.market.Operation;
 import org.gridmarket.core.network.Device;
@@ -308,7 +308,7 @@ class ChangeOrderTest {
     @Test
     void callsOfEarlierReleasesAreToldWhatToSend() {
         assertThatThrownBy(operator.getOperations()
-                        .apply(new Operation.SetLimit(FEEDER_ID, 0, Limits.MAX_TIME_MILLIS, 1, 1))::join)
+                        .apply(new Operation.SetLimit(FEEDER_ID, 0, InputBounds.MAX_TIME_MILLIS, 1, 1))::join)
                 .hasMessageContaining("send AddLimit");
         BeginChangeRequest request = BeginChangeRequest.getDefaultInstance();
         assertThatThrownBy(operator.callAnyNode(ControlGrpc.getBeginChangeMethod(), request)::join)
@@ -322,7 +322,7 @@ class ChangeOrderTest {
         String feederId = "south-1";
         GridClient keyed = operator.withChangeOptions(
                 ChangeOptions.DEFAULTS.withIdempotencyKey("moved").withReason("storm"));
-        Operation derating = new Operation.AddLimit(feederId, "storm", 0, Limits.MAX_TIME_MILLIS, 1000, 1000);
+        Operation derating = new Operation.AddLimit(feederId, "storm", 0, InputBounds.MAX_TIME_MILLIS, 1000, 1000);
         keyed.getOperations().apply(derating).join();
         operator.getOperations()
                 .apply(new Operation.RemoveLimit(feederId, "storm"))

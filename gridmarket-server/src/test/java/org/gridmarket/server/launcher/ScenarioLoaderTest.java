@@ -7,7 +7,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import org.gridmarket.scenario.Scenario;
-import org.gridmarket.scenario.Timetable;
+import org.gridmarket.scenario.ScheduledOperations;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -30,6 +30,7 @@ class ScenarioLoaderTest {
         long nowMillis = Instant.parse("2030-01-15T17:00:00Z").toEpochMilli();
 
         assertThat(new ScenarioLoader(scenario).listKnownOperations(nowMillis, false))
-                .containsExactly(Timetable.listRows(scenario, false).get(1).operation());
+                .containsExactly(
+                        ScheduledOperations.listRows(scenario, false).get(1).operation());
     }
 }

@@ -4,12 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Random;
 import java.util.concurrent.TimeUnit;
-import org.gridmarket.protocol.Rounds;
+import org.gridmarket.protocol.BatchSchedule;
 import org.junit.jupiter.api.Test;
 
 class ForwardingScheduleTest {
 
-    private static final Rounds ROUNDS = new Rounds(0, TimeUnit.MILLISECONDS.toNanos(20));
+    private static final BatchSchedule ROUNDS = new BatchSchedule(0, TimeUnit.MILLISECONDS.toNanos(20));
     private static final int REQUESTS_PER_ROUND = 30;
 
     private final ForwardingSchedule schedule = new ForwardingSchedule();

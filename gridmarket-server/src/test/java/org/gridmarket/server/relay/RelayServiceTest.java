@@ -21,7 +21,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
-import org.gridmarket.protocol.Rounds;
+import org.gridmarket.protocol.BatchSchedule;
 import org.gridmarket.protocol.access.Caller;
 import org.gridmarket.protocol.access.Role;
 import org.gridmarket.protocol.access.TokenInterceptor;
@@ -264,8 +264,8 @@ class RelayServiceTest {
         }
 
         @Override
-        public Rounds getRounds() {
-            return new Rounds(0, TimeUnit.MILLISECONDS.toNanos(intervalMillis));
+        public BatchSchedule getRounds() {
+            return new BatchSchedule(0, TimeUnit.MILLISECONDS.toNanos(intervalMillis));
         }
 
         @Override

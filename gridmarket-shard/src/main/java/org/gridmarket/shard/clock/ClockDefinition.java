@@ -1,7 +1,7 @@
 package org.gridmarket.shard.clock;
 
+import org.gridmarket.core.InputBounds;
 import org.gridmarket.core.InvalidInputException;
-import org.gridmarket.core.Limits;
 
 /**
  * How a cluster's market time runs. It is fixed at creation and equal on every node.
@@ -15,7 +15,7 @@ public record ClockDefinition(boolean simulated, long startMillis, double speed)
     public static final double MAX_SPEED = 100_000;
 
     public ClockDefinition {
-        Limits.checkTime("clock start", startMillis);
+        InputBounds.checkTime("clock start", startMillis);
         if (!(speed > 0 && speed <= MAX_SPEED)) {
             throw new InvalidInputException("clock speed " + speed + " is not above 0 and at most " + MAX_SPEED);
         }

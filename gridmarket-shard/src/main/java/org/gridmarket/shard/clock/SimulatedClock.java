@@ -1,7 +1,7 @@
 package org.gridmarket.shard.clock;
 
 import java.util.OptionalLong;
-import org.gridmarket.core.Limits;
+import org.gridmarket.core.InputBounds;
 import org.gridmarket.protocol.v1.log.ClockReading;
 
 /**
@@ -93,6 +93,6 @@ final class SimulatedClock implements MarketClock {
 
     private long computeMillis(long nowNanos) {
         double elapsedMillis = running ? (nowNanos - anchorNanos) * speed / TimeSource.NANOS_PER_MILLI : 0;
-        return Math.min(anchorMillis + (long) elapsedMillis, Limits.MAX_TIME_MILLIS);
+        return Math.min(anchorMillis + (long) elapsedMillis, InputBounds.MAX_TIME_MILLIS);
     }
 }

@@ -43,8 +43,8 @@ public final class ShardHandoff {
     private final MoveSettlement settlement;
     private final MarketTransfers transfers;
     private final MoveRepair repair;
-    private final Arrivals arrivals;
-    private CopiedChains chains;
+    private final ImportedMarketIndex importedMarkets;
+    private CopiedEventPositions copiedEventPositions;
     private ByteString packageBytes;
 
     /** The market day of the last entry. */
@@ -63,8 +63,8 @@ public final class ShardHandoff {
         settlement = new MoveSettlement(state, markets, output);
         transfers = new MarketTransfers(state, markets, output, settlement);
         repair = new MoveRepair(state, markets, output, transfers, settlement);
-        chains = new CopiedChains(state.getCopiedChainsList());
-        arrivals = new Arrivals(state);
+        copiedEventPositions = new CopiedEventPositions(state.getCopiedChainsList());
+        importedMarkets = new ImportedMarketIndex(state);
         expiryDay = TimeUnit.MILLISECONDS.toDays(markets.getQueries().getMarketMillis());
         packageBytes = state.getPackageBytes();
         progress = state.getProgress();
@@ -84,16 +84,16 @@ public final class ShardHandoff {
         settlement.addToState(state);
         repair.addToState(state);
         return state.setProgress(progress)
-                .setArrivals(arrivals.captureState())
+                .setArrivals(importedMarkets.captureState())
                 .setPackageBytes(packageBytes)
-                .addAllCopiedChains(chains.listChains())
+                .addAllCopiedChains(copiedEventPositions.listChains())
                 .setMinRoutingVersion(minRoutingVersion)
                 .setExpiredBeforeMillis(expiredBeforeMillis)
                 .build();
     }
 
-    public Arrivals getArrivals() {
-        return arrivals;
+    public ImportedMarketIndex getImportedMarkets() {
+        return importedMarkets;
     }
 
     public MarketHistories getHistories() {
@@ -249,7 +249,7 @@ public final class ShardHandoff {
     private boolean joinMove(long moveId) {
         if (moveId > progress.getMoveId() && !isFrozen()) {
             discardTransfer();
-            arrivals.startTransfer(output.getHistoryPosition());
+            importedMarkets.startTransfer(output.getHistoryPosition());
             progress = HandoffProgress.newBuilder().setMoveId(moveId).build();
         }
         return moveId == progress.getMoveId();
@@ -261,7 +261,7 @@ public final class ShardHandoff {
     }
 
     private void discardTransfer() {
-        chains = new CopiedChains(List.of());
+        copiedEventPositions = new CopiedEventPositions(List.of());
         packageBytes = ByteString.EMPTY;
     }
 
@@ -284,12 +284,13 @@ public final class ShardHandoff {
                 || delivery.getPackageOffset() != packageBytes.size()) {
             return;
         }
-        arrivals.receiveBlocks(delivery, output);
+        importedMarkets.receiveBlocks(delivery, output);
         boolean hasExpiredEvents = progress.getHasExpiredEvents() || delivery.getExpiredBeforeMillis() > 0;
         if (delivery.getExpiredBeforeMillis() > expiredBeforeMillis) {
             expiredBeforeMillis = delivery.getExpiredBeforeMillis();
         }
-        delivery.getEventsList().forEach(event -> chains.appendEvent(event.toByteArray(), hasExpiredEvents, output));
+        delivery.getEventsList()
+                .forEach(event -> copiedEventPositions.appendEvent(event.toByteArray(), hasExpiredEvents, output));
         packageBytes = packageBytes.concat(
                 ByteString.copyFrom(delivery.getPackagePart().asReadOnlyByteBuffer()));
         progress = progress.toBuilder()
@@ -308,15 +309,15 @@ public final class ShardHandoff {
         MarketImport marketImport;
         try {
             marketImport = transfers.prepareImport(contents);
-            marketImport.relinkEvents(
-                    (deviceId, sequence) -> chains.getLastPosition(deviceId, sequence, progress.getHasExpiredEvents()));
+            marketImport.relinkEvents((deviceId, sequence) ->
+                    copiedEventPositions.getLastPosition(deviceId, sequence, progress.getHasExpiredEvents()));
         } catch (InvalidInputException exception) {
             endMove(Phase.FAILED, String.valueOf(exception.getMessage()));
             return;
         }
         transfers.commitImport(marketImport, contents, progress.getHasExpiredEvents());
         repair.recoverLateImport(progress.getMoveId(), contents);
-        arrivals.completeTransfer(contents.getRecord().getMove());
+        importedMarkets.completeTransfer(contents.getRecord().getMove());
         endMove(Phase.IMPORTED, "");
     }
 

@@ -2,8 +2,8 @@ package org.gridmarket.shard.history;
 
 import java.io.IOException;
 import java.util.List;
+import org.gridmarket.core.InputBounds;
 import org.gridmarket.core.InvalidInputException;
-import org.gridmarket.core.Limits;
 import org.gridmarket.core.order.DeviceEvent;
 import org.gridmarket.protocol.DecodedEvent;
 import org.gridmarket.protocol.access.DeviceScope;
@@ -41,8 +41,8 @@ public final class ChargeReader {
         toMillis = request.getPeriod().getToMillis();
         offset = request.getPosition().getHistoryOffset();
         blockIndex = request.getPosition().getBlockIndex();
-        Limits.checkRange("history_offset", offset, 0, request.getEndOffset());
-        Limits.checkRange("block_index", blockIndex, 0, Integer.MAX_VALUE);
+        InputBounds.checkRange("history_offset", offset, 0, request.getEndOffset());
+        InputBounds.checkRange("block_index", blockIndex, 0, Integer.MAX_VALUE);
     }
 
     /** The caller must check afterwards that the period's statements are still retained. */

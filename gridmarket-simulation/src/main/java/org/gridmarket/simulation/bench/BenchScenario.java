@@ -7,7 +7,7 @@ import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
-import org.gridmarket.core.Limits;
+import org.gridmarket.core.InputBounds;
 import org.gridmarket.core.config.MarketParameters;
 import org.gridmarket.core.market.Operation;
 import org.gridmarket.core.network.BaseLoad;
@@ -43,7 +43,7 @@ public final class BenchScenario implements Scenario {
     private record FeederTotals(long netDemandWh, double trafficWeight) {}
 
     public BenchScenario(int deviceCount, int clientCount, long seed) {
-        Limits.checkRange("devices", deviceCount, 100, 10L * GeneratorOptions.FULL_SCALE_DEVICE_COUNT);
+        InputBounds.checkRange("devices", deviceCount, 100, 10L * GeneratorOptions.FULL_SCALE_DEVICE_COUNT);
         this.seed = seed;
         this.deviceCount = deviceCount;
         owners = new DeviceOwners(clientCount, seed);

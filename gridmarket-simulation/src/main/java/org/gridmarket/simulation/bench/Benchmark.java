@@ -22,8 +22,8 @@ import org.gridmarket.client.GridClient;
 import org.gridmarket.client.MarketClock;
 import org.gridmarket.client.RoutingTable;
 import org.gridmarket.client.Settlement;
+import org.gridmarket.core.InputBounds;
 import org.gridmarket.core.InvalidInputException;
-import org.gridmarket.core.Limits;
 import org.gridmarket.core.audit.Violations;
 import org.gridmarket.core.market.Operation;
 import org.gridmarket.core.network.NetworkNode;
@@ -234,7 +234,7 @@ public final class Benchmark implements AutoCloseable {
         checker.holdEvents();
         long cutMillis = channel.awaitBarrier() + CUT_DELAY_MILLIS;
         Settlement own = partition.number() == 1
-                ? Futures.await(operator.getQueries().getSettlement(0, Limits.MAX_TIME_MILLIS))
+                ? Futures.await(operator.getQueries().getSettlement(0, InputBounds.MAX_TIME_MILLIS))
                 : new Settlement(List.of(), Map.of(), 0);
         Settlement settlement = new Settlement(own.rows(), channel.broadcastPositions(own.positionsByShardId()), 0);
         thread.awaitFeeds(cutMillis);

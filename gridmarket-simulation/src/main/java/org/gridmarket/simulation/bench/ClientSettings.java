@@ -3,7 +3,7 @@ package org.gridmarket.simulation.bench;
 import java.time.Duration;
 import org.gridmarket.client.ClientOptions;
 import org.gridmarket.client.ClusterFile;
-import org.gridmarket.core.Limits;
+import org.gridmarket.core.InputBounds;
 
 /**
  * How the benchmark's clients behave.
@@ -16,9 +16,9 @@ public record ClientSettings(int quoteClientCount, int timeoutSeconds, int maxPe
     public static final ClientSettings DEFAULTS = new ClientSettings(10, 30, 200_000);
 
     public ClientSettings {
-        Limits.checkRange("quote clients", quoteClientCount, 1, Integer.MAX_VALUE);
-        Limits.checkRange("timeout seconds", timeoutSeconds, 1, 3600);
-        Limits.checkRange("max pending commands", maxPendingCommands, 10_000, 1 << 30);
+        InputBounds.checkRange("quote clients", quoteClientCount, 1, Integer.MAX_VALUE);
+        InputBounds.checkRange("timeout seconds", timeoutSeconds, 1, 3600);
+        InputBounds.checkRange("max pending commands", maxPendingCommands, 10_000, 1 << 30);
     }
 
     ClientOptions createOptions(ClusterFile cluster, String token) {

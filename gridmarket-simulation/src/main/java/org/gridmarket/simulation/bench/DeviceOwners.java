@@ -6,7 +6,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.gridmarket.core.Hashing;
-import org.gridmarket.core.Limits;
+import org.gridmarket.core.InputBounds;
 import org.gridmarket.core.network.Device;
 import org.gridmarket.simulation.fleet.Partition;
 
@@ -22,7 +22,7 @@ final class DeviceOwners {
     private final double[] cumulativeWeights;
 
     DeviceOwners(int clientCount, long seed) {
-        Limits.checkRange("clients", clientCount, 1, MAX_CLIENT_COUNT);
+        InputBounds.checkRange("clients", clientCount, 1, MAX_CLIENT_COUNT);
         this.seed = Hashing.combine(seed, Hashing.hashText("owners"));
         cumulativeWeights = new double[clientCount];
         Arrays.setAll(
@@ -57,7 +57,7 @@ final class DeviceOwners {
 
     /** Lists the clients of {@code partition}. Each client, largest first, goes to the least loaded partition. */
     List<Integer> listClientIndexes(Partition partition) {
-        Limits.checkRange(
+        InputBounds.checkRange(
                 "partition count, which is at most the number of clients,", partition.count(), 1, getClientCount());
         double[] partitionWeights = new double[partition.count()];
         List<Integer> clientIndexes = new ArrayList<>();

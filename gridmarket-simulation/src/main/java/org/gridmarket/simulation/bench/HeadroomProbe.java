@@ -14,7 +14,7 @@ import org.gridmarket.client.EventSelection;
 import org.gridmarket.client.EventSubscription;
 import org.gridmarket.client.Futures;
 import org.gridmarket.client.GridClient;
-import org.gridmarket.core.Limits;
+import org.gridmarket.core.InputBounds;
 import org.gridmarket.core.Units;
 import org.gridmarket.core.market.Operation;
 import org.gridmarket.core.network.Device;
@@ -88,7 +88,7 @@ final class HeadroomProbe {
                 id,
                 feeder.id(),
                 DeviceKind.BATTERY,
-                Math.min(feeder.importLimitWatts(), Limits.MAX_DEVICE_WATTS),
+                Math.min(feeder.importLimitWatts(), InputBounds.MAX_DEVICE_WATTS),
                 0);
     }
 

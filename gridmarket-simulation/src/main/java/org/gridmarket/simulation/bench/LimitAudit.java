@@ -11,7 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.ToIntFunction;
-import org.gridmarket.core.Limits;
+import org.gridmarket.core.InputBounds;
 import org.gridmarket.core.audit.FlowAudit;
 import org.gridmarket.core.audit.Violations;
 import org.gridmarket.core.market.Operation;
@@ -126,8 +126,8 @@ final class LimitAudit {
         for (String nodeId : parentsFirstIds) {
             Operation.AddMarket market = Operation.AddMarket.of(network, nodeId);
             NetworkNode node = market.node();
-            NetworkNode unlimited =
-                    new NetworkNode(nodeId, node.parentId(), node.kind(), Limits.MAX_NODE_WATTS, Limits.MAX_NODE_WATTS);
+            NetworkNode unlimited = new NetworkNode(
+                    nodeId, node.parentId(), node.kind(), InputBounds.MAX_NODE_WATTS, InputBounds.MAX_NODE_WATTS);
             audit.apply(new Operation.AddMarket(
                     unlimitedIds.contains(nodeId) ? unlimited : node, market.ancestorIds(), market.childIds()));
             audit.apply(new Operation.SetBaseLoad(nodeId, scenario.getBaseLoad(nodeId)));

@@ -1,7 +1,7 @@
 package org.gridmarket.simulation.bench;
 
 import java.util.List;
-import org.gridmarket.core.Limits;
+import org.gridmarket.core.InputBounds;
 
 /**
  * The offered rate of the whole benchmark, second by second: a warm-up, then the measured period.
@@ -24,14 +24,14 @@ public record LoadProfile(
     private static final int MAX_RATE = 100_000_000;
 
     public LoadProfile {
-        rates.forEach(rate -> Limits.checkRange("rate", rate, 1, MAX_RATE));
-        Limits.checkRange("warm-up rate", warmUpRate, 1, MAX_RATE);
-        Limits.checkRange("warm-up seconds", warmUpSeconds, 0, MAX_PERIOD_SECONDS);
-        Limits.checkRange("duration seconds", durationSeconds, 1, MAX_PERIOD_SECONDS);
-        Limits.checkRange("number of rates", rates.size(), 1, durationSeconds);
-        Limits.checkRange("herd factor", herdFactor, 1, 1000);
-        Limits.checkRange("herd seconds", herdSeconds, 0, durationSeconds);
-        Limits.checkRange("herd start seconds", herdStartSeconds, 0, durationSeconds - herdSeconds);
+        rates.forEach(rate -> InputBounds.checkRange("rate", rate, 1, MAX_RATE));
+        InputBounds.checkRange("warm-up rate", warmUpRate, 1, MAX_RATE);
+        InputBounds.checkRange("warm-up seconds", warmUpSeconds, 0, MAX_PERIOD_SECONDS);
+        InputBounds.checkRange("duration seconds", durationSeconds, 1, MAX_PERIOD_SECONDS);
+        InputBounds.checkRange("number of rates", rates.size(), 1, durationSeconds);
+        InputBounds.checkRange("herd factor", herdFactor, 1, 1000);
+        InputBounds.checkRange("herd seconds", herdSeconds, 0, durationSeconds);
+        InputBounds.checkRange("herd start seconds", herdStartSeconds, 0, durationSeconds - herdSeconds);
     }
 
     public LoadProfile(

@@ -2,7 +2,7 @@ package org.gridmarket.simulation.bench;
 
 import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
-import org.gridmarket.core.Limits;
+import org.gridmarket.core.InputBounds;
 
 /** Everything that the benchmark sends to a cluster that holds its scenario. */
 public record Workload(LoadProfile load, Disturbances disturbances, ClientSettings clients) {
@@ -30,7 +30,7 @@ public record Workload(LoadProfile load, Disturbances disturbances, ClientSettin
 
     private static void checkOffset(String name, int offsetSeconds, int lengthSeconds, LoadProfile load) {
         if (offsetSeconds != Disturbances.NONE) {
-            Limits.checkRange(name, offsetSeconds, 0, load.durationSeconds() - lengthSeconds);
+            InputBounds.checkRange(name, offsetSeconds, 0, load.durationSeconds() - lengthSeconds);
         }
     }
 }

@@ -2,7 +2,7 @@ package org.gridmarket.simulation.device;
 
 import java.util.SplittableRandom;
 import org.gridmarket.core.Hashing;
-import org.gridmarket.core.Limits;
+import org.gridmarket.core.InputBounds;
 import org.gridmarket.core.network.Device;
 import org.gridmarket.core.order.Action;
 import org.gridmarket.core.order.Command;
@@ -162,7 +162,7 @@ public abstract sealed class DeviceModel permits ElectricVehicle, HeatPump, Home
     }
 
     private OrderTerms buildTerms(Demand demand, double deliveredWh, long startMillis, int ratingWatts) {
-        long energyWh = Math.min(Limits.MAX_ORDER_WH, Math.round(deliveredWh + demand.remainingWh()));
+        long energyWh = Math.min(InputBounds.MAX_ORDER_WH, Math.round(deliveredWh + demand.remainingWh()));
         double draw = drawUniform(Variate.SERVICE_LEVEL, 0, 0, 1);
         ServiceLevel level = draw < 0.2 ? ServiceLevel.GOLD : draw < 0.7 ? ServiceLevel.SILVER : ServiceLevel.BRONZE;
         return new OrderTerms(
@@ -213,6 +213,6 @@ public abstract sealed class DeviceModel permits ElectricVehicle, HeatPump, Home
     }
 
     static int toLimitPrice(double price) {
-        return (int) Math.max(-Limits.MAX_PRICE, Math.min(Limits.MAX_PRICE, price));
+        return (int) Math.max(-InputBounds.MAX_PRICE, Math.min(InputBounds.MAX_PRICE, price));
     }
 }

@@ -10,8 +10,8 @@ import org.gridmarket.client.Futures;
 import org.gridmarket.core.InvalidInputException;
 import org.gridmarket.core.market.Operation;
 import org.gridmarket.scenario.Scenario;
+import org.gridmarket.scenario.ScheduledOperations;
 import org.gridmarket.scenario.TimedOperation;
-import org.gridmarket.scenario.Timetable;
 
 /** Sends a partition's supply and limit events when they are due, in order for each market, without blocking. */
 final class OperationSender {
@@ -33,9 +33,11 @@ final class OperationSender {
 
     /** Must precede the other methods. */
     void registerFiles() {
-        boolean isSupplyReplaced = Futures.await(
-                connection.getClient().getOperations().registerSupplyFile(Timetable.hashSupplyRows(scenario)));
-        operations = Timetable.listRows(scenario, isSupplyReplaced).stream()
+        boolean isSupplyReplaced = Futures.await(connection
+                .getClient()
+                .getOperations()
+                .registerSupplyFile(ScheduledOperations.hashSupplyRows(scenario)));
+        operations = ScheduledOperations.listRows(scenario, isSupplyReplaced).stream()
                 .filter(entry -> connection.ownsMarket(entry.operation().marketId()))
                 .toList();
     }
@@ -63,7 +65,7 @@ final class OperationSender {
 
     /** Each market receives its rows in one call, so that no tick sees a row without the one that shortens it. */
     private void sendRows(List<TimedOperation> rows, long nowMillis) {
-        Timetable.coalesceRows(rows, nowMillis - nowMillis % slotMillis).stream()
+        ScheduledOperations.coalesceRows(rows, nowMillis - nowMillis % slotMillis).stream()
                 .map(windDrop::applyTo)
                 .collect(Collectors.groupingBy(Operation.OnMarket::marketId))
                 .forEach((marketId, marketRows) -> {
@@ -81,8 +83,9 @@ final class OperationSender {
                 .getClient()
                 .getOperations()
                 .publish(rows)
-                .thenAccept(outdated ->
-                        outdated.stream().map(Timetable::describeOutdated).forEach(skippedRows))
+                .thenAccept(outdated -> outdated.stream()
+                        .map(ScheduledOperations::describeOutdated)
+                        .forEach(skippedRows))
                 .exceptionallyCompose(failure -> {
                     if (!(Futures.unwrap(failure) instanceof InvalidInputException refusal)) {
                         return CompletableFuture.failedFuture(Futures.unwrap(failure));

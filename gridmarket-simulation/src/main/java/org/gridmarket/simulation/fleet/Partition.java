@@ -2,8 +2,8 @@ package org.gridmarket.simulation.fleet;
 
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.gridmarket.core.InputBounds;
 import org.gridmarket.core.InvalidInputException;
-import org.gridmarket.core.Limits;
 
 /**
  * One of {@code count} fleet processes, numbered from 1. A partition takes whole shards, so it connects to few leaders,
@@ -15,7 +15,7 @@ public record Partition(int number, int count) {
     private static final Pattern SYNTAX = Pattern.compile("(\\d{1,6})/(\\d{1,6})");
 
     public Partition {
-        Limits.checkRange("partition number", number, 1, count);
+        InputBounds.checkRange("partition number", number, 1, count);
     }
 
     public static Partition parseText(String text) {

@@ -15,8 +15,8 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.gridmarket.core.InputBounds;
 import org.gridmarket.core.InvalidInputException;
-import org.gridmarket.core.Limits;
 import org.gridmarket.core.Units;
 import org.gridmarket.core.settlement.Money;
 import org.gridmarket.core.settlement.SettlementRow;
@@ -50,7 +50,7 @@ public final class ResultMerger {
         List<SettlementRow> settlement = new ArrayList<>();
         List<FillsReader> readers = new ArrayList<>();
         ResultSelector selector = new ResultSelector(inputDirectories);
-        long finalBeforeMillis = Limits.MAX_TIME_MILLIS;
+        long finalBeforeMillis = InputBounds.MAX_TIME_MILLIS;
         try {
             for (Path inputDirectory : inputDirectories) {
                 Path directory = selector.selectDirectory(inputDirectory);

@@ -9,8 +9,8 @@ import java.util.Objects;
 import java.util.Set;
 import org.gridmarket.client.Futures;
 import org.gridmarket.client.Settlement;
+import org.gridmarket.core.InputBounds;
 import org.gridmarket.core.InvalidInputException;
-import org.gridmarket.core.Limits;
 import org.gridmarket.protocol.DecodedEvent;
 import org.gridmarket.scenario.result.FillSink;
 import org.gridmarket.scenario.result.FillsWriter;
@@ -91,7 +91,7 @@ final class ResultRecorder implements AutoCloseable {
                 nowMillis + MAX_HORIZON_MILLIS);
         for (int attempt = 1; ; attempt++) {
             long startNanos = System.nanoTime();
-            Settlement result = pager.readPeriod(0, Limits.MAX_TIME_MILLIS);
+            Settlement result = pager.readPeriod(0, InputBounds.MAX_TIME_MILLIS);
             if (result == null && attempt >= MAX_PAGED_READ_COUNT) {
                 throw new InvalidInputException(
                         "the open slots need several pages of settlement, and traded during each of " + attempt

@@ -16,7 +16,7 @@ import org.gridmarket.protocol.control.MaintenanceGrpc;
 import org.gridmarket.scenario.Cursor;
 import org.gridmarket.scenario.OrderRow;
 import org.gridmarket.scenario.Scenario;
-import org.gridmarket.scenario.Timetable;
+import org.gridmarket.scenario.ScheduledOperations;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -66,7 +66,7 @@ final class RunProgress {
         synchronized (this) {
             hasReadHistory = true;
         }
-        long contentHash = Timetable.hashLimitRows(scenario);
+        long contentHash = ScheduledOperations.hashLimitRows(scenario);
         LongSummaryStatistics rowMillis = new LongSummaryStatistics();
         OrderRow decidedPlacement = null;
         try (Cursor<OrderRow> orders = scenario.openOrders(refusal -> {})) {

@@ -1,6 +1,6 @@
 package org.gridmarket.simulation.virtual;
 
-import org.gridmarket.core.Limits;
+import org.gridmarket.core.InputBounds;
 import org.gridmarket.core.config.MarketParameters;
 
 /**
@@ -17,8 +17,8 @@ public record SimulationOptions(MarketParameters parameters, int clockSpeed, int
     public static final int DEFAULT_CLOCK_SPEED = 120;
 
     public SimulationOptions {
-        Limits.checkRange("clock speed", clockSpeed, 1, DEFAULT_CLOCK_SPEED);
-        Limits.checkRange("thread count", threadCount, 1, 4096);
+        InputBounds.checkRange("clock speed", clockSpeed, 1, DEFAULT_CLOCK_SPEED);
+        InputBounds.checkRange("thread count", threadCount, 1, 4096);
     }
 
     public static SimulationOptions of(MarketParameters parameters) {

@@ -24,7 +24,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.gridmarket.client.CommandResult;
 import org.gridmarket.client.Settlement;
-import org.gridmarket.core.Limits;
+import org.gridmarket.core.InputBounds;
 import org.gridmarket.core.audit.Check;
 import org.gridmarket.core.audit.Violations;
 import org.gridmarket.core.market.MarketMessage;
@@ -84,7 +84,7 @@ class BenchChecksTest {
                 shard.execute((EVENTS.size() < 300 ? mix.placeMainOrder() : mix.drawCommand()).command());
             }
         }
-        SETTLEMENT.addAll(shard.getQueries().listSettlement(0, Limits.MAX_TIME_MILLIS));
+        SETTLEMENT.addAll(shard.getQueries().listSettlement(0, InputBounds.MAX_TIME_MILLIS));
     }
 
     @Test
@@ -151,7 +151,7 @@ class BenchChecksTest {
     void detectsAFlowAboveADeratingInAStoredResult() throws IOException {
         FinalState state = runChecks(EVENTS, DEVICES, SETTLEMENT);
         Operation.AddLimit derating =
-                new Operation.AddLimit(FEEDER_IDS.get(0), "storm", 0, Limits.MAX_TIME_MILLIS, 0, 0);
+                new Operation.AddLimit(FEEDER_IDS.get(0), "storm", 0, InputBounds.MAX_TIME_MILLIS, 0, 0);
 
         ObjectMapper mapper = new ObjectMapper();
         String json = mapper.writeValueAsString(

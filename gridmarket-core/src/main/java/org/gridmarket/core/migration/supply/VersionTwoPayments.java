@@ -3,7 +3,7 @@ package org.gridmarket.core.migration.supply;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
-import org.gridmarket.core.allowance.Boundary;
+import org.gridmarket.core.allowance.AllowanceState;
 import org.gridmarket.core.allowance.CurvePeriods;
 import org.gridmarket.core.allowance.Link;
 import org.gridmarket.core.allowance.PeriodReport;
@@ -23,17 +23,17 @@ public final class VersionTwoPayments {
      * Version 2 paid the supplier the cost of the load on the slice, and valued each transfer at the level's price. The root corrects that
      * part of the payment, and an account of no period holds the rest. Nobody has paid for the imbalance of {@code republishedSlots}.
      */
-    public static CurvePeriods openPeriods(Boundary boundary, Ledger ledger, BitSet republishedSlots) {
-        Link link = boundary.getLink();
+    public static CurvePeriods openPeriods(AllowanceState allowanceState, Ledger ledger, BitSet republishedSlots) {
+        Link link = allowanceState.getLink();
         SupplyCurves curves = link.getCurves();
         SupplySignal signal = link.getSupplySignal();
         SlotValues periodIds = SlotValues.ZEROS;
         List<Account> accounts = new ArrayList<>();
-        for (int slot = 0; slot < boundary.getHorizon().getSlotCount() && !boundary.isRoot(); slot++) {
-            long epochSlot = boundary.getHorizon().toEpochSlot(slot);
+        for (int slot = 0; slot < allowanceState.getHorizon().getSlotCount() && !allowanceState.isRoot(); slot++) {
+            long epochSlot = allowanceState.getHorizon().toEpochSlot(slot);
             if (curves.countTranches(epochSlot) > 1 && !republishedSlots.get(slot)) {
                 long transferredWh = signal.transferredWh().get(epochSlot);
-                long loadWh = boundary.getNetImportWh(slot) - transferredWh;
+                long loadWh = allowanceState.getNetImportWh(slot) - transferredWh;
                 long levelWh = signal.round().levelsWh().get(epochSlot);
                 long amount = curves.computeCost(epochSlot, signal.share(), 0, loadWh)
                         + transferredWh * curves.findPrice(epochSlot, SupplyCurves.WHOLE_SHARE, levelWh);

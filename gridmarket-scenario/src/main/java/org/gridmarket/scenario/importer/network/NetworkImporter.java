@@ -10,8 +10,8 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.ToDoubleFunction;
+import org.gridmarket.core.InputBounds;
 import org.gridmarket.core.InvalidInputException;
-import org.gridmarket.core.Limits;
 import org.gridmarket.core.network.BaseLoad;
 import org.gridmarket.core.network.Device;
 import org.gridmarket.core.network.Direction;
@@ -38,7 +38,7 @@ public final class NetworkImporter {
             if (!(powerFactor >= 0.5 && powerFactor <= 1)) {
                 throw new InvalidInputException("power factor " + powerFactor + " is outside the range 0.5 to 1");
             }
-            Limits.checkRange("margin percent", marginPercent, 0, 100);
+            InputBounds.checkRange("margin percent", marginPercent, 0, 100);
         }
     }
 
@@ -81,7 +81,7 @@ public final class NetworkImporter {
 
     /** Adds the nodes of a section and its descendants, and returns their total base load by start time. */
     private Map<Long, Long> addSection(Section section, @Nullable String parentId, int depth) {
-        Limits.checkRange("depth of '" + section.name() + "'", depth, 1, Limits.MAX_NETWORK_DEPTH);
+        InputBounds.checkRange("depth of '" + section.name() + "'", depth, 1, InputBounds.MAX_NETWORK_DEPTH);
         boolean isFeeder = parentId != null && section.children().isEmpty();
         NodeKind interiorKind = parentId == null ? NodeKind.GSP : NodeKind.SUBSTATION;
         List<BaseLoad> ownLoad = profiles.computeBaseLoad(section.injections());
@@ -141,13 +141,13 @@ public final class NetworkImporter {
     }
 
     private long toWatts(double ratingVa) {
-        return Math.min(Limits.MAX_NODE_WATTS, Math.round(ratingVa * options.powerFactor()));
+        return Math.min(InputBounds.MAX_NODE_WATTS, Math.round(ratingVa * options.powerFactor()));
     }
 
     /** Returns the sum of all that is connected to an external grid. */
     private long computeSourceLimitWatts(Section source, List<BaseLoad> ownLoad) {
         return Math.min(
-                Limits.MAX_NODE_WATTS,
+                InputBounds.MAX_NODE_WATTS,
                 source.children().stream().mapToLong(this::computeLimitWatts).sum()
                         + ownLoad.stream()
                                 .mapToLong(load -> Math.abs(load.watts()))

@@ -8,7 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import org.gridmarket.core.Limits;
+import org.gridmarket.core.InputBounds;
 import org.gridmarket.scenario.importer.network.PowerModel.FlexibleUnit;
 import org.gridmarket.scenario.importer.network.PowerModel.Injection;
 import org.gridmarket.scenario.importer.network.PowerModel.InjectionKind;
@@ -68,7 +68,7 @@ final class NetworkReducer {
             addBounds(injection.bus(), injectionBounds.apply(injection));
             if (model.units().isEmpty() && injection.kind() == InjectionKind.LOAD) {
                 // The devices come later, and any customer may have them.
-                addBounds(injection.bus(), new FlowBounds(Limits.MAX_DEVICE_WATTS, 0));
+                addBounds(injection.bus(), new FlowBounds(InputBounds.MAX_DEVICE_WATTS, 0));
             }
         }
         for (FlexibleUnit unit : model.units()) {

@@ -18,8 +18,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import org.gridmarket.core.InputBounds;
 import org.gridmarket.core.InvalidInputException;
-import org.gridmarket.core.Limits;
 
 /**
  * The tables of a file from pandapower's {@code to_json}. Each is a JSON string in the "split" layout of pandas. A table
@@ -42,7 +42,7 @@ final class PandapowerFile {
 
     PandapowerFile(Path file) {
         this.file = file;
-        Limits.checkRange(file + ": size in bytes", file.toFile().length(), 0, MAX_FILE_BYTES);
+        InputBounds.checkRange(file + ": size in bytes", file.toFile().length(), 0, MAX_FILE_BYTES);
         try (InputStream input = new FileInputStream(file.toFile())) {
             tables = unwrapObject(READER.readTree(input));
         } catch (JsonParseException exception) {

@@ -14,7 +14,7 @@ import org.gridmarket.protocol.v1.log.HandoffState;
 import org.gridmarket.protocol.v1.log.StatementBlock;
 
 /** Where the history holds the statement blocks of the markets that moved here. The public methods are thread-safe. */
-public final class Arrivals {
+public final class ImportedMarketIndex {
     private static final Arrival NO_MOVE =
             Arrival.newBuilder().setLastBlockPosition(DeviceEvent.NO_POSITION).build();
 
@@ -24,7 +24,7 @@ public final class Arrivals {
     private long pendingStartPosition;
     private volatile long missingBeforeMillis;
 
-    Arrivals(HandoffState handoff) {
+    ImportedMarketIndex(HandoffState handoff) {
         ArrivalState state = handoff.getArrivals();
         arrivalsByMarketId = new ConcurrentSkipListMap<>(state.getArrivalsMap());
         pendingPositionsByFeederId = new TreeMap<>(state.getPendingBlockPositionsMap());

@@ -16,7 +16,7 @@ import org.gridmarket.shard.history.RecordKind;
 import org.gridmarket.shard.history.StatementFile;
 
 /** Cuts the moving markets' statement blocks and events, and then their package, into deliveries. */
-final class DeliveryReader {
+final class MoveChunkReader {
     /** Bounds the work that a crash wastes when the markets have few of the shard's events. */
     private static final long MAX_SCANNED_BYTES = 64L << 20;
 
@@ -27,7 +27,7 @@ final class DeliveryReader {
     private final Set<String> marketIds;
     private final int maxEventBytes;
 
-    DeliveryReader(ShardState source, List<String> marketIds, int maxEventBytes) {
+    MoveChunkReader(ShardState source, List<String> marketIds, int maxEventBytes) {
         this.source = source;
         this.marketIds = Set.copyOf(marketIds);
         this.maxEventBytes = maxEventBytes;
@@ -51,7 +51,7 @@ final class DeliveryReader {
         delivery.setExpiredBeforeMillis(source.readExpiredBeforeMillis());
         delivery.setStatementsExpiredBeforeMillis(Math.max(
                 source.getHistory().readStatementsExpiredBeforeMillis(),
-                source.getArrivals().getMissingBeforeMillis()));
+                source.getImportedMarkets().getMissingBeforeMillis()));
         if (delivery.getToPosition() >= endPosition && !packageBytes.isEmpty()) {
             int endOffset = Math.min(packageBytes.size(), offset + PACKAGE_BYTES_PER_EVENT_BYTE * maxEventBytes);
             delivery.setPackagePart(packageBytes.substring(offset, endOffset))
@@ -89,7 +89,8 @@ final class DeliveryReader {
      * start its chain at the destination too late, which would then drop the copies of earlier events. */
     private boolean needsRecord(String feederId, long endPosition) {
         return marketIds.contains(feederId)
-                && endPosition > source.getArrivals().getArrival(feederId).getStartPosition();
+                && endPosition
+                        > source.getImportedMarkets().getArrival(feederId).getStartPosition();
     }
 
     /** Adds {@code block} unless it has passed the retention, and returns the bytes that it took. */

@@ -12,7 +12,7 @@ import org.gridmarket.protocol.v1.log.SnapshotHeader;
  * quarantined, as replicated state, so that a client's retry is refused and causes no second rebuild. The
  * quarantine ends with the rules version, because a later engine may have corrected the defect.
  */
-final class InputGuard {
+final class FailedInputFilter {
     static final String QUARANTINE_MESSAGE = "the input caused an internal error in the market, and was not applied";
 
     private static final int MAX_QUARANTINED_COUNT = 4096;
@@ -23,7 +23,7 @@ final class InputGuard {
     private int step;
     private int droppedCount;
 
-    InputGuard(SkippedInputs skippedInputs, SnapshotHeader header) {
+    FailedInputFilter(SkippedInputs skippedInputs, SnapshotHeader header) {
         this.skippedInputs = skippedInputs;
         if (header.getQuarantineRulesVersion() == MarketShard.RULES_VERSION) {
             quarantinedFingerprints.addAll(header.getQuarantinedFingerprintsList());

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.LongStream;
-import org.gridmarket.core.Limits;
+import org.gridmarket.core.InputBounds;
 import org.gridmarket.core.market.Operation;
 import org.gridmarket.core.market.Operation.PublishSupply;
 import org.gridmarket.core.market.Operation.SetLimit;
@@ -14,13 +14,13 @@ import org.gridmarket.core.pricing.SlotSupply;
 import org.gridmarket.core.pricing.Tranche;
 import org.junit.jupiter.api.Test;
 
-class TimetableTest {
+class ScheduledOperationsTest {
     private static SlotSupply createSlot(long startMillis, int price) {
         return new SlotSupply(startMillis, List.of(new Tranche(price, 1000)));
     }
 
     private static List<Operation.OnMarket> coalesce(List<? extends Operation.OnMarket> operations, long fromMillis) {
-        return Timetable.coalesceRows(
+        return ScheduledOperations.coalesceRows(
                 operations.stream()
                         .map(operation -> new TimedOperation(0, operation))
                         .toList(),
@@ -50,7 +50,7 @@ class TimetableTest {
 
     @Test
     void splitsSupplyThatWouldNotFitInOneMessage() {
-        List<Tranche> tranches = Collections.nCopies(Limits.MAX_TRANCHES_PER_SLOT, new Tranche(1, 1000));
+        List<Tranche> tranches = Collections.nCopies(InputBounds.MAX_TRANCHES_PER_SLOT, new Tranche(1, 1000));
         List<SlotSupply> slots = LongStream.range(0, 60 * 48)
                 .mapToObj(start -> new SlotSupply(start, tranches))
                 .toList();

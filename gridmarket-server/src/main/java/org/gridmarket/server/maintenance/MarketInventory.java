@@ -18,7 +18,7 @@ import org.gridmarket.protocol.v1.log.RecoveryPlan;
 import org.gridmarket.shard.handoff.MarketHistories;
 
 /** The markets of all shards, as their leaders listed them while the placement was that of {@code view}. */
-final class MarketCensus {
+final class MarketInventory {
     private static final Comparator<ShardCopy> OLDEST_FIRST = Comparator.<ShardCopy>comparingLong(
                     entry -> entry.copy().getMoveId())
             .thenComparing(entry -> !entry.copy().getRetained());
@@ -29,7 +29,7 @@ final class MarketCensus {
 
     private record ShardCopy(int shardId, MarketCopy copy) {}
 
-    MarketCensus(ControlView view, Map<Integer, NodeResponse> responsesByShardId) {
+    MarketInventory(ControlView view, Map<Integer, NodeResponse> responsesByShardId) {
         this.view = view;
         this.responsesByShardId = responsesByShardId;
         responsesByShardId.forEach((shardId, response) -> response.getMarketCopiesList()

@@ -15,13 +15,13 @@ import org.gridmarket.files.DurableFiles;
  * Lets the survivor of a forced recovery start once without its former peers. It holds times that the kernel assigns and no copy
  * keeps, so an old copy of the directory cannot trade alone after the peers have rejoined.
  */
-public final class RecoveryPermit {
+public final class SingleStartMarker {
     private static final String FILE_NAME = "recovery-permit";
 
-    private RecoveryPermit() {}
+    private SingleStartMarker() {}
 
-    public static void writePermit(Path directory) throws IOException {
-        deletePermit(directory);
+    public static void writeMarker(Path directory) throws IOException {
+        deleteMarker(directory);
         Path file = Files.createFile(directory.resolve(FILE_NAME));
         Files.write(file, listFingerprints(directory), StandardCharsets.ISO_8859_1);
         // Without birth times, Java returns the modification time, which a copy can keep.
@@ -30,7 +30,7 @@ public final class RecoveryPermit {
         DurableFiles.syncPath(directory);
     }
 
-    public static void deletePermit(Path directory) throws IOException {
+    public static void deleteMarker(Path directory) throws IOException {
         if (Files.deleteIfExists(directory.resolve(FILE_NAME))) {
             DurableFiles.syncPath(directory);
         }

@@ -6,13 +6,13 @@ import org.gridmarket.core.state.Codec;
 import org.gridmarket.core.state.Table;
 
 /** By home and direction, the {@linkplain CostFloors cost floor} of the energy that has left the schedules in the running slot. */
-final class DeliveredFloors {
+final class DeliveredPriceBounds {
     /** A cell holds its floor less {@link CostFloors#NO_FLOOR}, so a new home has none. */
     private final Table homes;
 
     private long epochSlot;
 
-    DeliveredFloors(Table homes) {
+    DeliveredPriceBounds(Table homes) {
         this.homes = homes;
     }
 
@@ -41,13 +41,13 @@ final class DeliveredFloors {
     }
 
     /** Must follow the transfer of the orders, which includes the floors from format version 4 on. */
-    void transfer(Codec codec) {
+    void readOrWriteFields(Codec codec) {
         if (codec.getVersion() > 2) {
-            epochSlot = codec.transfer(epochSlot);
+            epochSlot = codec.readOrWriteField(epochSlot);
         }
         if (codec.getVersion() == 3) {
-            for (int key : codec.transferDeltas(new int[0])) {
-                setFloor(key / 2, Direction.BOTH.get(key % 2), codec.transfer(0));
+            for (int key : codec.readOrWriteDeltas(new int[0])) {
+                setFloor(key / 2, Direction.BOTH.get(key % 2), codec.readOrWriteField(0));
             }
         }
     }

@@ -51,9 +51,9 @@ import org.slf4j.LoggerFactory;
  * control state, so only that feeder's own shard is sure to know of it. A parent grants nothing until every shard has answered.
  * It also repairs the placement and the moves that a forced recovery has lost.
  */
-public final class RecoveryCensus implements AutoCloseable {
+public final class RecoveryReconciler implements AutoCloseable {
 
-    private static final Logger LOGGER = LoggerFactory.getLogger(RecoveryCensus.class);
+    private static final Logger LOGGER = LoggerFactory.getLogger(RecoveryReconciler.class);
     private static final int EPOCH_ID_BITS = 52;
     private static final long INTERVAL_MILLIS = 1000;
     private static final long REQUEST_TIMEOUT_SECONDS = 3;
@@ -61,10 +61,10 @@ public final class RecoveryCensus implements AutoCloseable {
     private final ControlProposer proposer;
     private final LeaderSender sender;
     private final ScheduledExecutorService executor =
-            Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("census", true));
+            Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("recovery-reconciler", true));
 
     @SuppressWarnings("FutureReturnValueIgnored") // The task logs its own failures.
-    public RecoveryCensus(ControlProposer proposer, ShardHost shards, NodeRequests nodes) {
+    public RecoveryReconciler(ControlProposer proposer, ShardHost shards, NodeRequests nodes) {
         this.proposer = proposer;
         sender = request -> nodes.sendRequest(request).orTimeout(REQUEST_TIMEOUT_SECONDS, TimeUnit.SECONDS);
         executor.scheduleWithFixedDelay(
@@ -141,7 +141,7 @@ public final class RecoveryCensus implements AutoCloseable {
                 leader.getState().query(shard -> shard.handoff().selectLostDepartures(shardId));
         RecoveryPlan plan = isCurrent
                 ? RecoveryPlan.getDefaultInstance()
-                : takeCensus(selection).planRecovery(shardId);
+                : collectInventory(selection).planRecovery(shardId);
         return plan.toBuilder()
                 .setEpochId(computeEpochId(view, RecoveryEpochs.getEpoch(leader.getTerm())))
                 .build();
@@ -201,17 +201,17 @@ public final class RecoveryCensus implements AutoCloseable {
             throws InterruptedException, ExecutionException, TimeoutException {
         commitChange(leader, change.toBuilder().clearReinstated().build());
         if (change.getReinstatedCount() > 0) {
-            MarketCensus census = collectMarkets();
+            MarketInventory inventory = collectMarkets();
             List<MarketCopy> lost = change.getReinstatedList().stream()
-                    .filter(census::needsReinstatement)
+                    .filter(inventory::needsReinstatement)
                     .toList();
             if (!lost.isEmpty()) {
                 commitChange(
                         leader,
                         RetainedCopyChange.newBuilder()
                                 .addAllReinstated(lost)
-                                .setEpoch(census.getLatestEpoch())
-                                .setEpochId(computeEpochId(census.getView(), census.getLatestEpoch()))
+                                .setEpoch(inventory.getLatestEpoch())
+                                .setEpochId(computeEpochId(inventory.getView(), inventory.getLatestEpoch()))
                                 .build());
             }
         }
@@ -233,9 +233,9 @@ public final class RecoveryCensus implements AutoCloseable {
     private void repairPlacement(ShardLeader leader) throws InterruptedException, ExecutionException, TimeoutException {
         List<String> parentIds = leader.getState().query(view -> view.queries().listUnconfirmedParentIds());
         if (!parentIds.isEmpty()) {
-            MarketCensus census = collectMarkets();
-            if (!census.hasLostMarket()) {
-                confirmChildren(leader, parentIds, census.listMarkets());
+            MarketInventory inventory = collectMarkets();
+            if (!inventory.hasLostMarket()) {
+                confirmChildren(leader, parentIds, inventory.listMarkets());
             }
         } else if (holdsUnassignedMarket(leader, proposer.getCachedView())
                 || holdsSwitchedFeeder(leader, proposer.getCachedView())) {
@@ -250,7 +250,7 @@ public final class RecoveryCensus implements AutoCloseable {
                 .query(view -> view.handoff().getSettlementGaps().selectMissingStays());
         if (selection.isPresent()) {
             LostStays.Builder stays = LostStays.newBuilder()
-                    .addAllStays(takeCensus(selection.get()).listLostStays());
+                    .addAllStays(collectInventory(selection.get()).listLostStays());
             commitBatch(
                     leader,
                     OperationBatch.newBuilder()
@@ -280,19 +280,19 @@ public final class RecoveryCensus implements AutoCloseable {
     }
 
     /** Returns the markets of all shards, after correcting any that the control state lacks or misplaces. */
-    private MarketCensus collectMarkets() throws InterruptedException, ExecutionException {
-        MarketCensus census = takeCensus(StaySelection.getDefaultInstance());
-        if (census.hasPendingRecovery()) {
+    private MarketInventory collectMarkets() throws InterruptedException, ExecutionException {
+        MarketInventory inventory = collectInventory(StaySelection.getDefaultInstance());
+        if (inventory.hasPendingRecovery()) {
             throw new IllegalStateException("another shard has not begun its recovery");
         }
 
-        List<MarketAssignment> markets = census.listMarkets();
+        List<MarketAssignment> markets = inventory.listMarkets();
         proposer.updateState(latest -> MembershipChanges.restoreMarkets(latest, markets));
-        proposer.updateState(latest -> MembershipChanges.reassignMarkets(latest, census.getView(), markets));
-        return census;
+        proposer.updateState(latest -> MembershipChanges.reassignMarkets(latest, inventory.getView(), markets));
+        return inventory;
     }
 
-    private MarketCensus takeCensus(StaySelection selection) throws InterruptedException, ExecutionException {
+    private MarketInventory collectInventory(StaySelection selection) throws InterruptedException, ExecutionException {
         ControlView view = proposer.readLatestView();
         Map<Integer, NodeResponse> responses = Futures.gather(
                         view.listStartedShardIds(),
@@ -309,7 +309,7 @@ public final class RecoveryCensus implements AutoCloseable {
                 .equals(view.getState().getMarketsList())) {
             throw new IllegalStateException("the placement of markets has changed meanwhile");
         }
-        return new MarketCensus(view, responses);
+        return new MarketInventory(view, responses);
     }
 
     private static void confirmChildren(ShardLeader leader, List<String> parentIds, List<MarketAssignment> markets)

@@ -4,12 +4,12 @@ import java.util.function.Supplier;
 import org.gridmarket.replication.storage.LogPosition;
 
 /** Restricts a running replica's part in elections until its durable log reaches its rejoin target. Thread-safe. */
-public final class RejoinGate {
+public final class ElectionBarrier {
     private final Supplier<LogPosition> durablePosition;
     private LogPosition target;
     private boolean open;
 
-    public RejoinGate(LogPosition target, Supplier<LogPosition> durablePosition) {
+    public ElectionBarrier(LogPosition target, Supplier<LogPosition> durablePosition) {
         this.target = target;
         this.durablePosition = durablePosition;
     }

@@ -8,7 +8,7 @@ import org.gridmarket.core.time.Horizon;
 import org.gridmarket.core.time.ShardClock;
 
 /** What all feeders of a shard share: the scan budgets, and scratch space that stays in cache and outlives no input. */
-public final class Workspace {
+public final class ScratchBuffers {
     // Lower budgets leave freed headroom idle in a herd; see journal/queue-scans.md.
     private static final int CURVE_UNITS_PER_MARKET_AND_SECOND = 200;
     private static final int QUEUE_UNITS_PER_MARKET_AND_SECOND = 320;
@@ -65,7 +65,7 @@ public final class Workspace {
     /** The net change of the estimated fills by all commands in this process. No output depends on it, and no snapshot holds it. */
     long admittedFillCount;
 
-    public Workspace(ShardClock clock, BookOutput output) {
+    public ScratchBuffers(ShardClock clock, BookOutput output) {
         this.output = output;
         event = new EventBuffer(clock);
     }
@@ -89,14 +89,14 @@ public final class Workspace {
         expiryBudget.renew(Math.min(elapsedMillis, ShardClock.TICK_MILLIS));
     }
 
-    public void transfer(Codec codec) {
-        curveBudget.transfer(codec);
-        queueBudget.transfer(codec);
+    public void readOrWriteFields(Codec codec) {
+        curveBudget.readOrWriteFields(codec);
+        queueBudget.readOrWriteFields(codec);
         if (codec.getVersion() > 1) {
-            reliefBudget.transfer(codec);
+            reliefBudget.readOrWriteFields(codec);
         }
-        crossingBudget.transfer(codec);
-        curtailmentBudget.transfer(codec);
-        expiryBudget.transfer(codec);
+        crossingBudget.readOrWriteFields(codec);
+        curtailmentBudget.readOrWriteFields(codec);
+        expiryBudget.readOrWriteFields(codec);
     }
 }

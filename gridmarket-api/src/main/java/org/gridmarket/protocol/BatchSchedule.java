@@ -8,7 +8,7 @@ import java.util.concurrent.TimeUnit;
  *
  * @param originNanos the start of any one round
  */
-public record Rounds(long originNanos, long intervalNanos) {
+public record BatchSchedule(long originNanos, long intervalNanos) {
 
     private static final long MILLISECOND_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
@@ -23,13 +23,14 @@ public record Rounds(long originNanos, long intervalNanos) {
     }
 
     /** Returns the instants at which a batch should reach a leader. The margin covers timers and a queue of other batches. */
-    public Rounds getLeaderArrivals() {
-        return new Rounds(originNanos - MILLISECOND_NANOS - intervalNanos / 16, intervalNanos);
+    public BatchSchedule getLeaderArrivals() {
+        return new BatchSchedule(originNanos - MILLISECOND_NANOS - intervalNanos / 16, intervalNanos);
     }
 
     /** Returns the instants at which a batch should reach a gateway, which needs time to route it. */
-    public Rounds getGatewayArrivals() {
-        return new Rounds(getLeaderArrivals().originNanos - 2 * MILLISECOND_NANOS - intervalNanos / 8, intervalNanos);
+    public BatchSchedule getGatewayArrivals() {
+        return new BatchSchedule(
+                getLeaderArrivals().originNanos - 2 * MILLISECOND_NANOS - intervalNanos / 8, intervalNanos);
     }
 
     /** Returns the time from a batch's arrival at a gateway or a relay to the latest start of its round. */

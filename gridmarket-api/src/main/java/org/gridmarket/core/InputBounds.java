@@ -5,7 +5,7 @@ import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 
 /** The bounds on all input. They lie above real use, and keep every product of two quantities inside a long. */
-public final class Limits {
+public final class InputBounds {
     /** The length of a node, device, home or order id, in UTF-8 bytes. */
     public static final int MAX_ID_BYTES = 128;
 
@@ -37,7 +37,7 @@ public final class Limits {
     /** The longest time between two log entries of a shard that has a leader. */
     public static final int TICK_MILLIS = 250;
 
-    private Limits() {}
+    private InputBounds() {}
 
     public static void checkId(String field, String id) {
         if (id.isEmpty()) {

@@ -6,7 +6,7 @@ import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
 import org.gridmarket.core.IntegerMath;
-import org.gridmarket.core.allowance.Boundary;
+import org.gridmarket.core.allowance.AllowanceState;
 import org.gridmarket.core.allowance.Row;
 import org.gridmarket.core.network.Direction;
 import org.gridmarket.core.order.OrderTable;
@@ -25,7 +25,7 @@ import org.gridmarket.core.time.Horizon;
  * <p>While anything waits, a row that has been full reopens only in a pass over the queue. Freed headroom therefore goes
  * to the highest rank, and not to whoever sends the next command. So does a row that has had too little for an order's minimum power.
  */
-final class Offers {
+final class SlotAvailability {
     /** The bits of a row's state that hold the number of service levels, from gold, that can book. */
     private static final int OPEN_LEVEL_COUNT = 3;
 
@@ -48,7 +48,7 @@ final class Offers {
     private static final int MAX_IDLE_PERCENT = 10;
     private static final int MAX_IDLE_PERCENT_AT_GATE = 2;
 
-    private final Boundary boundary;
+    private final AllowanceState allowanceState;
     private final Horizon horizon;
     private final MarketMaker maker;
     private final EnergyPricer energy;
@@ -58,7 +58,7 @@ final class Offers {
     private final AllocationPolicy policy;
     private final ScanTimer queueTimer;
     private final Table rows;
-    /** By row, the cost at the {@linkplain Boundary#getEnergyPrice copied energy price}. */
+    /** By row, the cost at the {@linkplain AllowanceState#getEnergyPrice copied energy price}. */
     private final int[] costs;
 
     private byte[] states;
@@ -76,8 +76,8 @@ final class Offers {
     /** The second result of {@link #countOpenLevels}: the headroom of the lowest open level. */
     private long lowestLevelHeadroom;
 
-    Offers(
-            Boundary boundary,
+    SlotAvailability(
+            AllowanceState allowanceState,
             MarketMaker maker,
             EnergyPricer energy,
             QuoteHistory quotes,
@@ -88,13 +88,13 @@ final class Offers {
         this.policy = policy;
         this.queueTimer = queueTimer;
         this.quotes = quotes;
-        this.boundary = boundary;
+        this.allowanceState = allowanceState;
         this.maker = maker;
         this.energy = energy;
         this.positions = positions;
         this.orders = orders;
-        horizon = boundary.getHorizon();
-        rows = boundary.getRows();
+        horizon = allowanceState.getHorizon();
+        rows = allowanceState.getRows();
         costs = new int[horizon.getRowCount()];
         awaitedWatts = new int[horizon.getRowCount()];
         states = new byte[horizon.getRowCount()];
@@ -110,7 +110,7 @@ final class Offers {
     }
 
     int getCost(int[] currentCosts, int row) {
-        return currentCosts[row] == Boundary.NO_PRICE ? costs[row] : currentCosts[row];
+        return currentCosts[row] == AllowanceState.NO_PRICE ? costs[row] : currentCosts[row];
     }
 
     boolean isOpenTo(int row, int level) {
@@ -150,7 +150,9 @@ final class Offers {
 
     /** Returns the most headroom that {@code row} can get without relief, once the holdback has ended. */
     long getReachableWatts(int row) {
-        return boundary.canReachRoot() ? boundary.getMaxFlow(row) - positions.getFloor(row) : getFreeWatts(row);
+        return allowanceState.canReachRoot()
+                ? allowanceState.getMaxFlow(row) - positions.getFloor(row)
+                : getFreeWatts(row);
     }
 
     /** Notes whether the headroom of {@code row} has stopped a release at its order's minimum power. */
@@ -169,8 +171,8 @@ final class Offers {
 
     private boolean blocksMinimum(int row) {
         return (states[row] & (MINIMUM_AWAITED | RELEASE_AT_MINIMUM)) != 0
-                && boundary.isOpen(row)
-                && boundary.isOpen(Horizon.toOppositeRow(row));
+                && allowanceState.isOpen(row)
+                && allowanceState.isOpen(Horizon.toOppositeRow(row));
     }
 
     /** Must precede a command. A row does not close at once, because the command that frees it may have been checked against it. */
@@ -211,14 +213,14 @@ final class Offers {
 
     /** Returns the power that {@code level} may still book in {@code row}. */
     long getHeadroom(int row, int level) {
-        return computeHeadroom(row, level, boundary.getTradingLimit(row), positions.getFloor(row));
+        return computeHeadroom(row, level, allowanceState.getTradingLimit(row), positions.getFloor(row));
     }
 
     private long computeHeadroom(int row, int level, long tradingLimit, long floor) {
         long limit = policy.applyHoldback(tradingLimit, Horizon.toSlot(row), level);
-        if (boundary.isClaimedAbove(row, level, floor)) {
+        if (allowanceState.isClaimedAbove(row, level, floor)) {
             // What an opposite fill on this feeder offsets takes no headroom from a claim, unless it is pledged.
-            boolean isPledged = Math.min(boundary.getAllowance(row), boundary.getTarget(row)) < 0;
+            boolean isPledged = Math.min(allowanceState.getAllowance(row), allowanceState.getTarget(row)) < 0;
             limit = Math.min(limit, isPledged ? floor : 0);
         }
         return limit - floor;
@@ -228,10 +230,10 @@ final class Offers {
     void refresh(int slot) {
         int importRow = Horizon.toRow(slot, Direction.IMPORT);
         int exportRow = Horizon.toRow(slot, Direction.EXPORT);
-        if (boundary.isOpen(importRow)) {
+        if (allowanceState.isOpen(importRow)) {
             int importRent = maker.getQuotedRent(importRow);
             int exportRent = maker.getQuotedRent(exportRow);
-            int price = boundary.getEnergyPrice(importRow) + importRent - exportRent;
+            int price = allowanceState.getEnergyPrice(importRow) + importRent - exportRent;
             if (price != costs[importRow]
                     || importRent + 1 != rows.get(importRow, Row.QUOTED_RENT)
                     || exportRent + 1 != rows.get(exportRow, Row.QUOTED_RENT)) {
@@ -240,9 +242,10 @@ final class Offers {
                 quoteRent(importRow, importRent);
             }
             long freeWatts = refreshRow(importRow, price)
-                    + refreshRow(exportRow, maker.computeNetRent(exportRow, 0) - boundary.getEnergyPrice(exportRow));
+                    + refreshRow(
+                            exportRow, maker.computeNetRent(exportRow, 0) - allowanceState.getEnergyPrice(exportRow));
             // After clock skew the import row can open first.
-            crossingSlots.set(slot, freeWatts < MAX_CROSSING_HEADROOM_WATTS && boundary.isOpen(exportRow));
+            crossingSlots.set(slot, freeWatts < MAX_CROSSING_HEADROOM_WATTS && allowanceState.isOpen(exportRow));
         }
     }
 
@@ -266,7 +269,7 @@ final class Offers {
 
     /** Returns the headroom of {@code row} without holdback. */
     long getFreeWatts(int row) {
-        return Math.max(0, boundary.getTradingLimit(row) - positions.getFloor(row));
+        return Math.max(0, allowanceState.getTradingLimit(row) - positions.getFloor(row));
     }
 
     /** Returns the first slot from {@code slot} on with almost no headroom in either direction, or -1. */
@@ -276,7 +279,7 @@ final class Offers {
 
     /** Returns the row's {@linkplain #getFreeWatts free power}. */
     private long refreshRow(int row, int cost) {
-        long tradingLimit = boundary.getTradingLimit(row);
+        long tradingLimit = allowanceState.getTradingLimit(row);
         long floor = positions.getFloor(row);
         int openLevelCount = countOpenLevels(row, tradingLimit, floor);
         int state = states[row];
@@ -290,7 +293,7 @@ final class Offers {
         // A fill that lifts the floor above the gold floor ends a claim, so the headroom that is left may be new.
         boolean better = cost < costs[row]
                 || smallWatts > oldSmallWatts
-                || (smallWatts != oldSmallWatts && boundary.getGoldFloor(row) != Integer.MIN_VALUE);
+                || (smallWatts != oldSmallWatts && allowanceState.getGoldFloor(row) != Integer.MIN_VALUE);
         rows.set(row, Row.SMALL_HEADROOM_WATTS, smallWatts);
         costs[row] = cost;
         if (waiting && (openLevelCount > oldOpenLevelCount || (openLevelCount > 0 && better))) {
@@ -318,10 +321,11 @@ final class Offers {
      * Under a claim, that is only what the feeder offsets. The room that an order leaves depends on the maximum flow.
      */
     void checkUntrackedHeadroom(int row, int oldMaxFlow) {
-        boolean isOffsetUnderClaim = boundary.getClaimFlags(row) != 0 && positions.getFloor(row) < 0;
+        boolean isOffsetUnderClaim = allowanceState.getClaimFlags(row) != 0 && positions.getFloor(row) < 0;
         if (isOpenTo(row, 0)
                 && isAwaited(row)
-                && (isOffsetUnderClaim || ((states[row] & WATCHED) != 0 && boundary.getMaxFlow(row) != oldMaxFlow))) {
+                && (isOffsetUnderClaim
+                        || ((states[row] & WATCHED) != 0 && allowanceState.getMaxFlow(row) != oldMaxFlow))) {
             improvedRows.set(row);
             queueTimer.request(ScanPriority.ROUTINE);
         }
@@ -335,7 +339,7 @@ final class Offers {
         }
         long headroomPercent = getHeadroom(row, Math.min(oldOpenLevelCount, openLevelCount - 1))
                 * 100
-                / Math.max(1, boundary.getTradingLimit(row));
+                / Math.max(1, allowanceState.getTradingLimit(row));
         return headroomPercent >= (atGate ? MAX_IDLE_PERCENT_AT_GATE : MAX_IDLE_PERCENT)
                 ? ScanPriority.PROMPT
                 : ScanPriority.ROUTINE;
@@ -347,16 +351,16 @@ final class Offers {
     }
 
     private int countOpenLevels(int row) {
-        return countOpenLevels(row, boundary.getTradingLimit(row), positions.getFloor(row));
+        return countOpenLevels(row, allowanceState.getTradingLimit(row), positions.getFloor(row));
     }
 
     /** Sets {@link #lowestLevelHeadroom} if the result is positive. */
     private int countOpenLevels(int row, long tradingLimit, long floor) {
         int minWatts = getMinOpenWatts(Horizon.toSlot(row));
-        if (tradingLimit - floor < minWatts || !boundary.isOpen(row) || boundary.isHeld()) {
+        if (tradingLimit - floor < minWatts || !allowanceState.isOpen(row) || allowanceState.isHeld()) {
             return 0;
         }
-        int count = boundary.getOpenLevelCount(row);
+        int count = allowanceState.getOpenLevelCount(row);
         for (; count > 0; count--) {
             lowestLevelHeadroom = computeHeadroom(row, count - 1, tradingLimit, floor);
             if (lowestLevelHeadroom >= minWatts) {
@@ -411,16 +415,16 @@ final class Offers {
         return costs[Horizon.toRow(slot, Direction.IMPORT)];
     }
 
-    void transfer(Codec codec) {
-        codec.transferInts(costs, costs.length);
-        states = codec.transfer(states);
-        codec.transferBits(improvedRows);
-        codec.transferBits(crossingSlots);
+    void readOrWriteFields(Codec codec) {
+        codec.readOrWriteInts(costs, costs.length);
+        states = codec.readOrWriteField(states);
+        codec.readOrWriteBits(improvedRows);
+        codec.readOrWriteBits(crossingSlots);
         if (codec.getVersion() > 2) {
-            codec.transferBits(reachedRows);
+            codec.readOrWriteBits(reachedRows);
             for (int row = 0; row < states.length; row++) {
                 if ((states[row] & MINIMUM_AWAITED) != 0) {
-                    awaitedWatts[row] = codec.transfer(awaitedWatts[row]);
+                    awaitedWatts[row] = codec.readOrWriteField(awaitedWatts[row]);
                 }
             }
         }

@@ -16,12 +16,12 @@ import org.gridmarket.replication.storage.ReplicaStorage;
 import org.jspecify.annotations.Nullable;
 
 /** The reports that a starting replica has collected, including its own, and the rules for when they suffice. */
-public final class ReportSet {
+public final class PeerLogStates {
     private final String nodeId;
     private final Map<String, ProbeReport> reports = new HashMap<>();
     private Collection<String> assignedMembers = List.of();
 
-    public ReportSet(String nodeId, ProbeReport ownReport) {
+    public PeerLogStates(String nodeId, ProbeReport ownReport) {
         this.nodeId = nodeId;
         reports.put(nodeId, ownReport);
     }
@@ -92,7 +92,7 @@ public final class ReportSet {
         return new RejoinTarget(
                 counted.stream().mapToLong(ProbeReport::getTerm).max().orElse(0),
                 counted.stream()
-                        .map(ReportSet::getPosition)
+                        .map(PeerLogStates::getPosition)
                         .max(Comparator.naturalOrder())
                         .orElse(LogPosition.EMPTY));
     }
@@ -128,7 +128,7 @@ public final class ReportSet {
     }
 
     private GroupMembership getNewestMembership() {
-        return Collections.max(reports.values(), Comparator.comparing(ReportSet::getPosition))
+        return Collections.max(reports.values(), Comparator.comparing(PeerLogStates::getPosition))
                 .getMembership();
     }
 

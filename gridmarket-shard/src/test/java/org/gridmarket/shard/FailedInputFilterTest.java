@@ -8,7 +8,7 @@ import org.gridmarket.protocol.v1.log.SnapshotHeader;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-class InputGuardTest {
+class FailedInputFilterTest {
     private static final long FINGERPRINT = 42;
 
     @ParameterizedTest
@@ -16,7 +16,7 @@ class InputGuardTest {
     void quarantineSurvivesASnapshotButNotAnUpgrade(boolean isUpgrade) {
         SkippedInputs skipped = new SkippedInputs();
         skipped.add(SkippedInput.newBuilder().setIndex(1).setStep(0).build());
-        InputGuard guard = new InputGuard(skipped, SnapshotHeader.getDefaultInstance());
+        FailedInputFilter guard = new FailedInputFilter(skipped, SnapshotHeader.getDefaultInstance());
         guard.startEntry(1);
         assertThat(guard.admitNext(FINGERPRINT, Long::longValue)).isFalse();
         SnapshotHeader.Builder header = guard.addToSnapshotHeader(SnapshotHeader.newBuilder());
@@ -24,7 +24,7 @@ class InputGuardTest {
             header.setQuarantineRulesVersion(MarketShard.RULES_VERSION - 1);
         }
 
-        InputGuard restored = new InputGuard(skipped, header.build());
+        FailedInputFilter restored = new FailedInputFilter(skipped, header.build());
         restored.startEntry(2);
 
         assertThat(restored.admitNext(FINGERPRINT, Long::longValue)).isEqualTo(isUpgrade);

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * Executes changes to one order's schedule, and is the only writer of positions and money. A transaction is {@link
  * #begin}, any number of {@link #increase} and {@link #reduce}, {@link #commit}, and usually {@link #emit}.
  */
-final class Trader {
+final class ScheduleUpdater {
     private final Book book;
     private final OrderTable orders;
     private final Horizon horizon;
@@ -35,12 +35,12 @@ final class Trader {
     private int oldLevel;
     private boolean oldReleasePending;
 
-    Trader(Book book) {
+    ScheduleUpdater(Book book) {
         this.book = book;
         orders = book.orders;
         horizon = book.horizon;
-        schedule = book.workspace.schedule;
-        event = book.workspace.event;
+        schedule = book.scratch.schedule;
+        event = book.scratch.event;
     }
 
     /** Loads the order's undelivered fills. A fill that has ended inside the current slot returns its headroom. */
@@ -59,7 +59,7 @@ final class Trader {
         if (schedule.size() > 0 && schedule.getStart(0) < nowSecond) {
             int slot = horizon.getSlot(nowSecond);
             int oldWatts = getPartSlotWatts(slot);
-            recordDeliveredFloors(order, slot, nowSecond);
+            recordDeliveredPriceBounds(order, slot, nowSecond);
             recordTrimmedFills(order, nowSecond);
             schedule.dropBefore(nowSecond);
             int watts = oldWatts == 0 ? 0 : getPartSlotWatts(slot) - oldWatts;
@@ -70,10 +70,10 @@ final class Trader {
         }
     }
 
-    private void recordDeliveredFloors(int order, int slot, long nowSecond) {
+    private void recordDeliveredPriceBounds(int order, int slot, long nowSecond) {
         for (int fill = 0; fill < schedule.size() && schedule.getStart(fill) < nowSecond; fill++) {
             if (schedule.getStart(fill) >= horizon.getStartSecond(slot) && schedule.getEnergyWh(fill) > 0) {
-                book.deliveredFloors.addFloor(
+                book.deliveredPriceBounds.addFloor(
                         horizon.toEpochSlot(slot),
                         orders.getHome(order),
                         orders.getDirection(order),
@@ -140,7 +140,7 @@ final class Trader {
                 reducedWatts = heldWatts;
             } else if (kind == FillKind.RELEASE && heldWatts >= orders.getMinWatts(order)) {
                 reducedWatts = (long) heldWatts - orders.getMinWatts(order);
-                book.offers.setReleaseAtMinimum(
+                book.availability.setReleaseAtMinimum(
                         Horizon.toRow(slot, orders.getDirection(order).getOpposite()), true);
             }
         }
@@ -215,8 +215,8 @@ final class Trader {
                 horizon.getSlot(schedule.getStart(fill)),
                 orders.getDirection(order).getOpposite());
         long limit = kind == FillKind.CURTAILMENT
-                ? book.boundary.getUnwindLimit(row, book.positions.isEmpty(row))
-                : book.boundary.getTradingLimit(row);
+                ? book.allowanceState.getUnwindLimit(row, book.positions.isEmpty(row))
+                : book.allowanceState.getTradingLimit(row);
         long partSlotWatts = kind == FillKind.CURTAILMENT
                 ? book.partSlotLimits.getUnwindWatts(row)
                 : book.partSlotLimits.getCapacityWatts(row) - book.positions.getWatts(row);
@@ -242,7 +242,7 @@ final class Trader {
     private void change(int order, int slot, int fill, int newWatts, FillKind kind, boolean crossed, int surplusWh) {
         int energyWh = computeChangeWh(fill, newWatts);
         long minAmount = kind == FillKind.FILL
-                ? (long) book.workspace.homeBookings.getCostFloor(slot) * energyWh
+                ? (long) book.scratch.homeBookings.getCostFloor(slot) * energyWh
                 : -removePaidEnergy(order, fill, -energyWh);
         if (kind == FillKind.FILL && !crossed) {
             recordMarginalCosts(order, slot, fill, energyWh);
@@ -269,7 +269,7 @@ final class Trader {
         schedule.getPrices().beginTrade(fill, 0, orders.getMaxCost(order));
         int row = Horizon.toRow(slot, orders.getDirection(order));
         for (long startWh = 0; startWh < energyWh; ) {
-            int cost = Math.max(book.maker.computeCost(row, startWh), book.workspace.homeBookings.getCostFloor(slot));
+            int cost = Math.max(book.maker.computeCost(row, startWh), book.scratch.homeBookings.getCostFloor(slot));
             long flatWh = book.maker.limitByCost(row, energyWh, cost);
             long endWh = flatWh > startWh ? flatWh : energyWh;
             if (endWh - startWh < energyWh || schedule.getEnergyWh(fill) > 0) {
@@ -317,7 +317,7 @@ final class Trader {
         int energyWh = computeChangeWh(fill, newWatts);
         int importWh = orders.getDirection(order).getSign() * energyWh;
         long value = (long) importWh * Horizon.toDirection(congestedRow).getSign() * lot.cost();
-        long amount = Math.max(value, (long) book.workspace.homeBookings.getCostFloor(slot) * energyWh);
+        long amount = Math.max(value, (long) book.scratch.homeBookings.getCostFloor(slot) * energyWh);
         long[] oldAccounts = book.beginPosting(slot);
         book.ledger.postDevice(slot, orders.getDirection(order), amount);
         long energyAmount = book.energy.tradeRelief(slot, importWh, lot.energyPrice(), request.movesLoad());
@@ -365,7 +365,7 @@ final class Trader {
         book.ledger.postDevice(slot, Direction.IMPORT, amount);
         book.ledger.postPremium(slot, request.depth(), amount - loss);
         book.emitPosting(slot, oldAccounts, 0, false);
-        book.offers.refresh(slot);
+        book.availability.refresh(slot);
         return amount;
     }
 
@@ -408,7 +408,7 @@ final class Trader {
         int row = Horizon.toRow(slot, orders.getDirection(order));
         int oppositeRow = Horizon.toOppositeRow(row);
         book.positions.add(row, orders.getLevel(order), watts, givesRelief);
-        book.offers.refresh(slot);
+        book.availability.refresh(slot);
         book.markRowChanged(row);
         book.markRowChanged(oppositeRow);
         if (watts < 0 && !book.hasReportedQueue(row)) {
@@ -420,7 +420,7 @@ final class Trader {
     /** A lower fill frees the device's rating, and lifts the cost floor of the home's opposite orders. */
     private void wakeSiblings(int order, int slot) {
         if (mayHaveQueuedSibling(order)) {
-            book.offers.markImproved(slot, slot + 1, ScanPriority.ROUTINE);
+            book.availability.markImproved(slot, slot + 1, ScanPriority.ROUTINE);
             for (QueueChanges changes : book.queueChanges) {
                 changes.record(slot, slot + 1, 0);
             }
@@ -428,9 +428,9 @@ final class Trader {
     }
 
     private void checkPosition(int row) {
-        if (book.positions.getWatts(row) > book.boundary.getSafeLimit(row)) {
+        if (book.positions.getWatts(row) > book.allowanceState.getSafeLimit(row)) {
             throw new IllegalStateException("feeder '" + book.feederId + "' sold " + book.positions.getWatts(row)
-                    + " W in row " + row + ", above the safe limit of " + book.boundary.getSafeLimit(row) + " W");
+                    + " W in row " + row + ", above the safe limit of " + book.allowanceState.getSafeLimit(row) + " W");
         }
     }
 
@@ -498,7 +498,7 @@ final class Trader {
 
     /** Emits the committed transaction as one event. */
     void emit(int order, EventType type, @Nullable Command command) {
-        ReleasePlan plan = book.workspace.releasePlan;
+        ReleasePlan plan = book.scratch.releasePlan;
         boolean pending = orders.isReleasePending(order) && plan.compute(orders, order, schedule);
         event.setOrder(
                 command == null ? orders.getId(order) : command.orderId(),

@@ -10,10 +10,10 @@ import org.gridmarket.protocol.EventFields;
 import org.gridmarket.protocol.v1.log.HandoffState;
 
 /** The end of each device's chain of copied events, while the device's feeder is still on the source. */
-final class CopiedChains {
+final class CopiedEventPositions {
     private final Map<String, HandoffState.Chain> chainsByDeviceId = new LinkedHashMap<>();
 
-    CopiedChains(List<HandoffState.Chain> chains) {
+    CopiedEventPositions(List<HandoffState.Chain> chains) {
         chains.forEach(chain -> chainsByDeviceId.put(chain.getDeviceId(), chain));
     }
 

@@ -2,8 +2,8 @@ package org.gridmarket.core.allowance;
 
 import java.util.BitSet;
 import java.util.Objects;
+import org.gridmarket.core.InputBounds;
 import org.gridmarket.core.IntegerMath;
-import org.gridmarket.core.Limits;
 import org.gridmarket.core.config.Parameter;
 import org.gridmarket.core.migration.LegacySlices;
 import org.gridmarket.core.network.Direction;
@@ -16,7 +16,7 @@ import org.gridmarket.core.time.Horizon;
  * What a market may do, as set from above: its allowance, target and boundary price, combined with its own capacity.
  * All powers are in W, in the direction of the row.
  */
-public final class Boundary {
+public final class AllowanceState {
     public static final int NO_PRICE = Integer.MIN_VALUE;
 
     /** Hears of each slot whose energy price has changed. */
@@ -38,7 +38,7 @@ public final class Boundary {
     private int unconfirmedEpoch;
     private RecoveryPhase recoveryPhase = RecoveryPhase.NONE;
 
-    public Boundary(NetworkNode node, int depth, Horizon horizon) {
+    public AllowanceState(NetworkNode node, int depth, Horizon horizon) {
         this.horizon = horizon;
         this.depth = depth;
         rows = new Table(horizon.getRowCount(), Row.COLUMN_COUNT);
@@ -173,7 +173,7 @@ public final class Boundary {
 
     /** Returns granted minus released. A root needs no grant. */
     public long getAllowance(int row) {
-        return isRoot() ? Limits.MAX_FLEXIBLE_WATTS : rows.getLong(row, Row.ALLOWANCE);
+        return isRoot() ? InputBounds.MAX_FLEXIBLE_WATTS : rows.getLong(row, Row.ALLOWANCE);
     }
 
     public int getTarget(int row) {
@@ -279,7 +279,7 @@ public final class Boundary {
 
     private long capByAllowance(int row, long watts) {
         return recoveryPhase == RecoveryPhase.SYNCHRONIZING
-                ? -Limits.MAX_FLEXIBLE_WATTS
+                ? -InputBounds.MAX_FLEXIBLE_WATTS
                 : Math.min(getAllowance(row), watts);
     }
 
@@ -430,7 +430,7 @@ public final class Boundary {
                 row,
                 Row.GRANTED_LIMIT,
                 suspended
-                        ? -Limits.MAX_FLEXIBLE_WATTS
+                        ? -InputBounds.MAX_FLEXIBLE_WATTS
                         : (int) IntegerMath.clamp(getAllowance(row), Integer.MIN_VALUE, getTarget(row)));
     }
 
@@ -445,18 +445,18 @@ public final class Boundary {
         return rows.prefetchRow(row) + rows.prefetchRow(row + 1);
     }
 
-    public void transfer(Codec codec) {
-        rows.transferColumns(codec, Row.COLUMN_COUNT + LegacySlices.countRowColumns(codec));
-        capacity.transfer(codec);
-        link.transfer(codec);
-        recoveryPhase = recoveryPhase.transfer(codec);
+    public void readOrWriteFields(Codec codec) {
+        rows.readOrWriteColumns(codec, Row.COLUMN_COUNT + LegacySlices.countRowColumns(codec));
+        capacity.readOrWriteFields(codec);
+        link.readOrWriteFields(codec);
+        recoveryPhase = recoveryPhase.readOrWriteFields(codec);
         if (codec.getVersion() == 3) {
             LegacySlices.skipDeferredRecalls(codec);
             copyAllFromLink();
         }
         if (codec.getVersion() > 3) {
-            unconfirmedEpoch = codec.transfer(unconfirmedEpoch);
-            ratingWatts = codec.transfer(ratingWatts);
+            unconfirmedEpoch = codec.readOrWriteField(unconfirmedEpoch);
+            ratingWatts = codec.readOrWriteField(ratingWatts);
         }
     }
 }

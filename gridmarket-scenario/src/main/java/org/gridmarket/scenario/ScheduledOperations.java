@@ -23,11 +23,11 @@ import org.gridmarket.core.network.FileRow;
 import org.gridmarket.core.pricing.SlotSupply;
 
 /** Prepares a scenario's supply and limit rows for a cluster, which may receive them late or more than once. */
-public final class Timetable {
+public final class ScheduledOperations {
     /** Keeps an operation below the message size limit when every slot has the maximum number of tranches. */
     private static final int MAX_SLOTS_PER_PUBLICATION = 288;
 
-    private Timetable() {}
+    private ScheduledOperations() {}
 
     /** Returns a hash of the rows of events.csv. */
     public static long hashLimitRows(Scenario scenario) {

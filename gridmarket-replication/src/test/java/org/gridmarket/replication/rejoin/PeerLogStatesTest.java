@@ -8,10 +8,10 @@ import org.gridmarket.replication.proto.ProbeReport;
 import org.gridmarket.replication.storage.LogPosition;
 import org.junit.jupiter.api.Test;
 
-class ReportSetTest {
+class PeerLogStatesTest {
     @Test
     void memberNeedsEveryOtherMember() {
-        ReportSet reports = new ReportSet("a", ProbeReport.getDefaultInstance());
+        PeerLogStates reports = new PeerLogStates("a", ProbeReport.getDefaultInstance());
         reports.addReport("b", createReport(9, 2, 40, "a", "b", "c"));
         assertThat(reports.isSufficient()).isFalse();
 
@@ -23,7 +23,7 @@ class ReportSetTest {
 
     @Test
     void followsNewestMembershipAndIgnoresRetiredReplica() {
-        ReportSet reports = new ReportSet("a", createReport(1, 1, 1, "a", "b", "c"));
+        PeerLogStates reports = new PeerLogStates("a", createReport(1, 1, 1, "a", "b", "c"));
         reports.addReport("c", createReport(99, 2, 10, "a", "b", "c"));
         reports.addReport("b", createReport(3, 3, 20, "a", "b", "d"));
         assertThat(reports.isSufficient()).isFalse();
@@ -37,7 +37,7 @@ class ReportSetTest {
 
     @Test
     void spareNeedsMajorityThatHasRejoined() {
-        ReportSet reports = new ReportSet("spare", ProbeReport.getDefaultInstance());
+        PeerLogStates reports = new PeerLogStates("spare", ProbeReport.getDefaultInstance());
         ProbeReport probing = createReport(2, 2, 5, "a", "b", "c");
         ProbeReport rejoined = probing.toBuilder().setRejoined(true).build();
         reports.addReport("a", rejoined);

@@ -17,7 +17,7 @@ import org.gridmarket.core.time.Horizon;
  * sell, with a queued sell or the release of a buy. Both have the same power for the rest of the slot, so no flow changes.
  * While a release is pending, headroom that is too small for a minimum power counts as none.
  */
-final class Crosser {
+final class OppositeOrderMatcher {
     /** A trade costs as much as reading this many orders. */
     private static final int TRADE_COST = 4;
 
@@ -31,7 +31,7 @@ final class Crosser {
     private final OrderTable orders;
     private final Horizon horizon;
     private final Schedule schedule;
-    private final Trader trader;
+    private final ScheduleUpdater scheduleUpdater;
     private final Matcher matcher;
     private final Releaser releaser;
 
@@ -44,19 +44,19 @@ final class Crosser {
     /** The trades of the running step. It outlives no input. */
     private int stepTradeCount;
 
-    Crosser(Book book, Trader trader, Matcher matcher, Releaser releaser) {
+    OppositeOrderMatcher(Book book, ScheduleUpdater scheduleUpdater, Matcher matcher, Releaser releaser) {
         this.book = book;
-        this.trader = trader;
+        this.scheduleUpdater = scheduleUpdater;
         this.matcher = matcher;
         this.releaser = releaser;
         orders = book.orders;
         horizon = book.horizon;
-        schedule = book.workspace.schedule;
+        schedule = book.scratch.schedule;
     }
 
     /** Starts or continues a sweep over the slots. Each step reads the whole book, so the shard's budget can interrupt it. */
     void crossQueues() {
-        WorkBudget budget = book.workspace.crossingBudget;
+        WorkBudget budget = book.scratch.crossingBudget;
         changedDuringSweep &= nextSlot > 0;
         nextSlot = findSlot(Math.max(nextSlot, Horizon.toSlot(horizon.getFirstTradingRow())));
         while (nextSlot >= 0 && !budget.isExhausted()) {
@@ -64,7 +64,7 @@ final class Crosser {
             crossSlot(nextSlot);
             budget.consume(orders.getRowCount() + stepTradeCount * TRADE_COST);
             if (book.energy.finishCrossing(nextSlot)) {
-                book.offers.refresh(nextSlot);
+                book.availability.refresh(nextSlot);
             }
             nextSlot = findSlot(isStepFull() ? nextSlot : nextSlot + 1);
         }
@@ -81,10 +81,10 @@ final class Crosser {
         if (!orders.isAnyWaiting(Direction.IMPORT) || !orders.isAnyWaiting(Direction.EXPORT)) {
             return -1;
         }
-        int fullSlot = book.offers.findCrossingSlot(firstSlot);
+        int fullSlot = book.availability.findCrossingSlot(firstSlot);
         int endSlot = fullSlot < 0 ? Horizon.toSlot(horizon.getRowCount()) : fullSlot;
         for (int slot = firstSlot; slot < endSlot && orders.getReleasePendingCount() > 0; slot++) {
-            if (book.offers.isBlockedByMinimum(slot)) {
+            if (book.availability.isBlockedByMinimum(slot)) {
                 return slot;
             }
         }
@@ -100,18 +100,18 @@ final class Crosser {
         changedDuringSweep = hasUnfinishedSweep();
     }
 
-    void transfer(Codec codec) {
+    void readOrWriteFields(Codec codec) {
         if (codec.getVersion() > 2) {
-            nextSlot = codec.transfer(nextSlot);
-            changedDuringSweep = codec.transfer(changedDuringSweep);
+            nextSlot = codec.readOrWriteField(nextSlot);
+            changedDuringSweep = codec.readOrWriteField(changedDuringSweep);
         }
     }
 
     private void crossSlot(int slot) {
         long start = Math.max(horizon.getStartSecond(slot), horizon.getTradingSecond());
-        book.offers.setReleaseAtMinimum(Horizon.toRow(slot, Direction.IMPORT), false);
-        book.offers.setReleaseAtMinimum(Horizon.toRow(slot, Direction.EXPORT), false);
-        RankedOrders candidates = book.workspace.rankedOrders;
+        book.availability.setReleaseAtMinimum(Horizon.toRow(slot, Direction.IMPORT), false);
+        book.availability.setReleaseAtMinimum(Horizon.toRow(slot, Direction.EXPORT), false);
+        RankedOrders candidates = book.scratch.rankedOrders;
         candidates.select(book, order -> computeImportChange(order, slot, start) != 0);
         int importIndex = 0;
         int exportIndex = 0;
@@ -176,7 +176,7 @@ final class Crosser {
         return IntegerMath.clamp(
                 book.partSlotLimits.getCapacityWatts(row) - book.positions.getFloor(row),
                 0,
-                book.offers.getFreeWatts(row));
+                book.availability.getFreeWatts(row));
     }
 
     private void crossGroups(List<Reduction> buys, List<Reduction> sells, int slot, long start) {
@@ -277,7 +277,7 @@ final class Crosser {
     private long computeAddedWatts(int order, int slot, int freedWatts) {
         int row = Horizon.toRow(slot, orders.getDirection(order));
         if (!orders.isQueued(order)
-                || book.boundary.isHeld()
+                || book.allowanceState.isHeld()
                 || book.isOverloaded(row)
                 || isCurtailing(row)
                 || isCurtailing(Horizon.toOppositeRow(row))
@@ -288,14 +288,14 @@ final class Crosser {
             return 0;
         }
         book.readSchedule(order);
-        book.workspace.homeBookings.load(book, order);
-        book.workspace.homeBookings.assumeSiblingRelease(freedWatts);
+        book.scratch.homeBookings.load(book, order);
+        book.scratch.homeBookings.assumeSiblingRelease(freedWatts);
         return book.lacksFillMemory(order, slot) ? 0 : matcher.computeCrossableWatts(order, slot);
     }
 
     /** A curtailment can take opposite fills together. Crossing them again would undo it, and it would repeat without end. */
     private boolean isCurtailing(int row) {
-        return book.boundary.isTargetMandatory(row)
+        return book.allowanceState.isTargetMandatory(row)
                 || book.positions.getFloor(row) > Math.min(book.positions.getWatts(row), book.getCurtailmentLimit(row));
     }
 
@@ -307,18 +307,19 @@ final class Crosser {
         }
         long end = horizon.getEndSecond(slot);
         stepTradeCount++;
-        trader.begin(order);
-        book.workspace.homeBookings.load(book, order);
-        trader.increase(order, slot, start, (int) (end - start), schedule.getPeakWatts(start, end) + watts, true);
-        trader.commitAndEmitChanges(order, EventType.FILLED);
+        scheduleUpdater.begin(order);
+        book.scratch.homeBookings.load(book, order);
+        scheduleUpdater.increase(
+                order, slot, start, (int) (end - start), schedule.getPeakWatts(start, end) + watts, true);
+        scheduleUpdater.commitAndEmitChanges(order, EventType.FILLED);
     }
 
     private void release(int order, long start, int crossedWatts, int surplusWatts) {
         stepTradeCount++;
-        trader.begin(order);
-        trader.releaseCrossed(order, schedule.findFirstEndingAfter(start), crossedWatts, surplusWatts);
+        scheduleUpdater.begin(order);
+        scheduleUpdater.releaseCrossed(order, schedule.findFirstEndingAfter(start), crossedWatts, surplusWatts);
         orders.setDeferred(order, false);
         releaser.retryAll();
-        trader.commitAndEmitChanges(order, EventType.RELEASED);
+        scheduleUpdater.commitAndEmitChanges(order, EventType.RELEASED);
     }
 }
