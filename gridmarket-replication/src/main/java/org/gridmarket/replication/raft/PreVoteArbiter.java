@@ -2,38 +2,43 @@ package org.gridmarket.replication.raft;
 
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * Prevents split votes. Both followers of a dead leader time out together, and the library lets each grant the other's
- * pre-vote, so that both vote for themselves. Withholding a pre-vote never affects safety. Thread-safe.
- *
- * <p>Each rule applies once for each rival and term, because a rival that can send but not receive never stops asking.
+ * pre-vote, so that both vote for themselves. Here a replica that grants a pre-vote withdraws its own pending requests. Two
+ * replicas then cannot elect themselves on each other's grants, whatever the delays: each would have granted before it asked,
+ * and after the other asked. Withholding or ignoring a pre-vote never affects safety. Thread-safe.
  */
 final class PreVoteArbiter {
-    private static final int WINDOWS_PER_ELECTION_TIMEOUT = 4;
-    private static final int STANDBY_WAIT_WINDOWS = 2;
+    private static final int STANDBY_WAITS_PER_ELECTION_TIMEOUT = 2;
+
+    /** @param term the term that the sender would start */
+    record Request(long id, String peerId, long term) {}
 
     private final String nodeId;
-    private final long windowNanos;
-    private final Map<String, Long> arbitratedTermsByRivalId = new HashMap<>();
-    private long campaignEndNanos;
-    private long deferralEndNanos;
+    private final long electionTimeoutNanos;
+    private final Set<Request> pendingRequests = new HashSet<>();
+
+    /** The term of the last request to each peer, if it failed. */
+    private final Map<String, Long> failedTermsByPeerId = new HashMap<>();
+
+    private long requestCount;
     private long standbyAttemptNanos;
     private long standbyStartNanos;
 
     PreVoteArbiter(String nodeId, Duration electionTimeout, long nowNanos) {
         this.nodeId = nodeId;
-        this.windowNanos = electionTimeout.toNanos() / WINDOWS_PER_ELECTION_TIMEOUT;
-        this.campaignEndNanos = nowNanos;
-        this.deferralEndNanos = nowNanos;
-        this.standbyAttemptNanos = nowNanos - electionTimeout.toNanos();
+        this.electionTimeoutNanos = electionTimeout.toNanos();
+        this.standbyAttemptNanos = nowNanos - electionTimeoutNanos;
     }
 
     /** Returns whether a standby with deferred entries has waited long enough for the other follower to campaign first. */
     synchronized boolean hasStandbyWaited(long nowNanos) {
-        if (nowNanos - standbyAttemptNanos >= WINDOWS_PER_ELECTION_TIMEOUT * windowNanos) {
-            standbyStartNanos = nowNanos + STANDBY_WAIT_WINDOWS * windowNanos;
+        if (nowNanos - standbyAttemptNanos >= electionTimeoutNanos) {
+            standbyStartNanos = nowNanos + electionTimeoutNanos / STANDBY_WAITS_PER_ELECTION_TIMEOUT;
         }
         standbyAttemptNanos = nowNanos;
         return nowNanos - standbyStartNanos >= 0;
@@ -45,28 +50,35 @@ final class PreVoteArbiter {
         standbyStartNanos = nowNanos;
     }
 
-    /** Returns whether this replica may request a pre-vote, which it may not just after it has given way to a rival. */
-    synchronized boolean tryCampaign(long nowNanos) {
-        if (nowNanos - deferralEndNanos < 0) {
-            return false;
+    synchronized Request startRequest(String peerId, long term) {
+        Request request = new Request(requestCount++, peerId, term);
+        pendingRequests.add(request);
+        return request;
+    }
+
+    /** Returns whether a grant of {@code request} counts, which it does not if the request was withdrawn. */
+    synchronized boolean completeRequest(Request request, boolean hasFailed) {
+        if (hasFailed) {
+            failedTermsByPeerId.put(request.peerId(), request.term());
+        } else {
+            failedTermsByPeerId.remove(request.peerId());
         }
-        campaignEndNanos = nowNanos + windowNanos;
-        return true;
+        return pendingRequests.remove(request);
     }
 
     /**
-     * Returns whether a rival that could win may have this replica's pre-vote. Of two that campaign, the one with the more
-     * complete log proceeds, and with equal logs the lower id.
+     * Returns whether to refuse a rival with an equal log. If two requests cross, both would be withdrawn, so the lower id
+     * keeps its own, unless its requests to that rival fail.
      */
-    synchronized boolean tryDefer(String rivalId, long term, boolean isRivalAhead, long nowNanos) {
-        Long previousTerm = arbitratedTermsByRivalId.put(rivalId, term);
-        if (previousTerm != null && previousTerm == term) {
-            return true;
-        }
-        if (!isRivalAhead && nowNanos - campaignEndNanos < 0 && nodeId.compareTo(rivalId) < 0) {
-            return false;
-        }
-        deferralEndNanos = nowNanos + windowNanos;
-        return true;
+    synchronized boolean hasPrecedenceOver(String rivalId) {
+        long failedTerm = failedTermsByPeerId.getOrDefault(rivalId, 0L);
+        return nodeId.compareTo(rivalId) < 0
+                && pendingRequests.stream()
+                        .anyMatch(request -> request.peerId().equals(rivalId) && request.term() > failedTerm);
+    }
+
+    /** Withdraws the pending requests. It must precede the response that grants the pre-vote. */
+    synchronized void recordGrant() {
+        pendingRequests.clear();
     }
 }

@@ -138,12 +138,12 @@ public final class RaftEndpoint {
 
     void sendRequest(String peerId, Message request, Duration timeout, InvokeCallback callback) {
         LockSupport.unpark(sleepingThread);
-        // The library gives a vote the adjusted election timeout, which can be zero.
-        Duration responseTimeout = request instanceof RequestVoteRequest ? context.electionTimeout() : timeout;
-        OutgoingRequest outgoing = new OutgoingRequest(request, responseTimeout, callback);
-        if (!(request instanceof AppendEntriesRequest append)) {
+        OutgoingRequest outgoing = new OutgoingRequest(request, timeout, callback);
+        if (request instanceof RequestVoteRequest vote) {
+            requestVote(peerId, vote, callback);
+        } else if (!(request instanceof AppendEntriesRequest append)) {
             deferral.sendDeferred();
-            transmitRequest(peerId, request, responseTimeout, callback);
+            transmitRequest(peerId, request, timeout, callback);
         } else if (append.getEntriesCount() == 0) {
             logIndexesByFollowerId.put(peerId, append.getPrevLogIndex());
             deferral.setFollowerIds(listFollowerIds());
@@ -151,6 +151,28 @@ public final class RaftEndpoint {
             deferral.sendNow(peerId, outgoing);
         } else {
             deferral.sendEntries(peerId, getLastIndex(append), append.getData().size(), outgoing);
+        }
+    }
+
+    /** Uses the configured election timeout, because the library passes the adjusted one, which can be zero. */
+    private void requestVote(String peerId, RequestVoteRequest vote, InvokeCallback callback) {
+        deferral.sendDeferred();
+        if (!mayCampaign(vote)) {
+            CompletableFuture.runAsync(
+                    () -> callback.complete(null, new IOException("the replica is catching up, or defers to a rival")),
+                    executor);
+        } else if (vote.getPreVote()) {
+            PreVoteArbiter.Request request = arbiter.startRequest(peerId, vote.getTerm());
+            transmitRequest(peerId, vote, context.electionTimeout(), (response, error) -> {
+                boolean isValid = arbiter.completeRequest(request, error != null);
+                callback.complete(
+                        !isValid && response instanceof RequestVoteResponse result
+                                ? result.toBuilder().setGranted(false).build()
+                                : response,
+                        error);
+            });
+        } else {
+            transmitRequest(peerId, vote, context.electionTimeout(), callback);
         }
     }
 
@@ -193,13 +215,11 @@ public final class RaftEndpoint {
     }
 
     private void transmitRequest(String peerId, Message request, Duration timeout, InvokeCallback callback) {
-        CompletableFuture<ByteString> response =
-                isDiskStalled() || (request instanceof RequestVoteRequest vote && !mayCampaign(vote))
-                        ? CompletableFuture.failedFuture(
-                                new IOException("the replica has a stalled disk, is catching up, or defers to a rival"))
-                        : linksByPeerId
-                                .computeIfAbsent(peerId, this::createLink)
-                                .sendRequest(RaftMessages.encode(request), timeout);
+        CompletableFuture<ByteString> response = isDiskStalled()
+                ? CompletableFuture.failedFuture(new IOException("the replica has a stalled disk"))
+                : linksByPeerId
+                        .computeIfAbsent(peerId, this::createLink)
+                        .sendRequest(RaftMessages.encode(request), timeout);
         response.whenCompleteAsync(
                 (payload, error) -> {
                     try {
@@ -242,12 +262,10 @@ public final class RaftEndpoint {
     }
 
     private boolean mayCampaign(RequestVoteRequest vote) {
-        return gate.isOpen() && (!vote.getPreVote() || mayRequestPreVote(System.nanoTime()));
-    }
-
-    private boolean mayRequestPreVote(long nowNanos) {
-        return (!hasDeferredEntries.getAsBoolean() || arbiter.hasStandbyWaited(nowNanos))
-                && arbiter.tryCampaign(nowNanos);
+        return gate.isOpen()
+                && (!vote.getPreVote()
+                        || !hasDeferredEntries.getAsBoolean()
+                        || arbiter.hasStandbyWaited(System.nanoTime()));
     }
 
     public CompletableFuture<ByteString> handleRequest(String senderId, Message request) throws IOException {
@@ -305,8 +323,7 @@ public final class RaftEndpoint {
 
     private Message handleVoteRequest(String senderId, RequestVoteRequest vote) throws IOException {
         LogPosition candidatePosition = new LogPosition(vote.getLastLogTerm(), vote.getLastLogIndex());
-        boolean hasLeader = getLeaderId() != null;
-        requireGate(gate.allowsVote(candidatePosition, hasLeader));
+        requireGate(gate.allowsVote(candidatePosition, /* hasLeader= */ getLeaderId() != null));
         if (!vote.getPreVote()) {
             return castVote(vote);
         }
@@ -314,30 +331,45 @@ public final class RaftEndpoint {
             // The library dates a leader's own lease from its slowest follower, and would let that follower depose it.
             throw new IOException("the replica is the leader");
         }
-        int logOrder = candidatePosition.compareTo(context.storage().getLastPosition());
+        Message response = castPreVote(
+                senderId, vote, candidatePosition.compareTo(context.storage().getLastPosition()));
+        if (isGranted(response)) {
+            arbiter.recordGrant();
+        }
+        return response;
+    }
+
+    /** @param logOrder positive if the candidate's log is more complete than this replica's, and 0 if they are equal */
+    private Message castPreVote(String senderId, RequestVoteRequest vote, int logOrder) {
         if (logOrder < 0) {
             arbiter.recordRivalBehind(System.nanoTime());
-        }
-        boolean couldWin = (!hasLeader || leaderMonitor.isLeaderSuspected()) && logOrder >= 0;
-        if (couldWin && !arbiter.tryDefer(senderId, vote.getTerm(), logOrder > 0, System.nanoTime())) {
-            throw new IOException("the replica is campaigning itself, and has the lower node id");
-        }
-        if (couldWin && logOrder > 0 && !listFollowerIds().contains(senderId)) {
+        } else if (logOrder == 0 && arbiter.hasPrecedenceOver(senderId)) {
+            return createVoteResponse(false);
+        } else if (logOrder > 0
+                && (getLeaderId() == null || leaderMonitor.isLeaderSuspected())
+                && !listFollowerIds().contains(senderId)) {
             // The library refuses a candidate that this log does not name yet, although it may be the only one that can
             // win.
-            long term = getTerm();
-            return RequestVoteResponse.newBuilder()
-                    .setTerm(term)
-                    .setGranted(vote.getTerm() >= term)
-                    .build();
+            return createVoteResponse(vote.getTerm() >= getTerm());
         }
         return node.handlePreVoteRequest(vote);
+    }
+
+    private Message createVoteResponse(boolean isGranted) {
+        return RequestVoteResponse.newBuilder()
+                .setTerm(getTerm())
+                .setGranted(isGranted)
+                .build();
+    }
+
+    private static boolean isGranted(Message response) {
+        return response instanceof RequestVoteResponse result && result.getGranted();
     }
 
     private Message castVote(RequestVoteRequest vote) {
         boolean startsTerm = vote.getTerm() > getTerm();
         Message response = node.handleRequestVoteRequest(vote);
-        if (response instanceof RequestVoteResponse result && result.getGranted()) {
+        if (isGranted(response)) {
             leaderMonitor.recordGrantedVote();
         } else if (startsTerm) {
             leaderMonitor.recordRefusedCandidate(vote.getTerm());

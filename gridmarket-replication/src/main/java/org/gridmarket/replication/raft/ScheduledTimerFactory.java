@@ -24,7 +24,7 @@ import java.util.function.LongUnaryOperator;
  */
 @SPI(name = "gridmarket", priority = 1)
 public final class ScheduledTimerFactory extends DefaultRaftTimerFactory {
-    private static final int MIN_VOTE_TIMEOUT_DIVISOR = 5;
+    private static final int MIN_VOTE_TIMEOUT_DIVISOR = 2;
 
     /** The factory is global, and the library passes it only a name. */
     private static final ThreadLocal<RaftEndpoint> STARTING_ENDPOINT = new ThreadLocal<>();
@@ -44,7 +44,7 @@ public final class ScheduledTimerFactory extends DefaultRaftTimerFactory {
         return STARTING_ENDPOINT.get().getLeaderMonitor().getElectionTimer();
     }
 
-    /** A wide range retries a split vote early, and still gives some elections enough time for slow disks. */
+    /** A vote can still split when a transfer coincides with an election. A shorter timeout would abort elections on busy cores. */
     @Override
     public Timer getVoteTimer(boolean shared, String name) {
         return new AdjustedTimer(

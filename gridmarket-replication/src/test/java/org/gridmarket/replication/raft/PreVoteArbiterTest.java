@@ -10,28 +10,36 @@ class PreVoteArbiterTest {
     private final PreVoteArbiter b = new PreVoteArbiter("b", Duration.ofNanos(1000), 0);
 
     @Test
-    void onlyOneOfTwoSimultaneousCampaignsProceeds() {
-        assertThat(a.tryCampaign(0)).isTrue();
-        assertThat(b.tryCampaign(0)).isTrue();
+    void lowerIdHasPrecedenceWhileItsRequestIsPending() {
+        PreVoteArbiter.Request request = a.startRequest("b", 2);
+        b.startRequest("a", 2);
 
-        assertThat(a.tryDefer("b", 2, false, 10)).isFalse();
-        assertThat(b.tryDefer("a", 2, false, 10)).isTrue();
+        assertThat(a.hasPrecedenceOver("b")).isTrue();
+        assertThat(a.hasPrecedenceOver("c")).isFalse();
+        assertThat(b.hasPrecedenceOver("a")).isFalse();
+
+        assertThat(a.completeRequest(request, false)).isTrue();
+        assertThat(a.hasPrecedenceOver("b")).isFalse();
     }
 
     @Test
-    void moreCompleteLogProceedsDespiteTheHigherId() {
-        assertThat(a.tryCampaign(0)).isTrue();
+    void grantWithdrawsOnlyEarlierRequests() {
+        PreVoteArbiter.Request earlierRequest = b.startRequest("a", 2);
+        b.recordGrant();
+        PreVoteArbiter.Request laterRequest = b.startRequest("a", 2);
 
-        assertThat(a.tryDefer("b", 2, true, 10)).isTrue();
-        assertThat(a.tryCampaign(20)).isFalse();
+        assertThat(b.completeRequest(earlierRequest, false)).isFalse();
+        assertThat(b.completeRequest(laterRequest, false)).isTrue();
     }
 
     @Test
-    void rivalThatKeepsAskingDelaysTheCampaignOnce() {
-        assertThat(a.tryDefer("b", 2, false, 0)).isTrue();
-        assertThat(a.tryDefer("b", 2, false, 200)).isTrue();
+    void failedRequestEndsThePrecedenceForItsTerm() {
+        a.completeRequest(a.startRequest("b", 2), true);
 
-        assertThat(a.tryCampaign(249)).isFalse();
-        assertThat(a.tryCampaign(250)).isTrue();
+        a.startRequest("b", 2);
+        assertThat(a.hasPrecedenceOver("b")).isFalse();
+
+        a.startRequest("b", 3);
+        assertThat(a.hasPrecedenceOver("b")).isTrue();
     }
 }
