@@ -15,6 +15,7 @@ import org.gridmarket.core.allowance.Link;
 import org.gridmarket.core.book.Feeder;
 import org.gridmarket.core.clearing.Clearing;
 import org.gridmarket.core.supply.FeederSupply;
+import org.gridmarket.core.supply.SupplyBalancer;
 import org.gridmarket.core.supply.SupplyPosition;
 import org.jspecify.annotations.Nullable;
 
@@ -77,18 +78,16 @@ final class MarketRegistry {
                     .join(positionsByRootId.computeIfAbsent(market.getRootId(), id -> new SupplyPosition(slotCount)));
         } else {
             parentCount++;
-            ((Clearing) market.getAllocator()).getBalancer().setLocalityCheck(() -> isTreeLocal(market.getRootId()));
+            ((Clearing) market.getAllocator()).getBalancer().setTreeBalancers(() -> listBalancers(market.getRootId()));
         }
         updateLinks(market);
     }
 
-    /** Returns whether the root and every market that is attached below it are on this shard. */
-    private boolean isTreeLocal(String rootId) {
-        return marketsById.containsKey(rootId)
-                && Arrays.stream(listParentsFirst(), 0, parentCount)
-                        .filter(parent -> parent.getRootId().equals(rootId))
-                        .noneMatch(parent ->
-                                ((Clearing) parent.getAllocator()).getBalancer().hasRemoteChild());
+    private List<SupplyBalancer> listBalancers(String rootId) {
+        return Arrays.stream(listParentsFirst(), 0, marketsById.containsKey(rootId) ? parentCount : 0)
+                .filter(parent -> parent.getRootId().equals(rootId))
+                .map(parent -> ((Clearing) parent.getAllocator()).getBalancer())
+                .toList();
     }
 
     void remove(Market market) {

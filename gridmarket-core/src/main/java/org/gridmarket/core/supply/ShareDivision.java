@@ -1,7 +1,6 @@
 package org.gridmarket.core.supply;
 
 import java.util.Arrays;
-import java.util.function.BooleanSupplier;
 import org.gridmarket.core.Apportionment;
 import org.gridmarket.core.IntegerMath;
 import org.gridmarket.core.allowance.Link;
@@ -20,10 +19,9 @@ final class ShareDivision {
 
     private final long[] shares;
     private long[] targetShares;
-    private boolean awaitsCutOffChild;
+    private boolean isProvisional;
 
-    /** @param isTreeLocal whether the whole tree is on this shard, where a new division changes no price */
-    ShareDivision(Link[] children, SupplySignal signal, BooleanSupplier isTreeLocal) {
+    ShareDivision(Link[] children, SupplySignal signal, SupplyBalancer balancer) {
         this.children = children;
         this.signal = signal;
         long[] weights = Arrays.stream(children)
@@ -41,8 +39,13 @@ final class ShareDivision {
         shares = new long[children.length];
         Arrays.setAll(shares, index -> getSentShare(index) - releasedShares[index]);
         long keptShare = Apportionment.sum(shares);
-        // Only lost entries make the children hold more than their parent.
-        if (keptShare > signal.share() || (!Arrays.equals(shares, weightedShares) && isTreeLocal.getAsBoolean())) {
+        // On one shard, a new division changes no price if it reaches every feeder in the same input.
+        boolean isDirect = !Arrays.equals(shares, weightedShares) && balancer.isTreeLocal();
+        if (isDirect && keptShare == signal.share() && balancer.isTreeRecovering()) {
+            System.arraycopy(shares, 0, weightedShares, 0, shares.length);
+            isProvisional = true;
+        } else if (isDirect || keptShare > signal.share()) {
+            // Only lost entries make the children hold more than their parent.
             Arrays.fill(releasedShares, 0);
             System.arraycopy(weightedShares, 0, shares, 0, shares.length);
         } else if (keptShare > 0 || Arrays.stream(children).allMatch(Link::hasReceived)) {
@@ -65,9 +68,9 @@ final class ShareDivision {
         return (int) releasedShares[index];
     }
 
-    /** Returns whether the targets must change once a child answers again. */
-    boolean awaitsCutOffChild() {
-        return awaitsCutOffChild;
+    /** Returns whether the targets must change once a child answers again or a recovery round ends. */
+    boolean isProvisional() {
+        return isProvisional;
     }
 
     private long getSentShare(int index) {
@@ -116,6 +119,7 @@ final class ShareDivision {
 
     /** The siblings would otherwise release share for such a child in every round, and get it back. */
     private void excludeCutOffChildren(long[] weights) {
+        boolean awaitsCutOffChild = false;
         for (int index = 0; index < children.length; index++) {
             if (targetShares[index] > shares[index] && !children[index].isResponsive()) {
                 weights[index] = 0;
@@ -123,6 +127,7 @@ final class ShareDivision {
             }
         }
         if (awaitsCutOffChild) {
+            isProvisional = true;
             targetShares = divideByWeight(signal.targetShare(), weights);
         }
     }

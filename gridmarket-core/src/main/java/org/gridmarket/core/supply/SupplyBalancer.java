@@ -3,7 +3,8 @@ package org.gridmarket.core.supply;
 import static org.gridmarket.core.allowance.SupplyCurves.WHOLE_SHARE;
 
 import java.util.Arrays;
-import java.util.function.BooleanSupplier;
+import java.util.List;
+import java.util.function.Supplier;
 import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
 import org.gridmarket.core.Apportionment;
@@ -47,7 +48,7 @@ public final class SupplyBalancer {
     private SupplySignal signal;
 
     /** It follows from placement, so it is not part of the state. */
-    private BooleanSupplier isTreeLocal = () -> false;
+    private Supplier<List<SupplyBalancer>> listTreeBalancers = List::of;
 
     private boolean reportDue = true;
 
@@ -71,16 +72,23 @@ public final class SupplyBalancer {
         reportDue = true;
     }
 
-    /** Sets the check whether the market's whole tree is on its shard. */
-    public void setLocalityCheck(BooleanSupplier check) {
-        isTreeLocal = check;
+    /** Sets the source of the balancers of the market's tree on its shard. It must list none if the root is elsewhere. */
+    public void setTreeBalancers(Supplier<List<SupplyBalancer>> source) {
+        listTreeBalancers = source;
     }
 
+    /** Returns whether the root and every market that is attached below it are on this shard. */
     public boolean isTreeLocal() {
-        return isTreeLocal.getAsBoolean();
+        List<SupplyBalancer> balancers = listTreeBalancers.get();
+        return !balancers.isEmpty() && balancers.stream().noneMatch(SupplyBalancer::hasRemoteChild);
     }
 
-    public boolean hasRemoteChild() {
+    /** Returns whether a parent of the tree on this shard has a recovery round, during which it passes no new share on. */
+    boolean isTreeRecovering() {
+        return listTreeBalancers.get().stream().anyMatch(SupplyBalancer::isRecovering);
+    }
+
+    private boolean hasRemoteChild() {
         return Arrays.stream(children).anyMatch(Link::isRemote);
     }
 
@@ -140,7 +148,7 @@ public final class SupplyBalancer {
     }
 
     private ShareDivision divideShare() {
-        return new ShareDivision(children, signal, isTreeLocal);
+        return new ShareDivision(children, signal, this);
     }
 
     static int getCutOffShare(Link child) {
@@ -281,7 +289,7 @@ public final class SupplyBalancer {
                 link.setSupplySignal(signal.withRound(planNextRound(), false));
             }
         }
-        reportDue |= division.awaitsCutOffChild();
+        reportDue |= division.isProvisional();
     }
 
     /** Sums the children's reports again between two rounds, and changes no share. */
