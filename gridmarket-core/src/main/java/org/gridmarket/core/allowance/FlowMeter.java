@@ -147,6 +147,13 @@ public final class FlowMeter {
         return explainedWatts > 0 && wasFreshAt(nowMillis) && state.setDeviation(Math.min(state.deviationWatts, watts));
     }
 
+    /** Must precede the transfer of a feeder to this node, which cannot explain an earlier measurement. */
+    public void keepMeasuredRise() {
+        for (DirectionState state : states) {
+            state.previousDeviationWatts = state.deviationWatts;
+        }
+    }
+
     /**
      * Stops expecting the {@code watts} of a feeder whose switch is confirmed. A measurement during the switch, in the half hour from {@code
      * periodMillis}, may have lacked them already, so its whole flow stays reserved. Returns whether the reduction has changed.

@@ -60,6 +60,13 @@ public final class ChildTransfer {
                 && IntStream.range(0, horizon.getRowCount()).noneMatch(rebuild::isRebuilding);
     }
 
+    /** Returns the base flow plus the position that the child has last reported for {@code row}. */
+    public long getReportedFlowWatts(String childId, int row) {
+        Child child = clearing.getChild(childId);
+        return child.getForecast().getFlowWatts(horizon.getStartMillis(Horizon.toSlot(row)), Horizon.toDirection(row))
+                + child.getSummary(row, Summary.POSITION);
+    }
+
     public boolean hasReliefParticipants() {
         return relief.hasParticipants();
     }

@@ -334,8 +334,11 @@ public final class Clearing implements Allocator {
         schedule.markPrompt(row, horizon.getClock().getQuoteVersion());
     }
 
+    /** On the paths of a switch, the meters subtract the feeder's last summary from positions that must already contain it. */
     private boolean isDeferring() {
-        return pace.isDeferring() && boundary.getRecoveryPhase() == RecoveryPhase.NONE;
+        return pace.isDeferring()
+                && boundary.getRecoveryPhase() == RecoveryPhase.NONE
+                && !boundary.getCapacity().getSwitches().hasReservations();
     }
 
     private boolean isDue(int row) {

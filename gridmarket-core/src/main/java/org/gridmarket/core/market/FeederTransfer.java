@@ -117,7 +117,10 @@ final class FeederTransfer {
         }
         feeder.flushLink(boundary.getLink());
         getLast(source).getSwitches().addFormerChild(feederId);
-        destination.stream().skip(1).forEach(FeederTransfer::recordCause);
+        for (Market ancestor : destination.subList(1, destination.size())) {
+            recordCause(ancestor);
+            ancestor.getBoundary().getCapacity().getMeter().keepMeasuredRise();
+        }
         getTransfer(getLast(destination)).takeChild(getTransfer(getLast(source)), feederId);
         feeder.setAncestorIds(destinationIds);
         markets.updateLinks(feeder);

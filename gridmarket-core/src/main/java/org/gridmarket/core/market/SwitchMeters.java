@@ -2,8 +2,11 @@ package org.gridmarket.core.market;
 
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.IntToLongFunction;
 import org.gridmarket.core.allowance.Capacity;
 import org.gridmarket.core.allowance.MeteredFeeder;
+import org.gridmarket.core.clearing.ChildTransfer;
+import org.gridmarket.core.clearing.Clearing;
 import org.gridmarket.core.network.Direction;
 import org.gridmarket.core.network.FeederSwitch;
 import org.gridmarket.core.time.Horizon;
@@ -12,7 +15,7 @@ import org.gridmarket.core.time.Horizon;
 final class SwitchMeters {
     private SwitchMeters() {}
 
-    /** Must follow a transfer and the upward half of each tick, when the ancestors have the feeder's present flow. An ancestor that is not on its feeder's shard keeps the last values. */
+    /** Must follow a transfer and the upward half of each tick. An ancestor that is not on its feeder's shard keeps the last values. */
     static void updateMeters(MarketRegistry markets) {
         for (int index = 0; index < markets.getParentCount(); index++) {
             Market ancestor = markets.listParentsFirst()[index];
@@ -22,9 +25,19 @@ final class SwitchMeters {
             for (String feederId : ancestor.getSwitches().listReservedFeederIds()) {
                 Market feeder = markets.find(feederId);
                 FeederSwitch open = feeder == null ? null : feeder.getSwitches().getOwnSwitch();
-                if (feeder != null && open != null && feeder.getSwitches().isTransferred()) {
-                    Market oldParent = markets.find(open.getOldParentId());
-                    updateMeter(ancestor, feeder, oldParent == null ? 0 : getDepartedWatts(oldParent, feeder));
+                if (feeder == null || open == null || !feeder.getSwitches().isTransferred()) {
+                    continue;
+                }
+                Market oldParent = markets.find(open.getOldParentId());
+                Market newParent = markets.find(open.getNewParentId());
+                long departedWatts = oldParent == null ? 0 : getDepartedWatts(oldParent, feeder);
+                if (!feeder.getAncestorIds().contains(ancestor.getNode().id())) {
+                    updateMeter(ancestor, feederId, row -> sumFlowWatts(feeder, row), departedWatts);
+                } else if (newParent != null && newParent.findLink(feederId) != null) {
+                    // The ancestor's position contains the feeder's last summary, which can lag its fills.
+                    ChildTransfer transfer = ((Clearing) newParent.getAllocator()).getChildTransfer();
+                    updateMeter(
+                            ancestor, feederId, row -> -transfer.getReportedFlowWatts(feederId, row), departedWatts);
                 }
             }
         }
@@ -41,13 +54,12 @@ final class SwitchMeters {
                 + feeder.getAllocator().getPosition(row);
     }
 
-    private static void updateMeter(Market ancestor, Market feeder, long departedWatts) {
-        String feederId = feeder.getNode().id();
-        int sign = feeder.getAncestorIds().contains(ancestor.getNode().id()) ? -1 : 1;
-        Horizon horizon = feeder.getBoundary().getHorizon();
+    private static void updateMeter(
+            Market ancestor, String feederId, IntToLongFunction getAddedWatts, long departedWatts) {
+        Horizon horizon = ancestor.getBoundary().getHorizon();
         NavigableMap<Long, Long> wattsByRowId = new TreeMap<>();
         for (int row = 0; row < horizon.getRowCount(); row++) {
-            wattsByRowId.put(horizon.toRowId(row), sign * sumFlowWatts(feeder, row));
+            wattsByRowId.put(horizon.toRowId(row), getAddedWatts.applyAsLong(row));
         }
         MeteredFeeder meteredFeeder = new MeteredFeeder(wattsByRowId, departedWatts);
         if (!meteredFeeder.equals(ancestor.getSwitches().getMeteredFeeder(feederId))) {

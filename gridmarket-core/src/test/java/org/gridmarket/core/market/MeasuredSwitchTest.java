@@ -26,7 +26,7 @@ class MeasuredSwitchTest {
     private TestGrid grid;
     private int sign;
 
-    private void reserveSwitch(Direction direction) {
+    private void bookOrders(Direction direction) {
         sign = direction.getSign();
         grid = new GridBuilder()
                 .addNode("gsp", null, 100_000)
@@ -47,6 +47,10 @@ class MeasuredSwitchTest {
         }
         grid.runPriceRounds();
         grid.advanceTo(toSlotMillis(1));
+    }
+
+    private void reserveSwitch(Direction direction) {
+        bookOrders(direction);
         grid.apply(new Operation.BeginSwitch("moving", List.of("gsp", "new")));
         advanceSeconds(130);
         assertThat(List.of(getFlowWatts("moving"), getFlowWatts("staying"), getFlowWatts("host")))
@@ -175,6 +179,20 @@ class MeasuredSwitchTest {
         assertThat(listReductions("old")).containsExactly(0L, 0L);
         assertThat(listReductions("new")).containsExactly(0L, 0L);
         assertThat(getFlowWatts("staying")).isEqualTo(20_000);
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void switchExplainsNoEarlierMeasurement(Direction direction) {
+        bookOrders(direction);
+        advanceSeconds(130);
+        reportFlow("new", 20_000 + 5000);
+        grid.apply(new Operation.BeginSwitch("moving", List.of("gsp", "new")));
+        advanceSeconds(10);
+
+        reportFlow("old", 0);
+
+        assertThat(listReductions("new")).containsExactly(5000L, 0L);
     }
 
     @ParameterizedTest

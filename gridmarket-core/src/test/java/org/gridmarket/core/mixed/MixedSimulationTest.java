@@ -90,21 +90,31 @@ class MixedSimulationTest {
     }
 
     @Test
-    void deviceChangeReleasesNoRemainderOfAnotherSide() {
-        assertThat(new MixedSimulation(1_017_024, Set.of(), false).runPhases().getViolationsByKind())
-                .isEmpty();
-    }
-
-    @Test
-    void curtailmentOfASwitchingFeederHidesNoMeasuredLoad() {
-        assertThat(new MixedSimulation(1_081_096, Set.of(), false).runPhases().getViolationsByKind())
-                .isEmpty();
-    }
-
-    @Test
     void deviceChangeReleasesNoRemainderOfAnOrderThatItDoesNotRestrict() {
-        assertThat(new MixedSimulation(1_500_296, Set.of(), false).runPhases().getViolationsByKind())
-                .isEmpty();
+        assertAllChecksHold(1_017_024, 1_500_296);
+    }
+
+    @Test
+    void switchingFeederNeitherHidesNorAddsMeasuredLoad() {
+        assertAllChecksHold(1_081_096, 1_097_159, 1_101_329, 1_112_738);
+    }
+
+    @Test
+    void sharesOfOneShardChangeTogetherDuringARecovery() {
+        assertAllChecksHold(1_020_367);
+    }
+
+    @Test
+    void limitOnTheFeederEndsASwitchThatPartSlotFillsDelay() {
+        assertAllChecksHold(1_065_169);
+    }
+
+    private static void assertAllChecksHold(long... seeds) {
+        for (long seed : seeds) {
+            assertThat(new MixedSimulation(seed, Set.of(), false).runPhases().getViolationsByKind())
+                    .as("seed %d", seed)
+                    .isEmpty();
+        }
     }
 
     /** For the seeds that were found before the simulation had these features. */

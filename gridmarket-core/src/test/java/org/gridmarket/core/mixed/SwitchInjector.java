@@ -1,10 +1,10 @@
 package org.gridmarket.core.mixed;
 
 import java.util.List;
-import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.gridmarket.core.fixture.TestGrid;
 import org.gridmarket.core.market.Operation;
+import org.gridmarket.core.network.Direction;
 import org.gridmarket.core.network.FeederSwitch;
 import org.gridmarket.core.simulation.RandomChoices;
 
@@ -174,21 +174,28 @@ final class SwitchInjector {
         }
     }
 
-    /** Returns whether the feeder's flow opposes the other flow through an ancestor that it must leave. */
+    /** Returns whether the feeder takes headroom that the other fills free at an ancestor that it must leave. */
     private boolean isNettedByParent() {
         boolean isReturning = readSwitch().phase() == FeederSwitch.Phase.RETURNING;
         List<NodeLedger> oldPath = feeder.path.subList(1, feeder.path.size());
-        return (isReturning ? newParent.path : oldPath)
+        List<NodeLedger> ancestors = (isReturning ? newParent.path : oldPath)
                 .stream()
                         .filter(ancestor -> !oldPath.contains(ancestor) || !newParent.path.contains(ancestor))
-                        .anyMatch(ancestor -> LongStream.range(
-                                        checkedGrid.getNowMillis() / 1000, Slots.END_MILLIS / 1000)
-                                .anyMatch(second -> {
-                                    long watts = feeder.netImport.getWatts(second * 1000);
-                                    long otherWatts =
-                                            ancestor.netImport.getWatts(second * 1000) - (isReturning ? 0 : watts);
-                                    return watts * otherWatts < 0;
-                                }));
+                        .toList();
+        long nowMillis = checkedGrid.getNowMillis();
+        for (int slot = Slots.toSlot(nowMillis); slot < Slots.COUNT; slot++) {
+            for (Direction direction : Direction.BOTH) {
+                SlotFlows flows = new SlotFlows(ledger, slot, direction, nowMillis);
+                long watts = flows.sumWatts(feeder, /* netted= */ true);
+                if (watts > 0
+                        && ancestors.stream()
+                                .anyMatch(ancestor ->
+                                        flows.sumWatts(ancestor, /* netted= */ true) < (isReturning ? 0 : watts))) {
+                    return true;
+                }
+            }
+        }
+        return false;
     }
 
     private void runUntilTimeout(Runnable runTick) {
