@@ -46,17 +46,17 @@ final class SwitchMeters {
     private static long getDepartedWatts(Market oldParent, Market feeder) {
         Direction direction =
                 sumFlowWatts(feeder, Horizon.toRow(0, Direction.IMPORT)) >= 0 ? Direction.IMPORT : Direction.EXPORT;
-        return oldParent.getBoundary().getCapacity().getMeter().getDepartedWatts(direction);
+        return oldParent.getAllowanceState().getCapacity().getMeter().getDepartedWatts(direction);
     }
 
     private static long sumFlowWatts(Market feeder, int row) {
-        return feeder.getBoundary().getCapacity().getBaseWatts(row)
+        return feeder.getAllowanceState().getCapacity().getBaseWatts(row)
                 + feeder.getAllocator().getPosition(row);
     }
 
     private static void updateMeter(
             Market ancestor, String feederId, IntToLongFunction getAddedWatts, long departedWatts) {
-        Horizon horizon = ancestor.getBoundary().getHorizon();
+        Horizon horizon = ancestor.getAllowanceState().getHorizon();
         NavigableMap<Long, Long> wattsByRowId = new TreeMap<>();
         for (int row = 0; row < horizon.getRowCount(); row++) {
             wattsByRowId.put(horizon.toRowId(row), getAddedWatts.applyAsLong(row));
@@ -64,7 +64,7 @@ final class SwitchMeters {
         MeteredFeeder meteredFeeder = new MeteredFeeder(wattsByRowId, departedWatts);
         if (!meteredFeeder.equals(ancestor.getSwitches().getMeteredFeeder(feederId))) {
             ancestor.prepareForChange();
-            Capacity capacity = ancestor.getBoundary().getCapacity();
+            Capacity capacity = ancestor.getAllowanceState().getCapacity();
             if (capacity.setMeteredFeeder(feederId, meteredFeeder)) {
                 ancestor.applyMeasuredExcess();
             }
