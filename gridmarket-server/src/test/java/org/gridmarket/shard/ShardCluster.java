@@ -48,7 +48,7 @@ import org.gridmarket.shard.clock.TimeSource;
 
 /** Three shard hosts in one process, with real sockets and disks, the placement of {@link TestGrid} and no control shard. */
 public final class ShardCluster implements AutoCloseable {
-    public static final List<String> NODE_IDS = List.of("a", "b", "c");
+    public static final List<String> NODE_IDS = TestGrid.NODE_IDS;
 
     private final Path directory;
     private final TimeSource time;

@@ -27,6 +27,7 @@ import org.gridmarket.protocol.control.StartMoveRequest;
 import org.gridmarket.server.launcher.InProcessCluster;
 import org.gridmarket.server.launcher.LocalCluster;
 import org.gridmarket.server.launcher.TestClusters;
+import org.gridmarket.shard.TestCommands;
 import org.gridmarket.shard.audit.Audit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;

@@ -17,13 +17,13 @@ import org.gridmarket.protocol.control.RecoveryReport;
 import org.gridmarket.protocol.control.RevokeTokenRequest;
 import org.gridmarket.protocol.control.TokenScope;
 import org.gridmarket.scenario.Scenario;
+import org.gridmarket.shard.TestScenario;
 import org.gridmarket.shard.clock.ClockDefinition;
 
 /** The scenario and the calls that the cluster tests share. */
 public final class TestClusters {
-    public static final Scenario SCENARIO =
-            Scenario.open(Path.of(System.getProperty("gridmarket.projectDirectory"), "examples", "small-network"));
-    public static final ClockDefinition CLOCK = new ClockDefinition(true, SCENARIO.getStartMillis(), 1);
+    public static final Scenario SCENARIO = TestScenario.SCENARIO;
+    public static final ClockDefinition CLOCK = TestScenario.CLOCK;
 
     private TestClusters() {}
 

@@ -11,12 +11,12 @@ final class TestRouting implements ShardRouting {
 
     @Override
     public List<String> getReplicaNodeIds(int shardId) {
-        return ShardCluster.NODE_IDS;
+        return TestGrid.NODE_IDS;
     }
 
     @Override
     public List<String> getNodeIds() {
-        return ShardCluster.NODE_IDS;
+        return TestGrid.NODE_IDS;
     }
 
     @Override

@@ -1,4 +1,4 @@
-package org.gridmarket.control.rebalancing;
+package org.gridmarket.shard;
 
 import java.util.List;
 import java.util.stream.IntStream;
@@ -9,19 +9,18 @@ import org.gridmarket.core.order.OrderTerms;
 import org.gridmarket.core.order.ServiceLevel;
 import org.gridmarket.core.order.Side;
 import org.gridmarket.core.settlement.SettlementRow;
-import org.gridmarket.server.launcher.TestClusters;
 
 /** A device's commands as a function of their sequence: each odd one places an order, and the next cancels it. */
-final class TestCommands {
+public final class TestCommands {
     private TestCommands() {}
 
-    static Command createCommand(String deviceId, long sequence) {
+    public static Command createCommand(String deviceId, long sequence) {
         String orderId = "order-" + (sequence + 1) / 2;
         OrderTerms terms = new OrderTerms(
                 Side.BUY,
                 100_000,
-                TestClusters.CLOCK.startMillis(),
-                TestClusters.SCENARIO.getEndMillis(),
+                TestScenario.CLOCK.startMillis(),
+                TestScenario.SCENARIO.getEndMillis(),
                 2000,
                 ServiceLevel.GOLD,
                 OrderTerms.NO_LIMIT_PRICE);
@@ -30,13 +29,13 @@ final class TestCommands {
                 : new Command(deviceId, sequence, Action.CANCEL, orderId, null, Command.NO_QUOTE);
     }
 
-    static long sumAmounts(DeviceEvent event) {
+    public static long sumAmounts(DeviceEvent event) {
         return IntStream.range(0, event.getChangeCount())
                 .mapToLong(event::getChangeAmount)
                 .sum();
     }
 
-    static long sumCharges(List<SettlementRow> rows) {
+    public static long sumCharges(List<SettlementRow> rows) {
         return rows.stream()
                 .mapToLong(row -> row.money().charged().longValueExact())
                 .sum();

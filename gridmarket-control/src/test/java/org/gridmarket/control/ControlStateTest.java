@@ -2,11 +2,12 @@ package org.gridmarket.control;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.gridmarket.shard.ShardCluster.awaitCondition;
+import static org.awaitility.Awaitility.await;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -99,7 +100,8 @@ class ControlStateTest {
         ControlCache follower = openCache("follower");
         addToken(source, "first");
         ControlUpdate changes = source.getUpdate(1);
-        ControlUpdate oldState = awaitCondition()
+        ControlUpdate oldState = await().atMost(Duration.ofSeconds(60))
+                .pollInSameThread()
                 .until(() -> openCache("source"), ControlCache::isPopulated)
                 .getUpdate(1);
         CompletableFuture<Void> longPoll = follower.awaitNewerVersion(2, 60_000);

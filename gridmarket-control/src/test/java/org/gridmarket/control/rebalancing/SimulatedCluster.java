@@ -52,12 +52,13 @@ import org.gridmarket.protocol.v1.log.MoveUpdate;
 import org.gridmarket.protocol.v1.log.OperationBatch;
 import org.gridmarket.protocol.v1.log.RecoveryPlan;
 import org.gridmarket.protocol.v1.log.ScopedCommandBatch;
-import org.gridmarket.server.launcher.TestClusters;
 import org.gridmarket.shard.BatchOutcome;
 import org.gridmarket.shard.EntryOutcome;
 import org.gridmarket.shard.ShardObserver;
 import org.gridmarket.shard.ShardState;
 import org.gridmarket.shard.ShardView;
+import org.gridmarket.shard.TestCommands;
+import org.gridmarket.shard.TestScenario;
 import org.gridmarket.shard.UnreplicatedShard;
 import org.gridmarket.shard.handoff.MarketHistories;
 import org.gridmarket.shard.history.ChargeReader;
@@ -80,7 +81,7 @@ final class SimulatedCluster implements MoveDriver.Cluster, AutoCloseable {
     private final List<DecodedEvent> recordedEvents = new ArrayList<>();
     private final List<LogEntry> firstShardEntries = new ArrayList<>();
     private ControlView control;
-    private long marketMillis = TestClusters.CLOCK.startMillis();
+    private long marketMillis = TestScenario.CLOCK.startMillis();
     private long millisPerCall;
     private long nextSequence = 1;
     private int remainingCrashPoints = -1;
@@ -110,9 +111,9 @@ final class SimulatedCluster implements MoveDriver.Cluster, AutoCloseable {
             }));
         }
         control = new ControlView(state.build());
-        applyOperation(2, new Operation.Configure(TestClusters.SCENARIO.getParameters()));
-        TestClusters.SCENARIO.forEachSetupOperation(operation -> applyOperation(1, operation));
-        TestClusters.SCENARIO.getTimedOperations().forEach(entry -> applyOperation(1, entry.operation()));
+        applyOperation(2, new Operation.Configure(TestScenario.SCENARIO.getParameters()));
+        TestScenario.SCENARIO.forEachSetupOperation(operation -> applyOperation(1, operation));
+        TestScenario.SCENARIO.getTimedOperations().forEach(entry -> applyOperation(1, entry.operation()));
         for (int round = 0; round < 25; round++) {
             runTradingRound();
         }
@@ -257,7 +258,7 @@ final class SimulatedCluster implements MoveDriver.Cluster, AutoCloseable {
                 .isEqualTo(emittedEvents.subList(expiredCount, emittedEvents.size()));
         checkStatement(shardId, 0);
         checkStatement(
-                shardId, TestClusters.CLOCK.startMillis() + Duration.ofHours(5).toMillis());
+                shardId, TestScenario.CLOCK.startMillis() + Duration.ofHours(5).toMillis());
         checkCharges(shardId);
         return expiredCount;
     }
@@ -317,15 +318,15 @@ final class SimulatedCluster implements MoveDriver.Cluster, AutoCloseable {
                         .filter(event -> event.getChangeCount() > 0)
                         .map(SimulatedCluster::describeCharges)
                         .collect(Collectors.toSet()));
-        long slotMillis = TestClusters.SCENARIO.getParameters().getSlotMillis();
+        long slotMillis = TestScenario.SCENARIO.getParameters().getSlotMillis();
         long endMillis = Math.min(
-                TestClusters.SCENARIO.getEndMillis(),
+                TestScenario.SCENARIO.getEndMillis(),
                 getState(1).query(view -> view.queries().getMarketMillis()));
         assertThat(readCharges(1).stream()
                         .flatMap(page -> page.getPricesList().stream())
                         .map(FinalPrice::getSlotStartMillis))
                 .containsExactlyInAnyOrderElementsOf(
-                        LongStream.range(TestClusters.CLOCK.startMillis() / slotMillis, endMillis / slotMillis)
+                        LongStream.range(TestScenario.CLOCK.startMillis() / slotMillis, endMillis / slotMillis)
                                 .mapToObj(slot -> slot * slotMillis)
                                 .toList());
     }
@@ -334,7 +335,7 @@ final class SimulatedCluster implements MoveDriver.Cluster, AutoCloseable {
         ShardState state = getState(shardId);
         ReadChargesRequest.Builder request = ReadChargesRequest.newBuilder()
                 .setPeriod(PlanChargesRequest.newBuilder()
-                        .setFromMillis(TestClusters.CLOCK.startMillis())
+                        .setFromMillis(TestScenario.CLOCK.startMillis())
                         .setToMillis(InputBounds.MAX_TIME_MILLIS)
                         .setIncludesPrices(true))
                 .setEndOffset(state.getHistory().getEndPosition());

@@ -17,7 +17,7 @@ import org.gridmarket.protocol.v1.ApplyOperationsResponse;
 import org.gridmarket.protocol.v1.MarketMove;
 import org.gridmarket.protocol.v1.log.HandoffStep;
 import org.gridmarket.protocol.v1.log.LogEntry;
-import org.gridmarket.server.launcher.TestClusters;
+import org.gridmarket.shard.TestScenario;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -102,7 +102,7 @@ class MoveDriverTest {
 
             assertThat(cluster.readStatement(1, 0).getLinesList()).isEmpty();
             assertThat(Duration.ofMillis(
-                            cluster.readStatement(1, 0).getCompleteFromMillis() - TestClusters.CLOCK.startMillis()))
+                            cluster.readStatement(1, 0).getCompleteFromMillis() - TestScenario.CLOCK.startMillis()))
                     .isEqualTo(Duration.ofDays(62).plusHours(73));
         }
     }
@@ -219,7 +219,7 @@ class MoveDriverTest {
             cluster.moveMarkets(2);
 
             ApplyOperationsResponse response =
-                    cluster.applyOperation(1, Operation.AddMarket.of(TestClusters.SCENARIO.getNetwork(), "north-1"));
+                    cluster.applyOperation(1, Operation.AddMarket.of(TestScenario.SCENARIO.getNetwork(), "north-1"));
 
             assertThat(response.getMarketMoved()).isTrue();
             List<String> marketIds =

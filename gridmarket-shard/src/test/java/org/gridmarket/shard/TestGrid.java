@@ -23,6 +23,7 @@ import org.gridmarket.core.pricing.Tranche;
  * devices {@code <feeder>-0} to {@code <feeder>-31}.
  */
 public final class TestGrid {
+    public static final List<String> NODE_IDS = List.of("a", "b", "c");
     public static final int ROOT_SHARD = 1;
     public static final int FAR_SHARD = 2;
     public static final List<Integer> SHARD_IDS = List.of(ROOT_SHARD, FAR_SHARD);
