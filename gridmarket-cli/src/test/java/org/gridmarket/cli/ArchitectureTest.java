@@ -27,6 +27,7 @@ import java.util.Random;
 import java.util.function.LongSupplier;
 import java.util.regex.Pattern;
 import java.util.spi.ToolProvider;
+import org.gridmarket.core.state.Codec;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -58,6 +59,16 @@ class ArchitectureTest {
             .accessTargetWhere(describe(
                     "the target reads a clock, the environment or a random source, or starts threads",
                     (JavaAccess<?> access) -> access.getTarget().getFullName().matches(IMPURE_MEMBERS)));
+
+    /** A live class may only ask whether the bytes have a field, with {@link Codec#hasFieldsOf}. */
+    private static final ArchRule MIGRATION_RULE = noClasses()
+            .that()
+            .resideOutsideOfPackage("..migration..")
+            .should()
+            .accessTargetWhere(describe(
+                    "the target is Codec.getVersion",
+                    (JavaAccess<?> access) -> access.getTargetOwner().isEquivalentTo(Codec.class)
+                            && access.getName().equals("getVersion")));
 
     /** Matches a float or double declaration or instruction in the output of javap. */
     private static final Pattern FLOATING_POINT = Pattern.compile(
@@ -109,6 +120,19 @@ class ArchitectureTest {
     @Test
     void packagesHaveNoCycles() {
         slices().matching("org.gridmarket.(**)").should().beFreeOfCycles().check(ALL_CLASSES);
+    }
+
+    @Test
+    void onlyMigrationKnowsEarlierLayouts() {
+        MIGRATION_RULE.check(ALL_CLASSES);
+    }
+
+    @Test
+    void migrationRuleDetectsViolation() {
+        assertThat(MIGRATION_RULE
+                        .evaluate(new ClassFileImporter().importClasses(ReadsFormatVersion.class))
+                        .hasViolation())
+                .isTrue();
     }
 
     @Test
@@ -180,6 +204,10 @@ class ArchitectureTest {
                 .filter(FLOATING_POINT.asPredicate())
                 .map(listing -> listing.lines().findFirst().orElseThrow())
                 .toList();
+    }
+
+    static final class ReadsFormatVersion {
+        final int version = Codec.createWriter().getVersion();
     }
 
     static final class UsesFile {

@@ -450,11 +450,10 @@ public final class AllowanceState {
         capacity.readOrWriteFields(codec);
         link.readOrWriteFields(codec);
         recoveryPhase = recoveryPhase.readOrWriteFields(codec);
-        if (codec.getVersion() == 3) {
-            LegacySlices.skipDeferredRecalls(codec);
+        if (LegacySlices.skipDeferredRecalls(codec)) {
             copyAllFromLink();
         }
-        if (codec.getVersion() > 3) {
+        if (codec.hasFieldsOf(4)) {
             unconfirmedEpoch = codec.readOrWriteField(unconfirmedEpoch);
             ratingWatts = codec.readOrWriteField(ratingWatts);
         }

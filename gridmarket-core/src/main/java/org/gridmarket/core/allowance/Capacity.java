@@ -11,6 +11,7 @@ import org.gridmarket.core.InputBounds;
 import org.gridmarket.core.IntegerMath;
 import org.gridmarket.core.config.Parameter;
 import org.gridmarket.core.migration.DiscardedTurns;
+import org.gridmarket.core.migration.ForecastWithZeros;
 import org.gridmarket.core.network.BaseLoad;
 import org.gridmarket.core.network.Direction;
 import org.gridmarket.core.network.LimitEdit;
@@ -383,9 +384,10 @@ public final class Capacity {
         return publishedLoads.toRange(horizon.getClock().getMarketMillis());
     }
 
-    /** Adds the load of the missing half hours that state of {@code formatVersion} counts as 0 W. Returns whether there may be any. */
-    public boolean assumeMissingLoads(int formatVersion) {
-        boolean hasAny = formatVersion == 1 ? !publishedLoads.isEmpty() : formatVersion < 4 && publishedLoads.hasGap();
+    /** Adds the load of the missing half hours that the earlier format of {@code reader} counts as 0 W. Returns whether there may be any. */
+    public boolean assumeMissingLoads(Codec reader) {
+        boolean hasAny =
+                ForecastWithZeros.mayCountMissingAsZero(reader, publishedLoads.isEmpty(), publishedLoads.hasGap());
         if (hasAny) {
             setOwnForecast(ownForecast.widenTo(computeRequestedRange()));
         }
@@ -584,7 +586,7 @@ public final class Capacity {
         reservedForecastVersion = codec.readOrWriteField(reservedForecastVersion);
         excessSinceMillis = codec.readOrWriteField(excessSinceMillis);
         checkDue = codec.readOrWriteField(checkDue);
-        if (codec.getVersion() > 3) {
+        if (codec.hasFieldsOf(4)) {
             switches.readOrWriteFields(codec);
             meter.readOrWriteFields(codec);
             causes.readOrWriteFields(codec);

@@ -220,10 +220,10 @@ public final class LimitSchedule {
 
     void readOrWriteFields(Codec codec) {
         codec.readOrWriteMap(steps, new long[0], codec::readOrWriteField);
-        if (codec.getVersion() > 3) {
+        if (codec.hasFieldsOf(4)) {
             maxRowWatts = codec.readOrWriteField(maxRowWatts);
         }
-        entries = codec.getVersion() < 4
+        entries = !codec.hasFieldsOf(4)
                 ? LimitsWithoutIds.readLimits(codec, steps, ratings)
                 : codec.readOrWriteList(
                         entries,

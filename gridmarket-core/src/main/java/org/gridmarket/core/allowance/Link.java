@@ -10,6 +10,7 @@ import org.gridmarket.core.Hashing;
 import org.gridmarket.core.IntegerMath;
 import org.gridmarket.core.migration.LegacyEdgeShifts;
 import org.gridmarket.core.migration.LegacySlices;
+import org.gridmarket.core.migration.LegacyTables;
 import org.gridmarket.core.state.Codec;
 import org.gridmarket.core.state.PackedTable;
 import org.gridmarket.core.state.RowStore;
@@ -587,28 +588,13 @@ public final class Link {
         markChanged();
     }
 
-    /** Rows have fewer columns before format version 4. */
     private void readOrWriteRows(RowStore rows, boolean isSummary, Codec codec) {
-        if (codec.getVersion() > 3) {
+        if (codec.hasFieldsOf(4)) {
             rows.readOrWriteFields(codec);
-            return;
-        }
-        boolean isVersion3 = codec.getVersion() == 3;
-        int storedReleasedColumn = isVersion3 ? Summary.VERSION_3_RELEASED : Summary.VERSION_2_RELEASED;
-        RowStore storedRows = isSummary
-                ? createSummaryStore(
-                        horizon, isVersion3 ? Summary.VERSION_3_COLUMN_COUNT : Summary.VERSION_2_COLUMN_COUNT)
-                : new Table(
-                        horizon.getRowCount(),
-                        isVersion3 ? Signal.VERSION_3_COLUMN_COUNT : Signal.VERSION_2_COLUMN_COUNT);
-        storedRows.readOrWriteFields(codec);
-        for (int row = 0; row < rows.getRowCount(); row++) {
-            int[] values = new int[rows.getColumnCount()];
-            for (int column = 0; column < storedRows.getColumnCount(); column++) {
-                int shift = isSummary && column >= storedReleasedColumn ? Summary.RELEASED - storedReleasedColumn : 0;
-                values[column + shift] = storedRows.get(row, column);
-            }
-            rows.copyRowFrom(row, values, 0);
+        } else if (isSummary) {
+            LegacyTables.readSummaries(codec, rows, Summary.RELEASED, count -> createSummaryStore(horizon, count));
+        } else {
+            LegacyTables.readSignals(codec, rows);
         }
     }
 
@@ -640,15 +626,12 @@ public final class Link {
         echoedMillis = codec.readOrWriteField(echoedMillis);
         peerStartSecond = codec.readOrWriteField(peerStartSecond);
         recovery.readOrWriteFields(codec);
-        if (codec.getVersion() == 1 && !toParent) {
+        if (!codec.hasFieldsOf(2) && !toParent) {
             supplyReport = SupplyReport.createUpgraded(LegacySlices.VERSION_1_WEIGHT, 0, SlotValues.ZEROS);
         }
-        if (codec.getVersion() > 1) {
-            boolean legacy = codec.getVersion() < 4;
-            supplySignal =
-                    legacy ? SupplySignal.readLegacy(codec, legacyShifts) : supplySignal.readOrWriteFields(codec);
-            supplyReport =
-                    legacy ? SupplyReport.readLegacy(codec, legacyShifts) : supplyReport.readOrWriteFields(codec);
+        if (codec.hasFieldsOf(2)) {
+            supplySignal = supplySignal.readOrWriteFields(codec, this::getLegacyShifts);
+            supplyReport = supplyReport.readOrWriteFields(codec, this::getLegacyShifts);
             supplyChangeVersion = codec.readOrWriteField(supplyChangeVersion);
             outgoingRelief = outgoingRelief.readOrWriteFields(codec);
             incomingRelief = incomingRelief.readOrWriteFields(codec);
@@ -656,7 +639,7 @@ public final class Link {
             heartbeatMillis = codec.readOrWriteField(heartbeatMillis);
             acknowledgementDue = codec.readOrWriteField(acknowledgementDue);
         }
-        if (codec.getVersion() > 2) {
+        if (codec.hasFieldsOf(3)) {
             periods = periods.readOrWriteFields(codec);
             periodReport = periodReport.readOrWriteFields(codec);
             periodChangeVersion = codec.readOrWriteField(periodChangeVersion);

@@ -1,6 +1,8 @@
 package org.gridmarket.core.allowance;
 
+import java.util.List;
 import java.util.function.LongBinaryOperator;
+import org.gridmarket.core.migration.VersionOneState;
 import org.gridmarket.core.network.BaseLoad;
 import org.gridmarket.core.network.Direction;
 import org.gridmarket.core.state.Codec;
@@ -46,11 +48,10 @@ final class LoadRange {
     }
 
     LoadRange readOrWriteFields(Codec codec) {
-        if (codec.getVersion() == 1) {
-            long firstPeriod = codec.readOrWriteField(0L);
-            return new LoadRange(
-                    new HalfHourSeries(firstPeriod, codec.readOrWriteField(new long[0]), 0),
-                    new HalfHourSeries(firstPeriod, codec.readOrWriteField(new long[0]), 0));
+        if (!codec.hasFieldsOf(2)) {
+            List<HalfHourSeries> series =
+                    VersionOneState.readLoadRange(codec, (period, watts) -> new HalfHourSeries(period, watts, 0));
+            return new LoadRange(series.get(0), series.get(1));
         }
         LoadRange result = new LoadRange(lowWatts.readOrWriteFields(codec), highWatts.readOrWriteFields(codec));
         return codec.isReading() ? result : this;

@@ -3,6 +3,7 @@ package org.gridmarket.core.allowance;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import org.gridmarket.core.migration.LegacySlices;
 import org.gridmarket.core.state.Codec;
 
 /**
@@ -74,10 +75,7 @@ public record PeriodReport(long lastPeriodId, long firstEpochSlot, List<Account>
     PeriodReport readOrWriteFields(Codec codec) {
         long newLastPeriodId = codec.readOrWriteField(lastPeriodId);
         long newFirstEpochSlot = codec.readOrWriteField(firstEpochSlot);
-        if (codec.getVersion() == 3) {
-            // Skips the number of feeders.
-            codec.readOrWriteField(0);
-        }
+        LegacySlices.skipFeederCount(codec);
         List<Account> newAccounts =
                 codec.readOrWriteList(accounts, new Account(0, 0, 0, 0), account -> account.readOrWriteFields(codec));
         return codec.isReading() ? new PeriodReport(newLastPeriodId, newFirstEpochSlot, newAccounts) : this;

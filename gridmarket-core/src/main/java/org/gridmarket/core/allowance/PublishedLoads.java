@@ -104,7 +104,7 @@ final class PublishedLoads {
     }
 
     PublishedLoads readOrWriteFields(Codec codec) {
-        if (codec.getVersion() < 4) {
+        if (!codec.hasFieldsOf(4)) {
             ForecastWithZeros stored = ForecastWithZeros.read(codec, MISSING);
             return new PublishedLoads(new HalfHourSeries(stored.getFirstPeriod(), stored.getValues(), MISSING), false);
         }

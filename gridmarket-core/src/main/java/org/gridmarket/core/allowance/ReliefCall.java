@@ -68,9 +68,9 @@ public record ReliefCall(
                 storedStep,
                 codec.readOrWriteField(depth),
                 ReliefLot.readOrWriteLots(codec, lots),
-                codec.getVersion() > 2 && codec.readOrWriteField(exact),
-                codec.getVersion() > 3 ? ReliefLot.readOrWriteLots(codec, unusableLots) : List.of(),
-                codec.getVersion() > 3 ? ReliefLot.readOrWriteLots(codec, unfundedLots) : List.of(),
-                codec.getVersion() > 3 ? codec.readOrWriteField(movesLoad) : storedStep.isTrading());
+                codec.hasFieldsOf(3) && codec.readOrWriteField(exact),
+                codec.hasFieldsOf(4) ? ReliefLot.readOrWriteLots(codec, unusableLots) : List.of(),
+                codec.hasFieldsOf(4) ? ReliefLot.readOrWriteLots(codec, unfundedLots) : List.of(),
+                codec.hasFieldsOf(4) ? codec.readOrWriteField(movesLoad) : storedStep.isTrading());
     }
 }

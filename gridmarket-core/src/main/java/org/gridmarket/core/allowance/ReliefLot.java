@@ -133,9 +133,9 @@ public record ReliefLot(
                         codec.readOrWriteField(lot.cost),
                         codec.readOrWriteField(lot.energyPrice),
                         codec.readOrWriteField(lot.watts),
-                        codec.getVersion() > 2 ? codec.readOrWriteField(lot.priority) : 0,
-                        codec.getVersion() > 2 ? codec.readOrWriteField(lot.minWatts) : 0,
-                        codec.getVersion() > 2 ? codec.readOrWriteField(lot.saleSecond) : NO_SALE,
-                        codec.getVersion() > 2 ? lot.bidLimits.readOrWriteFields(codec) : BidLimits.NONE));
+                        codec.hasFieldsOf(3) ? codec.readOrWriteField(lot.priority) : 0,
+                        codec.hasFieldsOf(3) ? codec.readOrWriteField(lot.minWatts) : 0,
+                        codec.hasFieldsOf(3) ? codec.readOrWriteField(lot.saleSecond) : NO_SALE,
+                        codec.hasFieldsOf(3) ? lot.bidLimits.readOrWriteFields(codec) : BidLimits.NONE));
     }
 }

@@ -23,8 +23,6 @@ public final class Signal {
     /** With {@link #MANDATORY} or {@link #CURTAIL_ALL}, the {@linkplain CurtailmentCauses cause} of that order. */
     public static final int CAUSE = 7;
 
-    static final int VERSION_2_COLUMN_COUNT = 4;
-    static final int VERSION_3_COLUMN_COUNT = 6;
     static final int COLUMN_COUNT = 8;
 
     /** The flag in {@link #TERMS} that orders the child to curtail down to its target. */

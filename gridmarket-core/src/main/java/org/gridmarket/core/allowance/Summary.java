@@ -78,10 +78,6 @@ public final class Summary {
     /** The {@link Signal#STOP_VERSION} under which the subtree was found to have no fill in the row and to sell none. */
     public static final int DRAINED_VERSION = RELEASED + 2;
 
-    static final int VERSION_2_RELEASED = REQUIRED + 1;
-    static final int VERSION_2_COLUMN_COUNT = VERSION_2_RELEASED + 2;
-    static final int VERSION_3_RELEASED = UNSTARTED + 1;
-    static final int VERSION_3_COLUMN_COUNT = VERSION_3_RELEASED + 3;
     static final int COLUMN_COUNT = DRAINED_VERSION + 1;
 
     private Summary() {}

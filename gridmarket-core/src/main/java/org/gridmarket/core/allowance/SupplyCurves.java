@@ -1,6 +1,7 @@
 package org.gridmarket.core.allowance;
 
 import java.util.Arrays;
+import org.gridmarket.core.migration.VersionOneState;
 import org.gridmarket.core.network.Direction;
 import org.gridmarket.core.state.Codec;
 
@@ -145,10 +146,8 @@ public final class SupplyCurves {
     }
 
     public SupplyCurves readOrWriteFields(Codec codec) {
-        if (codec.getVersion() == 1) {
-            // A start second and one price for each slot. The rows keep those prices until the root sends its curves.
-            codec.readOrWriteField(0L);
-            codec.readOrWriteDeltas(prices);
+        if (!codec.hasFieldsOf(2)) {
+            VersionOneState.skipSupplyPrices(codec);
             return EMPTY;
         }
         SupplyCurves result = new SupplyCurves(

@@ -1,5 +1,6 @@
 package org.gridmarket.core.allowance;
 
+import java.util.function.Supplier;
 import org.gridmarket.core.migration.LegacyEdgeShifts;
 import org.gridmarket.core.migration.LegacySlices;
 import org.gridmarket.core.state.Codec;
@@ -37,15 +38,11 @@ public record SupplyReport(
         return new SupplyReport(weight, heldShare, 0, importsWh, 0, SlotValues.ZEROS, 0, false, SlotValues.ZEROS, true);
     }
 
-    static SupplyReport readLegacy(Codec reader, LegacyEdgeShifts shifts) {
-        LegacySlices.Report<SlotValues> stored =
-                LegacySlices.readReport(reader, SlotValues.ZEROS::readOrWriteFields, shifts);
-        return createUpgraded(stored.weight(), stored.heldShare(), stored.importsWh());
-    }
-
-    SupplyReport readOrWriteFields(Codec codec) {
-        if (codec.getVersion() < 4) {
-            return readLegacy(codec, new LegacyEdgeShifts());
+    SupplyReport readOrWriteFields(Codec codec, Supplier<LegacyEdgeShifts> shifts) {
+        if (!codec.hasFieldsOf(4)) {
+            LegacySlices.Report<SlotValues> stored =
+                    LegacySlices.readReport(codec, SlotValues.ZEROS::readOrWriteFields, shifts.get());
+            return createUpgraded(stored.weight(), stored.heldShare(), stored.importsWh());
         }
         return new SupplyReport(
                 codec.readOrWriteField(weight),

@@ -1,5 +1,6 @@
 package org.gridmarket.core.allowance;
 
+import java.util.function.Supplier;
 import org.gridmarket.core.migration.LegacyEdgeShifts;
 import org.gridmarket.core.migration.LegacySlices;
 import org.gridmarket.core.state.Codec;
@@ -61,20 +62,16 @@ public record SupplySignal(int share, int targetShare, Round round, SlotValues t
         return withRound(new Round(-linkVersion, true, round.levelsWh, false, false), cutOff);
     }
 
-    static SupplySignal readLegacy(Codec reader, LegacyEdgeShifts shifts) {
-        LegacySlices.Signal<SlotValues> stored =
-                LegacySlices.readSignal(reader, SlotValues.ZEROS::readOrWriteFields, shifts);
-        return new SupplySignal(
-                stored.share(),
-                stored.share(),
-                new Round(0, false, stored.levelsWh(), false, false),
-                stored.transferredWh(),
-                stored.cutOff());
-    }
-
-    SupplySignal readOrWriteFields(Codec codec) {
-        if (codec.getVersion() < 4) {
-            return readLegacy(codec, new LegacyEdgeShifts());
+    SupplySignal readOrWriteFields(Codec codec, Supplier<LegacyEdgeShifts> shifts) {
+        if (!codec.hasFieldsOf(4)) {
+            LegacySlices.Signal<SlotValues> stored =
+                    LegacySlices.readSignal(codec, SlotValues.ZEROS::readOrWriteFields, shifts.get());
+            return new SupplySignal(
+                    stored.share(),
+                    stored.share(),
+                    new Round(0, false, stored.levelsWh(), false, false),
+                    stored.transferredWh(),
+                    stored.cutOff());
         }
         return new SupplySignal(
                 codec.readOrWriteField(share),

@@ -3,6 +3,7 @@ package org.gridmarket.core.allowance;
 import java.nio.ByteBuffer;
 import java.util.BitSet;
 import java.util.Objects;
+import org.gridmarket.core.migration.LegacyEdgeShifts;
 import org.gridmarket.core.state.Codec;
 import org.gridmarket.core.time.Horizon;
 import org.jspecify.annotations.Nullable;
@@ -122,7 +123,7 @@ public final class Update {
         echoedMillis = codec.readOrWriteField(echoedMillis);
         startSecond = codec.readOrWriteField(startSecond);
         notBeforeSecond = codec.readOrWriteField(notBeforeSecond);
-        if (codec.getVersion() > 1) {
+        if (codec.hasFieldsOf(2)) {
             heartbeatMillis = codec.readOrWriteField(heartbeatMillis);
             needsAcknowledgement = codec.readOrWriteField(needsAcknowledgement);
         }
@@ -135,27 +136,27 @@ public final class Update {
         if (codec.readOrWriteField(curves != null)) {
             curves = Objects.requireNonNullElse(curves, SupplyCurves.EMPTY).readOrWriteFields(codec);
         }
-        if (codec.getVersion() > 1 && codec.readOrWriteField(supplySignal != null)) {
-            supplySignal =
-                    Objects.requireNonNullElse(supplySignal, SupplySignal.NONE).readOrWriteFields(codec);
+        if (codec.hasFieldsOf(2) && codec.readOrWriteField(supplySignal != null)) {
+            supplySignal = Objects.requireNonNullElse(supplySignal, SupplySignal.NONE)
+                    .readOrWriteFields(codec, LegacyEdgeShifts::new);
         }
-        if (codec.getVersion() > 1 && codec.readOrWriteField(hasSupplyReport())) {
-            supplyReport =
-                    Objects.requireNonNullElse(supplyReport, SupplyReport.NONE).readOrWriteFields(codec);
+        if (codec.hasFieldsOf(2) && codec.readOrWriteField(hasSupplyReport())) {
+            supplyReport = Objects.requireNonNullElse(supplyReport, SupplyReport.NONE)
+                    .readOrWriteFields(codec, LegacyEdgeShifts::new);
         }
-        if (codec.getVersion() > 2 && codec.readOrWriteField(periods != null)) {
+        if (codec.hasFieldsOf(3) && codec.readOrWriteField(periods != null)) {
             periods = Objects.requireNonNullElse(periods, CurvePeriods.NONE).readOrWriteFields(codec);
         }
-        if (codec.getVersion() > 2 && codec.readOrWriteField(hasPeriodReport())) {
+        if (codec.hasFieldsOf(3) && codec.readOrWriteField(hasPeriodReport())) {
             periodReport =
                     Objects.requireNonNullElse(periodReport, PeriodReport.NONE).readOrWriteFields(codec);
         }
         rows = codec.readOrWriteDeltas(rows);
-        if (codec.getVersion() > 3) {
+        if (codec.hasFieldsOf(4)) {
             promptRows = codec.isReading() ? new BitSet() : promptRows;
             codec.readOrWriteBits(promptRows);
         }
-        if (codec.getVersion() > 1 && codec.readOrWriteField(relief != null)) {
+        if (codec.hasFieldsOf(2) && codec.readOrWriteField(relief != null)) {
             relief = Objects.requireNonNullElse(relief, ReliefMessage.EMPTY).readOrWriteFields(codec);
         }
     }

@@ -442,10 +442,10 @@ final class Curtailer {
     void readOrWriteFields(Codec codec) {
         due = codec.readOrWriteField(due);
         blocked = codec.readOrWriteField(blocked);
-        if (codec.getVersion() > 2) {
+        if (codec.hasFieldsOf(3)) {
             codec.readOrWriteBits(remainderRows);
         }
-        if (codec.getVersion() > 3) {
+        if (codec.hasFieldsOf(4)) {
             blockedSinceMillis = codec.readOrWriteField(blockedSinceMillis);
         }
         DiscardedTurns.skipRecentCurtailments(codec);

@@ -302,7 +302,7 @@ final class CurveBuilder {
     void readOrWriteFields(Codec codec) {
         inputs.readOrWriteFields(codec);
         reviewing = codec.readOrWriteField(reviewing);
-        if (codec.getVersion() > 2) {
+        if (codec.hasFieldsOf(3)) {
             book.reportedMaxFlows.readOrWriteFields(codec);
         }
     }

@@ -1,5 +1,6 @@
 package org.gridmarket.core.book;
 
+import org.gridmarket.core.migration.LegacyTables;
 import org.gridmarket.core.network.Direction;
 import org.gridmarket.core.order.HomeRow;
 import org.gridmarket.core.state.Codec;
@@ -40,15 +41,11 @@ final class DeliveredPriceBounds {
         homes.set(home, HomeRow.DELIVERED_FLOOR + direction.getIndex(), floor - CostFloors.NO_FLOOR);
     }
 
-    /** Must follow the transfer of the orders, which includes the floors from format version 4 on. */
+    /** Must follow the reading of the orders, which includes the floors from format version 4 on. */
     void readOrWriteFields(Codec codec) {
-        if (codec.getVersion() > 2) {
+        if (codec.hasFieldsOf(3)) {
             epochSlot = codec.readOrWriteField(epochSlot);
         }
-        if (codec.getVersion() == 3) {
-            for (int key : codec.readOrWriteDeltas(new int[0])) {
-                setFloor(key / 2, Direction.BOTH.get(key % 2), codec.readOrWriteField(0));
-            }
-        }
+        LegacyTables.readDeliveredFloors(codec, this::setFloor);
     }
 }

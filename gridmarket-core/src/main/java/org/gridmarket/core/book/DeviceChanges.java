@@ -196,7 +196,7 @@ public final class DeviceChanges {
     }
 
     void readOrWriteFields(Codec codec) {
-        if (codec.getVersion() > 3) {
+        if (codec.hasFieldsOf(4)) {
             book.ratingChanges.readOrWriteFields(codec);
             codec.readOrWriteMap(pendingOwnersByDevice, "", codec::readOrWriteField);
             codec.readOrWriteMap(

@@ -8,6 +8,7 @@ import org.gridmarket.core.InputBounds;
 import org.gridmarket.core.InvalidInputException;
 import org.gridmarket.core.allowance.Link;
 import org.gridmarket.core.allowance.Summary;
+import org.gridmarket.core.migration.VersionOneState;
 import org.gridmarket.core.network.Device;
 import org.gridmarket.core.order.DeviceTable;
 import org.gridmarket.core.state.Codec;
@@ -103,10 +104,6 @@ public final class Enrolment {
 
     void readOrWriteFields(Codec codec) {
         activeDeviceCount = codec.readOrWriteField(activeDeviceCount);
-        if (codec.getVersion() == 1) {
-            // Skips two estimates of demand, which the policy recomputes.
-            codec.readOrWriteField(new long[0]);
-            codec.readOrWriteField(new long[0]);
-        }
+        VersionOneState.skipDemandEstimates(codec);
     }
 }

@@ -109,7 +109,7 @@ final class EventCauses {
     }
 
     void readOrWriteFields(Codec codec) {
-        if (codec.getVersion() > 3) {
+        if (codec.hasFieldsOf(4)) {
             Arrays.setAll(denialDepths, index -> codec.readOrWriteField(denialDepths[index]));
         }
     }

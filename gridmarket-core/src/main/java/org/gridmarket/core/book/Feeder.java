@@ -443,9 +443,9 @@ public final class Feeder implements Allocator {
         curveBuilder.readOrWriteFields(codec);
         nextCurveMillis = codec.readOrWriteField(nextCurveMillis);
         hasClosedSlot = codec.readOrWriteField(hasClosedSlot);
-        nextUnrankedCurveMillis = codec.getVersion() > 3 ? codec.readOrWriteField(nextUnrankedCurveMillis) : 0;
-        hasUnreportedCurtailment = codec.getVersion() > 3 && codec.readOrWriteField(hasUnreportedCurtailment);
-        if (codec.getVersion() > 1) {
+        nextUnrankedCurveMillis = codec.hasFieldsOf(4) ? codec.readOrWriteField(nextUnrankedCurveMillis) : 0;
+        hasUnreportedCurtailment = codec.hasFieldsOf(4) && codec.readOrWriteField(hasUnreportedCurtailment);
+        if (codec.hasFieldsOf(2)) {
             reliefTrader.readOrWriteFields(codec);
         }
     }

@@ -64,7 +64,7 @@ final class FillCloser {
     }
 
     void readOrWriteFields(Codec codec) {
-        if (codec.getVersion() > 2) {
+        if (codec.hasFieldsOf(3)) {
             nextEndSecond = codec.readOrWriteField(nextEndSecond);
         }
     }

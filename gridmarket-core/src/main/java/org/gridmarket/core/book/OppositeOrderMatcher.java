@@ -101,7 +101,7 @@ final class OppositeOrderMatcher {
     }
 
     void readOrWriteFields(Codec codec) {
-        if (codec.getVersion() > 2) {
+        if (codec.hasFieldsOf(3)) {
             nextSlot = codec.readOrWriteField(nextSlot);
             changedDuringSweep = codec.readOrWriteField(changedDuringSweep);
         }

@@ -218,7 +218,7 @@ final class Releaser {
     void readOrWriteFields(Codec codec) {
         codec.readOrWriteBits(awaitedRows);
         retryDue = codec.readOrWriteField(retryDue);
-        if (codec.getVersion() > 3) {
+        if (codec.hasFieldsOf(4)) {
             insufficientWatts = codec.readOrWriteField(insufficientWatts);
         }
     }

@@ -15,6 +15,7 @@ import org.gridmarket.core.allowance.AllowanceState;
 import org.gridmarket.core.allowance.BidLimits;
 import org.gridmarket.core.allowance.ReliefQuote;
 import org.gridmarket.core.config.Parameter;
+import org.gridmarket.core.migration.ReliefLocks;
 import org.gridmarket.core.order.OrderTable;
 import org.gridmarket.core.policy.AllocationPolicy;
 import org.gridmarket.core.pricing.RentCurve;
@@ -381,18 +382,12 @@ final class ReliefQuoter {
         codec.readOrWriteBits(congestedRows);
         offeredRowIds = codec.readOrWriteList(offeredRowIds, 0L, rowId -> codec.readOrWriteField((long) rowId));
         quotes = ReliefQuote.readOrWriteQuotes(codec, quotes);
-        if (codec.getVersion() > 2) {
+        if (codec.hasFieldsOf(3)) {
             demandWatts.readOrWriteFields(codec);
             codec.readOrWriteBits(unrationedRows);
             codec.readOrWriteBits(unrationedStartedRows);
             incomplete = codec.readOrWriteField(incomplete);
         }
-        if (codec.getVersion() == 2) {
-            // Skips the suspended homes, and the home, row and power of each counted bid.
-            codec.readOrWriteMap(new TreeMap<Long, Long>(), 0L, unused -> codec.readOrWriteField(0L));
-            for (int count = 3 * codec.readOrWriteField(0); count > 0; count--) {
-                codec.readOrWriteField(0L);
-            }
-        }
+        ReliefLocks.skipSuspendedHomes(codec);
     }
 }

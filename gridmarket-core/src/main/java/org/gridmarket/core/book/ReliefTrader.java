@@ -528,11 +528,11 @@ final class ReliefTrader implements ReliefExecutor {
 
     void readOrWriteFields(Codec codec) {
         quoter.readOrWriteFields(codec);
-        if (codec.getVersion() > 2) {
+        if (codec.hasFieldsOf(3)) {
             reservations.readOrWriteFields(codec);
         }
         hasTraded = codec.readOrWriteField(hasTraded);
-        if (codec.getVersion() > 3) {
+        if (codec.hasFieldsOf(4)) {
             book.unconfirmedSales.readOrWriteFields(codec);
         }
     }

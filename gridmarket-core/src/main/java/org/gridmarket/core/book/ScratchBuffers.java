@@ -92,7 +92,7 @@ public final class ScratchBuffers {
     public void readOrWriteFields(Codec codec) {
         curveBudget.readOrWriteFields(codec);
         queueBudget.readOrWriteFields(codec);
-        if (codec.getVersion() > 1) {
+        if (codec.hasFieldsOf(2)) {
             reliefBudget.readOrWriteFields(codec);
         }
         crossingBudget.readOrWriteFields(codec);

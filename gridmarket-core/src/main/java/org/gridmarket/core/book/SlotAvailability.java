@@ -420,7 +420,7 @@ final class SlotAvailability {
         states = codec.readOrWriteField(states);
         codec.readOrWriteBits(improvedRows);
         codec.readOrWriteBits(crossingSlots);
-        if (codec.getVersion() > 2) {
+        if (codec.hasFieldsOf(3)) {
             codec.readOrWriteBits(reachedRows);
             for (int row = 0; row < states.length; row++) {
                 if ((states[row] & MINIMUM_AWAITED) != 0) {

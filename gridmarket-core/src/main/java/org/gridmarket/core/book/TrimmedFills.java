@@ -73,7 +73,7 @@ final class TrimmedFills {
     }
 
     void readOrWriteFields(Codec codec) {
-        if (codec.getVersion() > 2) {
+        if (codec.hasFieldsOf(3)) {
             cellCount = codec.readOrWriteField(cellCount / STRIDE) * STRIDE;
             cells = LongArrays.ensureCapacity(cells, cellCount);
             for (int index = 0; index < cellCount; index++) {

@@ -30,7 +30,7 @@ final class WorkBudget {
     }
 
     void readOrWriteFields(Codec codec) {
-        if (codec.getVersion() > 2) {
+        if (codec.hasFieldsOf(3)) {
             remainingUnits = codec.readOrWriteField(remainingUnits);
         }
     }

@@ -270,6 +270,6 @@ final class Child {
         forecastVersion = codec.readOrWriteField(forecastVersion);
         coveringVersion = codec.readOrWriteField(coveringVersion);
         grantsDeferred = codec.readOrWriteField(grantsDeferred);
-        isSwitching = codec.getVersion() > 3 && codec.readOrWriteField(isSwitching);
+        isSwitching = codec.hasFieldsOf(4) && codec.readOrWriteField(isSwitching);
     }
 }

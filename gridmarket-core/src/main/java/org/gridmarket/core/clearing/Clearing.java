@@ -20,6 +20,7 @@ import org.gridmarket.core.allowance.Signal;
 import org.gridmarket.core.allowance.Summary;
 import org.gridmarket.core.allowance.Update;
 import org.gridmarket.core.migration.DiscardedTurns;
+import org.gridmarket.core.migration.VersionOneState;
 import org.gridmarket.core.network.Direction;
 import org.gridmarket.core.policy.ColdStart;
 import org.gridmarket.core.pricing.QuoteHistory;
@@ -531,7 +532,7 @@ public final class Clearing implements Allocator {
         if (codec.isReading()) {
             linkChildren(childIds);
         }
-        if (codec.getVersion() > 3) {
+        if (codec.hasFieldsOf(4)) {
             codec.readOrWriteBits(grossRows);
         }
         for (Child child : children) {
@@ -540,22 +541,19 @@ public final class Clearing implements Allocator {
                 sums.addCurve(child, row);
             }
         }
-        if (codec.getVersion() == 1) {
-            // Skips the times until which this market counted as binding.
-            codec.readOrWriteField(new long[0]);
-        }
+        VersionOneState.skipBindingTimes(codec);
 
         balancer.readOrWriteFields(codec);
         codec.readOrWriteBits(rowsToReport);
         schedule.readOrWriteFields(codec);
         headerChanged = codec.readOrWriteField(headerChanged);
-        if (codec.getVersion() > 3) {
+        if (codec.hasFieldsOf(4)) {
             codec.readOrWriteBits(reviewedRows);
         } else {
             reviewedRows.set(0, horizon.getRowCount(), codec.readOrWriteField(false));
         }
         forecastChanged = codec.readOrWriteField(forecastChanged);
-        if (codec.getVersion() > 1) {
+        if (codec.hasFieldsOf(2)) {
             relief.readOrWriteFields(codec);
         }
         DiscardedTurns.skipDeadlockTimers(codec);

@@ -165,7 +165,7 @@ final class PledgeRebuild {
     }
 
     void readOrWriteFields(Codec codec) {
-        if (codec.getVersion() > 3) {
+        if (codec.hasFieldsOf(4)) {
             codec.readOrWriteMap(retainedWattsByRowId, 0L, watts -> codec.readOrWriteField((long) watts));
         } else {
             beginRebuild();

@@ -134,7 +134,7 @@ final class ReliefParticipant {
     void readOrWriteFields(Codec codec) {
         bidLots = ReliefLot.readOrWriteLots(codec, bidLots);
         requested = codec.readOrWriteField(requested);
-        if (codec.getVersion() > 2) {
+        if (codec.hasFieldsOf(3)) {
             askLots = ReliefLot.readOrWriteLots(codec, askLots);
         }
     }

@@ -523,7 +523,7 @@ final class ReliefRouter implements ReliefExecutor {
         lockedRowIds = codec.readOrWriteList(lockedRowIds, 0L, rowId -> codec.readOrWriteField((long) rowId));
         recalling = codec.readOrWriteField(recalling);
         deadlineMillis = codec.readOrWriteField(deadlineMillis);
-        if (codec.getVersion() > 2) {
+        if (codec.hasFieldsOf(3)) {
             barrier.readOrWriteFields(codec);
             exhaustedRowIds = codec.readOrWriteList(exhaustedRowIds, 0L, rowId -> codec.readOrWriteField((long) rowId));
         }

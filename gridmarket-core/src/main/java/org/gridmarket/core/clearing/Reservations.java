@@ -53,7 +53,7 @@ final class Reservations {
     }
 
     void readOrWriteFields(Codec codec) {
-        if (codec.getVersion() > 3) {
+        if (codec.hasFieldsOf(4)) {
             reportMillis = codec.readOrWriteField(reportMillis);
         }
     }

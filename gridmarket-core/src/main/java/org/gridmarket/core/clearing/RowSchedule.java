@@ -164,12 +164,12 @@ final class RowSchedule {
         codec.readOrWriteBits(rowsToGrant);
         codec.readOrWriteBits(driftedRows);
         nextDriftedRow = codec.readOrWriteField(nextDriftedRow);
-        if (codec.getVersion() > 1) {
+        if (codec.hasFieldsOf(2)) {
             nextBatchRow = codec.readOrWriteField(nextBatchRow);
             batchTick = codec.readOrWriteField(batchTick);
             remainingRowCount = codec.readOrWriteField(remainingRowCount);
         }
-        if (codec.getVersion() > 3) {
+        if (codec.hasFieldsOf(4)) {
             codec.readOrWriteBits(promptRows);
             codec.readOrWriteBits(renewedPromptRows);
             promptInterval = codec.readOrWriteField(promptInterval);

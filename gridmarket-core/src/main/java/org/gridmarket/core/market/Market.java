@@ -668,26 +668,29 @@ final class Market {
         String parentId = ancestorIds.isEmpty() ? null : ancestorIds.get(ancestorIds.size() - 1);
         Market market = new Market(new NetworkNode(id, parentId, kind, limits[0], limits[1]), ancestorIds, context);
         market.readOrWriteState(reader);
-        if (market.allowanceState.getCapacity().assumeMissingLoads(reader.getVersion())) {
-            market.applyForecastChange(CauseKind.BASE_LOAD);
-            market.wake();
-        }
-        if (reader.getVersion() < 4) {
-            // Earlier rules allowed fills in an outage, and grants above a pending capacity.
-            market.allowanceState.getCapacity().requestCheck();
-            // A review reports the minimum powers that earlier summaries lack, and retries the trades that waited for
-            // supply.
-            market.nextReviewMillis = Math.min(market.nextReviewMillis, context.clock.getMarketMillis());
-            market.wake();
+        if (!reader.hasFieldsOf(4)) {
+            market.completeUpgrade(reader, context.clock.getMarketMillis());
         }
         return market;
+    }
+
+    private void completeUpgrade(Codec reader, long nowMillis) {
+        if (allowanceState.getCapacity().assumeMissingLoads(reader)) {
+            applyForecastChange(CauseKind.BASE_LOAD);
+        }
+        // Earlier rules allowed fills in an outage, and grants above a pending capacity.
+        allowanceState.getCapacity().requestCheck();
+        // A review reports the minimum powers that earlier summaries lack, and retries the trades that waited for
+        // supply.
+        nextReviewMillis = Math.min(nextReviewMillis, nowMillis);
+        wake();
     }
 
     private void readOrWriteState(Codec codec) {
         horizon.readOrWriteFields(codec);
         allowanceState.readOrWriteFields(codec);
         supply.readOrWriteFields(codec);
-        if (codec.getVersion() > 3) {
+        if (codec.hasFieldsOf(4)) {
             operatorState.readOrWriteFields(codec);
         } else {
             operatorState.completeUpgrade(allowanceState.getCapacity(), supply);
@@ -699,10 +702,10 @@ final class Market {
         wakeMillis = codec.readOrWriteField(wakeMillis);
         nextScanMillis = codec.readOrWriteField(nextScanMillis);
         nextReviewMillis = codec.readOrWriteField(nextReviewMillis);
-        if (codec.getVersion() > 1) {
+        if (codec.hasFieldsOf(2)) {
             relief.readOrWriteFields(codec);
             mayLackChildren = codec.readOrWriteField(mayLackChildren);
         }
-        urgent = codec.getVersion() < 4 || codec.readOrWriteField(urgent);
+        urgent = !codec.hasFieldsOf(4) || codec.readOrWriteField(urgent);
     }
 }

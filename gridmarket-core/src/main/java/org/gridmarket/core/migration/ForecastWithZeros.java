@@ -34,6 +34,11 @@ public final class ForecastWithZeros {
         return new ForecastWithZeros(firstPeriod, values);
     }
 
+    /** Returns whether the stored allowances may count a missing half hour as 0 W. Version 1 also did so outside its forecast. */
+    public static boolean mayCountMissingAsZero(Codec reader, boolean isEmpty, boolean hasGap) {
+        return reader.getVersion() == 1 ? !isEmpty : hasGap;
+    }
+
     public long getFirstPeriod() {
         return firstPeriod;
     }

@@ -106,11 +106,17 @@ public final class LegacySlices {
         }
     }
 
-    /** Skips the deadlines or the targets of deferred recalls. */
-    public static void skipDeferredRecalls(Codec reader) {
+    /** Skips the number of feeders in a report of periods. */
+    public static void skipFeederCount(Codec reader) {
+        skipNumbers(reader, reader.getVersion() == 3 ? 1 : 0);
+    }
+
+    /** Skips the deadlines or the targets of deferred recalls, and returns whether the format has them. */
+    public static boolean skipDeferredRecalls(Codec reader) {
         if (reader.getVersion() == 3) {
             reader.readOrWriteField(new long[0]);
         }
+        return reader.getVersion() == 3;
     }
 
     private static void skipNumbers(Codec reader, int count) {

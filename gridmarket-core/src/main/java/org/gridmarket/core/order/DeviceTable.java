@@ -226,11 +226,11 @@ public final class DeviceTable {
     }
 
     public void readOrWriteFields(Codec codec) {
-        devices.readOrWriteFields(codec, MIN_WATTS_OFFSET);
+        devices.readOrWriteColumns(codec, codec.hasFieldsOf(2) ? devices.getColumnCount() : MIN_WATTS_OFFSET);
         deviceIds.readOrWriteFields(codec);
         homes.readOrWriteFields(codec);
         homeIds.readOrWriteFields(codec);
-        if (codec.getVersion() > 3) {
+        if (codec.hasFieldsOf(4)) {
             aggregatorIds = codec.readOrWriteList(aggregatorIds, "", codec::readOrWriteField);
         }
     }

@@ -91,7 +91,7 @@ public final class OrderIndex {
 
     void readOrWriteFields(Codec codec) {
         devices.readOrWriteFields(codec);
-        homes.readOrWriteColumns(codec, codec.getVersion() > 3 ? HomeRow.COLUMN_COUNT : HomeRow.ACCOUNTS);
+        homes.readOrWriteColumns(codec, codec.hasFieldsOf(4) ? HomeRow.COLUMN_COUNT : HomeRow.ACCOUNTS);
     }
 
     void collectHotObjects(List<Object> objects) {

@@ -1,10 +1,10 @@
 package org.gridmarket.core.order;
 
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Collections;
 import java.util.List;
 import org.gridmarket.core.IntegerMath;
 import org.gridmarket.core.Units;
+import org.gridmarket.core.migration.VersionOneState;
 import org.gridmarket.core.network.Direction;
 import org.gridmarket.core.state.ArrayColumn;
 import org.gridmarket.core.state.Codec;
@@ -585,11 +585,11 @@ public final class OrderTable {
 
     /** {@code devices} must have been transferred already. */
     public void readOrWriteFields(Codec codec, DeviceTable devices) {
-        orders.readOrWriteFields(codec, PREVIOUS);
+        orders.readOrWriteColumns(codec, codec.hasFieldsOf(2) ? orders.getColumnCount() : PREVIOUS);
         ids.readOrWriteFields(codec);
         schedules.readOrWriteFields(codec);
-        if (codec.getVersion() == 1) {
-            readVersionOneLists(codec, devices);
+        if (!codec.hasFieldsOf(2)) {
+            rebuildIndex(VersionOneState.readOrderLists(codec, order -> orders.get(order, NEXT), NONE), devices);
         } else {
             index.readOrWriteFields(codec);
             lastArrivalMillis = codec.readOrWriteField(lastArrivalMillis);
@@ -603,21 +603,12 @@ public final class OrderTable {
         releasePendingCount = codec.readOrWriteField(releasePendingCount);
     }
 
-    /** Format version 1 has one list for each home, newest first, and no arrival stamps. */
-    private void readVersionOneLists(Codec codec, DeviceTable devices) {
-        Table firstOrderByHome = new Table(0, 1);
-        firstOrderByHome.readOrWriteFields(codec);
+    /** Indexes {@code liveOrders}, which have no arrival stamps yet. */
+    private void rebuildIndex(int[] liveOrders, DeviceTable devices) {
         for (int device = 0; device < devices.getDeviceCount(); device++) {
             index.addDevice(devices.getHome(device));
         }
-        IntArrayList stack = new IntArrayList();
-        for (int home = 0; home < firstOrderByHome.getRowCount(); home++) {
-            for (int order = firstOrderByHome.get(home, 0); order != NONE; order = orders.get(order, NEXT)) {
-                stack.push(order);
-            }
-        }
-        while (!stack.isEmpty()) {
-            int order = stack.popInt();
+        for (int order : liveOrders) {
             addToIndex(order);
             countLiveEnergy(order, 1);
             long arrivalSecond = getWaitingSince(order) == 0 ? getEarliestStart(order) : getWaitingSince(order);

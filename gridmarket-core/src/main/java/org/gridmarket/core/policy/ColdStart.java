@@ -11,6 +11,7 @@ import org.gridmarket.core.allowance.Signal;
 import org.gridmarket.core.allowance.Summary;
 import org.gridmarket.core.config.Parameter;
 import org.gridmarket.core.config.Rules;
+import org.gridmarket.core.migration.VersionOnePolicy;
 import org.gridmarket.core.network.Direction;
 import org.gridmarket.core.order.DeviceTable;
 import org.gridmarket.core.order.OrderTable;
@@ -170,15 +171,15 @@ public final class ColdStart {
         endSecond = codec.readOrWriteField(endSecond);
     }
 
-    /** Reads the deferred shares of format version 1, and derives the rest. An unfinished cold start begins again. */
-    void readVersionOne(Codec codec, boolean hasEnded) {
-        codec.readOrWriteInts(deferredPpm, deferredPpm.length);
+    /** Takes the stored deferred shares, and derives the rest. An unfinished cold start begins again. */
+    void completeUpgrade(VersionOnePolicy stored) {
+        System.arraycopy(stored.getDeferredPpm(), 0, deferredPpm, 0, deferredPpm.length);
         for (int device = 0; device < devices.getDeviceCount(); device++) {
             if (!devices.isRemoved(device)) {
                 countDevice(device, 1);
             }
         }
-        observedWh = hasEnded ? getTypicalDailyWh() : 0;
+        observedWh = stored.hasColdStartEnded() ? getTypicalDailyWh() : 0;
     }
 
     void collectHotObjects(List<Object> objects) {

@@ -5,11 +5,12 @@ import java.util.List;
 import org.gridmarket.core.IntegerMath;
 import org.gridmarket.core.InvalidInputException;
 import org.gridmarket.core.allowance.AllowanceState;
-import org.gridmarket.core.allowance.Summary;
 import org.gridmarket.core.config.Parameter;
 import org.gridmarket.core.config.Rules;
+import org.gridmarket.core.migration.VersionOnePolicy;
 import org.gridmarket.core.network.Direction;
 import org.gridmarket.core.order.DeviceTable;
+import org.gridmarket.core.order.HomeRow;
 import org.gridmarket.core.order.OrderTable;
 import org.gridmarket.core.order.ServiceLevel;
 import org.gridmarket.core.state.Codec;
@@ -241,9 +242,17 @@ public final class FairSharePolicy implements AllocationPolicy {
 
     @Override
     public void readOrWriteFields(Codec codec) {
-        int version = codec.getVersion() == 1 ? 1 : codec.readOrWriteField(STATE_VERSION);
+        int version = codec.hasFieldsOf(2) ? codec.readOrWriteField(STATE_VERSION) : 1;
         if (version == 1) {
-            readVersionOne(codec);
+            VersionOnePolicy stored = new VersionOnePolicy(
+                    codec,
+                    accounts.getHomes(),
+                    HomeRow.ACCOUNTS,
+                    shortfalls::readOrWriteFields,
+                    scarcity::readOrWriteFields,
+                    demandCap::readOrWriteFields);
+            scarcity.completeUpgrade(stored);
+            coldStart.completeUpgrade(stored);
         } else if (version >= 2 && version <= STATE_VERSION) {
             accounts.readOrWriteFields(codec);
             shortfalls.readOrWriteFields(codec);
@@ -257,22 +266,6 @@ public final class FairSharePolicy implements AllocationPolicy {
             throw new InvalidInputException("allocation policy state has version " + version
                     + ", but this release reads versions 1 to " + STATE_VERSION);
         }
-    }
-
-    private void readVersionOne(Codec codec) {
-        accounts.readVersionOneTable(codec, 0);
-        shortfalls.readOrWriteFields(codec);
-        // Cancelled orders that were provisionally left out of the history stay out of it.
-        for (int exemptionCount = codec.readOrWriteDeltas(new int[0]).length; exemptionCount > 0; exemptionCount--) {
-            codec.readOrWriteField(0L);
-        }
-        scarcity.readVersionOne(codec);
-        int unobservedRowCount = codec.readOrWriteField(0);
-        accounts.readVersionOneTable(codec, 1);
-        demandCap.readOrWriteFields(codec);
-        // The levels' shortfalls follow from their totals.
-        codec.readOrWriteInts(new int[Summary.Header.GROUP_COUNT], Summary.Header.GROUP_COUNT);
-        coldStart.readVersionOne(codec, unobservedRowCount == 0);
     }
 
     @Override

@@ -1,6 +1,7 @@
 package org.gridmarket.core.policy;
 
 import org.gridmarket.core.IntegerMath;
+import org.gridmarket.core.migration.LegacyTables;
 import org.gridmarket.core.network.Direction;
 import org.gridmarket.core.order.HomeRow;
 import org.gridmarket.core.state.Codec;
@@ -28,6 +29,10 @@ final class HomeAccounts {
 
     HomeAccounts(Table homes) {
         this.homes = homes;
+    }
+
+    Table getHomes() {
+        return homes;
     }
 
     int getHomeCount() {
@@ -90,26 +95,10 @@ final class HomeAccounts {
         }
     }
 
-    /** Must follow the transfer of the orders, which includes the accounts from format version 4 on. */
+    /** Must follow the reading of the orders, which includes the accounts from format version 4 on. */
     void readOrWriteFields(Codec codec) {
-        if (codec.getVersion() < 4) {
-            readColumns(codec, HomeRow.ACCOUNTS, HomeRow.ACCOUNT_COUNT);
-        }
-    }
-
-    /** Reads one of the two tables of format version 1, each of which holds half of the columns. */
-    void readVersionOneTable(Codec codec, int tableIndex) {
-        int columnCount = HomeRow.ACCOUNT_COUNT / 2;
-        readColumns(codec, HomeRow.ACCOUNTS + tableIndex * columnCount, columnCount);
-    }
-
-    private void readColumns(Codec codec, int firstColumn, int columnCount) {
-        Table stored = new Table(0, columnCount);
-        stored.readOrWriteFields(codec);
-        for (int home = 0; home < stored.getRowCount(); home++) {
-            for (int column = 0; column < columnCount; column++) {
-                homes.set(home, firstColumn + column, stored.get(home, column));
-            }
+        if (!codec.hasFieldsOf(4)) {
+            LegacyTables.readColumns(codec, homes, HomeRow.ACCOUNTS, HomeRow.ACCOUNT_COUNT);
         }
     }
 }

@@ -3,6 +3,7 @@ package org.gridmarket.core.policy;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import org.gridmarket.core.migration.VersionOnePolicy;
 import org.gridmarket.core.network.Direction;
 import org.gridmarket.core.order.DeviceTable;
 import org.gridmarket.core.state.Codec;
@@ -109,15 +110,8 @@ final class ScarcityForecast {
         waitedSeconds = codec.readOrWriteField(waitedSeconds);
     }
 
-    /** Format version 1 has the waiting share of every slot, and a separate factor that is positive for a short one. */
-    void readVersionOne(Codec codec) {
-        byte[] factorPercents = codec.readOrWriteField(new byte[0]);
-        readOrWriteFields(codec);
-        for (int dayRow = 0; dayRow < factorPercents.length; dayRow++) {
-            waitingPercents[dayRow] = (byte) Math.min(waitingPercents[dayRow], shortagePercents[dayRow]);
-            shortagePercents[dayRow] =
-                    (byte) ((Math.max(0, factorPercents[dayRow]) * shortagePercents[dayRow] + 99) / 100);
-        }
+    void completeUpgrade(VersionOnePolicy stored) {
+        stored.convertScarcity(waitingPercents, shortagePercents);
     }
 
     void collectHotObjects(List<Object> objects) {

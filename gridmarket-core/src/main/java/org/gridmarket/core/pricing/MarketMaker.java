@@ -187,7 +187,7 @@ public final class MarketMaker {
         Collections.addAll(objects, this, energy);
     }
 
-    /** Must follow the transfer of the ledger. */
+    /** Must follow the reading of the ledger. */
     public void readOrWriteFields(Codec codec) {
         rentBalances.readOrWriteFields(codec, ledger);
     }

@@ -39,9 +39,9 @@ final class RentBalances {
         }
     }
 
-    /** Must follow the transfer of {@code ledger}, whose network rent stands in for the balances before format version 3. */
+    /** Must follow the reading of {@code ledger}, whose network rent stands in for the balances before format version 3. */
     void readOrWriteFields(Codec codec, Ledger ledger) {
-        if (codec.getVersion() > 2) {
+        if (codec.hasFieldsOf(3)) {
             codec.readOrWriteMap(balancesByEpochSlot, 0L, balance -> codec.readOrWriteField((long) balance));
             return;
         }

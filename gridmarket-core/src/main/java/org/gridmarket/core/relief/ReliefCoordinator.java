@@ -351,7 +351,7 @@ public final class ReliefCoordinator {
         retryDelayMillis = codec.readOrWriteField(retryDelayMillis);
         roundCountInTick = codec.readOrWriteField(roundCountInTick);
         hasCrossedQuotes = codec.readOrWriteField(hasCrossedQuotes);
-        if (codec.getVersion() > 2) {
+        if (codec.hasFieldsOf(3)) {
             planner.readOrWriteFields(codec);
             retryMillis = codec.readOrWriteField(retryMillis);
             curvesDueMillis = codec.readOrWriteField(curvesDueMillis);

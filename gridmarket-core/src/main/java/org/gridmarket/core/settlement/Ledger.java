@@ -18,6 +18,7 @@ import org.gridmarket.core.IntegerMath;
 import org.gridmarket.core.allowance.Link;
 import org.gridmarket.core.allowance.Summary;
 import org.gridmarket.core.config.Parameter;
+import org.gridmarket.core.migration.LegacyTables;
 import org.gridmarket.core.network.Direction;
 import org.gridmarket.core.state.Codec;
 import org.gridmarket.core.state.Table;
@@ -365,17 +366,14 @@ public final class Ledger {
     }
 
     public void readOrWriteFields(Codec codec) {
-        int storedAccountCount = switch (codec.getVersion()) {
-            case 1 -> releaseMarginAccount;
-            case 2, 3 -> premiumAccount;
-            default -> accountCount;
-        };
+        int storedAccountCount =
+                codec.hasFieldsOf(4) ? accountCount : codec.hasFieldsOf(2) ? premiumAccount : releaseMarginAccount;
         openSlots.readOrWriteColumns(codec, storedAccountCount * 2);
         codec.readOrWriteMap(closedSlotsByDay, new byte[0], codec::readOrWriteField);
         codec.readOrWriteMap(carriesBySlot, new long[0], codec::readOrWriteField);
         totals = codec.readOrWriteField(totals);
         totalCarries = codec.readOrWriteField(totalCarries);
-        if (codec.getVersion() > 3) {
+        if (codec.hasFieldsOf(4)) {
             formerRents.readOrWriteFields(codec);
         }
         if (storedAccountCount < accountCount) {
@@ -388,16 +386,8 @@ public final class Ledger {
         totals = Arrays.copyOf(totals, accountCount);
         totalCarries = Arrays.copyOf(totalCarries, accountCount);
         carriesBySlot.replaceAll((second, carries) -> Arrays.copyOf(carries, accountCount));
-        closedSlotsByDay.replaceAll((day, packed) -> {
-            LongArrayList values = new LongArrayList();
-            for (long value : unpack(packed)) {
-                values.add(value);
-                if (values.size() % (accountCount + 1) == storedAccountCount + 1) {
-                    values.size(values.size() + accountCount - storedAccountCount);
-                }
-            }
-            return pack(values);
-        });
+        closedSlotsByDay.replaceAll(
+                (day, packed) -> pack(LegacyTables.widenClosedSlots(unpack(packed), storedAccountCount, accountCount)));
     }
 
     public long computeClosedSlotBytes() {

@@ -50,7 +50,12 @@ public final class Codec {
         return reading;
     }
 
-    /** Returns the format version of the bytes. A writer's is always {@link #FORMAT_VERSION}. */
+    /** Returns whether the bytes have the fields that {@code formatVersion} added. A writer's have all. */
+    public boolean hasFieldsOf(int formatVersion) {
+        return version >= formatVersion;
+    }
+
+    /** Returns the format version of the bytes. Only the package {@code migration}, which knows the earlier layouts, calls it. */
     public int getVersion() {
         return version;
     }

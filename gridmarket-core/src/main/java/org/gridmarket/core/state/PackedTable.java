@@ -162,15 +162,6 @@ public final class PackedTable implements RowStore {
 
     @Override
     public void readOrWriteFields(Codec codec) {
-        if (codec.getVersion() == 1) {
-            // Version 1 has the layout of a Table.
-            int[] values = new int[columnCount];
-            for (int row = 0, rowCount = codec.readOrWriteField(0); row < rowCount; row++) {
-                codec.readOrWriteInts(values, columnCount);
-                copyRowFrom(row, values, 0);
-            }
-            return;
-        }
         if (!isCompact) {
             compactRecords();
         }

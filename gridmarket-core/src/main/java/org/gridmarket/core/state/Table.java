@@ -113,11 +113,6 @@ public final class Table implements RowStore {
         return sum;
     }
 
-    /** Transfers a table that had only the first {@code version1ColumnCount} columns in format version 1. */
-    public void readOrWriteFields(Codec codec, int version1ColumnCount) {
-        readOrWriteColumns(codec, codec.getVersion() == 1 ? version1ColumnCount : columnCount);
-    }
-
     /** Transfers a table that an earlier format version may have stored with more or fewer columns at its end. */
     public void readOrWriteColumns(Codec codec, int storedColumnCount) {
         if (storedColumnCount == columnCount) {

@@ -199,7 +199,7 @@ public final class ClosingCorrections {
     }
 
     public void readOrWriteFields(Codec codec) {
-        if (codec.getVersion() > 2 && allowanceState.isRoot()) {
+        if (codec.hasFieldsOf(3) && allowanceState.isRoot()) {
             codec.readOrWriteMap(
                     periodsByEpochSlot,
                     List.of(),
@@ -209,10 +209,10 @@ public final class ClosingCorrections {
             codec.readOrWriteMap(amountsBySlot, 0L, amount -> codec.readOrWriteField((long) amount));
             totalAmount = codec.readOrWriteField(totalAmount);
         }
-        if (codec.getVersion() == 2 && allowanceState.isRoot()) {
+        if (VersionTwoPayments.appliesTo(codec) && allowanceState.isRoot()) {
             startPeriods(VersionTwoPayments.PERIOD_ID, true);
         }
         // Earlier versions changed the curves without a new id, so the next update starts new periods.
-        lastPeriodId += codec.getVersion() < 4 && allowanceState.isRoot() ? 1 : 0;
+        lastPeriodId += !codec.hasFieldsOf(4) && allowanceState.isRoot() ? 1 : 0;
     }
 }

@@ -419,16 +419,16 @@ public final class FeederSupply {
         withheldRoundCount = Arrays.stream(withheldWh).sum() > 0 ? UPGRADE_ROUND_COUNT : 0;
     }
 
-    /** Must follow the transfer of the boundary and the ledger. */
+    /** Must follow the reading of the boundary and the ledger. */
     public void readOrWriteFields(Codec codec) {
-        if (codec.getVersion() < 4) {
+        if (!codec.hasFieldsOf(4)) {
             curves = link.getCurves();
             share = link.getSupplySignal().share();
             link.getSupplySignal().transferredWh().addTo(transferredWh, horizon.toEpochSlot(0));
             withholdLentDepth();
             BitSet republishedSlots = LegacySlices.readFeederSlices(codec);
             periodReporter.setPeriods(
-                    codec.getVersion() == 2
+                    VersionTwoPayments.appliesTo(codec)
                             ? VersionTwoPayments.openPeriods(allowanceState, ledger, republishedSlots)
                             : link.getPeriods());
             return;

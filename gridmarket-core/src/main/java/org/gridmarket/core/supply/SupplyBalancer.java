@@ -394,10 +394,10 @@ public final class SupplyBalancer {
         return new Round(round.id(), false, round.levelsWh(), round.connected(), round.movesShares());
     }
 
-    /** Must follow the transfer of the boundary. */
+    /** Must follow the reading of the boundary. */
     public void readOrWriteFields(Codec codec) {
         signal = link.getSupplySignal();
-        if (codec.getVersion() < 4) {
+        if (!codec.hasFieldsOf(4)) {
             LegacySlices.skipBalancer(codec);
         } else {
             reportDue = codec.readOrWriteField(reportDue);

@@ -138,7 +138,7 @@ public final class ShardClock {
 
         quoteVersion = codec.readOrWriteField(quoteVersion);
         tickMillis = codec.readOrWriteField(tickMillis);
-        if (codec.getVersion() > 3) {
+        if (codec.hasFieldsOf(4)) {
             recoveryEpoch = codec.readOrWriteField(recoveryEpoch);
         }
     }

@@ -66,7 +66,7 @@ public final class TickPace {
     }
 
     public void readOrWriteFields(Codec codec) {
-        if (codec.getVersion() > 3) {
+        if (codec.hasFieldsOf(4)) {
             level = Level.values()[codec.readOrWriteField(level.ordinal())];
             minLevel = Level.values()[codec.readOrWriteField(minLevel.ordinal())];
             commandCount = codec.readOrWriteField(commandCount);

@@ -28,7 +28,7 @@ import org.junit.jupiter.api.Test;
 
 /**
  * Guards the stored format with a snapshot of format version 1, which is never regenerated: a class whose layout changes
- * keeps reading the old one by {@link Codec#getVersion}. To regenerate the digest of the rules:
+ * keeps reading the old one by {@link Codec#hasFieldsOf}. To regenerate the digest of the rules:
  *
  * <pre>
  * mvn -pl gridmarket-core -am test -Dtest=GoldenSnapshotTest -DregenerateGolden=true

@@ -12,12 +12,17 @@ import org.gridmarket.core.allowance.SlotValues;
 import org.gridmarket.core.allowance.SupplyCurves;
 import org.gridmarket.core.allowance.SupplySignal;
 import org.gridmarket.core.settlement.Ledger;
+import org.gridmarket.core.state.Codec;
 
 /** Puts the trades of format version 2, which had no periods, into one period that the root then corrects. */
 public final class VersionTwoPayments {
     public static final long PERIOD_ID = 1;
 
     private VersionTwoPayments() {}
+
+    public static boolean appliesTo(Codec codec) {
+        return codec.getVersion() == 2;
+    }
 
     /**
      * Version 2 paid the supplier the cost of the load on the slice, and valued each transfer at the level's price. The root corrects that

@@ -1,0 +1,78 @@
+package org.gridmarket.core.migration;
+
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.function.IntFunction;
+import org.gridmarket.core.network.Direction;
+import org.gridmarket.core.state.Codec;
+import org.gridmarket.core.state.RowStore;
+import org.gridmarket.core.state.Table;
+
+/** Reads the tables that had other columns before format version 4. */
+public final class LegacyTables {
+    /** Receives one home's cost floor. */
+    public interface FloorConsumer {
+        void accept(int home, Direction direction, int floor);
+    }
+
+    private LegacyTables() {}
+
+    public static void readSignals(Codec reader, RowStore rows) {
+        copyRows(reader, new Table(rows.getRowCount(), reader.getVersion() == 3 ? 6 : 4), rows, 0, 0);
+    }
+
+    /**
+     * The columns of released allowance came last, and move to {@code releasedColumn}. From version 2 on, summaries had the
+     * layout that {@code createStore} returns for a column count.
+     */
+    public static void readSummaries(
+            Codec reader, RowStore rows, int releasedColumn, IntFunction<RowStore> createStore) {
+        int columnCount = reader.getVersion() == 3 ? 41 : 34;
+        int storedReleasedColumn = reader.getVersion() == 3 ? 38 : 32;
+        RowStore stored =
+                reader.getVersion() == 1 ? new Table(rows.getRowCount(), columnCount) : createStore.apply(columnCount);
+        copyRows(reader, stored, rows, storedReleasedColumn, releasedColumn - storedReleasedColumn);
+    }
+
+    private static void copyRows(Codec reader, RowStore stored, RowStore rows, int firstShiftedColumn, int shift) {
+        stored.readOrWriteFields(reader);
+        for (int row = 0; row < rows.getRowCount(); row++) {
+            int[] values = new int[rows.getColumnCount()];
+            for (int column = 0; column < stored.getColumnCount(); column++) {
+                values[column + (column >= firstShiftedColumn ? shift : 0)] = stored.get(row, column);
+            }
+            rows.copyRowFrom(row, values, 0);
+        }
+    }
+
+    /** Reads a separate table of {@code columnCount} columns into {@code rows}, from {@code firstColumn}. */
+    public static void readColumns(Codec reader, RowStore rows, int firstColumn, int columnCount) {
+        Table stored = new Table(0, columnCount);
+        stored.readOrWriteFields(reader);
+        for (int row = 0; row < stored.getRowCount(); row++) {
+            for (int column = 0; column < columnCount; column++) {
+                rows.set(row, firstColumn + column, stored.get(row, column));
+            }
+        }
+    }
+
+    /** Reads the cost floors of delivered energy, which version 3 stored as a map. */
+    public static void readDeliveredFloors(Codec codec, FloorConsumer consumer) {
+        if (codec.getVersion() == 3) {
+            for (int key : codec.readOrWriteDeltas(new int[0])) {
+                consumer.accept(key / 2, Direction.BOTH.get(key % 2), codec.readOrWriteField(0));
+            }
+        }
+    }
+
+    /** Widens a ledger's closed slots, each a key and {@code storedAccountCount} amounts. The parts of the rent that they did not itemize are zero. */
+    public static LongArrayList widenClosedSlots(long[] storedValues, int storedAccountCount, int accountCount) {
+        LongArrayList values = new LongArrayList();
+        for (long value : storedValues) {
+            values.add(value);
+            if (values.size() % (accountCount + 1) == storedAccountCount + 1) {
+                values.size(values.size() + accountCount - storedAccountCount);
+            }
+        }
+        return values;
+    }
+}
