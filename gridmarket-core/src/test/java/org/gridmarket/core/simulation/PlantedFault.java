@@ -45,7 +45,7 @@ enum PlantedFault {
             "$0 notBeforeMillis = Math.max(notBeforeMillis, clock.getSteadyMillis() + 100);"),
 
     /** The snapshot holds zeros in place of the homes' history. */
-    HISTORY_DROPPED_FROM_SNAPSHOT("order/OrderIndex.java", "homes\\.transferColumns", """
+    HISTORY_DROPPED_FROM_SNAPSHOT("order/OrderIndex.java", "homes\\.readOrWriteColumns", """
             Table stored = codec.isReading() ? homes : new Table(homes.getRowCount(), HomeRow.COLUMN_COUNT);
             for (int home = 0; home < homes.getRowCount(); home++) {
                 for (int column = 0; column < HomeRow.COLUMN_COUNT; column++) {
@@ -53,7 +53,7 @@ enum PlantedFault {
                     stored.set(home, column, isHistory ? 0 : homes.get(home, column));
                 }
             }
-            stored.transferColumns"""),
+            stored.readOrWriteColumns"""),
 
     /** A posting to the supplier's account, while its total is zero, is 10^-8 pounds too high. */
     ONE_UNIT_MONEY_ERROR(
