@@ -48,7 +48,7 @@ final class ApplyLoop {
         this.driver = driver;
         this.queue = queue;
         this.peers = peers;
-        this.catchUp = new SnapshotCatchUp(context, options.maxCatchUpReplay(), node, driver, queue, peers);
+        this.catchUp = new SnapshotCatchUp(context, options.maxCatchUpReplay(), node, driver, queue, peers, () -> getDeferralLimit() > 0);
         this.thread = new DefaultThreadFactory("apply-" + context.groupId(), true, THREAD_PRIORITY)
                 .newThread(this::runUntilTermination);
     }

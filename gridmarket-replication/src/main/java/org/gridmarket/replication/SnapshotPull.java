@@ -56,7 +56,7 @@ final class SnapshotPull {
                 (roles.isFollowerExecuting() ? follower : leader).getValue().getAppliedIndex(),
                 /* isUrgent= */ true);
         if (index > 0) {
-            pull.downloadSnapshot(index);
+            pull.downloadSnapshot(index, () -> false);
         }
         context.requireRunning();
         context.storage().removeObsoleteFiles();
@@ -84,17 +84,19 @@ final class SnapshotPull {
         }
     }
 
-    /** Blocks until the storage has the snapshot, or the download has been abandoned. */
-    void downloadSnapshot(long index) {
+    /** Blocks until the storage has the snapshot, or the download has been abandoned. The calling thread polls {@code isPaced}. */
+    void downloadSnapshot(long index, BooleanSupplier isPaced) {
         LOG.info(
                 "Group {} copies snapshot {} from {} instead of applying its entries",
                 context.groupId(),
                 index,
                 sourceId);
         SnapshotTransfer transfer = new SnapshotTransfer(context, SnapshotTransfer.formatUri(sourceId, index));
+        transfer.setPaced(isPaced.getAsBoolean());
         transfer.start();
         try {
             while (!transfer.awaitEnd(POLL_INTERVAL)) {
+                transfer.setPaced(isPaced.getAsBoolean());
                 awaitWithOtherPeer(prober.requestReport(sourceId));
             }
         } catch (CompletionException e) {

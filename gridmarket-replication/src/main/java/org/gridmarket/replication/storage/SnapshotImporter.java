@@ -94,7 +94,7 @@ public final class SnapshotImporter {
             return;
         }
         Files.deleteIfExists(partialFile);
-        try (OutputStream output = Files.newOutputStream(partialFile)) {
+        try (OutputStream output = DirectFiles.createFile(partialFile)) {
             fetcher.fetchFile(fileIndex, output);
         }
         if (!StoredSnapshot.hasContent(partialFile, file)) {
