@@ -48,7 +48,7 @@ final class ApplyLoop {
         this.driver = driver;
         this.queue = queue;
         this.peers = peers;
-        this.catchUp = new SnapshotCatchUp(context, options.maxCatchUpReplay(), node, driver, queue, peers, () -> getDeferralLimit() > 0);
+        this.catchUp = new SnapshotCatchUp(context, options.maxCatchUpReplay(), node, driver, queue, peers, this::getMaxCopyBytesPerSecond);
         this.thread = new DefaultThreadFactory("apply-" + context.groupId(), true, THREAD_PRIORITY)
                 .newThread(this::runUntilTermination);
     }
@@ -61,6 +61,10 @@ final class ApplyLoop {
 
     boolean isStarted() {
         return started;
+    }
+
+    long getThreadId() {
+        return thread.getId();
     }
 
     /** After the replica's termination, waits until the state machine is no longer in use. */
@@ -119,6 +123,11 @@ final class ApplyLoop {
         long entryLimit = stateMachine.getMaxDeferredEntries(driver.needsRestore());
         PeerRoles.Roles roles = entryLimit > 0 ? peers.findRoles() : null;
         return roles != null && roles.isFollowerExecuting() ? entryLimit : 0;
+    }
+
+    /** The limit ends as soon as anything waits for this replica to execute. */
+    private long getMaxCopyBytesPerSecond() {
+        return getDeferralLimit() > 0 ? stateMachine.getDeferredCopyBytesPerSecond() : Long.MAX_VALUE;
     }
 
     /** Returns false if the next entry is neither cached nor on this replica's disk yet. */

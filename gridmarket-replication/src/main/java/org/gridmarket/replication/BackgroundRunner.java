@@ -14,7 +14,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
- * Runs work for which no client waits at the lowest thread priority. It needs a thread of its own, because Linux lets no
+ * Runs work for which no client waits at a low thread priority. It needs a thread of its own, because Linux lets no
  * unprivileged thread raise its priority again. A task must start no thread, which would inherit the priority.
  */
 public final class BackgroundRunner {
@@ -25,14 +25,14 @@ public final class BackgroundRunner {
     /** Its one caller blocks, which bounds the queue. It has no thread while idle, so it needs no shutdown. */
     private final Executor executor;
 
-    public BackgroundRunner(String threadName) {
+    public BackgroundRunner(String threadName, int priority) {
         executor = new ThreadPoolExecutor(
                 0,
                 1,
                 IDLE_THREAD_TIMEOUT_SECONDS,
                 TimeUnit.SECONDS,
                 new LinkedBlockingQueue<>(),
-                new DefaultThreadFactory(threadName, true, Thread.MIN_PRIORITY));
+                new DefaultThreadFactory(threadName, true, priority));
     }
 
     /** Returns the CPU time of the calling thread and of the tasks that have succeeded for it. */

@@ -20,8 +20,11 @@ final class ReplayCost {
     private volatile long totalNanos;
     private volatile long meanEntryNanos;
 
-    synchronized void recordEntry(long index, long cpuNanos) {
-        meanEntryNanos += (cpuNanos - meanEntryNanos) / MEAN_ENTRY_COUNT;
+    /** @param isTypical false if later entries will not repeat the entry's work, such as its copies for a snapshot */
+    synchronized void recordEntry(long index, long cpuNanos, boolean isTypical) {
+        if (isTypical) {
+            meanEntryNanos += (cpuNanos - meanEntryNanos) / MEAN_ENTRY_COUNT;
+        }
         addCost(index, cpuNanos);
     }
 

@@ -8,7 +8,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 import org.gridmarket.replication.raft.RaftConversions;
 import org.gridmarket.replication.raft.ReplicaContext;
 import org.gridmarket.replication.storage.StoredSnapshot;
@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Replaces a running replica's backlog with a peer's snapshot. Only the {@link ApplyLoop} calls it, which continues while the
- * peer writes the snapshot, and waits for the download. That is paced for as long as the replica may defer its entries.
+ * peer writes the snapshot, and waits for the download.
  *
  * <p>A snapshot is stored only inside one of the library's saves. That excludes an install by the leader, and makes the library
  * compact the log.
@@ -33,7 +33,7 @@ final class SnapshotCatchUp {
     private final StateMachineDriver<?> driver;
     private final ApplyQueue queue;
     private final PeerRoles peers;
-    private final BooleanSupplier mayDefer;
+    private final LongSupplier maxBytesPerSecond;
     private @Nullable Attempt attempt;
     private long retryNanos = System.nanoTime();
     private long replayEndIndex;
@@ -45,14 +45,14 @@ final class SnapshotCatchUp {
             StateMachineDriver<?> driver,
             ApplyQueue queue,
             PeerRoles peers,
-            BooleanSupplier mayDefer) {
+            LongSupplier maxBytesPerSecond) {
         this.context = context;
         this.maxReplayNanos = maxReplay.toNanos();
         this.node = node;
         this.driver = driver;
         this.queue = queue;
         this.peers = peers;
-        this.mayDefer = mayDefer;
+        this.maxBytesPerSecond = maxBytesPerSecond;
     }
 
     /** Returns whether a standby must apply its deferred entries, because it got no snapshot in their place. */
@@ -132,7 +132,7 @@ final class SnapshotCatchUp {
         }
         try {
             if (driver.getBaseIndex() < index) {
-                pull.downloadSnapshot(index, mayDefer);
+                pull.downloadSnapshot(index, maxBytesPerSecond);
             }
         } finally {
             completeSave(save.done(), index);

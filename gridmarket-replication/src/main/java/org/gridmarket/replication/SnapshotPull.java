@@ -8,6 +8,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 import org.gridmarket.replication.proto.ProbeReport;
 import org.gridmarket.replication.proto.SnapshotInquiry;
 import org.gridmarket.replication.raft.ReplicaContext;
@@ -56,7 +57,7 @@ final class SnapshotPull {
                 (roles.isFollowerExecuting() ? follower : leader).getValue().getAppliedIndex(),
                 /* isUrgent= */ true);
         if (index > 0) {
-            pull.downloadSnapshot(index, () -> false);
+            pull.downloadSnapshot(index, () -> Long.MAX_VALUE);
         }
         context.requireRunning();
         context.storage().removeObsoleteFiles();
@@ -84,19 +85,19 @@ final class SnapshotPull {
         }
     }
 
-    /** Blocks until the storage has the snapshot, or the download has been abandoned. The calling thread polls {@code isPaced}. */
-    void downloadSnapshot(long index, BooleanSupplier isPaced) {
+    /** Blocks until the storage has the snapshot, or the download has been abandoned. The calling thread polls {@code maxBytesPerSecond}. */
+    void downloadSnapshot(long index, LongSupplier maxBytesPerSecond) {
         LOG.info(
                 "Group {} copies snapshot {} from {} instead of applying its entries",
                 context.groupId(),
                 index,
                 sourceId);
         SnapshotTransfer transfer = new SnapshotTransfer(context, SnapshotTransfer.formatUri(sourceId, index));
-        transfer.setPaced(isPaced.getAsBoolean());
+        transfer.setMaxBytesPerSecond(maxBytesPerSecond.getAsLong());
         transfer.start();
         try {
             while (!transfer.awaitEnd(POLL_INTERVAL)) {
-                transfer.setPaced(isPaced.getAsBoolean());
+                transfer.setMaxBytesPerSecond(maxBytesPerSecond.getAsLong());
                 awaitWithOtherPeer(prober.requestReport(sourceId));
             }
         } catch (CompletionException e) {

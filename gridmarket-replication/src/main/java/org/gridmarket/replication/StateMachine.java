@@ -59,6 +59,14 @@ public interface StateMachine<C> {
         return Duration.ofSeconds(15);
     }
 
+    /**
+     * Returns the rate at which a deferring standby downloads a snapshot. The default takes about 4% of each core on both nodes. At full
+     * speed their event loops take a fifth of a core from the leaders; see journal/background-work.md.
+     */
+    default long getDeferredCopyBytesPerSecond() {
+        return (24L << 20) * Runtime.getRuntime().availableProcessors();
+    }
+
     /** Names the meaning of entries. Those of another version are neither replayed nor sent to a follower. */
     default int getRulesVersion() {
         return 0;

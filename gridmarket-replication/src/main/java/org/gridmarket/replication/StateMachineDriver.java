@@ -44,7 +44,7 @@ final class StateMachineDriver<C> {
     private final PendingAppends<C> pendingAppends;
     private final SnapshotTrigger snapshotTrigger;
     private final Duration archiveRetention;
-    private final BackgroundRunner snapshotRunner = new BackgroundRunner("snapshot");
+    private final BackgroundRunner snapshotRunner = new BackgroundRunner("snapshot", Thread.MIN_PRIORITY);
     private final ReplayCost replayCost = new ReplayCost();
     private final AtomicBoolean snapshotRequested = new AtomicBoolean();
     private final BusyTimer applyTimer = new BusyTimer();
@@ -232,13 +232,14 @@ final class StateMachineDriver<C> {
         applyTimer.stop();
         long cpuNanos = BackgroundRunner.getThreadCpuNanos() - startNanos;
         snapshotTrigger.recordEntry(sizeBytes, cpuNanos);
-        if (snapshot.getCopyOnWriteCount() > copyCount) {
+        boolean hasCopiedState = snapshot.getCopyOnWriteCount() > copyCount;
+        if (hasCopiedState) {
             snapshotTrigger.recordCopyOnWrite(cpuNanos);
         }
         if (System.nanoTime() - warmUpEndNanos > 0) {
             applyCostNanos.addAndGet((long) (cpuNanos / CoreAvailability.OF_THIS_PROCESS.getShare()));
         }
-        replayCost.recordEntry(position.index(), cpuNanos);
+        replayCost.recordEntry(position.index(), cpuNanos, /* isTypical= */ !hasCopiedState);
         applied = position;
         requestSnapshotIfDue();
     }

@@ -8,7 +8,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class BackgroundRunnerTest {
-    private final BackgroundRunner runner = new BackgroundRunner("test");
+    private final BackgroundRunner runner = new BackgroundRunner("test", Thread.MIN_PRIORITY);
 
     @Test
     void interruptedCallerWaitsForTheLowPriorityTask() throws IOException {

@@ -29,6 +29,8 @@ public final class ListStateMachine implements StateMachine<CompletableFuture<Lo
     volatile boolean batchesApply;
     volatile long maxDeferredEntries;
     volatile Duration maxDeferredReplay = Duration.ofHours(1);
+    volatile long deferredCopyBytesPerSecond = Long.MAX_VALUE;
+    final AtomicInteger copyRateCheckCount = new AtomicInteger();
     final AtomicInteger deferralCheckCount = new AtomicInteger();
     final AtomicInteger restoreCount = new AtomicInteger();
     final AtomicInteger captureCount = new AtomicInteger();
@@ -99,6 +101,12 @@ public final class ListStateMachine implements StateMachine<CompletableFuture<Lo
     @Override
     public Duration getMaxDeferredReplay() {
         return maxDeferredReplay;
+    }
+
+    @Override
+    public long getDeferredCopyBytesPerSecond() {
+        copyRateCheckCount.incrementAndGet();
+        return deferredCopyBytesPerSecond;
     }
 
     @Override

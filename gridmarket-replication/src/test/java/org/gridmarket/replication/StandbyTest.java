@@ -118,6 +118,24 @@ class StandbyTest extends ClusterFixture {
     }
 
     @Test
+    void limitsTheRateOfItsCopyOnlyWhileItMayDefer() {
+        int restoreCount = standby.restoreCount.get();
+        long index = cluster.getStatus("c").snapshotIndex();
+        standby.deferredCopyBytesPerSecond = 1;
+        limitDeferredEntries();
+        commitUntil(() -> standby.copyRateCheckCount.get() > 0);
+
+        // The checks are 100 ms apart.
+        cluster.waitFor(() -> standby.copyRateCheckCount.get() > 10);
+        assertThat(cluster.getStatus("c").snapshotIndex()).isEqualTo(index);
+
+        standby.maxDeferredEntries = 0;
+
+        waitForExecution();
+        assertThat(standby.restoreCount).hasValue(restoreCount + 1);
+    }
+
+    @Test
     void resumesFromTheCopiedSnapshotAndThenTakesItsOwn() throws IOException {
         copySnapshots(2);
 

@@ -9,6 +9,14 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.io.FilterOutputStream;
+import java.io.OutputStream;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadInfo;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
+import java.util.function.UnaryOperator;
 import org.gridmarket.core.market.Operation;
 import org.gridmarket.core.network.Device;
 import org.gridmarket.core.network.DeviceKind;
@@ -43,6 +51,68 @@ class SnapshotWriterTest {
         }
     }
 
+    @Test
+    void followerAppliesEntriesWhileItsSnapshotWaitsForTheDisk() throws Exception {
+        assertThat(appliesEntryDuringBlockedWrite(SnapshotWriter.MAX_BUFFER_BYTES)).isTrue();
+    }
+
+    @Test
+    void followerWaitsForTheDiskOnceItsBufferIsFull() throws Exception {
+        assertThat(appliesEntryDuringBlockedWrite(0)).isFalse();
+    }
+
+    /** Blocks the write of the first markets, and returns whether a tick ends before the write does. It also checks the file. */
+    private boolean appliesEntryDuringBlockedWrite(long maxBufferBytes) throws Exception {
+        try (UnreplicatedShard shard = new UnreplicatedShard(directory, ShardObserver.NONE)) {
+            applyOperations(shard, TestGrid.listSetupOperations(TestGrid.ROOT_SHARD));
+            List<ByteBuffer> expectedChunks = writeStateFile(captureSnapshot(shard, /* isLeader= */ false));
+            SnapshotWriter writer = new SnapshotWriter(
+                    shard.getState(), /* isLeader= */ false, maxBufferBytes, Duration.ofDays(1), reason -> {});
+            BlockingOutput output = new BlockingOutput();
+            FutureTask<List<ByteBuffer>> chunks = new FutureTask<>(() -> writeStateFile(writer, output::wrap));
+            new Thread(chunks).start();
+            output.blocked.join();
+
+            Thread applyThread = new Thread(() -> shard.applyEntry(createEntry().setTick(true)));
+            applyThread.start();
+            while (applyThread.isAlive() && !isWaitingForLock(applyThread)) {
+                applyThread.join(1);
+            }
+            boolean hasApplied = !applyThread.isAlive();
+            output.permission.complete(null);
+            applyThread.join();
+
+            assertThat(writer.getCopyOnWriteCount()).isGreaterThan(1);
+            assertThat(chunks.get()).containsExactlyInAnyOrderElementsOf(expectedChunks);
+            return hasApplied;
+        }
+    }
+
+    private static boolean isWaitingForLock(Thread thread) {
+        ThreadInfo info = ManagementFactory.getThreadMXBean().getThreadInfo(thread.getId());
+        return info != null && info.getLockOwnerId() >= 0;
+    }
+
+    /** Blocks in the second write of an array. The first is the header's. */
+    private static final class BlockingOutput {
+        final CompletableFuture<Void> blocked = new CompletableFuture<>();
+        final CompletableFuture<Void> permission = new CompletableFuture<>();
+        private int writeCount;
+
+        OutputStream wrap(OutputStream file) {
+            return new FilterOutputStream(file) {
+                @Override
+                public void write(byte[] bytes, int offset, int length) throws IOException {
+                    if (++writeCount == 2) {
+                        blocked.complete(null);
+                        permission.join();
+                    }
+                    out.write(bytes, offset, length);
+                }
+            };
+        }
+    }
+
     private static void applyOperations(UnreplicatedShard shard, List<? extends Operation> operations) {
         OperationBatch.Builder batch = OperationBatch.newBuilder();
         operations.forEach(operation ->
@@ -56,13 +126,17 @@ class SnapshotWriterTest {
 
     private static SnapshotWriter captureSnapshot(UnreplicatedShard shard, boolean isLeader) {
         return new SnapshotWriter(
-                shard.getState(), isLeader, StorageOptions.DEFAULTS.statementRetention(), reason -> {});
+                shard.getState(), isLeader, SnapshotWriter.MAX_BUFFER_BYTES, StorageOptions.DEFAULTS.statementRetention(), reason -> {});
     }
 
     /** Returns the chunks of the state file. */
     private List<ByteBuffer> writeStateFile(SnapshotWriter writer) throws IOException {
+        return writeStateFile(writer, UnaryOperator.identity());
+    }
+
+    private List<ByteBuffer> writeStateFile(SnapshotWriter writer, UnaryOperator<OutputStream> wrapper) throws IOException {
         writer.writeTo(Reflection.newProxy(SnapshotSink.class, (proxy, method, arguments) -> switch (method.getName()) {
-            case "createFile" -> Files.newOutputStream(directory.resolve((String) arguments[0]));
+            case "createFile" -> wrapper.apply(Files.newOutputStream(directory.resolve((String) arguments[0])));
             case "addAppendOnlyFile" -> 0L;
             default -> null;
         }));

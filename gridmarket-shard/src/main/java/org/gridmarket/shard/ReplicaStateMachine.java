@@ -30,13 +30,17 @@ final class ReplicaStateMachine implements StateMachine<Proposal> {
     private static final long SLOW_ENTRY_MILLIS = 500;
     private static final double BATCHED_APPLY_CPU_UTILIZATION = 0.25;
 
+    /** Above snapshots and compression, which would otherwise take half of the spare CPU and put the follower behind. */
+    private static final int FOLLOWER_PRIORITY = Thread.MIN_PRIORITY + 1;
+
     private final ShardReplica replica;
     private final int shardId;
     private final ShardDirectory directory;
     private final NodeContext node;
     private final ReplicaRole role;
     private final long historySegmentBytes;
-    private final BackgroundRunner backgroundRunner = new BackgroundRunner("background-apply");
+    private final BackgroundRunner followerRunner = new BackgroundRunner("follower-apply", FOLLOWER_PRIORITY);
+    private final BackgroundRunner standbyRunner = new BackgroundRunner("standby-apply", Thread.MIN_PRIORITY);
     private final DivergenceDetector divergenceDetector = new DivergenceDetector();
     private final LongAdder entryCount = new LongAdder();
     private final LongAdder commandCount = new LongAdder();
@@ -155,9 +159,10 @@ final class ReplicaStateMachine implements StateMachine<Proposal> {
         LogEntry entry = proposal == null ? EntryApplier.parseEntry(index, data, node.rulesVersion()) : proposal.entry;
         EntryOutcome outcome;
         try {
+            BackgroundRunner runner = role.isStandby() ? standbyRunner : followerRunner;
             outcome = role.hasPriority()
                     ? applyOrRecordFailure(index, term, entry)
-                    : backgroundRunner.runTask(() -> applyOrRecordFailure(index, term, entry));
+                    : runner.runTask(() -> applyOrRecordFailure(index, term, entry));
         } catch (IOException | RuntimeException exception) {
             if (proposal != null) {
                 proposal.fail(replica.createNotLeaderException());
@@ -260,6 +265,7 @@ final class ReplicaStateMachine implements StateMachine<Proposal> {
         return new SnapshotWriter(
                 Objects.requireNonNull(state),
                 /* isLeader= */ leader != null,
+                SnapshotWriter.MAX_BUFFER_BYTES,
                 StorageOptions.DEFAULTS.statementRetention(),
                 reason -> replica.getLog().reportCorruption(reason));
     }

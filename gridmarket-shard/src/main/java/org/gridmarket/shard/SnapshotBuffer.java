@@ -8,9 +8,10 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedDeque;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Holds a snapshot's bytes until its file takes them. It is not thread-safe.
+ * Holds a snapshot's bytes until its file takes them. One thread may drain it while another writes.
  *
  * <p>The bytes can be as large as the markets, and often outlive a young collection. A promoted block stays in the old generation until
  * a full collection anyway, so later snapshots reuse it; the references are weak, so that collection still frees it.
@@ -25,12 +26,12 @@ final class SnapshotBuffer extends OutputStream {
     private ByteBuffer lastBlock = ByteBuffer.allocate(0);
 
     @Override
-    public void write(int value) {
+    public synchronized void write(int value) {
         getWritableBlock().put((byte) value);
     }
 
     @Override
-    public void write(byte[] bytes, int offset, int length) {
+    public synchronized void write(byte[] bytes, int offset, int length) {
         for (int copiedBytes = 0; copiedBytes < length; ) {
             ByteBuffer block = getWritableBlock();
             int byteCount = Math.min(length - copiedBytes, block.remaining());
@@ -57,11 +58,21 @@ final class SnapshotBuffer extends OutputStream {
         return ByteBuffer.allocate(BLOCK_BYTES);
     }
 
-    /** Moves the bytes to {@code output}. */
+    synchronized long getCapacityBytes() {
+        return (long) blocks.size() * BLOCK_BYTES;
+    }
+
+    private synchronized @Nullable ByteBuffer pollBlock() {
+        if (blocks.size() == 1) {
+            lastBlock = ByteBuffer.allocate(0);
+        }
+        return blocks.poll();
+    }
+
+    /** Moves the bytes to {@code output}, and delays no write meanwhile. */
     @SuppressWarnings("ByteBufferBackingArray") // A block starts at offset 0 of its array.
     void drainTo(OutputStream output) throws IOException {
-        lastBlock = ByteBuffer.allocate(0);
-        for (ByteBuffer block = blocks.poll(); block != null; block = blocks.poll()) {
+        for (ByteBuffer block = pollBlock(); block != null; block = pollBlock()) {
             output.write(block.array(), 0, block.position());
             FREE_BLOCKS.push(new WeakReference<>(block));
         }

@@ -3,6 +3,7 @@ package org.gridmarket.shard;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -20,10 +21,14 @@ import org.slf4j.LoggerFactory;
 
 /**
  * One snapshot, which is copy-on-write: a background thread encodes one market at a time between log entries. A market that an entry is
- * about to change is encoded first, on the apply thread.
+ * about to change is encoded first, on the apply thread. The file is written from a buffer, outside the state's lock: a follower that waited
+ * for the disk would fall behind, and then take its node's leader half of the core. See journal/background-work.md.
  */
 final class SnapshotWriter implements SnapshotTask {
     private static final Logger LOGGER = LoggerFactory.getLogger(SnapshotWriter.class);
+
+    /** The heap has room for a leader's whole state beside this. */
+    static final long MAX_BUFFER_BYTES = Runtime.getRuntime().maxMemory() / 10;
 
     private final ShardState state;
     private final Consumer<String> corruptionHandler;
@@ -31,10 +36,13 @@ final class SnapshotWriter implements SnapshotTask {
     private final SnapshotHeader header;
     private final long statementsFromMillis;
 
-    // Guarded by the state's lock until the markets are complete.
+    private final long maxBufferBytes;
     private final SnapshotBuffer buffer = new SnapshotBuffer();
-    private DataOutputStream chunkOutput = new DataOutputStream(buffer);
-    private @Nullable IOException writeFailure;
+
+    /** Guarded by this. */
+    private @Nullable OutputStream fileOutput;
+
+    private volatile @Nullable IOException writeFailure;
 
     private boolean complete;
 
@@ -46,13 +54,15 @@ final class SnapshotWriter implements SnapshotTask {
     /**
      * Captures the present state.
      *
-     * @param isLeader whether to encode onto the heap, at normal priority. Clients would otherwise wait for the disk, or for a
-     *     low-priority thread that holds the state's lock on a busy core
+     * @param isLeader whether to encode all markets at once, at normal priority. Clients would otherwise wait for a low-priority thread
+     *     that holds the state's lock on a busy core
+     * @param maxBufferBytes beyond this, the entries of a replica that does not lead wait for the disk
      */
     SnapshotWriter(
-            ShardState state, boolean isLeader, Duration statementRetention, Consumer<String> corruptionHandler) {
+            ShardState state, boolean isLeader, long maxBufferBytes, Duration statementRetention, Consumer<String> corruptionHandler) {
         this.state = state;
         this.isLeader = isLeader;
+        this.maxBufferBytes = maxBufferBytes;
         this.corruptionHandler = corruptionHandler;
         this.statementsFromMillis =
                 state.query(view -> view.queries().getMarketMillis()) - statementRetention.toMillis();
@@ -72,12 +82,14 @@ final class SnapshotWriter implements SnapshotTask {
     @Override
     public void writeTo(SnapshotSink sink) throws IOException {
         try (DataOutputStream output = SnapshotFile.createFile(sink, header)) {
-            writeChunks(output);
-        } finally {
-            // After a write error the markets must still finish this snapshot, or they could not start the next.
-            if (!complete) {
-                writeMarkets(new DataOutputStream(OutputStream.nullOutputStream()));
+            writeMarkets(output);
+            if (writeFailure != null) {
+                throw writeFailure;
             }
+            SnapshotFile.writeChunk(output, ByteBuffer.allocate(0));
+        } finally {
+            // The file may not have opened.
+            writeMarkets(OutputStream.nullOutputStream());
         }
         try {
             saveHistory(sink);
@@ -145,31 +157,28 @@ final class SnapshotWriter implements SnapshotTask {
         }
     }
 
-    private void writeChunks(DataOutputStream output) throws IOException {
-        if (complete) {
-            buffer.drainTo(output);
-        } else {
-            writeMarkets(output);
-        }
-        if (writeFailure != null) {
-            throw writeFailure;
-        }
-        SnapshotFile.writeChunk(output, ByteBuffer.allocate(0));
-    }
-
-    /** Writes the buffered chunks to {@code output}, and the remaining markets directly. */
-    private void writeMarkets(DataOutputStream output) {
-        state.callLocked(applier -> {
-            chunkOutput = output;
-            try {
-                buffer.drainTo(output);
-            } catch (IOException exception) {
-                writeFailure = exception;
-            }
-            return output;
-        });
+    /** Completes the markets even after a write error, or they could not start the next snapshot. */
+    private void writeMarkets(OutputStream output) {
+        setOutput(output);
+        drainBuffer();
         while (!complete) {
             encodeNextMarket();
+            drainBuffer();
+        }
+    }
+
+    private synchronized void setOutput(OutputStream output) {
+        fileOutput = output;
+    }
+
+    private synchronized void drainBuffer() {
+        try {
+            if (fileOutput != null) {
+                buffer.drainTo(fileOutput);
+            }
+        } catch (IOException exception) {
+            writeFailure = exception;
+            fileOutput = OutputStream.nullOutputStream();
         }
     }
 
@@ -182,21 +191,18 @@ final class SnapshotWriter implements SnapshotTask {
         });
     }
 
+    /** Throws no write error, because an exception inside the markets would be taken for a failure of the present input. */
     private void acceptChunk(ByteBuffer chunk) {
         if (!isEncodingInTask) {
             copyOnWriteCount.incrementAndGet();
         }
-        storeChunk(chunk);
-    }
-
-    /** Throws nothing, because an exception inside the markets would be taken for a failure of the present input. */
-    private void storeChunk(ByteBuffer chunk) {
-        if (writeFailure == null) {
-            try {
-                SnapshotFile.writeChunk(chunkOutput, chunk);
-            } catch (IOException exception) {
-                writeFailure = exception;
-            }
+        try {
+            SnapshotFile.writeChunk(new DataOutputStream(buffer), chunk);
+        } catch (IOException impossible) {
+            throw new UncheckedIOException(impossible);
+        }
+        if (!isLeader && buffer.getCapacityBytes() > maxBufferBytes) {
+            drainBuffer();
         }
     }
 }

@@ -26,10 +26,7 @@ import org.jspecify.annotations.Nullable;
 public final class SnapshotTransfer extends SnapshotCopier {
     private static final int CHUNK_BYTES = 480 << 10;
     private static final Duration READ_TIMEOUT = Duration.ofSeconds(60);
-
-    /** About 24 MB/s and 4% of each core, on both nodes. Unpaced, their event loops take a fifth of a core from the leaders. */
-    private static final long PACED_CHUNK_NANOS =
-            TimeUnit.MILLISECONDS.toNanos(20) / Runtime.getRuntime().availableProcessors();
+    private static final long MAX_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
     private final ReplicaContext context;
     private final String sourceId;
@@ -37,7 +34,7 @@ public final class SnapshotTransfer extends SnapshotCopier {
     private final CompletableFuture<ByteString> cancellation = new CompletableFuture<>();
     private final CompletableFuture<Boolean> finished = new CompletableFuture<>();
     private volatile @Nullable SnapshotReader reader;
-    private volatile boolean isPaced;
+    private volatile long maxBytesPerSecond = Long.MAX_VALUE;
 
     public SnapshotTransfer(ReplicaContext context, String uri) {
         int separatorIndex = uri.indexOf('/');
@@ -79,9 +76,9 @@ public final class SnapshotTransfer extends SnapshotCopier {
         }
     }
 
-    /** Sets whether the download's rate is limited, because nothing waits for it. Any thread may call it at any time. */
-    public void setPaced(boolean isPaced) {
-        this.isPaced = isPaced;
+    /** Any thread may call it, also during the download. */
+    public void setMaxBytesPerSecond(long maxBytesPerSecond) {
+        this.maxBytesPerSecond = maxBytesPerSecond;
     }
 
     @Override
@@ -117,9 +114,18 @@ public final class SnapshotTransfer extends SnapshotCopier {
                     .build());
             chunk.writeTo(output);
             offsetBytes += chunk.size();
-            if (isPaced) {
-                LockSupport.parkNanos(startNanos + PACED_CHUNK_NANOS * chunk.size() / CHUNK_BYTES - System.nanoTime());
+            waitForRateLimit(startNanos, chunk.size());
+        }
+    }
+
+    private void waitForRateLimit(long startNanos, long byteCount) {
+        while (!cancellation.isDone()) {
+            long remainingNanos =
+                    TimeUnit.SECONDS.toNanos(byteCount) / maxBytesPerSecond - (System.nanoTime() - startNanos);
+            if (remainingNanos <= 0) {
+                return;
             }
+            LockSupport.parkNanos(Math.min(remainingNanos, MAX_PAUSE_NANOS));
         }
     }
 
