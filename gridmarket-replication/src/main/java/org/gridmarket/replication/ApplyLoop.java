@@ -48,7 +48,8 @@ final class ApplyLoop {
         this.driver = driver;
         this.queue = queue;
         this.peers = peers;
-        this.catchUp = new SnapshotCatchUp(context, options.maxCatchUpReplay(), node, driver, queue, peers, this::getMaxCopyBytesPerSecond);
+        this.catchUp = new SnapshotCatchUp(
+                context, options.maxCatchUpReplay(), node, driver, queue, peers, this::getMaxCopyBytesPerSecond);
         this.thread = new DefaultThreadFactory("apply-" + context.groupId(), true, THREAD_PRIORITY)
                 .newThread(this::runUntilTermination);
     }
@@ -61,10 +62,6 @@ final class ApplyLoop {
 
     boolean isStarted() {
         return started;
-    }
-
-    long getThreadId() {
-        return thread.getId();
     }
 
     /** After the replica's termination, waits until the state machine is no longer in use. */

@@ -59,7 +59,11 @@ final class SnapshotWriter implements SnapshotTask {
      * @param maxBufferBytes beyond this, the entries of a replica that does not lead wait for the disk
      */
     SnapshotWriter(
-            ShardState state, boolean isLeader, long maxBufferBytes, Duration statementRetention, Consumer<String> corruptionHandler) {
+            ShardState state,
+            boolean isLeader,
+            long maxBufferBytes,
+            Duration statementRetention,
+            Consumer<String> corruptionHandler) {
         this.state = state;
         this.isLeader = isLeader;
         this.maxBufferBytes = maxBufferBytes;

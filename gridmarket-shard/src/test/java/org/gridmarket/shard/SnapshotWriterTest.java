@@ -4,16 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.ImmutableList;
 import com.google.common.reflect.Reflection;
-import java.io.IOException;
-import java.nio.ByteBuffer;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.util.List;
 import java.io.FilterOutputStream;
+import java.io.IOException;
 import java.io.OutputStream;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadInfo;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
 import java.util.function.UnaryOperator;
@@ -53,7 +53,8 @@ class SnapshotWriterTest {
 
     @Test
     void followerAppliesEntriesWhileItsSnapshotWaitsForTheDisk() throws Exception {
-        assertThat(appliesEntryDuringBlockedWrite(SnapshotWriter.MAX_BUFFER_BYTES)).isTrue();
+        assertThat(appliesEntryDuringBlockedWrite(SnapshotWriter.MAX_BUFFER_BYTES))
+                .isTrue();
     }
 
     @Test
@@ -68,9 +69,10 @@ class SnapshotWriterTest {
             List<ByteBuffer> expectedChunks = writeStateFile(captureSnapshot(shard, /* isLeader= */ false));
             SnapshotWriter writer = new SnapshotWriter(
                     shard.getState(), /* isLeader= */ false, maxBufferBytes, Duration.ofDays(1), reason -> {});
-            BlockingOutput output = new BlockingOutput();
-            FutureTask<List<ByteBuffer>> chunks = new FutureTask<>(() -> writeStateFile(writer, output::wrap));
-            new Thread(chunks).start();
+            BlockingOutput output = new BlockingOutput(
+                    Integer.BYTES + SnapshotFile.read(directory, (header, chunks) -> header.getSerializedSize()));
+            FutureTask<List<ByteBuffer>> result = new FutureTask<>(() -> writeStateFile(writer, output::wrap));
+            new Thread(result).start();
             output.blocked.join();
 
             Thread applyThread = new Thread(() -> shard.applyEntry(createEntry().setTick(true)));
@@ -83,7 +85,7 @@ class SnapshotWriterTest {
             applyThread.join();
 
             assertThat(writer.getCopyOnWriteCount()).isGreaterThan(1);
-            assertThat(chunks.get()).containsExactlyInAnyOrderElementsOf(expectedChunks);
+            assertThat(result.get()).containsExactlyInAnyOrderElementsOf(expectedChunks);
             return hasApplied;
         }
     }
@@ -93,21 +95,27 @@ class SnapshotWriterTest {
         return info != null && info.getLockOwnerId() >= 0;
     }
 
-    /** Blocks in the second write of an array. The first is the header's. */
+    /** Blocks every write beyond {@code headerBytes} until it has permission. */
     private static final class BlockingOutput {
         final CompletableFuture<Void> blocked = new CompletableFuture<>();
         final CompletableFuture<Void> permission = new CompletableFuture<>();
-        private int writeCount;
+        private final int headerBytes;
+
+        BlockingOutput(int headerBytes) {
+            this.headerBytes = headerBytes;
+        }
 
         OutputStream wrap(OutputStream file) {
             return new FilterOutputStream(file) {
+                private int byteCount;
+
                 @Override
-                public void write(byte[] bytes, int offset, int length) throws IOException {
-                    if (++writeCount == 2) {
+                public void write(int value) throws IOException {
+                    if (++byteCount > headerBytes) {
                         blocked.complete(null);
                         permission.join();
                     }
-                    out.write(bytes, offset, length);
+                    out.write(value);
                 }
             };
         }
@@ -126,7 +134,11 @@ class SnapshotWriterTest {
 
     private static SnapshotWriter captureSnapshot(UnreplicatedShard shard, boolean isLeader) {
         return new SnapshotWriter(
-                shard.getState(), isLeader, SnapshotWriter.MAX_BUFFER_BYTES, StorageOptions.DEFAULTS.statementRetention(), reason -> {});
+                shard.getState(),
+                isLeader,
+                SnapshotWriter.MAX_BUFFER_BYTES,
+                StorageOptions.DEFAULTS.statementRetention(),
+                reason -> {});
     }
 
     /** Returns the chunks of the state file. */
@@ -134,7 +146,8 @@ class SnapshotWriterTest {
         return writeStateFile(writer, UnaryOperator.identity());
     }
 
-    private List<ByteBuffer> writeStateFile(SnapshotWriter writer, UnaryOperator<OutputStream> wrapper) throws IOException {
+    private List<ByteBuffer> writeStateFile(SnapshotWriter writer, UnaryOperator<OutputStream> wrapper)
+            throws IOException {
         writer.writeTo(Reflection.newProxy(SnapshotSink.class, (proxy, method, arguments) -> switch (method.getName()) {
             case "createFile" -> wrapper.apply(Files.newOutputStream(directory.resolve((String) arguments[0])));
             case "addAppendOnlyFile" -> 0L;

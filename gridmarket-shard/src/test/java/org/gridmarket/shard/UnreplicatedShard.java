@@ -72,7 +72,12 @@ public final class UnreplicatedShard implements AutoCloseable {
         List<History.Segment> segments = state.getHistory().listSegments();
         History.Segment firstRetained = segments.get(Math.max(0, segments.size() - retainedSegmentCount));
         state.getHistory().expireEvents(firstRetained.startPosition(), directory);
-        new SnapshotWriter(state, false, SnapshotWriter.MAX_BUFFER_BYTES, StorageOptions.DEFAULTS.statementRetention(), reason -> {})
+        new SnapshotWriter(
+                        state,
+                        false,
+                        SnapshotWriter.MAX_BUFFER_BYTES,
+                        StorageOptions.DEFAULTS.statementRetention(),
+                        reason -> {})
                 .writeTo(Reflection.newProxy(
                         SnapshotSink.class, (proxy, method, arguments) -> switch (method.getName()) {
                             case "getDirectory" -> directory;

@@ -75,10 +75,11 @@ public record NodeBundle(Path directory, Settings settings, ControlState initial
             // The heap grows inside a full collection, at up to 4 ms per MiB, so it should grow late and in small
             // steps.
             "-XX:MinHeapFreeRatio=20",
-            // Maps Java's priorities to nice values, so that leaders yield to the network and the log, and
-            // followers, snapshots and the optimizing compiler yield to leaders.
+            // Maps Java's priorities to nice values, so that leaders yield to the network and the log,
+            // followers and the optimizing compiler to leaders, and snapshots and compression to all of them.
             "-XX:ThreadPriorityPolicy=1",
             "-XX:JavaPriority4_To_OSPriority=5",
+            "-XX:JavaPriority2_To_OSPriority=10",
             "-XX:JavaPriority1_To_OSPriority=19",
             "-XX:CompilerThreadPriority=0",
             "-D" + CompilerPriority.NICE_PROPERTY + "=11");
