@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 import org.gridmarket.replication.raft.RaftConversions;
 import org.gridmarket.replication.raft.ReplicaContext;
 import org.gridmarket.replication.storage.StoredSnapshot;
@@ -32,6 +33,7 @@ final class SnapshotCatchUp {
     private final StateMachineDriver<?> driver;
     private final ApplyQueue queue;
     private final PeerRoles peers;
+    private final LongSupplier maxBytesPerSecond;
     private @Nullable Attempt attempt;
     private long retryNanos = System.nanoTime();
     private long replayEndIndex;
@@ -42,13 +44,15 @@ final class SnapshotCatchUp {
             NodeImpl node,
             StateMachineDriver<?> driver,
             ApplyQueue queue,
-            PeerRoles peers) {
+            PeerRoles peers,
+            LongSupplier maxBytesPerSecond) {
         this.context = context;
         this.maxReplayNanos = maxReplay.toNanos();
         this.node = node;
         this.driver = driver;
         this.queue = queue;
         this.peers = peers;
+        this.maxBytesPerSecond = maxBytesPerSecond;
     }
 
     /** Returns whether a standby must apply its deferred entries, because it got no snapshot in their place. */
@@ -128,7 +132,7 @@ final class SnapshotCatchUp {
         }
         try {
             if (driver.getBaseIndex() < index) {
-                pull.downloadSnapshot(index);
+                pull.downloadSnapshot(index, maxBytesPerSecond);
             }
         } finally {
             completeSave(save.done(), index);
