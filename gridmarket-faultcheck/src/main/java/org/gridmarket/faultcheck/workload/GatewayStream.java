@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -43,6 +44,7 @@ final class GatewayStream implements AutoCloseable {
 
     private final ClusterFile cluster;
     private final String token;
+    private final Supplier<List<Integer>> leaderlessShardIds;
     private final Consumer<DecodedEvent> listener;
     private final Consumer<String> log;
     private final Map<Integer, Long> positionsByShardId = new HashMap<>();
@@ -55,9 +57,11 @@ final class GatewayStream implements AutoCloseable {
     private int nodeIndex;
     private @Nullable GatewayResponse lastResponse;
 
-    GatewayStream(ClusterFile cluster, String token, Consumer<DecodedEvent> listener, Consumer<String> log) {
+    /** @param leaderlessShardIds returns the shards for which the client's own calls of {@code GetLeader} find no leader with a term */
+    GatewayStream(ClusterFile cluster, String token, Supplier<List<Integer>> leaderlessShardIds, Consumer<DecodedEvent> listener, Consumer<String> log) {
         this.cluster = cluster;
         this.token = token;
+        this.leaderlessShardIds = leaderlessShardIds;
         this.listener = listener;
         this.log = log;
     }
@@ -67,7 +71,7 @@ final class GatewayStream implements AutoCloseable {
         commands.addCommand(command, feederId, callback);
     }
 
-    /** Moves to the next node if the stream has ended, is silent or lacks a shard, and sends the due commands. Throws if no node would serve it. */
+    /** Moves to the next node if the stream has ended, is silent or is cut off from a leader, and sends the due commands. Throws if no node would serve it. */
     synchronized void maintain() {
         if (failure != null) {
             throw failure.asRuntimeException();
@@ -161,7 +165,8 @@ final class GatewayStream implements AutoCloseable {
         if (!response.getEventCursor().isEmpty()) {
             cursor = response.getEventCursor();
         }
-        if (response.getUnreachableShardIdsCount() == 0) {
+        // No other node could reach a shard that has no leader.
+        if (leaderlessShardIds.get().containsAll(response.getUnreachableShardIdsList())) {
             deadlineNanos = System.nanoTime() + MAX_SILENCE_NANOS;
         }
     }

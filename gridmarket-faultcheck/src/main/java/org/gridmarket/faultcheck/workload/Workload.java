@@ -93,6 +93,7 @@ public final class Workload implements AutoCloseable {
         gatewayStream = new GatewayStream(
                 cluster,
                 tradingClients.getAggregatorToken(),
+                tradingClients.getDirectClient()::listUnreachableShardIds,
                 event -> recorder.addObservation(new Observation.EventStreamed(event)),
                 recorder::writeLine);
         relayedQuotes = aggregator.subscribeQuotes(
@@ -156,7 +157,7 @@ public final class Workload implements AutoCloseable {
         }
     }
 
-    /** Publications are serialized, because the cluster refuses one that a later one has overtaken. */
+    /** Only these serialized calls change the supply point's supply, so none may be refused as {@code SUPERSEDED}. */
     private synchronized void publishSupply(Operation.PublishSupply supply)
             throws InterruptedException, ExecutionException {
         client.getOperations().apply(supply).get();
