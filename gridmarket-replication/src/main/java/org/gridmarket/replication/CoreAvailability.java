@@ -15,11 +15,23 @@ final class CoreAvailability {
     private CpuCores.Times sampledTimes = CpuCores.Times.UNKNOWN;
     private long sampleNanos = System.nanoTime();
     private long sampledCpuNanos;
-    private volatile double share = 1;
+    private volatile Sample sample = new Sample(1, 1);
+
+    /**
+     * Both values are at most 1.
+     *
+     * @param share the cores that the process has used, plus {@code idleShare}
+     * @param idleShare the cores that nothing has used
+     */
+    record Sample(double share, double idleShare) {}
+
+    Sample getSample() {
+        return sample;
+    }
 
     /** Returns 1 if the system does not report the cores' times. */
     double getShare() {
-        return share;
+        return sample.share();
     }
 
     synchronized void sampleIfDue(long nowNanos) {
@@ -30,15 +42,11 @@ final class CoreAvailability {
 
     synchronized void recordSample(CpuCores.Times times, long processCpuNanos, long nowNanos) {
         OptionalDouble utilization = times.computeUtilizationSince(sampledTimes);
-        if (utilization.isPresent()) {
-            double idleShare = 1 - utilization.getAsDouble();
-            double ownCores = (double) (processCpuNanos - sampledCpuNanos) / (nowNanos - sampleNanos);
-            share = Math.max(
-                    MIN_SHARE,
-                    Math.min(1, ownCores + idleShare * times.coreIds().size()));
-        } else {
-            share = 1;
-        }
+        double ownCores = (double) (processCpuNanos - sampledCpuNanos) / (nowNanos - sampleNanos);
+        double idleCores = utilization.isPresent()
+                ? (1 - utilization.getAsDouble()) * times.coreIds().size()
+                : Math.max(0, Runtime.getRuntime().availableProcessors() - ownCores);
+        sample = new Sample(Math.max(MIN_SHARE, Math.min(1, ownCores + idleCores)), Math.min(1, idleCores));
         sampledTimes = times;
         sampledCpuNanos = processCpuNanos;
         sampleNanos = nowNanos;

@@ -2,6 +2,8 @@ package org.gridmarket.replication;
 
 import com.alipay.sofa.jraft.Status;
 import com.alipay.sofa.jraft.core.NodeImpl;
+import java.lang.management.GarbageCollectorMXBean;
+import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -10,7 +12,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BooleanSupplier;
 import org.gridmarket.replication.SlowLeaderDetector.Progress;
 import org.gridmarket.replication.proto.ProbeReport;
 import org.gridmarket.replication.raft.RaftConversions;
@@ -35,9 +36,10 @@ final class LeadershipTransfers {
     private final NodeImpl node;
     private final RaftEndpoint endpoint;
     private final StateMachineDriver<?> driver;
-    private final BooleanSupplier hasDeferredEntries;
+    private final ApplyLoop applyLoop;
     private final PeerProber prober;
     private final SlowLeaderDetector detector;
+    private final TransferBenefit benefit;
     private final LeadershipBackoff backoff;
     private final Map<String, ProbeReport> reportsByFollowerId = new HashMap<>();
     private final Set<String> probedFollowerIds = new HashSet<>();
@@ -47,16 +49,17 @@ final class LeadershipTransfers {
             NodeImpl node,
             RaftEndpoint endpoint,
             StateMachineDriver<?> driver,
-            BooleanSupplier hasDeferredEntries,
+            ApplyLoop applyLoop,
             Duration maxLeaderLag,
             LeadershipBackoff backoff) {
         this.context = context;
         this.node = node;
         this.endpoint = endpoint;
         this.driver = driver;
-        this.hasDeferredEntries = hasDeferredEntries;
+        this.applyLoop = applyLoop;
         this.prober = new PeerProber(context.transport(), context.groupId());
         this.detector = new SlowLeaderDetector(maxLeaderLag);
+        this.benefit = new TransferBenefit(maxLeaderLag);
         this.backoff = backoff;
     }
 
@@ -120,13 +123,24 @@ final class LeadershipTransfers {
         if (!node.isLeader(false)) {
             driver.reportEndedTerm(context.storage().getTerm());
             long completedIndex =
-                    hasDeferredEntries.getAsBoolean() ? progress.storedIndex() : progress.completedIndex();
+                    applyLoop.hasDeferredEntries() ? progress.storedIndex() : progress.completedIndex();
             backoff.recordFollowerProgress(
                     context.groupId(), completedIndex, endpoint.getLeaderCommitIndex(), nowNanos);
-        } else if (detector.recordLeader(progress, node.getLastLogIndex(), nowNanos)) {
+            return;
+        }
+        benefit.recordLeader(readWorkNanos(), nowNanos);
+        if (detector.recordLeader(progress, node.getLastLogIndex(), nowNanos)) {
             reportsByFollowerId.forEach(this::compareWithFollower);
             endpoint.listFollowerIds().forEach(this::probeFollower);
         }
+    }
+
+    private long readWorkNanos() {
+        long collectionMillis = ManagementFactory.getGarbageCollectorMXBeans().stream()
+                .mapToLong(GarbageCollectorMXBean::getCollectionTime)
+                .sum();
+        return ManagementFactory.getThreadMXBean().getThreadCpuTime(applyLoop.getThreadId())
+                + TimeUnit.MILLISECONDS.toNanos(collectionMillis);
     }
 
     private void probeFollower(String followerId) {
@@ -164,17 +178,20 @@ final class LeadershipTransfers {
         }
         SlowLeaderDetector.Rule rule =
                 detector.findMatchingRule(followerId, report.getInLeadershipBackoff(), leader, nowNanos);
-        if (rule != null && isCaughtUp(report, node.getLastLogIndex()) && canFollowersElect()) {
+        CoreAvailability.Sample followerCores = new CoreAvailability.Sample(report.getCoreShare(), report.getIdleCoreShare());
+        if (rule != null
+                && benefit.isTransferUseful(CoreAvailability.OF_THIS_PROCESS.getSample(), followerCores, rule.speedup)
+                && isCaughtUp(report, node.getLastLogIndex()) && canFollowersElect()) {
             LOG.warn(
                     "Transferring group {} to {}, which is much faster by the rule {}. It reported the stored index {} and"
-                            + " the applied index {}, and this leader has {} and {}",
+                            + " the applied index {}, and this leader has {} and {}. Its core is {}% idle, and this leader ran {}% of the time",
                     context.groupId(),
                     followerId,
                     rule,
                     report.getLastLogIndex(),
                     report.getAppliedIndex(),
                     leader.storedIndex(),
-                    leader.appliedIndex());
+                    leader.appliedIndex(), Math.round(100 * followerCores.idleShare()), Math.round(100 * benefit.getRunningShare()));
             backoff.start(nowNanos);
             forceTransfer(followerId, term);
         }

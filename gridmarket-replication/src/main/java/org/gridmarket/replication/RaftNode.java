@@ -77,7 +77,7 @@ final class RaftNode<C> {
         context.storage().vote().setTermListener(driver::reportEndedTerm);
         this.snapshotOffer = new SnapshotOffer(context.storage().snapshots(), driver, context.rulesVersion());
         this.transfers = new LeadershipTransfers(
-                context, node, endpoint, driver, applyLoop::hasDeferredEntries, options.maxLeaderLag(), backoff);
+                context, node, endpoint, driver, applyLoop, options.maxLeaderLag(), backoff);
     }
 
     /** Restores the state machine and starts Raft. {@link #stop} must follow, even if this throws. */
@@ -215,12 +215,15 @@ final class RaftNode<C> {
             LockSupport.parkNanos(FLUSH_POLL_NANOS);
         }
         boolean rejoined = gate.isOpen();
+        CoreAvailability.Sample cores = CoreAvailability.OF_THIS_PROCESS.getSample();
         ProbeReport.Builder report = ReportSet.createReport(context.storage()).toBuilder()
                 .setRejoined(rejoined)
                 .setLeading(driver.isLeading())
                 .setAppliedIndex(driver.readAppliedIndex())
                 .setApplyNanos(driver.getApplyNanos())
                 .setApplyCostNanos(driver.getApplyCostNanos())
+                .setCoreShare(cores.share())
+                .setIdleCoreShare(cores.idleShare())
                 .setReplayNanos(driver.getReplayCost().estimateNanos(request.getBaseIndex()))
                 .setHasDeferredEntries(applyLoop.hasDeferredEntries())
                 .setInLeadershipBackoff(transfers.isInBackoff());

@@ -76,12 +76,19 @@ final class SlowLeaderDetector {
     }
 
     enum Rule {
-        LAG,
-        GROWING_LAG,
-        BLOCKED_WRITES,
-        SLOW_ENTRIES,
-        SATURATION,
-        SLOW_MACHINE
+        LAG(1),
+        GROWING_LAG(1),
+        BLOCKED_WRITES(1),
+        SLOW_ENTRIES(SLOW_MACHINE_RATIO),
+        SATURATION(SLOW_MACHINE_RATIO),
+        SLOW_MACHINE(SLOW_MACHINE_RATIO);
+
+        /** By this rule's evidence, the follower executes an entry at least this many times faster. A lag may be one stall. */
+        final double speedup;
+
+        Rule(double speedup) {
+            this.speedup = speedup;
+        }
     }
 
     private record Comparison(Progress leader, Progress follower) {}
