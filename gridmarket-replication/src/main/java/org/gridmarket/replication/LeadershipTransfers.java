@@ -12,6 +12,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 import org.gridmarket.replication.SlowLeaderDetector.Progress;
 import org.gridmarket.replication.proto.ProbeReport;
 import org.gridmarket.replication.raft.RaftConversions;
@@ -36,27 +38,28 @@ final class LeadershipTransfers {
     private final NodeImpl node;
     private final RaftEndpoint endpoint;
     private final StateMachineDriver<?> driver;
-    private final ApplyLoop applyLoop;
+    private final BooleanSupplier hasDeferredEntries;
     private final PeerProber prober;
     private final SlowLeaderDetector detector;
     private final TransferBenefit benefit;
     private final LeadershipBackoff backoff;
     private final Map<String, ProbeReport> reportsByFollowerId = new HashMap<>();
     private final Set<String> probedFollowerIds = new HashSet<>();
+    private volatile LongSupplier applyThreadCpuNanos = () -> 0;
 
     LeadershipTransfers(
             ReplicaContext context,
             NodeImpl node,
             RaftEndpoint endpoint,
             StateMachineDriver<?> driver,
-            ApplyLoop applyLoop,
+            BooleanSupplier hasDeferredEntries,
             Duration maxLeaderLag,
             LeadershipBackoff backoff) {
         this.context = context;
         this.node = node;
         this.endpoint = endpoint;
         this.driver = driver;
-        this.applyLoop = applyLoop;
+        this.hasDeferredEntries = hasDeferredEntries;
         this.prober = new PeerProber(context.transport(), context.groupId());
         this.detector = new SlowLeaderDetector(maxLeaderLag);
         this.benefit = new TransferBenefit(maxLeaderLag);
@@ -70,6 +73,10 @@ final class LeadershipTransfers {
                         CHECK_INTERVAL_MILLIS,
                         CHECK_INTERVAL_MILLIS,
                         TimeUnit.MILLISECONDS);
+    }
+
+    void setApplyThread(Thread thread) {
+        applyThreadCpuNanos = () -> ManagementFactory.getThreadMXBean().getThreadCpuTime(thread.getId());
     }
 
     boolean isInBackoff() {
@@ -123,7 +130,7 @@ final class LeadershipTransfers {
         if (!node.isLeader(false)) {
             driver.reportEndedTerm(context.storage().getTerm());
             long completedIndex =
-                    applyLoop.hasDeferredEntries() ? progress.storedIndex() : progress.completedIndex();
+                    hasDeferredEntries.getAsBoolean() ? progress.storedIndex() : progress.completedIndex();
             backoff.recordFollowerProgress(
                     context.groupId(), completedIndex, endpoint.getLeaderCommitIndex(), nowNanos);
             return;
@@ -139,8 +146,7 @@ final class LeadershipTransfers {
         long collectionMillis = ManagementFactory.getGarbageCollectorMXBeans().stream()
                 .mapToLong(GarbageCollectorMXBean::getCollectionTime)
                 .sum();
-        return ManagementFactory.getThreadMXBean().getThreadCpuTime(applyLoop.getThreadId())
-                + TimeUnit.MILLISECONDS.toNanos(collectionMillis);
+        return applyThreadCpuNanos.getAsLong() + TimeUnit.MILLISECONDS.toNanos(collectionMillis);
     }
 
     private void probeFollower(String followerId) {
@@ -178,10 +184,12 @@ final class LeadershipTransfers {
         }
         SlowLeaderDetector.Rule rule =
                 detector.findMatchingRule(followerId, report.getInLeadershipBackoff(), leader, nowNanos);
-        CoreAvailability.Sample followerCores = new CoreAvailability.Sample(report.getCoreShare(), report.getIdleCoreShare());
+        CoreAvailability.Sample followerCores =
+                new CoreAvailability.Sample(report.getCoreShare(), report.getIdleCoreShare());
         if (rule != null
                 && benefit.isTransferUseful(CoreAvailability.OF_THIS_PROCESS.getSample(), followerCores, rule.speedup)
-                && isCaughtUp(report, node.getLastLogIndex()) && canFollowersElect()) {
+                && isCaughtUp(report, node.getLastLogIndex())
+                && canFollowersElect()) {
             LOG.warn(
                     "Transferring group {} to {}, which is much faster by the rule {}. It reported the stored index {} and"
                             + " the applied index {}, and this leader has {} and {}. Its core is {}% idle, and this leader ran {}% of the time",
@@ -191,7 +199,9 @@ final class LeadershipTransfers {
                     report.getLastLogIndex(),
                     report.getAppliedIndex(),
                     leader.storedIndex(),
-                    leader.appliedIndex(), Math.round(100 * followerCores.idleShare()), Math.round(100 * benefit.getRunningShare()));
+                    leader.appliedIndex(),
+                    Math.round(100 * followerCores.idleShare()),
+                    Math.round(100 * benefit.getRunningShare()));
             backoff.start(nowNanos);
             forceTransfer(followerId, term);
         }

@@ -27,9 +27,9 @@ import org.gridmarket.replication.raft.RaftSettings;
 import org.gridmarket.replication.raft.ReplicaContext;
 import org.gridmarket.replication.raft.ScheduledTimerFactory;
 import org.gridmarket.replication.raft.SnapshotTransfer;
+import org.gridmarket.replication.rejoin.ElectionBarrier;
+import org.gridmarket.replication.rejoin.PeerLogStates;
 import org.gridmarket.replication.rejoin.PeerProber;
-import org.gridmarket.replication.rejoin.RejoinGate;
-import org.gridmarket.replication.rejoin.ReportSet;
 import org.gridmarket.replication.storage.Memberships;
 import org.gridmarket.replication.storage.ReplicaStorage;
 import org.jspecify.annotations.Nullable;
@@ -41,7 +41,7 @@ final class RaftNode<C> {
     private static final long FLUSH_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
 
     private final ReplicaContext context;
-    private final RejoinGate gate;
+    private final ElectionBarrier gate;
     private final StateMachine<C> stateMachine;
     private final NodeImpl node;
     private final RaftEndpoint endpoint;
@@ -56,7 +56,7 @@ final class RaftNode<C> {
     RaftNode(
             ReplicaContext context,
             ReplicationOptions options,
-            RejoinGate gate,
+            ElectionBarrier gate,
             StateMachine<C> stateMachine,
             LeadershipBackoff backoff) {
         this.context = context;
@@ -77,7 +77,7 @@ final class RaftNode<C> {
         context.storage().vote().setTermListener(driver::reportEndedTerm);
         this.snapshotOffer = new SnapshotOffer(context.storage().snapshots(), driver, context.rulesVersion());
         this.transfers = new LeadershipTransfers(
-                context, node, endpoint, driver, applyLoop, options.maxLeaderLag(), backoff);
+                context, node, endpoint, driver, applyLoop::hasDeferredEntries, options.maxLeaderLag(), backoff);
     }
 
     /** Restores the state machine and starts Raft. {@link #stop} must follow, even if this throws. */
@@ -93,6 +93,7 @@ final class RaftNode<C> {
         }
         // Nothing uses the library's global registry, and it would reject equal ids from another cluster in this JVM.
         NodeManager.getInstance().remove(node);
+        applyQueue.addTask(0, () -> transfers.setApplyThread(Thread.currentThread()));
         applyLoop.start();
         pacing.startChecks();
         endpoint.getLeaderMonitor().startChecks();
@@ -216,7 +217,7 @@ final class RaftNode<C> {
         }
         boolean rejoined = gate.isOpen();
         CoreAvailability.Sample cores = CoreAvailability.OF_THIS_PROCESS.getSample();
-        ProbeReport.Builder report = ReportSet.createReport(context.storage()).toBuilder()
+        ProbeReport.Builder report = PeerLogStates.createReport(context.storage()).toBuilder()
                 .setRejoined(rejoined)
                 .setLeading(driver.isLeading())
                 .setAppliedIndex(driver.readAppliedIndex())

@@ -58,7 +58,12 @@ final class GatewayStream implements AutoCloseable {
     private @Nullable GatewayResponse lastResponse;
 
     /** @param leaderlessShardIds returns the shards for which the client's own calls of {@code GetLeader} find no leader with a term */
-    GatewayStream(ClusterFile cluster, String token, Supplier<List<Integer>> leaderlessShardIds, Consumer<DecodedEvent> listener, Consumer<String> log) {
+    GatewayStream(
+            ClusterFile cluster,
+            String token,
+            Supplier<List<Integer>> leaderlessShardIds,
+            Consumer<DecodedEvent> listener,
+            Consumer<String> log) {
         this.cluster = cluster;
         this.token = token;
         this.leaderlessShardIds = leaderlessShardIds;
