@@ -336,8 +336,11 @@ public final class Clearing implements Allocator {
         schedule.markPrompt(row, horizon.getClock().getQuoteVersion());
     }
 
+    /** On the paths of a switch, the meters subtract the feeder's last summary from positions that must already contain it. */
     private boolean isDeferring() {
-        return pace.isDeferring() && allowanceState.getRecoveryPhase() == RecoveryPhase.NONE;
+        return pace.isDeferring()
+                && allowanceState.getRecoveryPhase() == RecoveryPhase.NONE
+                && !allowanceState.getCapacity().getSwitches().hasReservations();
     }
 
     private boolean isDue(int row) {
