@@ -66,7 +66,11 @@ final class NodeReplacer {
 
     private void spreadCell(ControlView view, ShardAssignment shard) throws InterruptedException {
         Set<String> spareIds = selectUsableSpares(Sites.listSpreadingSpareIds(view, shard));
-        if (!spareIds.isEmpty()) {
+        // The move takes CPU time from the cell, and one of its replicas away.
+        if (!spareIds.isEmpty()
+                && shard.getReplicaNodeIdsList().stream()
+                        .map(peers::fetchStatus)
+                        .allMatch(StatusReports::isCaughtUp)) {
             LOGGER.info(
                     "Shard {} has two replicas in one site, so one moves to a spare of {}", shard.getId(), spareIds);
             proposer.updateStateWithoutPropagationWait(latest -> Sites.spreadCell(latest, shard, spareIds::contains));

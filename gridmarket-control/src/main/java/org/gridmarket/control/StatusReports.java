@@ -112,6 +112,13 @@ public final class StatusReports {
         return Arrays.stream(Parameter.values()).mapToLong(parameters::get).reduce(0, Hashing::combine);
     }
 
+    /** Returns whether {@code node} has answered, and none of its replicas waits for a leader or has a backlog. */
+    static boolean isCaughtUp(NodeStatus node) {
+        return node.getServing()
+                && node.getReplicasList().stream()
+                        .allMatch(replica -> replica.getWaitingFor().isEmpty());
+    }
+
     static Optional<ReplicaReport> findReplica(NodeStatus node, int shardId) {
         return node.getReplicasList().stream()
                 .filter(replica -> replica.getShardId() == shardId)

@@ -10,6 +10,8 @@ import org.gridmarket.control.placement.CellLayout;
 import org.gridmarket.protocol.control.AddNodesRequest;
 import org.gridmarket.protocol.control.ControlState;
 import org.gridmarket.protocol.control.Member;
+import org.gridmarket.protocol.control.NodeStatus;
+import org.gridmarket.protocol.control.ReplicaReport;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -24,6 +26,16 @@ class SitesTest {
                 .hasSize(1 + (sites.length() - spareCount) / 3 * 3)
                 .allSatisfy(shard ->
                         assertThat(Sites.listOtherSites(view, shard, "")).hasSize(3));
+    }
+
+    @Test
+    void silentNodeOrOneBacklogPostponesTheSpreadingOfACell() {
+        NodeStatus.Builder node = NodeStatus.newBuilder().setServing(true).addReplicas(ReplicaReport.newBuilder());
+        assertThat(StatusReports.isCaughtUp(node.build())).isTrue();
+
+        node.addReplicas(ReplicaReport.newBuilder().setWaitingFor("the execution of 3000 entries"));
+        assertThat(StatusReports.isCaughtUp(node.build())).isFalse();
+        assertThat(StatusReports.isCaughtUp(NodeStatus.getDefaultInstance())).isFalse();
     }
 
     @Test

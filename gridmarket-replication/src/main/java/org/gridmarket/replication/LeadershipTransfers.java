@@ -132,7 +132,11 @@ final class LeadershipTransfers {
             long completedIndex =
                     hasDeferredEntries.getAsBoolean() ? progress.storedIndex() : progress.completedIndex();
             backoff.recordFollowerProgress(
-                    context.groupId(), completedIndex, endpoint.getLeaderCommitIndex(), nowNanos);
+                    context.groupId(),
+                    progress.storedIndex(),
+                    completedIndex,
+                    endpoint.getLeaderCommitIndex(),
+                    nowNanos);
             return;
         }
         benefit.recordLeader(readWorkNanos(), nowNanos);
@@ -202,7 +206,7 @@ final class LeadershipTransfers {
                     leader.appliedIndex(),
                     Math.round(100 * followerCores.idleShare()),
                     Math.round(100 * benefit.getRunningShare()));
-            backoff.start(nowNanos);
+            backoff.startAfterTransfer(context.groupId(), nowNanos);
             forceTransfer(followerId, term);
         }
     }

@@ -24,13 +24,26 @@ class LeadershipBackoffTest {
         assertThat(measureBackoffSeconds(60)).isEqualTo(70);
     }
 
-    /** One entry commits each second, and the replica completes none for {@code stallSeconds}. */
+    @Test
+    void followerOfAnotherGroupExtendsItOnlyByStoringSlowly() {
+        assertThat(measureBackoffSeconds("other", 0, 60)).isEqualTo(10);
+        nowSeconds += 320;
+        assertThat(measureBackoffSeconds("other", 60, 60)).isEqualTo(70);
+    }
+
     private long measureBackoffSeconds(long stallSeconds) {
+        return measureBackoffSeconds("group", 0, stallSeconds);
+    }
+
+    /** One entry commits each second. The follower stores none for {@code diskStallSeconds}, and completes none for {@code stallSeconds}. */
+    private long measureBackoffSeconds(String groupId, long diskStallSeconds, long stallSeconds) {
         long startSeconds = nowSeconds;
-        backoff.start(SECONDS.toNanos(nowSeconds));
+        backoff.startAfterTransfer("group", SECONDS.toNanos(nowSeconds));
         for (; backoff.isActive(SECONDS.toNanos(nowSeconds)); nowSeconds++) {
             long completedIndex = nowSeconds - startSeconds <= stallSeconds ? startSeconds : nowSeconds - 1;
-            backoff.recordFollowerProgress("group", completedIndex, nowSeconds, SECONDS.toNanos(nowSeconds));
+            long storedIndex = nowSeconds - startSeconds <= diskStallSeconds ? startSeconds : nowSeconds - 1;
+            backoff.recordFollowerProgress(
+                    groupId, storedIndex, completedIndex, nowSeconds, SECONDS.toNanos(nowSeconds));
         }
         return nowSeconds - startSeconds;
     }
