@@ -394,3 +394,11 @@ The wait is the longest of any command at an affected feeder. The target after a
 
 At `bb8e7fd`, `FaultSimulationTest` passed 50,000 fresh standard seeds and 50,000 tight ones. Later runs are in
 [operator-fault-checks.md](operator-fault-checks.md).
+
+## The workload's publications have no retry
+
+`Workload.publishSupply` ends the run if it is refused as `SUPERSEDED`. Its calls are serialized, the operators publish to another supply point, and lossy recoveries start after the workload has ended.
+No change of the same supply can therefore overlap, and a retry would hide a wrong refusal.
+
+By the code, one sequence could still fail a correct system. A call is over 100 ms old when it reads the market's version. Another change of that market has executed meanwhile, so the call carries the version. A forced recovery then
+outdates that version before the next request executes. The last window is one round trip, and no run has hit it.

@@ -138,4 +138,8 @@ The record shows the cause as gaps in the stream's events. It did not name the s
 
 So the failover took 0.74 s, and a reconnection of 1.0 s began at its end. The [manual](../docs/reference/client.md#the-gateway-stream) tells a client to leave only if `GetLeader` finds a leader
 for the listed shard, and the check's client omits that call. But the other cell had elected its leaders at 190 ms, and they applied their logs until 2.4 to 3.4 s. `GetLeader` names such a leader
-with term 0, so a client that follows the manual could have left too. **It is not fixed,** and the client is unchanged. Why the spare took 1.0 s, against 0.3 and 0.5 s for the other nodes, was not measured.
+with term 0, so a client that follows the manual could have left too. Why the spare took 1.0 s, against 0.3 and 0.5 s for the other nodes, was not measured.
+
+The stream left a healthy node for the sake of a shard that no node could reach, so the fix is to the rule. The manual and `gateway.proto` now ask for a leader with a term. The check's client follows that: it takes
+the result of `GetLeader` from its direct client's searches, and still leaves a node that is cut off from a serving leader, after the same 2 s. The limit, the workload and the faults are unchanged.
+A stream whose own node dies reconnects during the failover, not after it.

@@ -32,12 +32,8 @@ final class ReplicaRole {
         if (replica.findLeader() != null || isElected(replica)) {
             return true;
         }
-        return (isPreferredLeader() || isLaggingSuccessor()) && !hasTakeover(node);
-    }
-
-    /** Returns whether a replica of {@code node} is elected, and its clients wait for it to apply its log. */
-    static boolean hasTakeover(NodeContext node) {
-        return node.replicas().stream().anyMatch(replica -> replica.findLeader() == null && isElected(replica));
+        return (isPreferredLeader() || isLaggingSuccessor())
+                && node.replicas().stream().noneMatch(ReplicaRole::isTakingOver);
     }
 
     private boolean isPreferredLeader() {
@@ -51,5 +47,10 @@ final class ReplicaRole {
 
     private static boolean isElected(ShardReplica replica) {
         return replica.hasOpenedLog() && replica.getLog().isElected();
+    }
+
+    /** Returns whether clients wait for {@code replica} to apply its log. */
+    private static boolean isTakingOver(ShardReplica replica) {
+        return replica.findLeader() == null && isElected(replica);
     }
 }

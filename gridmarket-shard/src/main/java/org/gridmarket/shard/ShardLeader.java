@@ -252,10 +252,9 @@ public final class ShardLeader {
             return replica.getLog().isTooFarAhead();
         }
 
-        /** A takeover's backlog is bounded in CPU time, so it needs nearly the whole core to end within the failover's bound. */
         @Override
         public boolean isNearBacklogLimit() {
-            return replica.getLog().isNearBacklogLimit() || ReplicaRole.hasTakeover(node);
+            return replica.getLog().isNearBacklogLimit();
         }
 
         @Override
