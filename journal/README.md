@@ -70,6 +70,7 @@ the [manual](../README.md#documentation) describes the present product. [bugs/](
 | [catching-up](catching-up.md) | How does a restarted replica catch up? | It copies a fresh snapshot from the other follower | Yes; backlogs extended it to running followers |
 | [failure-detection](failure-detection.md) | When does a follower suspect its leader? | On silence, a closed connection or starvation. Both must agree | Yes |
 | [failover-time](failover-time.md) | Why did failovers take over 2 s? | Hold requests to silent peers, and prefer the complete replica | Yes |
+| [split-votes](split-votes.md) | How do two followers avoid splitting a vote? | Granting a pre-vote withdraws the replica's own requests | Yes |
 | [slow-leader](slow-leader.md) | When does a slow leader step aside? | When a follower is faster on the same entries | Yes |
 | [failures-at-the-peak](failures-at-the-peak.md) | Why did a fault at the peak delay commands for seconds? | Clients keep their relay, a node hands over before it exits, and a start compiles first | Yes |
 | [market-clock](market-clock.md) | Whose clock opens a slot? | The median of five nodes' wall clocks | Yes |
