@@ -107,6 +107,7 @@ the [manual](../README.md#documentation) describes the present product. [bugs/](
 | [wire-format](wire-format.md) | How are commands and events encoded? | Standard protobuf, with batches passed on as bytes | Yes |
 | [batching-and-admission](batching-and-admission.md) | When does a leader propose, and for whom? | Entries sized by apply time, and a fair queue for each token | Partly: rounds replaced the interval by rate |
 | [order-path](order-path.md) | What does a command cost outside the markets? | Fewer entries and packets, and followers that apply in bursts | Partly: rounds and backlogs replaced its intervals and priorities |
+| [packet-cost](packet-cost.md) | How long is a round where packets are expensive? | 40 ms for the whole cell, for as long as short rounds would fill a core | Yes |
 | [gateways](gateways.md) | How do many clients share batches? | A gateway on every node, and common rounds | Partly: the Java client now uses relays |
 | [cell-relay](cell-relay.md) | How do a node's streams stay bounded? | One stream for each cell, which any of its nodes relays | Yes |
 | [round-stages](round-stages.md) | When does a round start? | When its requests have arrived, in place of fixed margins | Yes |

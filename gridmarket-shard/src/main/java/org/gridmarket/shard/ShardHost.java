@@ -291,6 +291,7 @@ public final class ShardHost implements AutoCloseable {
                 .setHashes(replica.createHashReport())
                 .setDiskState(getDiskSpace().getState())
                 .setMemoryState(getMarketMemory().getState())
+                .setIsSaturated(saturation.isSaturated())
                 .setLeaderMemoryBytes(replica.findLeader() == null ? 0 : replica.getMemoryBytes())
                 .build();
         listPeerIds(replica).forEach(nodeId -> send(nodeId, report));
@@ -352,6 +353,9 @@ public final class ShardHost implements AutoCloseable {
             disks.recordState(senderId, message.getDiskState(), message.getMemoryState());
             if (message.getLeaderMemoryBytes() > 0) {
                 replica.setLeaderMemoryBytes(message.getLeaderMemoryBytes());
+            }
+            if (message.getIsSaturated()) {
+                saturation.recordSaturatedPeer();
             }
             replica.compareHashes(senderId, message.getHashes());
         } else if (message.hasMessages()) {

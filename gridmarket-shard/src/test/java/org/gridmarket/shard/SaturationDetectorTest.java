@@ -38,6 +38,24 @@ class SaturationDetectorTest {
         assertThat(runSamples(10, 100, 100, 5)).isFalse();
     }
 
+    @Test
+    void staysSaturatedWhilePacketsAreCostlyAlthoughEntriesNoLongerWait() {
+        assertThat(runSamples(10, 50, 96, 12)).isTrue();
+
+        assertThat(runSamples(10, 42, 75, 5)).isTrue();
+        assertThat(runSamples(10, 30, 50, 5)).isFalse();
+    }
+
+    @Test
+    void followsASaturatedPeerUntilItsReportsEndWithoutReportingSaturation() {
+        detector.recordSaturatedPeer();
+
+        assertThat(runSamples(SaturationDetector.PEER_REPORT_SAMPLE_COUNT, 30, 30, 3))
+                .isTrue();
+        assertThat(detector.isSaturated()).isFalse();
+        assertThat(runSamples(1, 30, 30, 3)).isFalse();
+    }
+
     private boolean runSamples(int sampleCount, int processPercent, int corePercent, int latencyMillis) {
         boolean isSaturated = false;
         for (int index = 0; index < sampleCount; index++) {
