@@ -34,3 +34,13 @@ The cells were in three sites again 15 s after `cluster start` had returned with
 The question: processes on one machine share a page cache, so killing them loses no unsynced write, and their peers get a reset at once. With the relay, standbys and shorter rounds,
 does a cell at its peak survive a site that falls silent 10 ms away, and then a real loss of power on every machine, with every acknowledged command?
 The smallest cluster that answers it is one cell and a spare in each site: six one-core machines, and one load host.
+
+One run at `65e27336`: a million devices, 100 clients, 10,000 commands/s for 480 s, seed 9101. The median second had a p99 of 243 ms before any fault.
+
+| Event | Result |
+|---|---|
+| A site falls silent, and loses power 5 s later | No command waited over 1.5 s. Every shard had three replicas after about 125 s, against a target of 90. The spare got them one after another, and commands waited up to 5.9 s meanwhile |
+| All machines lose power, and all six restart | No decision for 43 s. Some commands waited 158 s, and latency was not normal 235 s later. The cluster moved replicas back to the returned site while it still had backlogs |
+| Safety | All commands were decided, `bench` found no violation, and `audit` passed on a backup with 6.2 million decisions |
+
+**Only this run showed** that `cluster status` failed when the first node of `cluster.json` was silent. A killed process refuses a connection at once, so the next node was tried.
