@@ -181,6 +181,11 @@ final class Connections implements AutoCloseable {
         return () -> call.cancel("another node took over", null);
     }
 
+    boolean isConnected(String address) {
+        ManagedChannel channel = channelsByAddress.get(address);
+        return channel != null && channel.getState(false) == ConnectivityState.READY;
+    }
+
     /** Makes later calls to {@code address} use a new connection, in case the present one is half open. */
     void abandonConnection(String address) {
         ManagedChannel channel = channelsByAddress.get(address);

@@ -185,7 +185,7 @@ public final class GridClient implements AutoCloseable {
     public <Q, R> CompletableFuture<R> callAnyNode(MethodDescriptor<Q, R> method, Q request) {
         if (method.equals(ControlGrpc.getGetClusterStatusMethod())) {
             // A node that reaches no other still reports its status, but serves no routing table.
-            return routing.callAnyNode(new UnaryRequest<>(token, method, request));
+            return routing.readFromConnectedNode(new UnaryRequest<>(token, method, request));
         }
         ChangeOrigin origin = changeOptions.origin().startCall();
         return routing.refresh(token)

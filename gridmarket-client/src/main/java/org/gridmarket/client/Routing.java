@@ -2,7 +2,9 @@ package org.gridmarket.client;
 
 import io.grpc.Status;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -102,6 +104,33 @@ final class Routing {
         return RetryingCall.start(connections, anyNode, request, connections.getOptions().timeout);
     }
 
+    /** Makes a read-only call that may take long, and moves on to another node if one completes no connection. */
+    <Q, R> CompletableFuture<R> readFromConnectedNode(UnaryRequest<Q, R> request) {
+        Target connectedNode = new Target() {
+            private long selectionNanos = System.nanoTime();
+
+            @Override
+            public String findAddress() {
+                return anyNode.findAddress();
+            }
+
+            @Override
+            public void reportFailure(String address) {
+                anyNode.reportFailure(address);
+            }
+
+            @Override
+            public void search(String token, Consumer<Status> onRejection) {
+                if (System.nanoTime() - selectionNanos > ANY_NODE_ATTEMPT_TIMEOUT.toNanos()
+                        && !connections.isConnected(findAddress())) {
+                    selectionNanos = System.nanoTime();
+                    selectNextNode();
+                }
+            }
+        };
+        return RetryingCall.start(connections, connectedNode, request, connections.getOptions().timeout);
+    }
+
     <Q, R> CompletableFuture<R> callNode(String nodeId, UnaryRequest<Q, R> request) {
         return callWithTable(request.token(), current -> {
             RoutingTable.Node node = current.nodes().get(nodeId);
@@ -145,7 +174,10 @@ final class Routing {
         private final Set<String> addresses;
 
         AnyNode(List<String> seedAddresses) {
-            addresses = new LinkedHashSet<>(seedAddresses);
+            // Nodes are often listed by site, and all nodes of a site fail together.
+            List<String> shuffled = new ArrayList<>(seedAddresses);
+            Collections.shuffle(shuffled.subList(1, shuffled.size()));
+            addresses = new LinkedHashSet<>(shuffled);
         }
 
         synchronized void addAddresses(List<String> newAddresses) {
