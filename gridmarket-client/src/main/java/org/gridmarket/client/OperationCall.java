@@ -200,10 +200,11 @@ final class OperationCall {
                 });
     }
 
-    /** Limits need none because they have ids, and publications because they have issue times. */
+    /** Limits within the rating need none because they lift nothing, and publications because they have issue times. */
     private boolean needsVersion(Operation operation) {
         return !header.hasSeenVersion()
                 && (operation instanceof Operation.SetMargin
+                        || (operation instanceof Operation.AddLimit limit && limit.aboveRating() && !limit.replace())
                         || operation instanceof Operation.NetworkChange
                         || operation instanceof Operation.EnrolDevices
                         || operation instanceof Operation.ChangeDevice

@@ -90,15 +90,20 @@ final class MarketAdministration {
         ControlView placed = isNew
                 ? control.createOperatorChanges().commitChange(ControlWrite.of(request), placement)
                 : proposer.updateState(placement);
+        List<Operation.SetBaseLoad> forecast = baseLoads.isEmpty()
+                ? List.of()
+                : List.of(new Operation.SetBaseLoad(feeder.id(), baseLoads, Operation.Publication.INITIAL_TIME));
         boolean mayHaveChanged = isNew;
+        boolean hasOtherForecast;
         try {
             if (added == null) {
                 Futures.await(client.getOperations().apply(addition));
             }
             mayHaveChanged = true;
-            if (!baseLoads.isEmpty()) {
-                // With the earliest issue time, a repeated call overwrites no later forecast.
-                Futures.await(client.getOperations().apply(new Operation.SetBaseLoad(feeder.id(), baseLoads, 0)));
+            hasOtherForecast =
+                    !Futures.await(client.getOperations().preview(forecast)).isEmpty();
+            if (!hasOtherForecast) {
+                Futures.await(client.getOperations().applyAll(forecast));
             }
             openMarket(feeder, ancestorIds, !baseLoads.isEmpty());
         } catch (InvalidInputException | ClientException exception) {
@@ -111,6 +116,11 @@ final class MarketAdministration {
                             + "' is placed but may not be attached, so repeat the call: " + exception.getMessage())
                     .withCause(exception)
                     .asRuntimeException();
+        }
+        if (hasOtherForecast && added == null) {
+            throw new InvalidInputException("market '" + feeder.id()
+                    + "' already exists with another base load; to change it, use base-load (POST /v1/markets/"
+                    + feeder.id() + "/base-load)");
         }
         return placed;
     }

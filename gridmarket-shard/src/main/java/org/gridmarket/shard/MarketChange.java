@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.gridmarket.core.Units;
 import org.gridmarket.core.change.Change;
 import org.gridmarket.core.change.ChangeKind;
@@ -135,12 +136,13 @@ final class MarketChange {
         String versionAdvice = " needs the version that the caller has seen: read the market, and send its"
                 + " requestedVersion as If-Match (--if-match, seen_version)";
         Optional<String> denial = header.getRequiredOwner().isEmpty() ? Optional.empty() : findAggregatorDenial();
+        Optional<ChangeKind> outdatedKind = findOutdatedKind();
         if (denial.isPresent()) {
             result.setForbidden(true).setError("token '" + header.getCaller() + "' " + denial.get());
-        } else if (header.hasSeenVersion()
-                && settings.getChangeLog().isOutdated(change, header.getSeenVersion(), settings.getVersion())) {
-            String subject = "the " + kind.name().toLowerCase(Locale.ROOT).replace('_', ' ') + " settings of market '"
-                    + operation.marketId() + "'";
+        } else if (outdatedKind.isPresent()) {
+            String subject =
+                    "the " + outdatedKind.get().name().toLowerCase(Locale.ROOT).replace('_', ' ')
+                            + " settings of market '" + operation.marketId() + "'";
             result.setSuperseded(true).setError(ChangeHeaders.describeConflict(header, subject, settings.getVersion()));
         } else if (operation instanceof Operation.RemoveLimit removal && !settings.hasLimit(removal.limitId())) {
             result.setNotFound(true).setError(removal.describeUnknownId());
@@ -164,6 +166,17 @@ final class MarketChange {
                             + ", or name the new parent with --to"));
         }
         return !result.getError().isEmpty();
+    }
+
+    /** Returns a kind of setting that the change overrides, and that has changed since the caller's version. */
+    private Optional<ChangeKind> findOutdatedKind() {
+        boolean overridesRating = operation instanceof Operation.AddLimit limit && limit.aboveRating();
+        return (overridesRating ? Stream.of(kind, ChangeKind.RATING) : Stream.of(kind))
+                .filter(overridden -> header.hasSeenVersion()
+                        && settings.getChangeLog()
+                                .isOutdated(
+                                        change.withKind(overridden), header.getSeenVersion(), settings.getVersion()))
+                .findFirst();
     }
 
     private Optional<String> findAggregatorDenial() {

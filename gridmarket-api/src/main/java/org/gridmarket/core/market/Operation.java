@@ -154,6 +154,9 @@ public sealed interface Operation {
         /** The issue time of a publication that takes the time of its upload. */
         long UPLOAD_TIME = -1;
 
+        /** The issue time of a new market's values, which overwrite no others. */
+        long INITIAL_TIME = 0;
+
         /** Returns the issue time of an upload at {@code marketMillis}. It follows every row that is due by then. */
         static long toUploadMillis(long marketMillis) {
             return marketMillis + 1;

@@ -36,6 +36,10 @@ public final class Change {
         this.fingerprint = fingerprint;
     }
 
+    public Change withKind(ChangeKind newKind) {
+        return new Change(newKind, subjectHashes, callId, index, fingerprint);
+    }
+
     boolean isFromCallOf(Change other) {
         return callId != NO_CALL_ID && callId == other.callId;
     }

@@ -3,6 +3,7 @@ package org.gridmarket.core.change;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
+import org.gridmarket.core.market.Operation;
 import org.gridmarket.core.state.Codec;
 
 /** The issue time of each period of a forecast or of supply. Consecutive periods with one time take one step. */
@@ -15,9 +16,12 @@ public final class IssueTimes {
     /** The issue time that applies from each key, in epoch milliseconds, until the next key. */
     private final NavigableMap<Long, Long> steps = new TreeMap<>();
 
-    /** Returns whether the period at {@code startMillis} has a value that was issued after {@code issuedMillis}. */
+    /** Returns whether the period at {@code startMillis} has a value that was issued after {@code issuedMillis}. Any value is later than an initial one. */
     public boolean hasLaterIssue(long startMillis, long issuedMillis) {
-        return getIssuedMillis(startMillis) > issuedMillis;
+        long storedMillis = getIssuedMillis(startMillis);
+        return issuedMillis == Operation.Publication.INITIAL_TIME
+                ? storedMillis != NO_TIME
+                : storedMillis > issuedMillis;
     }
 
     private long getIssuedMillis(long millis) {

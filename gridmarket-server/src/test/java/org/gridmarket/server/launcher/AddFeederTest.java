@@ -5,11 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.google.common.collect.Lists;
-import io.grpc.Grpc;
-import io.grpc.InsecureChannelCredentials;
-import io.grpc.ManagedChannel;
-import io.grpc.Metadata;
-import io.grpc.stub.MetadataUtils;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -31,17 +26,20 @@ import org.gridmarket.core.order.OrderTerms;
 import org.gridmarket.core.order.ServiceLevel;
 import org.gridmarket.core.order.Side;
 import org.gridmarket.core.view.MarketDetail;
-import org.gridmarket.protocol.access.Tokens;
 import org.gridmarket.protocol.control.AddFeederRequest;
 import org.gridmarket.protocol.control.ControlGrpc;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Adding a feeder commits in several steps. */
 @Timeout(60)
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class AddFeederTest {
     @TempDir
     private static Path directory;
@@ -84,28 +82,45 @@ class AddFeederTest {
                 .setImportLimitWatts(50_000)
                 .putBaseLoadWatts(startMillis, 1000)
                 .build();
-        Metadata headers = Tokens.createHeaders(cluster.getClusterFile().operatorToken());
-        ManagedChannel channel = Grpc.newChannelBuilder(
-                        cluster.getClusterFile().nodes().get(0).grpcAddress(), InsecureChannelCredentials.create())
-                .intercept(MetadataUtils.newAttachHeadersInterceptor(headers))
-                .build();
-        try {
-            ControlGrpc.ControlBlockingStub control = ControlGrpc.newBlockingStub(channel);
-            control.addFeeder(request);
-            operator.getOperations()
-                    .apply(new Operation.SetBaseLoad("retried", List.of(new BaseLoad(startMillis, 2000))))
-                    .join();
+        GridClient withKey = operator.withChangeOptions(ChangeOptions.DEFAULTS.withIdempotencyKey("add-retried"));
+        withKey.callAnyNode(ControlGrpc.getAddFeederMethod(), request).join();
+        operator.getOperations()
+                .apply(new Operation.SetBaseLoad("retried", List.of(new BaseLoad(startMillis, 2000))))
+                .join();
 
-            control.addFeeder(request);
-        } finally {
-            channel.shutdownNow();
-        }
+        withKey.callAnyNode(ControlGrpc.getAddFeederMethod(), request).join();
 
         MarketDetail feeder = await().atMost(Duration.ofSeconds(30))
                 .until(
                         () -> operator.getQueries().getMarket("retried").join(),
                         market -> !market.overview().changeStatus().isPending());
         assertThat(feeder.slots().get(0).baseLoadWatts()).isEqualTo(2000);
+    }
+
+    @Test
+    void existingIdWithAnotherForecastIsInvalid() {
+        long startMillis = TestClusters.CLOCK.startMillis();
+        AddFeederRequest.Builder request = AddFeederRequest.newBuilder()
+                .setId("forecast")
+                .setParentId("north")
+                .setImportLimitWatts(50_000)
+                .putBaseLoadWatts(startMillis, 7000);
+        for (int count = 0; count < 2; count++) {
+            operator.callAnyNode(ControlGrpc.getAddFeederMethod(), request.build())
+                    .join();
+        }
+
+        assertThatThrownBy(() -> Futures.await(operator.callAnyNode(
+                        ControlGrpc.getAddFeederMethod(),
+                        request.putBaseLoadWatts(startMillis, 1000).build())))
+                .isInstanceOf(InvalidInputException.class)
+                .hasMessageContaining("already exists with another base load");
+
+        MarketDetail feeder = await().atMost(Duration.ofSeconds(30))
+                .until(
+                        () -> operator.getQueries().getMarket("forecast").join(),
+                        market -> !market.overview().changeStatus().isPending());
+        assertThat(feeder.slots().get(0).baseLoadWatts()).isEqualTo(7000);
     }
 
     @Test
@@ -155,6 +170,7 @@ class AddFeederTest {
     }
 
     @Test
+    @Order(1) // Other tests give the tree a forecast.
     void feederWaitsForAForecastOnlyIfASiblingHasOne() {
         long startMillis = TestClusters.CLOCK.startMillis();
         addFeederWithOrder("first");

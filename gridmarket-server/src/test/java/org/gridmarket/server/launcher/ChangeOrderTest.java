@@ -11,6 +11,7 @@ import io.grpc.ForwardingClientCall;
 import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
 import io.grpc.Status;
+import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
@@ -161,6 +162,52 @@ class ChangeOrderTest {
 
         assertSuperseded(() -> runAroundLaterChange(setting, obstruction, Duration.ZERO));
         assertThat(setting.readValue()).isEqualTo(30);
+    }
+
+    @Test
+    void delayedLimitAboveTheRatingDoesNotLiftALaterRating() throws InterruptedException {
+        String feederId = "south-1";
+        Operation.AddLimit limit = new Operation.AddLimit(
+                feederId,
+                "above-rating",
+                TestClusters.CLOCK.startMillis(),
+                InputBounds.MAX_TIME_MILLIS,
+                9_000_000,
+                9_000_000,
+                true,
+                false);
+        Obstruction obstruction = new Obstruction((method, headers) -> isWrite(method), false);
+        try (GridClient client = GridClient.create(ClientOptions.of(cluster.getClusterFile())
+                .withChannelCustomizer(channel -> channel.intercept(obstruction)))) {
+            CompletableFuture<?> earlier = client.getOperations().apply(limit);
+            obstruction.firstFailure.await();
+            operator.getOperations()
+                    .apply(new Operation.SetRating(feederId, 1000, 1000))
+                    .join();
+            obstruction.active = false;
+
+            assertSuperseded(() -> Futures.await(earlier));
+
+            client.getOperations()
+                    .applyAll(List.of(limit, new Operation.RemoveLimit(feederId, limit.limitId())))
+                    .join();
+        }
+    }
+
+    @Test
+    void statusSkipsSilentSeedNodes() throws IOException {
+        try (ServerSocket first = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
+                ServerSocket second = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+            List<String> seedAddresses = List.of(
+                    "127.0.0.1:" + first.getLocalPort(),
+                    "127.0.0.1:" + second.getLocalPort(),
+                    cluster.getClusterFile().nodes().get(0).grpcAddress());
+            try (GridClient client = GridClient.create(
+                    ClientOptions.of(seedAddresses, cluster.getClusterFile().operatorToken()))) {
+                assertThat(ClusterMonitor.requestStatus(client).join().getNodesCount())
+                        .isEqualTo(3);
+            }
+        }
     }
 
     @ParameterizedTest
