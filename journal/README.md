@@ -165,6 +165,7 @@ These record no decision of their own.
 | [data-plane-study](data-plane-study.md) | Why the number of clients decides the capacity |
 | [cost-per-node](cost-per-node.md) | What grows on one node with the cluster |
 | [one-client-figures](one-client-figures.md) | Former figures, with one client for each shard |
+| [former-figures](former-figures.md) | Fuller tables and earlier runs that the manual no longer has |
 | [cost-of-0.2.0](cost-of-0.2.0.md), [cost-of-0.3.0](cost-of-0.3.0.md) | Each release beside its predecessor |
 | [stall-comparison](stall-comparison.md) | Two builds on a saturated machine |
 | [allocation-comparison](allocation-comparison.md) | The policy beside first come, a lottery and fixed allowances |

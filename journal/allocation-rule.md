@@ -36,7 +36,7 @@ A price alone is not fair. Movable fills gained under a point, and taking fills 
 One run per cell, of `simulate` against the hindsight LP. F20 and F50 are `scarce-fortnight --scale 0.0005
 --no-limit-prices` at 20% and 50% shortage (seeds 7 and 8). H is `herding`, seed 3, a first day. X is 14 days of
 `export-congestion` at scale 0.0005, seed 10, counting sells. "Worst" is the first percentile of bronze homes against the
-bronze mean of their own feeder. These seeds were used for tuning; `docs/allocation-quality.md` has fresh ones.
+bronze mean of their own feeder. These seeds were used for tuning; [the manual](../docs/performance.md#allocation-quality) has fresh ones.
 
 The first rank subtracted a fixed share of *full power over the remaining window* from what an order lacks.
 

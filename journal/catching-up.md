@@ -31,7 +31,7 @@ A whole cell has no running follower. Two other causes applied there:
 
 ## Results
 
-`tools/measure_recovery.py`, with the commands in [the manual](../docs/replication.md#catching-up). One run each, not alternated,
+`tools/measure_recovery.py`, with the commands in [the manual](../docs/performance.md#failures-at-the-peak). One run each, not alternated,
 on a shared machine. The old build is `7492a19`. No run had a violation or a failed command.
 
 | Until | Before, s | After, s |

@@ -14,7 +14,7 @@ The rise was not traced to one fix. Higher rates were not measured, so the figur
 `simulate` of the four-day hot spot reached 90% in 384 s instead of 183 s, once each on busy cores. Most stack samples were in a parent's signals to its feeders.
 
 `tools/evaluate_allocation.py` ran ten cases with seed 7101 on commit `9005fb4f`, and found no violation. The share of the optimum was within
-0.1 point of the ranges in `docs/allocation-quality.md`. In the city's fortnight the worst 1% of homes got 89.7, 62.6 and 67.4% for gold, silver and bronze.
+0.1 point of the ranges in [the manual](../docs/performance.md#allocation-quality). In the city's fortnight the worst 1% of homes got 89.7, 62.6 and 67.4% for gold, silver and bronze.
 
 The table above is of commit `409ca6ed` or shortly before. The same benchmark then compared `409ca6ed` with `5c17b62b`: CPU per command was 131 to 142 µs
 against 138 to 159 µs, and p99 latency 92 to 98 ms against 92 to 95 ms. The ranges overlap. So do those of `ac426a1b` and `c87c33e8`: 141 to 174 µs

@@ -1,6 +1,6 @@
 # Measuring the failure scenarios
 
-The [scenarios](../docs/failure-scenarios.md) wrap `bench`, `fleet` and `audit`. Their first checks were wrong in four ways, and
+The [scenarios](../docs/performance.md#three-failure-scenarios) wrap `bench`, `fleet` and `audit`. Their first checks were wrong in four ways, and
 were changed after runs that failed.
 
 | First guess | Observed | Now |

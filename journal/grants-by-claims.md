@@ -79,7 +79,7 @@ only if the releases leave too little for the claim.
 Two failures of the curtailment order (seeds 220,973 and 228,520) were the check's. It looked for bronze at the end of the slot, outside a feeder's limit. It now reads the limit's period.
 
 I suspected the rules for minimum powers of the city's worst homes on seed 7101, at 62.4% and 64.1%. But 0.2.0 gives 62.7% and 62.8% there, and over
-[six seeds](../docs/allocation-quality.md#fairness) the means differ by under a point. The figure is that noisy between builds too: the last few changes above, with those
+[six seeds](former-figures.md#fairness) the means differ by under a point. The figure is that noisy between builds too: the last few changes above, with those
 made beside them, moved bronze on seed 7101 from 64.4% to 57.9%. The table has that later run, and the earlier build for the other seeds.
 
 ## Short orders and pledged fills

@@ -17,7 +17,7 @@ An independent reading of the manual at 55f484b listed 26 places, N1 to N26, in 
 | N13, N15 | Old quotes and herds | [Mass events](bugs/bug-60-mass-events.md) run in steps. Herds beyond capacity are open |
 | N14 | Quotes carry no congestion price by default | Stays. The curve is a parameter, and [no longer pays](bugs/bug-26-curve-rent.md) for round trips |
 | N16, N17 | Inflated orders and fairness targets | Splitting is [neutral](bugs/bug-39-split-orders.md). Inflation and late cancels are open |
-| N18 | The three scenarios ran only on 0.1.0 | [Repeated](../docs/failure-scenarios.md). No run has 1,000 machines |
+| N18 | The three scenarios ran only on 0.1.0 | [Repeated](former-figures.md#three-failure-scenarios). No run has 1,000 machines |
 | N19 | Failover has no bound for a frozen leader | [Fixed](bugs/bug-56-gateway-failover.md) for gateways. Slow writes are open |
 | N20, N22 | Pages disagree on failing disks, restarts and cached lists | The pages now agree. Revoked tokens are [partly fixed](bugs/bug-49-token-reach.md) |
 | N21, N23 | A diverged leader, and a backup during an addition | Fixed: bugs [12](bugs/bug-12-diverged-leader.md) and [55](bugs/bug-55-backup-during-add-feeder.md) |

@@ -33,7 +33,7 @@ what a night delivers. A single figure is a single run. Figures are from VMs at 
 
 ## Commands
 
-Each VM run is `bench --cluster`, [as `tools/cluster_benchmark.sh` starts it](../docs/benchmark.md#several-machines), with these options.
+Each VM run is `bench --cluster`, [as `tools/cluster_benchmark.sh` starts it](former-figures.md#several-machines), with these options.
 `--herd-seconds 10` goes with `--herd-start-seconds`. Three machines have `--devices 1000000`, and the others 4000000.
 
 | Run | Servers, load hosts | `--seed` | `--rate` | `--warm-up-seconds` | `--duration-seconds` | `--herd-start-seconds` |

@@ -343,7 +343,7 @@ Local and otherwise idle, at commit `977840f`, three runs. The runs are short, a
 | Memory per device replica | ≤ 500 bytes, flat over a week | 410 to 470 bytes of live heap, and 920 to 990 resident. The week is not measured | | `jcmd PID GC.run` |
 | Capacity per core at 99 machines against 3 | ≥ 80% | Not measured as a capacity. At about 400/s per core, the median second's p99 was 66 ms on 99 VMs; p99 was 60, 119, 175 and 354 ms on 3 | 21.1% | E, F |
 
-Each run is `tools/cluster_benchmark.sh` on VMs, [as described here](../docs/benchmark.md#several-machines), with these options:
+Each run is `tools/cluster_benchmark.sh` on VMs, [as described here](former-figures.md#several-machines), with these options:
 
 | Run | Servers, load hosts | `--devices` | `--seed` | `--rate` | `--warm-up-seconds`, `--duration-seconds` | Other |
 |---|---|---|---|---|---|---|

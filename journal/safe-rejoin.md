@@ -17,7 +17,7 @@ Only the last was built. The others were ruled out by argument.
 | Skip the check after a clean shutdown | A backup of a cleanly stopped replica has the marker too |
 | **Probe the peers on every start** | Chosen. A restart while another replica is down waits for it, or for an operator |
 
-[docs/replication.md](../docs/replication.md) has the rules. They need no change to the library: the replica stores the
+[The Javadoc](../gridmarket-replication/src/main/java/org/gridmarket/replication/rejoin/package-info.java) has the rules. They need no change to the library: the replica stores the
 highest reported term with a vote for itself before Raft starts, and vote requests are filtered at the RPC boundary.
 
 ## Cases that the simple rule misses

@@ -3,7 +3,7 @@
 ## Problem
 
 A machine that took up to 8 s per entry [kept its shard for 20 s](real-machines.md#a-slow-leader-keeps-its-shard). Raft looks only at
-heartbeats, and those continued. [docs/replication.md](../docs/replication.md#slow-leaders) has the resulting rules.
+heartbeats, and those continued. [The Javadoc](../gridmarket-replication/src/main/java/org/gridmarket/replication/raft/package-info.java) has the resulting rules.
 
 ## Options
 

@@ -30,6 +30,13 @@ probably comes from the quieter machine. In two simultaneous runs up to the serv
 A class archive cut a node process's start from 7.0 to 4.7 s of CPU time. It would save about 30 s of wall time over some 25
 starts, but needs a class path of jars, which the tests do not have. It was not built.
 
+## The manual's checks
+
+The README's order runs in two demos, at once and after 60 s. One demo with a cancel in between would not be the README's situation. Each demo is ended by SIGTERM after the
+order, since the archive's own demo covers the normal end. With the tutorial, these checks took 4:20 on two busy cores. From twelve cores, CI runs them beside the tests.
+
+The README's order had a fixed deadline in 2027. That was right, because the demo's clock is fixed too, but it looked stale. `--deadline 07:00` needs no date.
+
 ## Cost
 
 The tests' own JVMs no longer run C2's code, which reorders more and so exposes some races that C1 does not.

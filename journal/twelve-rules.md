@@ -16,7 +16,7 @@ About 30 rules and 13 parameters had been tuned on `gridmarket generate`. Five w
 
 Three generators in `tools/generators/` were written from the file formats by models that had not read the rules. In a copy of
 1a2d0ab, each rule got a switch. Each variant ran seeds 1 to 3 for one day with 600 homes, and seeds 4 and 5 for 14 days with 360.
-`docs/allocation-quality.md` reports other seeds.
+[The manual](../docs/performance.md#allocation-quality) reports other seeds.
 
 Cells are the points that the rule gains, as city / suburb / rural. Energy is the share of the hindsight optimum. Fairness is the worst
 5% of homes against their level's mean on their feeder, because the worst 1% is four homes. Switches with no plausible effect move

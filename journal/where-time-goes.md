@@ -10,7 +10,7 @@ Twelve servers are the target's least size. Three load hosts of eight cores send
 
 Twelve one-core, 4 GiB AMD EPYC virtual machines, 4 million devices, 100 clients, TLS and fsync. The network has a round trip of 2 ms, and is a tunnel that runs on each
 machine's own core, so a packet costs more than on a physical network. Processors can differ by a factor of two. Each table is one run
-[on several machines](../docs/benchmark.md#several-machines), [recorded once a second](../docs/benchmark.md#where-the-time-goes):
+[on several machines](former-figures.md#several-machines), [recorded once a second](former-figures.md#where-the-time-goes):
 
 ```sh
 --devices 4000000 --seed 8102 --rate 40000 --warm-up-rate 20000 --warm-up-seconds 60 --duration-seconds 120 \

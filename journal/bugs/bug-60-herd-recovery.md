@@ -11,7 +11,7 @@
 | Every command searched three maps of depth waits, which a herd fills. That was 13 to 15% of a node's CPU | A bit set says which orders have an entry | None, because no result changes |
 
 The three were measured only together. A herd of 180,000 commands/s had got 6.4 million refusals, and its decisions had fallen from 97,000 to 22,000 a second.
-Afterwards one of 320,000/s got 39,000, and its slowest second had 79,000 decisions. [The scenario's page](../../docs/failure-scenarios.md) has the judged runs.
+Afterwards one of 320,000/s got 39,000, and its slowest second had 79,000 decisions. [The scenario's page](../former-figures.md#three-failure-scenarios) has the judged runs.
 
 **Cost:** While a follower lags, any client's commands can wait 500 ms more. Once a client has had a retry-after, more of its backlog waits in its own memory.
 

@@ -4,7 +4,7 @@
 - **Cause:** The estimate had scheduled limits and the next week's supply, but admission never refused them. It lacked the supply curves, of which each
   end of a link has a copy in a message, in a snapshot and after a restore: 1.8 MB with 256 tranches in 865 slots.
 - **Fix:** The estimate counts each market's curves. Admission projects a request's limits on a copy of the schedule, so repeats, replacements and
-  splits count exactly. It runs on the leader before the log, so replicas and replay see only what was admitted. [The thresholds](../../docs/storage.md#full-memory)
+  splits count exactly. It runs on the leader before the log, so replicas and replay see only what was admitted. [The thresholds](../../docs/reference/node.md#full-memory)
   let the operator pass the point at which orders stop, or a full book would block next week's outages.
 - **Rejected:** Admitting tranches by their growth. Curves grow without an operation as slots enter the horizon, and on other cells. A fixed share of the limit bounds both.
 - **Tests:** `FullDiskTest.limitsAndSupplyStopAtTheirMemoryLimitsWhileDeratingsContinue` and `oneRequestCannotExceedTheMemoryLimit`, and

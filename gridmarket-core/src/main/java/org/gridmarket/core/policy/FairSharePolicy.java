@@ -15,7 +15,7 @@ import org.gridmarket.core.order.ServiceLevel;
 import org.gridmarket.core.state.Codec;
 import org.gridmarket.core.time.Horizon;
 
-/** The allocation rules of docs/allocation-policy.md, which give the homes of a service level equal shares of their demand over time. */
+/** The allocation rules of this package, which give the homes of a service level equal shares of their demand over time. */
 public final class FairSharePolicy implements AllocationPolicy {
     /** The layout of {@link #transfer}. It can change without {@link Codec#FORMAT_VERSION}. Version 1 stored no number. */
     private static final int STATE_VERSION = 3;

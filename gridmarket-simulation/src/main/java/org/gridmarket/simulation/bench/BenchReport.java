@@ -15,7 +15,43 @@ import java.util.stream.IntStream;
 import org.gridmarket.core.InvalidInputException;
 import org.gridmarket.core.audit.Violations;
 
-/** The figures of a run, as the JSON file that docs/benchmark.md describes. */
+/**
+ * The figures of a run, as a JSON file.
+ *
+ * <table>
+ *   <tr><th>Field <th>Meaning
+ *   <tr><td>{@code commandsPerSecond} <td>Decided commands that were due in the measured period, over the time until
+ *       the last decision
+ *   <tr><td>{@code p50Millis}, {@code p99Millis}, {@code p999Millis}, {@code maxMillis} <td>Latency, retries included,
+ *       rounded up by at most 1%
+ *   <tr><td>{@code worstWindow} <td>The 10 s, starting at any second, with the highest p99
+ *   <tr><td>{@code overloadRefusals} <td>Commands refused for overload, per attempt. They are retried
+ *   <tr><td>{@code violations}, {@code failures}, {@code failedOperations} <td>Failed checks, commands without a
+ *       decision, and failed changes of supply or limits
+ *   <tr><td>{@code meetsLatencyTarget} <td>The overall p99 is at most 100 ms, with no refusal, failure or violation
+ *   <tr><td>{@code nodeCpuPercent} <td>The busy share of each node's cores, including the kernel, other processes and
+ *       steal time
+ *   <tr><td>{@code followerLagEntries} <td>The most unapplied entries on an executing replica at the end of a step. Up
+ *       to about 20 is normal; about 100 mean that the node has no spare CPU, and its follower competes with its
+ *       leader
+ *   <tr><td>{@code standbyLagEntries} <td>The same for a standby, from its copied snapshot. Up to about 1,200 is
+ *       normal
+ *   <tr><td>{@code generatorSaturated} <td>In some 10 s, a load host used 90% of its cores, or over 1% of commands
+ *       left more than 10 ms late ({@code lateCommands}). Latency then overstates the cluster's
+ *   <tr><td>{@code maxQuoteAgeMillis}, {@code maxExecutedQuoteAgeMillis} <td>The oldest that a feeder's latest quote
+ *       became at a client, and the oldest on which a fill executed
+ *   <tr><td>{@code maxEventLagMillis} <td>The longest time from an event's market time to its delivery
+ *   <tr><td>{@code energyServedPercent} <td>The firm share of the live orders' energy at the end. Much is held back
+ *       until each gate, so this compares versions; it is not what a night delivers
+ *   <tr><td>{@code bindingLimits} <td>By level, the nodes with a slot loaded to 95%
+ *   <tr><td>{@code herd} <td>Its latency, the shares of decisions that changed a schedule and that both released and
+ *       filled, and the seconds until p99 is 100 ms again
+ *   <tr><td>{@code storm} <td>Deratings sent, deratings effective at the end, and curtailment events
+ *   <tr><td>{@code measurements} <td>Measurements sent, the slowest call, and curtailment events
+ *   <tr><td>{@code step1}, ..., {@code warmUp}, {@code timeSeries} <td>Each step, the warm-up, and each second by
+ *       intended send time
+ * </table>
+ */
 public final class BenchReport {
     private static final ObjectMapper MAPPER =
             new ObjectMapper().enable(DeserializationFeature.FAIL_ON_NULL_CREATOR_PROPERTIES);
