@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Runs the benchmark on several machines. docs/benchmark.md has an example.
+# Runs the benchmark on several machines. docs/performance.md has an example.
 #
 #   cluster_benchmark.sh prepare DEPLOYMENT_DIRECTORY SERVER_HOST,... LOAD_HOST,... [CLOCK_START [INIT_OPTION...]]
 #     Writes the program, this script and a new cluster's bundles, keys included. Copy the directory to every host.

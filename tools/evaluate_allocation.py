@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Measures the figures of docs/allocation-quality.md and prints them as Markdown tables.
+"""Measures the figures of allocation quality in docs/performance.md and prints them as Markdown tables.
 
 check_run.py counts violations and solves the hindsight optimum. Scenarios and optimums are cached in WORK_DIRECTORY.
 Needs numpy and scipy. Exits with 1 if the checker reports a violation.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Runs the herding or the hot-spot scenario of docs/failure-scenarios.md on real processes, and prints Markdown tables.
+"""Runs the herding or the hot-spot scenario of docs/performance.md on real processes, and prints Markdown tables.
 
 Exits with 1 if a figure misses its limit. Needs Linux, numpy and scipy.
 """
