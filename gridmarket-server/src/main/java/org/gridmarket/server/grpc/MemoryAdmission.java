@@ -6,8 +6,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Supplier;
+import org.gridmarket.core.InputBounds;
 import org.gridmarket.core.InvalidInputException;
-import org.gridmarket.core.Limits;
 import org.gridmarket.core.allowance.LimitProjection;
 import org.gridmarket.core.market.MemoryModel;
 import org.gridmarket.core.market.Operation;
@@ -44,7 +44,7 @@ final class MemoryAdmission {
         requiredBytes = memory.usedBytes();
         maxTrancheCount = operations.stream().anyMatch(OperationProto.Operation::hasPublishSupply)
                 ? computeMaxTrancheCount(host.computeCurveBytesPerMarket())
-                : Limits.MAX_TRANCHES_PER_SLOT;
+                : InputBounds.MAX_TRANCHES_PER_SLOT;
         growthsByIndex = needsState(operations)
                 ? leader.getState()
                         .query(view -> operations.stream()
@@ -105,7 +105,7 @@ final class MemoryAdmission {
     /** {@code state} is the one that any node of the shard reports from its own {@code limitBytes} on. */
     private boolean exceedsLimit(long limitBytes, MemoryState state) {
         return requiredBytes > limitBytes
-                || leader.getReplica().getMemoryState().compareTo(state) >= 0;
+                || leader.getReplica().getResources().getMemoryState().compareTo(state) >= 0;
     }
 
     /** An invalid operation adds nothing. The shard reports the error when it reaches the operation. */
