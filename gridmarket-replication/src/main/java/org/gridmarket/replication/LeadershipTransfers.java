@@ -2,6 +2,8 @@ package org.gridmarket.replication;
 
 import com.alipay.sofa.jraft.Status;
 import com.alipay.sofa.jraft.core.NodeImpl;
+import java.lang.management.GarbageCollectorMXBean;
+import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -11,6 +13,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 import org.gridmarket.replication.SlowLeaderDetector.Progress;
 import org.gridmarket.replication.proto.ProbeReport;
 import org.gridmarket.replication.raft.RaftConversions;
@@ -38,9 +41,11 @@ final class LeadershipTransfers {
     private final BooleanSupplier hasDeferredEntries;
     private final PeerProber prober;
     private final SlowLeaderDetector detector;
+    private final TransferBenefit benefit;
     private final LeadershipBackoff backoff;
     private final Map<String, ProbeReport> reportsByFollowerId = new HashMap<>();
     private final Set<String> probedFollowerIds = new HashSet<>();
+    private volatile LongSupplier applyThreadCpuNanos = () -> 0;
 
     LeadershipTransfers(
             ReplicaContext context,
@@ -57,6 +62,7 @@ final class LeadershipTransfers {
         this.hasDeferredEntries = hasDeferredEntries;
         this.prober = new PeerProber(context.transport(), context.groupId());
         this.detector = new SlowLeaderDetector(maxLeaderLag);
+        this.benefit = new TransferBenefit(maxLeaderLag);
         this.backoff = backoff;
     }
 
@@ -67,6 +73,10 @@ final class LeadershipTransfers {
                         CHECK_INTERVAL_MILLIS,
                         CHECK_INTERVAL_MILLIS,
                         TimeUnit.MILLISECONDS);
+    }
+
+    void setApplyThread(Thread thread) {
+        applyThreadCpuNanos = () -> ManagementFactory.getThreadMXBean().getThreadCpuTime(thread.getId());
     }
 
     boolean isInBackoff() {
@@ -122,11 +132,25 @@ final class LeadershipTransfers {
             long completedIndex =
                     hasDeferredEntries.getAsBoolean() ? progress.storedIndex() : progress.completedIndex();
             backoff.recordFollowerProgress(
-                    context.groupId(), completedIndex, endpoint.getLeaderCommitIndex(), nowNanos);
-        } else if (detector.recordLeader(progress, node.getLastLogIndex(), nowNanos)) {
+                    context.groupId(),
+                    progress.storedIndex(),
+                    completedIndex,
+                    endpoint.getLeaderCommitIndex(),
+                    nowNanos);
+            return;
+        }
+        benefit.recordLeader(readWorkNanos(), nowNanos);
+        if (detector.recordLeader(progress, node.getLastLogIndex(), nowNanos)) {
             reportsByFollowerId.forEach(this::compareWithFollower);
             endpoint.listFollowerIds().forEach(this::probeFollower);
         }
+    }
+
+    private long readWorkNanos() {
+        long collectionMillis = ManagementFactory.getGarbageCollectorMXBeans().stream()
+                .mapToLong(GarbageCollectorMXBean::getCollectionTime)
+                .sum();
+        return applyThreadCpuNanos.getAsLong() + TimeUnit.MILLISECONDS.toNanos(collectionMillis);
     }
 
     private void probeFollower(String followerId) {
@@ -164,18 +188,25 @@ final class LeadershipTransfers {
         }
         SlowLeaderDetector.Rule rule =
                 detector.findMatchingRule(followerId, report.getInLeadershipBackoff(), leader, nowNanos);
-        if (rule != null && isCaughtUp(report, node.getLastLogIndex()) && canFollowersElect()) {
+        CoreAvailability.Sample followerCores =
+                new CoreAvailability.Sample(report.getCoreShare(), report.getIdleCoreShare());
+        if (rule != null
+                && benefit.isTransferUseful(CoreAvailability.OF_THIS_PROCESS.getSample(), followerCores, rule.speedup)
+                && isCaughtUp(report, node.getLastLogIndex())
+                && canFollowersElect()) {
             LOG.warn(
                     "Transferring group {} to {}, which is much faster by the rule {}. It reported the stored index {} and"
-                            + " the applied index {}, and this leader has {} and {}",
+                            + " the applied index {}, and this leader has {} and {}. Its core is {}% idle, and this leader ran {}% of the time",
                     context.groupId(),
                     followerId,
                     rule,
                     report.getLastLogIndex(),
                     report.getAppliedIndex(),
                     leader.storedIndex(),
-                    leader.appliedIndex());
-            backoff.start(nowNanos);
+                    leader.appliedIndex(),
+                    Math.round(100 * followerCores.idleShare()),
+                    Math.round(100 * benefit.getRunningShare()));
+            backoff.startAfterTransfer(context.groupId(), nowNanos);
             forceTransfer(followerId, term);
         }
     }

@@ -93,6 +93,7 @@ final class RaftNode<C> {
         }
         // Nothing uses the library's global registry, and it would reject equal ids from another cluster in this JVM.
         NodeManager.getInstance().remove(node);
+        applyQueue.addTask(0, () -> transfers.setApplyThread(Thread.currentThread()));
         applyLoop.start();
         pacing.startChecks();
         endpoint.getLeaderMonitor().startChecks();
@@ -215,12 +216,15 @@ final class RaftNode<C> {
             LockSupport.parkNanos(FLUSH_POLL_NANOS);
         }
         boolean rejoined = gate.isOpen();
+        CoreAvailability.Sample cores = CoreAvailability.OF_THIS_PROCESS.getSample();
         ProbeReport.Builder report = PeerLogStates.createReport(context.storage()).toBuilder()
                 .setRejoined(rejoined)
                 .setLeading(driver.isLeading())
                 .setAppliedIndex(driver.readAppliedIndex())
                 .setApplyNanos(driver.getApplyNanos())
                 .setApplyCostNanos(driver.getApplyCostNanos())
+                .setCoreShare(cores.share())
+                .setIdleCoreShare(cores.idleShare())
                 .setReplayNanos(driver.getReplayCost().estimateNanos(request.getBaseIndex()))
                 .setHasDeferredEntries(applyLoop.hasDeferredEntries())
                 .setInLeadershipBackoff(transfers.isInBackoff());

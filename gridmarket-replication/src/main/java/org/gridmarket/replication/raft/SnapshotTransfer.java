@@ -13,6 +13,7 @@ import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import org.gridmarket.replication.proto.SnapshotFile;
 import org.gridmarket.replication.proto.SnapshotManifest;
 import org.gridmarket.replication.proto.SnapshotReadRequest;
@@ -25,6 +26,7 @@ import org.jspecify.annotations.Nullable;
 public final class SnapshotTransfer extends SnapshotCopier {
     private static final int CHUNK_BYTES = 480 << 10;
     private static final Duration READ_TIMEOUT = Duration.ofSeconds(60);
+    private static final long MAX_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
     private final ReplicaContext context;
     private final String sourceId;
@@ -32,6 +34,7 @@ public final class SnapshotTransfer extends SnapshotCopier {
     private final CompletableFuture<ByteString> cancellation = new CompletableFuture<>();
     private final CompletableFuture<Boolean> finished = new CompletableFuture<>();
     private volatile @Nullable SnapshotReader reader;
+    private volatile long maxBytesPerSecond = Long.MAX_VALUE;
 
     public SnapshotTransfer(ReplicaContext context, String uri) {
         int separatorIndex = uri.indexOf('/');
@@ -73,6 +76,11 @@ public final class SnapshotTransfer extends SnapshotCopier {
         }
     }
 
+    /** Any thread may call it, also during the download. */
+    public void setMaxBytesPerSecond(long maxBytesPerSecond) {
+        this.maxBytesPerSecond = maxBytesPerSecond;
+    }
+
     @Override
     public void start() {
         context.workers().execute(() -> {
@@ -99,12 +107,25 @@ public final class SnapshotTransfer extends SnapshotCopier {
     private void downloadFile(int fileIndex, long lengthBytes, OutputStream output) throws IOException {
         long offsetBytes = 0;
         while (offsetBytes < lengthBytes) {
+            long startNanos = System.nanoTime();
             ByteString chunk = readRemote(manifestRequest.toBuilder()
                     .setFileIndex(fileIndex)
                     .setOffsetBytes(offsetBytes)
                     .build());
             chunk.writeTo(output);
             offsetBytes += chunk.size();
+            waitForRateLimit(startNanos, chunk.size());
+        }
+    }
+
+    private void waitForRateLimit(long startNanos, long byteCount) {
+        while (!cancellation.isDone()) {
+            long remainingNanos =
+                    TimeUnit.SECONDS.toNanos(byteCount) / maxBytesPerSecond - (System.nanoTime() - startNanos);
+            if (remainingNanos <= 0) {
+                return;
+            }
+            LockSupport.parkNanos(Math.min(remainingNanos, MAX_PAUSE_NANOS));
         }
     }
 
