@@ -273,9 +273,7 @@ public final class ControlService extends ControlGrpc.ControlImplBase implements
                     .asRuntimeException();
         } catch (InterruptedException exception) {
             Thread.currentThread().interrupt();
-            throw Status.UNAVAILABLE
-                    .withDescription("the node is shutting down")
-                    .asRuntimeException();
+            throw Statuses.createShutdownException();
         }
     }
 

@@ -1,9 +1,9 @@
 package org.gridmarket.control;
 
-import io.grpc.Status;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import org.gridmarket.shard.rpc.CallExecutors;
+import org.gridmarket.shard.rpc.Statuses;
 import org.jspecify.annotations.Nullable;
 
 /** Runs one read of the latest control state at a time. All calls that arrive during one read share the next. Thread-safe. */
@@ -35,9 +35,7 @@ final class SharedRead {
             return reader.readLatestView();
         } catch (InterruptedException exception) {
             Thread.currentThread().interrupt();
-            throw Status.UNAVAILABLE
-                    .withDescription("the node is shutting down")
-                    .asRuntimeException();
+            throw Statuses.createShutdownException();
         }
     }
 }

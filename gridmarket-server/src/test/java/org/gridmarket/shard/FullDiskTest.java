@@ -226,7 +226,7 @@ class FullDiskTest {
             var second = client.applyOperations(FAR_SHARD, limits.subList(first.getAppliedCount(), limits.size()));
 
             assertThat(first.getTruncated()).isTrue();
-            assertThat(first.getMarketMoved()).isTrue();
+            assertThat(first.getMarketMoved()).isFalse();
             assertThat(first.getError()).contains("from index " + first.getAppliedCount());
             assertThat(second.getAppliedCount()).isStrictlyBetween(0, first.getAppliedCount());
         }

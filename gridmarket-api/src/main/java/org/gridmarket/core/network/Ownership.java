@@ -26,15 +26,6 @@ public record Ownership(List<Transfer> transfers, String aggregatorId) {
         return aggregatorId;
     }
 
-    public String findAggregatorIdOfEvent(long eventSequence) {
-        for (Transfer transfer : transfers) {
-            if (eventSequence <= transfer.lastEventSequence) {
-                return transfer.fromAggregatorId;
-            }
-        }
-        return aggregatorId;
-    }
-
     /** Returns the sequence of the last event before the present ownership began, or 0. */
     public long getLastForeignSequence() {
         return transfers.isEmpty() ? 0 : transfers.get(transfers.size() - 1).lastEventSequence;

@@ -109,11 +109,7 @@ public final class SupplyPosition {
         }
     }
 
-    boolean hasNewPrice(long epochSlot, long knownVersion) {
-        return priceVersions[toIndex(epochSlot)] > knownVersion;
-    }
-
-    /** Returns the slots from {@code firstEpochSlot} on that {@link #hasNewPrice}, as offsets. The result is valid until the next call. */
+    /** Returns the slots from {@code firstEpochSlot} on whose price has changed since {@code knownVersion}, as offsets. The result is valid until the next call. */
     BitSet findNewPrices(long firstEpochSlot, long knownVersion) {
         newPriceSlots.clear();
         for (int index : indexesByVersion) {

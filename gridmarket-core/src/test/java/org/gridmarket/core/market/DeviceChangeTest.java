@@ -166,9 +166,7 @@ class DeviceChangeTest {
         assertThat(grid.sumEnergyWh("seller")).isZero();
         Ownership ownership = grid.getDevice("seller").ownership();
         long lastSequence = grid.getLastEvent("seller").sequence();
-        assertThat(List.of(lastSequence, lastSequence + 1))
-                .map(ownership::findAggregatorIdOfEvent)
-                .containsExactly("", "new");
+        assertThat(ownership.getLastForeignSequence()).isEqualTo(lastSequence);
         assertThat(List.of(TestGrid.START_MILLIS - 1, grid.getMarketMillis()))
                 .map(ownership::findAggregatorId)
                 .containsExactly("", "new");

@@ -112,8 +112,6 @@ final class OperationService extends OperationServiceGrpc.OperationServiceImplBa
                         && response.getError().isEmpty()
                 ? response.toBuilder()
                         .setTruncated(true)
-                        // Clients of earlier releases send the remainder only for this flag.
-                        .setMarketMoved(true)
                         .setError("the request would stall the shard; send the operations from index "
                                 + response.getAppliedCount() + " in a new request")
                         .build()

@@ -1,7 +1,6 @@
 package org.gridmarket.server.maintenance;
 
 import io.grpc.Context;
-import io.grpc.Status;
 import io.grpc.stub.StreamObserver;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
@@ -138,9 +137,7 @@ public final class MaintenanceService extends MaintenanceGrpc.MaintenanceImplBas
                         return call.run();
                     } catch (InterruptedException exception) {
                         Thread.currentThread().interrupt();
-                        throw Status.UNAVAILABLE
-                                .withDescription("the node is shutting down")
-                                .asRuntimeException();
+                        throw Statuses.createShutdownException();
                     }
                 },
                 Context.currentContextExecutor(executor));

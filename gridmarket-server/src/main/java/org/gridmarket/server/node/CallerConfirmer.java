@@ -7,6 +7,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import org.gridmarket.control.ControlProposer;
 import org.gridmarket.shard.rpc.CallExecutors;
+import org.gridmarket.shard.rpc.Statuses;
 
 /** Asks the control shard about the tokens of gRPC calls, on threads of its own, because each request can block for seconds. */
 final class CallerConfirmer implements AutoCloseable {
@@ -36,9 +37,7 @@ final class CallerConfirmer implements AutoCloseable {
                     .asRuntimeException();
         } catch (InterruptedException exception) {
             Thread.currentThread().interrupt();
-            throw Status.UNAVAILABLE
-                    .withDescription("the node is shutting down")
-                    .asRuntimeException();
+            throw Statuses.createShutdownException();
         }
     }
 

@@ -53,6 +53,11 @@ public final class Statuses {
         return status.withDescription(cause.getMessage()).asRuntimeException();
     }
 
+    /** Returns the failure of a call whose thread was interrupted. */
+    public static StatusRuntimeException createShutdownException() {
+        return Status.UNAVAILABLE.withDescription("the node is shutting down").asRuntimeException();
+    }
+
     public static <T> T requireFound(@Nullable T value, String description) {
         if (value == null) {
             throw Status.NOT_FOUND.withDescription(description + " is unknown").asRuntimeException();

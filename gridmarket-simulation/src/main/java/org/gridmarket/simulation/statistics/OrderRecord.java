@@ -16,7 +16,6 @@ final class OrderRecord {
 
     final DeviceRecord device;
     final String orderId;
-    final long placedMillis;
 
     /** The terms of the last accepted revision. */
     OrderTerms terms;
@@ -40,7 +39,6 @@ final class OrderRecord {
     OrderRecord(DeviceRecord device, String orderId, long placedMillis, OrderTerms terms) {
         this.device = device;
         this.orderId = orderId;
-        this.placedMillis = placedMillis;
         this.terms = terms;
         startMillis = Math.max(placedMillis, terms.earliestStartMillis());
     }
