@@ -235,7 +235,8 @@ class OperatorCommandsTest {
         assertThat(runCommand(2, "device import " + file + token)).contains("device 'x2' has been removed");
         assertThat(runCommand(2, "order place x1 o --energy-kwh 1 --deadline 23:00 --service-level gold" + token))
                 .contains("service level");
-        assertThat(runCommand(0, "device change x1 --max-import-kw 3.6 --aggregator-id other"))
+        runCommand(0, "device change x1 --max-import-kw 3.6 --aggregator-id other");
+        assertThat(runCommand(0, "device show x1"))
                 .containsPattern("maxImportKw +3.6")
                 .containsPattern("aggregatorId +other");
         assertThat(runCommand(2, "device show x1" + token)).contains("does not cover");

@@ -51,8 +51,7 @@ final class EnrolmentRoutes {
     private static CompletableFuture<Response> changeDevice(Request request, Field body, GridClient client) {
         String deviceId = request.getPathId("deviceId");
         return applyToDevice(client, deviceId, RequestBodies.readDeviceChange(deviceId, body))
-                .thenCompose(applied -> client.getQueries().getDevice(deviceId))
-                .thenApply(device -> Response.json(DeviceJson.Detail.of(device)));
+                .thenApply(applied -> Response.EMPTY_OBJECT);
     }
 
     private static CompletableFuture<Response> removeDevice(Request request, Field body, GridClient client) {

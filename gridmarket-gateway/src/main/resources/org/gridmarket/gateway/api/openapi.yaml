@@ -156,7 +156,7 @@ paths:
         "200":
           description: Success.
           content:
-            application/json: {schema: {$ref: "#/components/schemas/DeviceDetail"}}
+            application/json: {schema: {$ref: "#/components/schemas/Empty"}}
         default: {$ref: "#/components/responses/Error"}
     delete:
       operationId: removeDevice

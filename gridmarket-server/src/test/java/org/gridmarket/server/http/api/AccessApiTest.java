@@ -266,7 +266,9 @@ class AccessApiTest {
         seller.post(device + "/commands", formatOrder(1, "gold"));
         seller.call(403, "PATCH", device, "{'maxImportKw': 22}");
 
-        api.call(200, "PATCH", device, "{'aggregatorId': 'buyer', 'reason': 'new contract'}");
+        assertThat(api.call(200, "PATCH", device, "{'aggregatorId': 'buyer', 'reason': 'new contract'}"))
+                .as("a response that needs no read, which could be refused after the transfer has executed")
+                .isEmpty();
         await().until(() -> buyer.getStatus(device) == 200);
 
         assertThat(List.of("", "/events", "/orders/o1/explanation"))
