@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class OrderAudit {
     /** A change starts on the next whole second, so until then the previous terms apply. */
-    private static final long NOTICE_MILLIS = 1000;
+    static final long NOTICE_MILLIS = 1000;
 
     private static final class DeviceOrders {
         final long maxImportWatts;
@@ -84,7 +84,9 @@ final class OrderAudit {
         long filledWh;
         boolean isQueued;
 
-        /** The latest deadline with which the order was queued before a command changed it, or 0. */
+        /** The hull of the windows with which the order was queued when a command changed it. The deadline is 0 if there is none. */
+        long withdrawnStartMillis = Long.MAX_VALUE;
+
         long withdrawnDeadlineMillis;
 
         Order(String id, @Nullable Order next) {
@@ -131,6 +133,7 @@ final class OrderAudit {
         }
         Command command = event.getCommand();
         if (command != null && order.isQueued) {
+            order.withdrawnStartMillis = Math.min(order.withdrawnStartMillis, order.earliestStartMillis);
             order.withdrawnDeadlineMillis = Math.max(order.withdrawnDeadlineMillis, order.deadlineMillis);
         }
         order.isQueued = event.getQueuedWh() > 0;
@@ -146,7 +149,8 @@ final class OrderAudit {
                 && order.schedule.isWithin(0, 0, event.getTimeMillis() + NOTICE_MILLIS)) {
             device.remove(order);
             if (order.withdrawnDeadlineMillis > 0) {
-                withdrawnOrders.addOrder(event, order.withdrawnDeadlineMillis, order.maxPowerWatts);
+                withdrawnOrders.addOrder(
+                        event, order.withdrawnStartMillis, order.withdrawnDeadlineMillis, order.maxPowerWatts);
             }
         }
     }

@@ -25,37 +25,55 @@ final class WithdrawnOrders {
     /** The highest premium, plus the highest loss from reversing the energy: the benchmark's supply prices span less than that premium. */
     static final long MAX_CHARGE_PRICE = 2L * MarketParameters.DEFAULTS.get(Parameter.MAX_RELIEF_RENT);
 
-    /** A value has the deadline, in seconds from the benchmark's start, in its high half and the maximum power in its low half. */
+    /** The width of each field of a value. It holds 24 days in seconds, or 2 MW. */
+    private static final int FIELD_BITS = 21;
+
+    private static final long FIELD_MASK = (1L << FIELD_BITS) - 1;
+
+    /** From its high bits on, a value has the window's start and end, in seconds from the benchmark's start, and the maximum power. */
     private Long2LongMap termsByKey = new Long2LongOpenHashMap();
 
     private Long2LongMap olderTermsByKey = new Long2LongOpenHashMap();
     private final LongSet chargedSlotKeys = new LongOpenHashSet();
     private long rotationMillis;
 
-    /** @param deadlineMillis the latest deadline with which the order was queued before a command changed it */
-    void addOrder(DeviceEvent lastEvent, long deadlineMillis, long maxPowerWatts) {
+    /** Adds an order that was queued from {@code startMillis} to {@code deadlineMillis} when a command changed it. */
+    void addOrder(DeviceEvent lastEvent, long startMillis, long deadlineMillis, long maxPowerWatts) {
         if (lastEvent.getTimeMillis() >= rotationMillis) {
             rotationMillis = lastEvent.getTimeMillis() + RETENTION_MILLIS;
             olderTermsByKey = termsByKey;
             termsByKey = new Long2LongOpenHashMap(olderTermsByKey.size());
         }
-        long deadlineSeconds = (deadlineMillis - BenchScenario.START_MILLIS) / 1000;
-        termsByKey.put(computeKey(lastEvent), (deadlineSeconds << Integer.SIZE) | maxPowerWatts);
+        long window = toSeconds(startMillis) << FIELD_BITS | toSeconds(deadlineMillis);
+        termsByKey.put(computeKey(lastEvent), window << FIELD_BITS | maxPowerWatts);
     }
 
-    /** Returns whether {@code event} is an order's first premium for a slot before its deadline, and at most what its power can owe. */
+    private static long toSeconds(long millis) {
+        return Math.max(0, millis - BenchScenario.START_MILLIS) / 1000;
+    }
+
+    /**
+     * Returns whether {@code event} is an order's first premium for a slot, and at most what its power can owe. Relief covers the rest of
+     * its slot, so both the change and the order's window must.
+     */
     boolean acceptPremium(DeviceEvent event) {
         if (!isChargeOnly(event)) {
             return false;
         }
         long key = computeKey(event);
         long terms = termsByKey.getOrDefault(key, olderTermsByKey.get(key));
-        long deadlineMillis = BenchScenario.START_MILLIS + (terms >> Integer.SIZE) * 1000;
-        long maxPowerWatts = terms & 0xFFFF_FFFFL;
+        long startMillis = event.getChangeStartMillis(0);
         long endMillis = event.getChangeEndMillis(0);
-        return endMillis > event.getTimeMillis()
-                && endMillis <= deadlineMillis
-                && event.getChangeAmount(0) <= Units.computeEnergyWh(maxPowerWatts, SLOT_SECONDS) * MAX_CHARGE_PRICE
+        long slotStartMillis = endMillis - SLOT_SECONDS * 1000;
+        boolean coversRestOfSlot = endMillis % (SLOT_SECONDS * 1000) == 0
+                && startMillis < endMillis
+                && startMillis >= Math.max(slotStartMillis, event.getTimeMillis())
+                && startMillis <= Math.max(slotStartMillis, event.getTimeMillis() + OrderAudit.NOTICE_MILLIS);
+        return coversRestOfSlot
+                && toSeconds(startMillis) >= terms >> (2 * FIELD_BITS)
+                && toSeconds(endMillis) <= (terms >> FIELD_BITS & FIELD_MASK)
+                && event.getChangeAmount(0)
+                        <= Units.computeEnergyWh(terms & FIELD_MASK, SLOT_SECONDS) * MAX_CHARGE_PRICE
                 && chargedSlotKeys.add(Hashing.combine(key, endMillis));
     }
 

@@ -35,6 +35,7 @@ class OrderAuditTest {
     private final Violations violations = new Violations();
     private final OrderAudit audit = new OrderAudit(
             List.of(new Device("d", "h", "f", DeviceKind.BATTERY, 5000, 5000)), feederId -> false, violations);
+    private long earliestStartMillis;
 
     @Test
     void acceptsThePremiumOfACancelledOrder() {
@@ -70,7 +71,15 @@ class OrderAuditTest {
                 Map.of("getChangeEnergyWh", 1),
                 Map.of("getChangeAmount", 0L),
                 Map.of("getChangeAmount", MAX_AMOUNT + 1),
-                Map.of("getChangeEndMillis", BenchScenario.toMarketMillis(22.5)),
+                Map.of(
+                        "getChangeStartMillis",
+                        BenchScenario.toMarketMillis(22),
+                        "getChangeEndMillis",
+                        BenchScenario.toMarketMillis(22.5)),
+                Map.of("getChangeStartMillis", CANCEL_MILLIS + 1000),
+                Map.of("getChangeStartMillis", CANCEL_MILLIS + 3000),
+                Map.of("getChangeEndMillis", SLOT_END_MILLIS - 1000),
+                Map.of("getChangeEndMillis", BenchScenario.toMarketMillis(19)),
                 Map.of("getTimeMillis", SLOT_END_MILLIS));
     }
 
@@ -80,6 +89,19 @@ class OrderAuditTest {
         placeAndCancel("o1", 7302, CANCEL_MILLIS);
 
         audit.accept(createPremium(overrides));
+
+        assertOneViolation();
+    }
+
+    @Test
+    void detectsAPremiumForASlotThatTheWindowStartsIn() {
+        earliestStartMillis = CANCEL_MILLIS + 3000;
+        placeAndCancel("o1", 7302, CANCEL_MILLIS);
+
+        audit.accept(createPremium(Map.of(
+                "getChangeStartMillis", SLOT_END_MILLIS, "getChangeEndMillis", BenchScenario.toMarketMillis(19))));
+        assertThat(violations.listExamples()).isEmpty();
+        audit.accept(createPremium(Map.of()));
 
         assertOneViolation();
     }
@@ -124,8 +146,14 @@ class OrderAuditTest {
     }
 
     private void placeAndCancel(String orderId, long queuedWh, long timeMillis) {
-        OrderTerms terms =
-                new OrderTerms(Side.SELL, 7302, 0, BenchScenario.toMarketMillis(22), 5000, ServiceLevel.SILVER, 7295);
+        OrderTerms terms = new OrderTerms(
+                Side.SELL,
+                7302,
+                earliestStartMillis,
+                BenchScenario.toMarketMillis(22),
+                5000,
+                ServiceLevel.SILVER,
+                7295);
         Map<String, Object> values = new HashMap<>(Map.of(
                 "getType",
                 EventType.ACCEPTED,
@@ -174,6 +202,8 @@ class OrderAuditTest {
                 1,
                 "getChangeKind",
                 FillKind.RELEASE,
+                "getChangeStartMillis",
+                CANCEL_MILLIS + 2000,
                 "getChangeEndMillis",
                 SLOT_END_MILLIS,
                 "getChangePowerWatts",
