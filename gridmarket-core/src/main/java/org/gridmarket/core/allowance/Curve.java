@@ -1,6 +1,7 @@
 package org.gridmarket.core.allowance;
 
 import java.util.Arrays;
+import org.gridmarket.core.time.Horizon;
 
 /** One row of a {@link Summary} while it is built, before the market's own capacity caps it. It is scratch space. */
 public final class Curve {
@@ -112,9 +113,13 @@ public final class Curve {
         if (columns[Summary.GOLD_STEP] > unsoldWatts) {
             columns[Summary.GOLD_STEP] = 0;
         }
-        for (int column = Summary.RENT_POINTS; column <= Summary.BAND_POINTS; column++) {
-            columns[column] = Math.min(columns[column], ceilingWatts);
+        // A negative capacity offers no pledge for a sibling's slack, which would keep the opposite row from netting.
+        long maxPointWatts =
+                allowanceState.getHorizon().isRanked(Horizon.toSlot(row)) ? ceilingWatts : columns[Summary.CAPACITY];
+        for (int column = Summary.RENT_POINTS; column < Summary.BAND_POINTS; column++) {
+            columns[column] = Math.min(columns[column], maxPointWatts);
         }
+        columns[Summary.BAND_POINTS] = Math.min(columns[Summary.BAND_POINTS], ceilingWatts);
     }
 
     /** Cuts the queue of a capped curve into bands, and writes all columns to {@code link}. */

@@ -323,7 +323,7 @@ final class DemandCollector {
             int slot = horizon.getSlot(schedule.getStart(fill));
             int row = Horizon.toRow(slot, orders.getDirection(order).getOpposite());
             int plannedWatts = plan.getReleasedWatts(schedule, fill);
-            long maxWatts = book.partSlotLimits.getCapacityWatts(row) - book.positions.getWatts(row);
+            long maxWatts = computeMaxReleaseWatts(row);
             long watts = Math.min(plannedWatts, maxWatts);
             if (!schedule.givesRelief(fill) || watts <= 0) {
                 continue;
@@ -344,6 +344,11 @@ final class DemandCollector {
         }
     }
 
+    /** A release takes its headroom for the whole slot, so the lowest limit inside the slot bounds it. */
+    private long computeMaxReleaseWatts(int row) {
+        return book.partSlotLimits.getCapacityWatts(row) - book.positions.getWatts(row);
+    }
+
     /** Releases that the {@link OppositeOrderMatcher} can pair with opposite ones need headroom only for the difference. */
     private void addCrossingSteps(int slot) {
         List<Reduction> releases = releaser.listReleases(slot);
@@ -352,7 +357,9 @@ final class DemandCollector {
                 .toList();
         releases.removeIf(release -> release.direction() == direction);
         long stepWatts = OppositeOrderMatcher.computeMinHeadroomWatts(releases, oppositeReleases);
-        if (stepWatts > 0 && stepWatts <= reliefQuoter.getUnsoldWatts(toRow(slot))) {
+        if (stepWatts > 0
+                && stepWatts
+                        <= Math.min(computeMaxReleaseWatts(toRow(slot)), reliefQuoter.getUnsoldWatts(toRow(slot)))) {
             demand.addRelease(slot, demand.hasRelease(slot) ? 0 : stepWatts, (int) stepWatts);
         }
     }

@@ -204,9 +204,10 @@ final class Matcher {
                 book.curveTimer.request(ScanPriority.IMMEDIATE);
                 continue;
             }
-            // From the gate on, idle headroom would soon be lost, so only a grant that is under way counts.
+            // From the gate on, idle headroom would soon be lost, so only a grant that is under way counts, or one that
+            // gold's claim will cause.
             long reachableWatts = book.availability.getReachableWatts(row);
-            long expectedWatts = horizon.hasReachedGate(slot)
+            long expectedWatts = horizon.hasReachedGate(slot) && orders.getLevel(order) != ServiceLevel.GOLD.ordinal()
                     ? Math.min(reachableWatts, book.allowanceState.getTarget(row) - book.positions.getFloor(row))
                     : reachableWatts;
             if (expectedWatts >= orders.getMinWatts(order)

@@ -77,9 +77,11 @@ final class ShareDivision {
         return SupplyBalancer.getSentSignal(children[index]).share();
     }
 
+    /** A child without feeders answers every round, but could never release a share. */
     private boolean hasAnsweredEndedRound(Link child) {
         SupplySignal.Round round = child.getSupplySignal().round();
         return round.movesShares()
+                && child.getSupplyReport().weight() > 0
                 && round.isOpen(child.getSupplyReport().roundId())
                 && !signal.round().isOpen(round.id());
     }

@@ -12,6 +12,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
+import org.gridmarket.core.fixture.ExpectedFailure;
 import org.gridmarket.core.fixture.GridBuilder;
 import org.gridmarket.core.fixture.RecordedEvent;
 import org.gridmarket.core.fixture.ReleaseFixture;
@@ -239,6 +240,21 @@ class InterruptedTradesUpgradeTest {
 
         assertThat(shards.getChangeStatus("substation").isPending()).isFalse();
         assertThat(sumPowerWatts(shards, "a", 1)).isPositive();
+    }
+
+    /** A margin keeps the capacities of 0 without an outage. One input could cut both fills. */
+    @Test
+    @ExpectedFailure("only an outage cuts the feeders of one shard together")
+    void deratingCurtailsNettingOnBothSidesWithoutHeadroomOnOneShard() throws IOException {
+        ReleasedShards shards = ReleasedShards.readResource("two-sided-outage-one-shard-format-3.bin.gz");
+        shards.apply(new Operation.SetMargin("substation", 2000));
+        shards.apply(new Operation.AddLimit(
+                "substation", "open", toSlotMillis(1), toSlotMillis(2), 2000, 2000, false, /* replace= */ true));
+
+        shards.apply(new Operation.AddLimit("left", "derating", toSlotMillis(1), toSlotMillis(2), 1000, 1000));
+        shards.runTicks(SETTLING_TICK_COUNT);
+
+        assertThat(sumPowerWatts(shards, "a", 1)).isLessThanOrEqualTo(1000);
     }
 
     @ParameterizedTest

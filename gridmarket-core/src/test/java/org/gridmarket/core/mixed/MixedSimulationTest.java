@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.util.Set;
+import org.gridmarket.core.fixture.ExpectedFailure;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 
@@ -109,9 +110,53 @@ class MixedSimulationTest {
         assertAllChecksHold(1_065_169);
     }
 
+    @Test
+    void feederThatCanStartGoldKeepsTheRowForItsGrant() {
+        assertAllChecksHold(1_061_451, 2_023_536);
+    }
+
+    @Test
+    void reliefRoundsWithoutATradeBackOffInBothDirections() {
+        assertAllChecksHold(1_087_282);
+    }
+
+    @Test
+    void orderThatFitsByNettingGetsAPledge() {
+        assertAllChecksHold(1_105_261, 2_005_134);
+    }
+
+    @Test
+    void releaseThatALimitInsideTheSlotBlocksHoldsNoGrant() {
+        assertAllChecksHold(Set.of(Feature.NETWORK_CHANGES, Feature.TRANCHES, Feature.SWITCHES, Feature.MOVES), 21_588);
+    }
+
+    @Test
+    void substationWithoutFeedersTakesNoSupplyShare() {
+        assertAllChecksHold(
+                Set.of(
+                        Feature.NETWORK_CHANGES,
+                        Feature.TRANCHES,
+                        Feature.SWITCHES,
+                        Feature.MEASUREMENTS,
+                        Feature.RECOVERIES),
+                2_012_868);
+    }
+
+    @Test
+    @ExpectedFailure("a price falls between a claim and its grant, and admits gold that has made no claim")
+    void goldWithALimitPriceLeavesTheGrantToItsClaim() {
+        assertAllChecksHold(1_055_314);
+    }
+
     private static void assertAllChecksHold(long... seeds) {
+        assertAllChecksHold(Set.of(), seeds);
+    }
+
+    private static void assertAllChecksHold(Set<Feature> enabledFeatures, long... seeds) {
         for (long seed : seeds) {
-            assertThat(new MixedSimulation(seed, Set.of(), false).runPhases().getViolationsByKind())
+            assertThat(new MixedSimulation(seed, enabledFeatures, Set.of(), false)
+                            .runPhases()
+                            .getViolationsByKind())
                     .as("seed %d", seed)
                     .isEmpty();
         }

@@ -1,6 +1,8 @@
 package org.gridmarket.core.mixed;
 
 import java.util.List;
+import java.util.function.BiPredicate;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.gridmarket.core.fixture.TestGrid;
 import org.gridmarket.core.market.Operation;
@@ -155,13 +157,32 @@ final class SwitchInjector {
             // The old path cannot curtail a transferred feeder, so a later derating there waits for the end of the
             // switch.
             boolean isOldPathPending = readSwitch().phase() == FeederSwitch.Phase.TRANSFERRED
-                    && feeder.path.stream().anyMatch(NodeLedger::isPending);
+                    && feeder.path.stream().anyMatch(node -> node.isPending() || hasMeasuredExcess(node));
             findings.require(Check.SWITCH, isOldPathPending, () -> "the switch stays open: " + readSwitch());
             findings.addCount("switches that a derating of the old path blocked");
             abandonSwitch();
             runUntilEnded(runTick);
         }
         findings.require(Check.SWITCH, feeder == null, () -> "the feeder does not return: " + readSwitch());
+    }
+
+    /** Returns whether a measurement leaves an ancestor on the old path alone too little capacity for the feeder's fills. */
+    private boolean hasMeasuredExcess(NodeLedger node) {
+        long nowMillis = checkedGrid.getNowMillis();
+        return node != feeder
+                && !newParent.path.contains(node)
+                && anyRowMatches((slot, direction) -> {
+                    SlotFlows flows = new SlotFlows(ledger, slot, direction, nowMillis);
+                    return node.getReductionWatts(TestGrid.toSlotMillis(slot), direction) > 0
+                            && flows.sumWatts(feeder, /* netted= */ true) > 0
+                            && flows.sumWatts(node, /* netted= */ true)
+                                    > node.computeLowestCapacityWatts(slot, direction);
+                });
+    }
+
+    private boolean anyRowMatches(BiPredicate<Integer, Direction> predicate) {
+        return IntStream.range(Slots.toSlot(checkedGrid.getNowMillis()), Slots.COUNT)
+                .anyMatch(slot -> Direction.BOTH.stream().anyMatch(direction -> predicate.test(slot, direction)));
     }
 
     /** A transfer can wait for the netting direction of the market above. The manual's remedy is a limit on the feeder. */
@@ -182,20 +203,14 @@ final class SwitchInjector {
                 .stream()
                         .filter(ancestor -> !oldPath.contains(ancestor) || !newParent.path.contains(ancestor))
                         .toList();
-        long nowMillis = checkedGrid.getNowMillis();
-        for (int slot = Slots.toSlot(nowMillis); slot < Slots.COUNT; slot++) {
-            for (Direction direction : Direction.BOTH) {
-                SlotFlows flows = new SlotFlows(ledger, slot, direction, nowMillis);
-                long watts = flows.sumWatts(feeder, /* netted= */ true);
-                if (watts > 0
-                        && ancestors.stream()
-                                .anyMatch(ancestor ->
-                                        flows.sumWatts(ancestor, /* netted= */ true) < (isReturning ? 0 : watts))) {
-                    return true;
-                }
-            }
-        }
-        return false;
+        return anyRowMatches((slot, direction) -> {
+            SlotFlows flows = new SlotFlows(ledger, slot, direction, checkedGrid.getNowMillis());
+            long watts = flows.sumWatts(feeder, /* netted= */ true);
+            return watts > 0
+                    && ancestors.stream()
+                            .anyMatch(ancestor ->
+                                    flows.sumWatts(ancestor, /* netted= */ true) < (isReturning ? 0 : watts));
+        });
     }
 
     private void runUntilTimeout(Runnable runTick) {
