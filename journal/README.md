@@ -70,6 +70,7 @@ the [manual](../README.md#documentation) describes the present product. [bugs/](
 | [catching-up](catching-up.md) | How does a restarted replica catch up? | It copies a fresh snapshot from the other follower | Yes; backlogs extended it to running followers |
 | [failure-detection](failure-detection.md) | When does a follower suspect its leader? | On silence, a closed connection or starvation. Both must agree | Yes |
 | [failover-time](failover-time.md) | Why did failovers take over 2 s? | Hold requests to silent peers, and prefer the complete replica | Yes |
+| [split-votes](split-votes.md) | How do two followers avoid splitting a vote? | Granting a pre-vote withdraws the replica's own requests | Yes |
 | [slow-leader](slow-leader.md) | When does a slow leader step aside? | When a follower is faster on the same entries | Yes |
 | [failures-at-the-peak](failures-at-the-peak.md) | Why did a fault at the peak delay commands for seconds? | Clients keep their relay, a node hands over before it exits, and a start compiles first | Yes |
 | [market-clock](market-clock.md) | Whose clock opens a slot? | The median of five nodes' wall clocks | Yes |
@@ -107,6 +108,7 @@ the [manual](../README.md#documentation) describes the present product. [bugs/](
 | [wire-format](wire-format.md) | How are commands and events encoded? | Standard protobuf, with batches passed on as bytes | Yes |
 | [batching-and-admission](batching-and-admission.md) | When does a leader propose, and for whom? | Entries sized by apply time, and a fair queue for each token | Partly: rounds replaced the interval by rate |
 | [order-path](order-path.md) | What does a command cost outside the markets? | Fewer entries and packets, and followers that apply in bursts | Partly: rounds and backlogs replaced its intervals and priorities |
+| [packet-cost](packet-cost.md) | How long is a round where packets are expensive? | 40 ms for the whole cell, for as long as short rounds would fill a core | Yes |
 | [gateways](gateways.md) | How do many clients share batches? | A gateway on every node, and common rounds | Partly: the Java client now uses relays |
 | [cell-relay](cell-relay.md) | How do a node's streams stay bounded? | One stream for each cell, which any of its nodes relays | Yes |
 | [round-stages](round-stages.md) | When does a round start? | When its requests have arrived, in place of fixed margins | Yes |
@@ -167,6 +169,7 @@ These record no decision of their own.
 | [cost-per-node](cost-per-node.md) | What grows on one node with the cluster |
 | [operation-times](operation-times.md) | The times of operator calls and tools |
 | [one-client-figures](one-client-figures.md) | Former figures, with one client for each shard |
+| [former-figures](former-figures.md) | Fuller tables and earlier runs that the manual no longer has |
 | [cost-of-0.2.0](cost-of-0.2.0.md), [cost-of-0.3.0](cost-of-0.3.0.md) | Each release beside its predecessor |
 | [stall-comparison](stall-comparison.md) | Two builds on a saturated machine |
 | [allocation-comparison](allocation-comparison.md) | The policy beside first come, a lottery and fixed allowances |
