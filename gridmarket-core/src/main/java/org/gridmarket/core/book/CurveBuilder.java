@@ -280,14 +280,14 @@ final class CurveBuilder {
      */
     private long computeRentPoint(int slot, int rentLevel, long queuedWatts) {
         long demandWatts = curve.get(Summary.FLOOR) + queuedWatts;
-        if (horizon.isRanked(slot)) {
-            return demandWatts;
-        }
         if (demandWatts <= 0) {
-            return 0;
+            return horizon.isRanked(slot) ? demandWatts : 0;
         }
-        long watts = Math.max(
-                demandWatts, RentCurve.computeAllowance(curve.get(Summary.MEAN_WATTS) + queuedWatts, rentLevel));
+        long watts = horizon.isRanked(slot)
+                ? demandWatts
+                : Math.max(
+                        demandWatts,
+                        RentCurve.computeAllowance(curve.get(Summary.MEAN_WATTS) + queuedWatts, rentLevel));
         if (rentLevel > 0 || queuedWatts == 0) {
             return watts;
         }

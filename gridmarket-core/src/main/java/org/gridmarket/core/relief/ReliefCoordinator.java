@@ -58,8 +58,11 @@ public final class ReliefCoordinator {
     /** The congested direction of the latest own round. */
     private Direction direction = Direction.IMPORT;
 
-    /** A round without a trade is repeated on the same inputs with exponential backoff. */
-    private long lastInputHash;
+    /**
+     * By direction, the inputs of its last round. A round without a trade is repeated on the same inputs with exponential backoff. Each
+     * round can move the netting to its own direction, which changes the inputs of the next.
+     */
+    private final long[] inputHashes = new long[Direction.BOTH.size()];
 
     /** The real time from which such a round may be repeated, or 0 after a trade. */
     private long retryMillis;
@@ -152,12 +155,12 @@ public final class ReliefCoordinator {
             // With both directions in one round, an order could count as a seller and as a buyer.
             List<ReliefLot> oppositeLots = selectLots(quotes, direction.getOpposite());
             List<ReliefLot> sameLots = selectLots(quotes, direction);
-            boolean switchesDirection = !oppositeLots.isEmpty();
-            List<ReliefLot> lots = switchesDirection ? oppositeLots : sameLots;
+            Direction nextDirection = oppositeLots.isEmpty() ? direction : direction.getOpposite();
+            List<ReliefLot> lots = oppositeLots.isEmpty() ? sameLots : oppositeLots;
             hasCrossedQuotes = !lots.isEmpty();
             // Rounds alternate between the directions, so the inputs of both decide whether one is a repeat.
             long inputHash = hashInputs(quotes, oppositeLots) + hashInputs(quotes, sameLots);
-            boolean repeated = retryMillis != 0 && inputHash == lastInputHash;
+            boolean repeated = retryMillis != 0 && inputHash == inputHashes[nextDirection.getIndex()];
             boolean due = clock.getRealMillis() >= retryMillis;
             if (hasCrossedQuotes
                     && executor.hasCompleteQuotes()
@@ -165,11 +168,11 @@ public final class ReliefCoordinator {
                     && !isDeferred()
                     && roundCountInTick < MAX_ROUNDS_PER_TICK
                     && clock.getRealMillis() >= curvesDueMillis) {
-                lastInputHash = inputHash;
+                inputHashes[nextDirection.getIndex()] = inputHash;
                 retryDelayMillis =
                         repeated ? Math.min(MAX_RETRY_DELAY_MILLIS, 2 * retryDelayMillis) : MIN_RETRY_DELAY_MILLIS;
                 roundCountInTick++;
-                direction = switchesDirection ? direction.getOpposite() : direction;
+                direction = nextDirection;
                 startStep(planner.startRound(allowanceState.getDepth(), lots, quotes));
             } else {
                 publishQuotes(quotes);
@@ -347,7 +350,8 @@ public final class ReliefCoordinator {
         running = codec.readOrWriteField(running);
         dueMillis = codec.readOrWriteField(dueMillis);
         direction = Direction.values()[codec.readOrWriteField(direction.ordinal())];
-        lastInputHash = codec.readOrWriteField(lastInputHash);
+        inputHashes[0] = codec.readOrWriteField(inputHashes[0]);
+        inputHashes[1] = codec.hasFieldsOf(4) ? codec.readOrWriteField(inputHashes[1]) : inputHashes[0];
         retryDelayMillis = codec.readOrWriteField(retryDelayMillis);
         roundCountInTick = codec.readOrWriteField(roundCountInTick);
         hasCrossedQuotes = codec.readOrWriteField(hasCrossedQuotes);
