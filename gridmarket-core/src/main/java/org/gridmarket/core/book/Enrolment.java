@@ -1,9 +1,11 @@
 package org.gridmarket.core.book;
 
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.gridmarket.core.InputBounds;
 import org.gridmarket.core.InvalidInputException;
 import org.gridmarket.core.allowance.Link;
@@ -29,8 +31,11 @@ public final class Enrolment {
         devices = book.devices;
     }
 
-    /** Throws {@link InvalidInputException} if the feeder or a home has no room for {@code newDevices}. */
-    public void checkLimits(List<Device> newDevices) {
+    /**
+     * Throws {@link InvalidInputException} if the feeder has no rows for {@code newDevices}, or a home has no room for them and {@code
+     * restoredDevices}. A removed device keeps its row, but leaves its home.
+     */
+    public void checkLimits(List<Device> newDevices, Collection<Device> restoredDevices) {
         InputBounds.checkRange(
                 "device count of feeder '" + book.feederId + "'",
                 (long) devices.getDeviceCount() + newDevices.size(),
@@ -38,14 +43,15 @@ public final class Enrolment {
                 InputBounds.MAX_DEVICES_PER_FEEDER);
         Map<String, Integer> deviceCountsByHomeId = new HashMap<>();
         for (int device = 0; device < devices.getDeviceCount(); device++) {
-            deviceCountsByHomeId.merge(devices.getHomeId(devices.getHome(device)), 1, Integer::sum);
+            deviceCountsByHomeId.merge(
+                    devices.getHomeId(devices.getHome(device)), devices.isRemoved(device) ? 0 : 1, Integer::sum);
         }
-        for (Device device : newDevices) {
+        Stream.concat(newDevices.stream(), restoredDevices.stream()).forEach(device -> {
             if (deviceCountsByHomeId.merge(device.homeId(), 1, Integer::sum) > InputBounds.MAX_DEVICES_PER_HOME) {
                 throw new InvalidInputException("home '" + device.homeId() + "' has more than "
-                        + InputBounds.MAX_DEVICES_PER_HOME + " devices, including removed ones");
+                        + InputBounds.MAX_DEVICES_PER_HOME + " devices");
             }
-        }
+        });
     }
 
     /** Appends {@code newDevices}, whose ids must be new and which must pass {@link #checkLimits}, to the device table. */
@@ -80,6 +86,11 @@ public final class Enrolment {
                 curtailer.requestCheck();
             }
         }
+    }
+
+    /** Must end each enrolment, which can restore devices, and can add one to a home for each that it has removed. */
+    public void relinkDevices() {
+        book.orders.getIndex().relinkDevices(devices);
     }
 
     public int getLiveOrderCount() {

@@ -3,7 +3,9 @@ package org.gridmarket.core.market;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.gridmarket.core.Hashing;
 import org.gridmarket.core.InvalidInputException;
@@ -25,12 +27,16 @@ final class DeviceRegistry {
         NetworkChanges.requireActive(market);
         Feeder feeder = requireFeeder(market);
         List<Device> newDevices = new ArrayList<>();
+        Map<String, Device> restoredDevicesById = new LinkedHashMap<>();
         Set<Long> hashes = new HashSet<>();
         for (Device device : devices) {
             int location = deviceIndex.find(device.id());
             long hash = Hashing.hashText(device.id());
             if (location != DeviceIndex.ABSENT) {
                 checkRepeatedEnrolment(device, location);
+                if (deviceIndex.getFeeder(location).getDevices().isRemoved(DeviceIndex.getRow(location))) {
+                    restoredDevicesById.put(device.id(), device);
+                }
             } else if (deviceIndex.containsHash(hash) || !hashes.add(hash)) {
                 throw new InvalidInputException(
                         "device id '" + device.id() + "' is listed twice, or has the same hash as another id");
@@ -39,7 +45,7 @@ final class DeviceRegistry {
             }
         }
         checkHomes(market.getNode().id(), devices);
-        feeder.getEnrolment().checkLimits(newDevices);
+        feeder.getEnrolment().checkLimits(newDevices, restoredDevicesById.values());
         return newDevices;
     }
 
@@ -59,6 +65,7 @@ final class DeviceRegistry {
                 feeder.getDevices().setRestricted(row, false);
             }
         }
+        feeder.getEnrolment().relinkDevices();
     }
 
     void changeDevice(Market market, Operation.ChangeDevice change) {

@@ -29,6 +29,25 @@ public final class OrderIndex {
         int device = devices.appendRow();
         setFirstOrder(device, Direction.IMPORT, OrderTable.NONE);
         setFirstOrder(device, Direction.EXPORT, OrderTable.NONE);
+        linkDevice(device, home);
+    }
+
+    /** Rebuilds each home's list without the removed devices that have no order, so that no command reads them. */
+    public void relinkDevices(DeviceTable table) {
+        for (int home = 0; home < homes.getRowCount(); home++) {
+            homes.set(home, HomeRow.FIRST_DEVICE, OrderTable.NONE);
+            homes.set(home, HomeRow.DEVICE_COUNT, 0);
+        }
+        for (int device = 0; device < devices.getRowCount(); device++) {
+            if (!table.isRemoved(device)
+                    || getFirstOrder(device, Direction.IMPORT) != OrderTable.NONE
+                    || getFirstOrder(device, Direction.EXPORT) != OrderTable.NONE) {
+                linkDevice(device, table.getHome(device));
+            }
+        }
+    }
+
+    private void linkDevice(int device, int home) {
         devices.set(device, NEXT_DEVICE, getFirstDevice(home));
         homes.set(home, HomeRow.FIRST_DEVICE, device);
         homes.add(home, HomeRow.DEVICE_COUNT, 1);

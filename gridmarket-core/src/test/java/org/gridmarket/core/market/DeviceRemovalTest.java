@@ -11,6 +11,7 @@ import static org.gridmarket.core.fixture.TestOrder.sell;
 
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.gridmarket.core.InputBounds;
 import org.gridmarket.core.fixture.GridBuilder;
 import org.gridmarket.core.fixture.RecordedEvent;
@@ -23,6 +24,7 @@ import org.gridmarket.core.order.FillKind;
 import org.gridmarket.core.order.OrderStatus;
 import org.gridmarket.core.order.ServiceLevel;
 import org.gridmarket.core.order.Side;
+import org.gridmarket.core.pricing.Tranche;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -59,7 +61,7 @@ class DeviceRemovalTest {
 
     /** Its row keeps its sequences, so that none of its commands can execute twice. */
     @Test
-    void removedDeviceCountsTowardsItsHomesLimitAndReturnsInItsOwnRow() {
+    void removedDeviceLeavesItsHomesLimitAndReturnsInItsOwnRow() {
         TestGrid grid = GridBuilder.describeFeeder(10_000).build();
         List<Device> devices = IntStream.rangeClosed(0, InputBounds.MAX_DEVICES_PER_HOME)
                 .mapToObj(index -> new Device("van-" + index, "depot", "feeder", DeviceKind.EV, 7000, 0))
@@ -68,10 +70,40 @@ class DeviceRemovalTest {
         grid.place("van-1", buy(1000));
         removeDevice(grid, "van-1");
 
-        assertThatThrownBy(() -> grid.apply(new Operation.EnrolDevices("feeder", devices.subList(0, 1))))
-                .hasMessageContaining("including removed ones");
-        grid.apply(new Operation.EnrolDevices("feeder", devices.subList(1, 2)));
+        grid.apply(new Operation.EnrolDevices("feeder", devices.subList(0, 1)));
+
+        Operation restoration = new Operation.EnrolDevices("feeder", devices.subList(1, 2));
+        assertThatThrownBy(() -> grid.apply(restoration)).hasMessageContaining("has more than 1024 devices");
+        removeDevice(grid, "van-0");
+        grid.apply(restoration);
         assertThat(grid.getDevice("van-1").nextSequence()).isEqualTo(2);
+    }
+
+    /** A home's sale costs at least what its purchase in that slot has paid, which it finds in the list of its devices. */
+    @Test
+    void fillsOfARestoredDeviceSetItsHomesCostFloor() {
+        TestGrid grid = GridBuilder.describeFeeder(10_000).build();
+        grid.publishSupply(
+                "feeder",
+                TestGrid.toSlotMillis(1),
+                TestGrid.toSlotMillis(2),
+                new Tranche(5000, 2000),
+                new Tranche(30_000, 100_000));
+        List<Device> devices = Stream.of("restored", "seller")
+                .map(id -> new Device(id, "shared", "feeder", DeviceKind.BATTERY, 7000, 7000, 0))
+                .toList();
+        grid.enrolDevice(devices.get(0));
+        removeDevice(grid, "restored");
+        grid.enrolDevice(devices.get(1));
+        grid.enrolDevice(devices.get(0));
+        grid.runPriceRounds();
+
+        grid.place("restored", buy(1000));
+        grid.place("a", buy(2000));
+        grid.place("seller", sell(1000));
+
+        assertThat(sumAmounts(grid, "restored")).isEqualTo(1000L * 5000);
+        assertThat(sumAmounts(grid, "seller")).isEqualTo(-1000L * 5000);
     }
 
     @Test
