@@ -7,6 +7,10 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.gridmarket.replication.proto.SnapshotReadRequest;
+import org.gridmarket.replication.transport.ChannelType;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -45,6 +49,27 @@ class SnapshotPullTest extends ClusterFixture {
     void fillsAnEmptyDisk() throws IOException {
         cluster.emptyDisk("c");
         restartAndAssertNoReplay();
+    }
+
+    @Test
+    void requestsSeveralChunksAtOnce() throws IOException {
+        cluster.callLeader(leader -> leader.appendValue("y".repeat(8 << 20)));
+        cluster.assertNoValueLost("b");
+        RaftNode<?> source = ((Replica<?>) cluster.getNode("b").log()).requireNode();
+        AtomicInteger pendingCount = new AtomicInteger();
+        AtomicInteger maxPendingCount = new AtomicInteger();
+        cluster.getNode("b").transport().setRequestHandler(ChannelType.SNAPSHOT, (senderId, payload) -> {
+            SnapshotReadRequest request = SnapshotReadRequest.parseFrom(payload);
+            maxPendingCount.accumulateAndGet(pendingCount.incrementAndGet(), Math::max);
+            return CompletableFuture.supplyAsync(
+                            () -> source.readSnapshot(request),
+                            CompletableFuture.delayedExecutor(10, TimeUnit.MILLISECONDS))
+                    .whenComplete((chunk, error) -> pendingCount.decrementAndGet());
+        });
+
+        restartAndAssertNoReplay();
+
+        assertThat(maxPendingCount).hasValueGreaterThan(1);
     }
 
     @Test

@@ -9,6 +9,8 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Queue;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -22,7 +24,7 @@ import org.gridmarket.replication.storage.StoredSnapshot;
 import org.gridmarket.replication.transport.ChannelType;
 import org.jspecify.annotations.Nullable;
 
-/** Downloads a snapshot from a peer, one chunk at a time so that heartbeats on the same connection are not delayed. */
+/** Downloads a snapshot from a peer, in chunks so that heartbeats on the same connection are not delayed. */
 public final class SnapshotTransfer extends SnapshotCopier {
     private static final int CHUNK_BYTES = 480 << 10;
     private static final Duration READ_TIMEOUT = Duration.ofSeconds(60);
@@ -33,8 +35,11 @@ public final class SnapshotTransfer extends SnapshotCopier {
     private final SnapshotReadRequest manifestRequest;
     private final CompletableFuture<ByteString> cancellation = new CompletableFuture<>();
     private final CompletableFuture<Boolean> finished = new CompletableFuture<>();
+    private final ChunkWindow window = new ChunkWindow();
     private volatile @Nullable SnapshotReader reader;
     private volatile long maxBytesPerSecond = Long.MAX_VALUE;
+
+    private record PendingChunk(long requestNanos, CompletableFuture<ByteString> response) {}
 
     public SnapshotTransfer(ReplicaContext context, String uri) {
         int separatorIndex = uri.indexOf('/');
@@ -92,7 +97,7 @@ public final class SnapshotTransfer extends SnapshotCopier {
     /** A remote failure only fails this attempt, which the leader repeats. A local I/O error is thrown. */
     private void downloadSnapshot() throws IOException {
         try {
-            SnapshotManifest manifest = SnapshotManifest.parseFrom(readRemote(manifestRequest));
+            SnapshotManifest manifest = SnapshotManifest.parseFrom(awaitResponse(sendRead(manifestRequest)));
             SnapshotImporter importer = new SnapshotImporter(
                     context.storage().snapshots(),
                     context.externalArchive(),
@@ -105,15 +110,22 @@ public final class SnapshotTransfer extends SnapshotCopier {
     }
 
     private void downloadFile(int fileIndex, long lengthBytes, OutputStream output) throws IOException {
+        Queue<PendingChunk> chunks = new ArrayDeque<>();
         long offsetBytes = 0;
-        while (offsetBytes < lengthBytes) {
+        while (offsetBytes < lengthBytes || !chunks.isEmpty()) {
             long startNanos = System.nanoTime();
-            ByteString chunk = readRemote(manifestRequest.toBuilder()
-                    .setFileIndex(fileIndex)
-                    .setOffsetBytes(offsetBytes)
-                    .build());
+            int maxChunkCount = maxBytesPerSecond == Long.MAX_VALUE ? window.getChunkCount() : 1;
+            for (; offsetBytes < lengthBytes && chunks.size() < maxChunkCount; offsetBytes += CHUNK_BYTES) {
+                SnapshotReadRequest request = manifestRequest.toBuilder()
+                        .setFileIndex(fileIndex)
+                        .setOffsetBytes(offsetBytes)
+                        .build();
+                chunks.add(new PendingChunk(startNanos, sendRead(request)));
+            }
+            PendingChunk oldest = chunks.remove();
+            ByteString chunk = awaitResponse(oldest.response());
+            window.recordLatency(System.nanoTime() - oldest.requestNanos());
             chunk.writeTo(output);
-            offsetBytes += chunk.size();
             waitForRateLimit(startNanos, chunk.size());
         }
     }
@@ -129,9 +141,11 @@ public final class SnapshotTransfer extends SnapshotCopier {
         }
     }
 
-    private ByteString readRemote(SnapshotReadRequest request) {
-        CompletableFuture<ByteString> response =
-                context.transport().sendRequest(sourceId, ChannelType.SNAPSHOT, request.toByteString(), READ_TIMEOUT);
+    private CompletableFuture<ByteString> sendRead(SnapshotReadRequest request) {
+        return context.transport().sendRequest(sourceId, ChannelType.SNAPSHOT, request.toByteString(), READ_TIMEOUT);
+    }
+
+    private ByteString awaitResponse(CompletableFuture<ByteString> response) {
         return (ByteString) CompletableFuture.anyOf(cancellation, response).join();
     }
 

@@ -12,7 +12,8 @@
  *
  * <h2>Changes of leader</h2>
  *
- * <p>An election starts when both followers suspect the leader. A wrong suspicion costs time, and never an entry.
+ * <p>An election starts when both followers suspect the leader. A wrong suspicion costs time, and never an entry. A
+ * replica that grants a pre-vote withdraws its own requests, so two followers cannot split a vote.
  *
  * <table>
  *   <tr><th>Situation <th>Behaviour, with the default election timeout
@@ -54,11 +55,15 @@
  *       first minute does not count
  * </table>
  *
+ * <p>A transfer must also give the shard more CPU time. Either the leader's apply thread has run for under an eighth of
+ * the last 400 ms, garbage collections included, or the follower's node has that much idle time, or other processes
+ * leave it over twice as much of a core. For the last three rules, idle time counts 2.5 times.
+ *
  * <p>It logs the rule, and redirects its clients, without waiting for its apply thread. It transfers nothing unless
  * the responding followers are a majority without it, because its own vote could take too long.
  *
- * <p>The node declines transfers in all its groups until its followers have stayed within 1 s of their leaders for 10
- * s. That backoff doubles with each repeat, up to 320 s. Another slow leader may still choose the node: for slow
- * entries at once, and for lag, blocked writes or saturation after twice their times.
+ * <p>The node declines transfers in all its groups until, for 10 s, it has stored every entry and applied those of the
+ * transferred groups within 1 s. That backoff doubles with each repeat, up to 320 s. Another slow leader may still
+ * choose the node: for slow entries at once, and for lag, blocked writes or saturation after twice their times.
  */
 package org.gridmarket.replication.raft;
