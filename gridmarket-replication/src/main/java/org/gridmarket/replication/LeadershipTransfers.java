@@ -191,7 +191,7 @@ final class LeadershipTransfers {
         CoreAvailability.Sample followerCores =
                 new CoreAvailability.Sample(report.getCoreShare(), report.getIdleCoreShare());
         if (rule != null
-                && benefit.isTransferUseful(CoreAvailability.OF_THIS_PROCESS.getSample(), followerCores, rule.speedup)
+                && benefit.isTransferUseful(rule, CoreAvailability.OF_THIS_PROCESS.getSample(), followerCores)
                 && isCaughtUp(report, node.getLastLogIndex())
                 && canFollowersElect()) {
             LOG.warn(
@@ -205,7 +205,7 @@ final class LeadershipTransfers {
                     leader.storedIndex(),
                     leader.appliedIndex(),
                     Math.round(100 * followerCores.idleShare()),
-                    Math.round(100 * benefit.getRunningShare()));
+                    Math.round(100 * benefit.computeRunningShare(rule)));
             backoff.startAfterTransfer(context.groupId(), nowNanos);
             forceTransfer(followerId, term);
         }

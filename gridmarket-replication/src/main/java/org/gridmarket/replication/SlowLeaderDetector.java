@@ -76,17 +76,21 @@ final class SlowLeaderDetector {
     }
 
     enum Rule {
-        LAG(1),
-        GROWING_LAG(1),
-        BLOCKED_WRITES(1),
-        SLOW_ENTRIES(SLOW_MACHINE_RATIO),
-        SATURATION(SLOW_MACHINE_RATIO),
-        SLOW_MACHINE(SLOW_MACHINE_RATIO);
+        LAG(1, 1),
+        GROWING_LAG(TREND_WINDOW, 1),
+        BLOCKED_WRITES(1, 1),
+        SLOW_ENTRIES(TREND_WINDOW, SLOW_MACHINE_RATIO),
+        SATURATION(SATURATION_WINDOW, SLOW_MACHINE_RATIO),
+        SLOW_MACHINE(SLOW_MACHINE_WINDOW, SLOW_MACHINE_RATIO);
+
+        /** The period in which the leader was slow, in units of {@code maxLag}. */
+        final double window;
 
         /** By this rule's evidence, the follower executes an entry at least this many times faster. A lag may be one stall. */
         final double speedup;
 
-        Rule(double speedup) {
+        Rule(double window, double speedup) {
+            this.window = window;
             this.speedup = speedup;
         }
     }

@@ -56,7 +56,7 @@
  * </table>
  *
  * <p>A transfer must also give the shard more CPU time. Either the leader's apply thread has run for under an eighth of
- * the last 400 ms, garbage collections included, or the follower's node has that much idle time, or other processes
+ * the rule's period, garbage collections included, or the follower's node has the idle time for it, or other processes
  * leave it over twice as much of a core. For the last three rules, idle time counts 2.5 times.
  *
  * <p>It logs the rule, and redirects its clients, without waiting for its apply thread. It transfers nothing unless
