@@ -157,6 +157,12 @@ the [manual](../README.md#documentation) describes the present product. [bugs/](
 | [short-manual](short-manual.md) | Where do details go that the manual omits? | To `--help`, the API schemas, and this file | Yes |
 | [test-time](test-time.md) | How does the suite fit two cores? | Only the C1 compiler, and the serial collector | Yes |
 
+## The code
+
+| File | Question | Choice | Stands? |
+|---|---|---|---|
+| [code-structure](code-structure.md) | What does the client depend on, and where do earlier formats, checkers and tests live? | An API module; a `migration` package, with guards for added fields; four limit checkers; tests in their modules | Yes |
+
 ## Measurements and reviews
 
 These record no decision of their own.
