@@ -4,12 +4,8 @@ package org.gridmarket.core.mixed;
 enum Check {
     /** On a healthy network, an abandoned switch ends, and any other is reserved unless a later change overloads the old path. */
     SWITCH,
-    /** At every node and instant, the net flow fits the effective capacity, or is not in the overloaded direction. */
-    LIMITS,
     /** A feeder's own change restricts its fills at once. */
     SALES_RESTRICTED,
-    /** Nothing below effective limits of zero in both directions is firm. */
-    OUTAGE,
     /** Only a slot whose capacity has fallen, or in which a removed device had fills, has curtailments. */
     FIRMNESS,
     /** A curtailment names a market above its device, and a kind of change that this market has had. An expiry for no headroom names such a market too. */

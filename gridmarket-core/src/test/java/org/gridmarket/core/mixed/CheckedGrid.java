@@ -28,7 +28,7 @@ final class CheckedGrid {
     private final TestGrid grid;
     private final GridLedger ledger;
     private final Findings findings;
-    private final LimitChecker limits;
+    private final TradeChecker trades;
     private final MoneyChecker money;
     private BiConsumer<RecordedEvent, OrderLedger> eventListener = (event, order) -> {};
     private int readEventCount;
@@ -38,7 +38,7 @@ final class CheckedGrid {
         this.grid = grid;
         this.ledger = ledger;
         this.findings = findings;
-        limits = new LimitChecker(ledger, findings);
+        trades = new TradeChecker(ledger, findings);
         money = new MoneyChecker(ledger, findings, grid.getShards().size(), maxPremium);
         ledger.nodes.forEach(node -> node.updateVersions(0, 0));
         while (ledger.slots.size() < Slots.COUNT) {
@@ -205,7 +205,6 @@ final class CheckedGrid {
                 eventListener.accept(event, order);
             }
         }
-        boolean hasNewSettings = false;
         for (NodeLedger node : ledger.nodes) {
             long[] oldReductionsWatts = node.isMetered ? node.listReductionsWatts() : null;
             node.unconfirmedReductionsWatts = null;
@@ -219,16 +218,17 @@ final class CheckedGrid {
                         shard.getEngine().getQueries().getOverview(node.id).changeStatus();
                 if (node.updateVersions(status.requestedVersion(), status.effectiveVersion())) {
                     findings.trace(() -> "  " + node + " is effective at " + status);
-                    hasNewSettings = true;
+                    if (node.stepsMillis.headSet(Slots.END_MILLIS).stream()
+                            .filter(millis -> millis >= getNowMillis())
+                            .anyMatch(node.getSettings()::isOutage)) {
+                        findings.addCount("effective outages");
+                    }
                     node.unconfirmedReductionsWatts = oldReductionsWatts;
                 }
             }
         }
-        if (hasNewSettings || !events.isEmpty()) {
-            limits.checkFlows(getNowMillis());
-        }
         if (!events.isEmpty()) {
-            limits.checkTrades(events, getNowMillis());
+            trades.checkTrades(events, getNowMillis());
             if (areAllMarketsHosted()) {
                 money.checkSettlement(grid.listSettlement(), /* isIdle= */ false);
             }
@@ -259,10 +259,6 @@ final class CheckedGrid {
                 ledger.slots.get(Horizon.toSlot(row)).markDerated(true);
             }
         }
-    }
-
-    void checkFlows() {
-        limits.checkFlows(getNowMillis());
     }
 
     /** A market that is being moved takes its settlement along. */

@@ -197,6 +197,7 @@ class MixedSimulationTest {
                         "confirmed switches",
                         "switches that returned",
                         "added feeders",
+                        "effective outages",
                         "retired markets",
                         "changes of a device")
                 .allSatisfy((name, count) -> assertThat(count).as(name).isPositive());

@@ -89,9 +89,6 @@ final class NodeLedger {
 
     final PowerProfile netImport = new PowerProfile();
 
-    /** The power of all fills in both directions, without netting. */
-    final PowerProfile grossPower = new PowerProfile();
-
     /** The times at which the capacity may change. */
     final NavigableSet<Long> stepsMillis = new TreeSet<>();
 
@@ -145,14 +142,12 @@ final class NodeLedger {
     private void addToAncestors(int sign, long fromMillis) {
         for (NodeLedger ancestor : path.subList(1, path.size())) {
             ancestor.netImport.addProfile(netImport, sign, fromMillis);
-            ancestor.grossPower.addProfile(grossPower, sign, fromMillis);
         }
     }
 
     private void addStep(long millis) {
         stepsMillis.add(millis);
         netImport.addStep(millis);
-        grossPower.addStep(millis);
     }
 
     boolean isFeeder() {
@@ -195,31 +190,6 @@ final class NodeLedger {
 
     boolean isPending() {
         return versions.size() > 1;
-    }
-
-    /** Returns whether the effective settings and all later ones have an outage at {@code millis}. */
-    boolean hasEffectiveOutage(long millis) {
-        return versions.stream().allMatch(version -> version.settings.isOutage(millis));
-    }
-
-    /** Returns the capacity under the loosest versions that are effective or pending. */
-    long computeLoosestCapacityWatts(long millis, Direction direction) {
-        long watts = Long.MIN_VALUE;
-        for (Version version : versions) {
-            watts = Math.max(watts, version.settings.getLimitWatts(millis, direction) - version.settings.marginWatts);
-        }
-        return watts - sumLoosestBaseWatts(Slots.toSlot(millis), direction);
-    }
-
-    private long sumLoosestBaseWatts(int slot, Direction direction) {
-        long watts = Long.MAX_VALUE;
-        for (Version version : versions) {
-            watts = Math.min(watts, direction.getSign() * version.settings.baseWatts.get(slot));
-        }
-        for (NodeLedger child : children) {
-            watts += child.sumLoosestBaseWatts(slot, direction);
-        }
-        return watts;
     }
 
     /** Returns the capacity under the latest settings. */

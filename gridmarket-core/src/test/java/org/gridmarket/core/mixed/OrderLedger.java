@@ -78,7 +78,6 @@ final class OrderLedger {
             changed |= change.kind() == FillKind.RELEASE;
             for (NodeLedger node : feeder.path) {
                 node.netImport.add(change.startMillis(), change.endMillis(), change.watts());
-                node.grossPower.add(change.startMillis(), change.endMillis(), sign * change.watts());
             }
         }
     }

@@ -127,7 +127,6 @@ final class SwitchInjector {
                 .filter(node -> node.switches.contains(openSwitch))
                 .forEach(node -> node.measuredLoad = null);
         grid.apply(new Operation.ConfirmSwitch(feeder.id, fromMillis));
-        checkedGrid.checkFlows();
         closeIfEnded("confirmed switches");
     }
 

@@ -35,6 +35,9 @@ enum PlantedFault {
     /** A parent accepts pledges in both rows of a slot. */
     PLEDGES_ON_BOTH_SIDES("clearing/Pledges.java", "setGross\\(oppositeRow, true\\)", "setGross(oppositeRow, false)"),
 
+    /** Limits of 0 in both directions are no outage, so fills that offset each other stay firm. */
+    OUTAGE_KEEPS_FILLS("allowance/LimitSchedule.java", "limits\\[0\\] == 0 && limits\\[1\\] == 0", "false"),
+
     /** A trade leaves its shard's position on the supply curve, so the cheapest tranche never ends. */
     TRADE_MOVES_NO_PRICE("supply/EnergyPricer.java", "crossed \\? 0 : importWh", "0"),
 

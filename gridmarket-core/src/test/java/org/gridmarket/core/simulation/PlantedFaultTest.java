@@ -41,7 +41,8 @@ class PlantedFaultTest {
 
     @ParameterizedTest
     @CsvSource({
-        "REGRANT_BEFORE_RELEASE, LIMITS",
+        "REGRANT_BEFORE_RELEASE, FLOW_WITHIN_LIMITS",
+        "OUTAGE_KEEPS_FILLS, FLOW_WITHIN_LIMITS",
         "TRADE_MOVES_NO_PRICE, SOLVENCY",
         "ONE_UNIT_MONEY_ERROR, MONEY_IDENTITY"
     })

@@ -9,41 +9,14 @@ import org.gridmarket.core.order.EventCause;
 import org.gridmarket.core.order.EventType;
 import org.gridmarket.core.order.FillKind;
 
-/** The checks of flow that hold after every input. */
-final class LimitChecker {
+/** Checks that each event has a cause, and that a feeder's own changes restrict its trades at once. The grid checks the limits. */
+final class TradeChecker {
     private final GridLedger ledger;
     private final Findings findings;
 
-    LimitChecker(GridLedger ledger, Findings findings) {
+    TradeChecker(GridLedger ledger, Findings findings) {
         this.ledger = ledger;
         this.findings = findings;
-    }
-
-    /** Checks every node at every instant from {@code nowMillis}. */
-    void checkFlows(long nowMillis) {
-        if (nowMillis >= Slots.END_MILLIS) {
-            return;
-        }
-        for (NodeLedger node : ledger.nodes) {
-            node.netImport.forEachStep(nowMillis, Slots.END_MILLIS, (millis, watts) -> {
-                if (watts != 0) {
-                    Direction direction = watts > 0 ? Direction.IMPORT : Direction.EXPORT;
-                    long capacityWatts = node.computeLoosestCapacityWatts(millis, direction);
-                    findings.require(
-                            Check.LIMITS,
-                            Math.abs(watts) <= capacityWatts,
-                            () -> describeFlow(node, millis, direction, capacityWatts));
-                }
-            });
-            node.grossPower.forEachStep(nowMillis, Slots.END_MILLIS, (millis, watts) -> {
-                if (node.hasEffectiveOutage(millis)) {
-                    findings.require(
-                            Check.OUTAGE,
-                            watts == 0,
-                            () -> "%d W are firm below %s at %s".formatted(watts, node, Slots.formatTime(millis)));
-                }
-            });
-        }
     }
 
     /** Checks the events of one input, which the ledger already holds. */
