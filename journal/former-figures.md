@@ -449,3 +449,9 @@ tools/report_time_use.py times --herd-start-seconds 60                          
 | `events` | One subscriber that reads the whole history |
 
 `tools/etcd_benchmark.py --rate 15000` puts an open-loop load on three etcd members with the same pinning.
+
+## The cost of the history
+
+The archived log adds 10 bytes for each command, or 20 to 60 if hundreds of feeders are on another shard than their parent.
+Compressing both takes about 1.6 µs of CPU for each command on each replica, and expiry 2.5 µs. Reading one event of a compressed segment
+takes 1 ms. These figures are for the data of `bench --devices 1000000 --rate 20000`, on a busy AMD EPYC VM.

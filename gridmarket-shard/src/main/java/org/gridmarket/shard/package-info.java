@@ -72,5 +72,18 @@
  *
  * <p>A rebuild makes the shard unavailable for about as long as a restart. A defect that fails on every tick causes a
  * rebuild for each one, so that shard does not trade until the defect is fixed.
+ *
+ * <h2>Memory</h2>
+ *
+ * <p>Admission counts the fills that queued orders need at full power. From 80% of the memory limit, an order that
+ * holds that many fills books further slots only at their gate, and its explanation shows {@code advance_share}.
+ *
+ * <p>A market can always hold 32 limits, counting each direction. It also always takes a limit that starts at once and
+ * splits no other, until 32 are in force.
+ *
+ * <p>Every market holds its root's supply curves, at 16 bytes for each tranche in the horizon. A slot may therefore
+ * have only as many tranches as fit a quarter of the limit, if every slot of every market on a node had that many. The
+ * node with the least memory per market decides, among the running nodes of the root's cell and of the cells below it.
+ * The bound is never below 8, and the refusal gives it.
  */
 package org.gridmarket.shard;

@@ -20,5 +20,34 @@
  * most of that chain: every replica indexes each device's every 16th decision, and stores the index in its snapshots.
  * The index has at most 32,768 entries for a shard, and its stride doubles when it is full. Decisions from before
  * 0.2.0 are not in it.
+ *
+ * <h2>Retention</h2>
+ *
+ * <table>
+ *   <tr><th>Segment <th>Holds <th>Kept <th>Bytes for each event
+ *   <tr><td>Raw <td>All records <td>The last two, and more while the node has no spare CPU <td>79
+ *   <tr><td>{@code .compressed} <td>The same, byte for byte <td>As long as its log entries: 7 to 8.75 days of uptime
+ *       <td>19
+ *   <tr><td>{@code .statements} <td>The schedule changes, grouped by feeder <td>At least 62 days of market time
+ *       <td>7.5
+ *   <tr><td>Compacted <td>Operations, moves, settlement and final prices <td>Indefinitely <td>0
+ * </table>
+ *
+ * <table>
+ *   <tr><th>Reader <th>If it needs an expired event
+ *   <tr><td>A repeated command <td>It does not execute again, and gets {@code decision_expired} (HTTP 410)
+ *   <tr><td>A device's events after a sequence <td>{@code OUT_OF_RANGE} (HTTP 410). A read without a sequence starts
+ *       at the oldest retained event
+ *   <tr><td>A subscription from a position <td>{@code OUT_OF_RANGE} with the oldest retained position, unless its
+ *       feeders had no event in between
+ *   <tr><td>A home's statement <td>It reads the statement files. Before their retention, HTTP 410 with
+ *       {@code earliestFrom}
+ *   <tr><td>An invoice <td>It reads the statement files too, and is refused before their retention
+ *   <tr><td>A move, a new replica or a backup <td>It carries the retained events and the statements
+ *   <tr><td>{@code replay} and {@code audit} <td>They start later, and print the time
+ * </table>
+ *
+ * <p>Replicas compact at different moments, so an event older than one period may be readable under one leader and not
+ * the next.
  */
 package org.gridmarket.shard.history;
