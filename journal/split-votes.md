@@ -26,7 +26,7 @@ Two candidates can still share a term when all three replicas run, and the third
 
 ## Results
 
-Twenty kills of that seed on five saturated cores, one run each, one after the other. The second build also had [the test of a transfer's benefit](slow-leader.md#a-transfer-must-help).
+Twenty kills of that seed on five saturated cores, one run each, one after the other. The second build also had [the test of a transfer's benefit](slow-leader.md).
 
 | Build | Split votes after a kill | Vote timeouts after a kill | Median wait, ms | Worst | Over 2 s |
 |---|---|---|---|---|---|
