@@ -94,6 +94,12 @@ final class NetworkFile {
         return network;
     }
 
+    /** Returns null for an unknown node, and for one whose row is malformed. */
+    @Nullable
+    NetworkNode findNode(String nodeId) {
+        return nodesById.get(nodeId);
+    }
+
     long getMarginWatts(String nodeId) {
         return marginsById.getOrDefault(nodeId, 0L);
     }

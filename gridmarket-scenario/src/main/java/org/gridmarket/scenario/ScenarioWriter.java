@@ -35,7 +35,7 @@ public final class ScenarioWriter {
             long deviceCount = DevicesFile.write(path, scenario);
             BaseLoadFile.write(path, scenario);
             SupplyFile.write(path, scenario.getTimedOperations());
-            EventsFile.write(path, scenario.getTimedOperations());
+            EventsFile.write(path, scenario);
             long commandCount = OrdersFile.write(path.resolve(OrdersFile.NAME), orders);
             FILE_NAMES.forEach(staging::publishFile);
             return new RowCounts(scenario.getNetwork().getNodes().size(), deviceCount, commandCount);

@@ -29,6 +29,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ScenarioDirectoryTest {
@@ -96,6 +97,41 @@ class ScenarioDirectoryTest {
         assertThat(Scenario.open(directory).getBaseLoad("f1"))
                 .map(BaseLoad::watts)
                 .containsExactly(8000L);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"300, 40, '', import_limit_kw, 300, 50", "50, 40.001, no, export_limit_kw, 40.001, 40"})
+    void rejectsUnconfirmedLimitAboveTheRating(
+            String importKw, String exportKw, String confirmation, String column, String value, int ratingKw) {
+        writeLimitRows("50,40,", String.join(",", importKw, exportKw, confirmation));
+
+        assertThatThrownBy(() -> Scenario.open(directory))
+                .hasMessageContainingAll(
+                        "events.csv, row 3, field " + column + ", value '" + value + "'",
+                        "rating of node 'f1', " + ratingKw + " kW",
+                        "yes in the column above_rating");
+    }
+
+    @Test
+    void confirmedLimitAboveTheRatingIsReadAndWritten() {
+        writeLimitRows("300,40,Yes", "20,40,");
+
+        ScenarioWriter.write(Scenario.open(directory), directory);
+
+        assertThat(Scenario.open(directory).getTimedOperations())
+                .map(TimedOperation::operation)
+                .filteredOn(Operation.SetLimit.class::isInstance)
+                .map(limit -> ((Operation.SetLimit) limit).importLimitWatts())
+                .containsExactly(300_000L, 20_000L);
+        assertThat(directory.resolve("events.csv")).content().containsSubsequence(",yes", ",no");
+    }
+
+    private void writeLimitRows(String firstValues, String secondValues) {
+        writeFile(directory, "events.csv", """
+                time,action,node_id,start,end,import_limit_kw,export_limit_kw,above_rating
+                2027-01-12T17:00:00Z,set_limit,f1,2027-01-12T18:00:00Z,2027-01-12T19:00:00Z,%s
+                2027-01-12T17:00:00Z,set_limit,f1,2027-01-12T19:00:00Z,2027-01-12T20:00:00Z,%s
+                """.formatted(firstValues, secondValues));
     }
 
     @Test
