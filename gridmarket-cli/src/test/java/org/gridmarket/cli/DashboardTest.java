@@ -45,6 +45,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.openqa.selenium.By;
 import org.openqa.selenium.Keys;
 import org.openqa.selenium.WebElement;
@@ -168,6 +170,34 @@ class DashboardTest {
         browser.enterText("#search", "home-2", Keys.ENTER);
 
         browser.waitForText("#market", "Ended order short", "Outage south Add limit by operator", "cable fault");
+    }
+
+    /** The example network expects no shortage, so the page gets the order's real explanation with another constraint. */
+    @ParameterizedTest
+    @CsvSource({"0, nothing", "2.5, at most 2.5 kWh"})
+    void homeShowsTheEnergyThatItsAdvanceShareAllows(double advanceLimitKwh, String expectedEnergy) {
+        String orderId = "advance-" + advanceLimitKwh;
+        placeOrder("ev-2", orderId, 100);
+        try {
+            openAsOperator();
+            browser.waitForText("#market", "gsp Supply point");
+            browser.driver().executeScript("""
+                    const [advanceLimitKwh, fetchFromNode] = [arguments[0], window.fetch];
+                    window.fetch = async (target, options) => {
+                      const response = await fetchFromNode(target, options);
+                      if (!response.ok || !String(target).includes("/explanation")) {
+                        return response;
+                      }
+                      const explanation = await response.json();
+                      explanation.slots?.forEach((slot) => (slot.constraint = "advance_share"));
+                      return Response.json({ ...explanation, advanceLimitKwh });
+                    };""", advanceLimitKwh);
+            browser.enterText("#search", "home-2", Keys.ENTER);
+
+            browser.waitForText("#market", "the order may book " + expectedEnergy + " until nearer the slot");
+        } finally {
+            client.submitNext(CommandRequest.cancel("ev-2", orderId)).join();
+        }
     }
 
     @Test

@@ -6,6 +6,13 @@ import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
 import com.google.protobuf.Message;
 import java.io.IOException;
+import com.google.protobuf.ByteString;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Supplier;
+import org.junit.jupiter.api.Test;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -40,26 +47,70 @@ class SplitVoteTest extends ClusterFixture {
                 .allSatisfy(candidateIds -> assertThat(candidateIds).hasSize(1));
     }
 
+    /** A candidate that raised its term at each vote timeout would depose a healthy leader on its return. */
+    @Test
+    void candidateWithoutVotesReturnsToPreVotesInItsTerm() throws IOException {
+        startMembers();
+        cluster.moveLeadership("a");
+        cluster.commitValues(1);
+        cluster.assertNoValueLost("b", "c");
+        List<RequestVoteRequest> lostRequests = new CopyOnWriteArrayList<>();
+        AtomicBoolean isHealed = new AtomicBoolean();
+        for (String nodeId : List.of("b", "c")) {
+            interceptVotes(cluster.getNode(nodeId), (senderId, vote, handler) -> {
+                if (isHealed.get() || (vote.getPreVote() && lostRequests.isEmpty())) {
+                    return handler.get();
+                }
+                lostRequests.add(vote);
+                return CompletableFuture.failedFuture(new IOException("injected loss of a vote request"));
+            });
+        }
+
+        cluster.stopNodes("a");
+
+        cluster.waitFor(() -> !lostRequests.isEmpty());
+        RequestVoteRequest candidacy = lostRequests.get(0);
+        Supplier<Optional<RequestVoteRequest>> findRetry = () -> lostRequests.stream()
+                .filter(vote -> vote.getServerId().equals(candidacy.getServerId()) && vote.getTerm() > candidacy.getTerm())
+                .findFirst();
+        cluster.waitFor(() -> findRetry.get().isPresent());
+        assertThat(findRetry.get().orElseThrow().getPreVote()).isTrue();
+        isHealed.set(true);
+        cluster.assertNoValueLost(cluster.commitValues(1));
+    }
+
     /** Delays the requests for pre-votes and votes and their responses, and records the candidates. */
     private void delayVotes(TestCluster.Node node, long delayMillis) throws IOException {
-        RaftNode<?> raftNode = ((Replica<?>) node.log()).requireNode();
         Executor delayedExecutor = CompletableFuture.delayedExecutor(delayMillis, TimeUnit.MILLISECONDS);
-        node.transport().setRequestHandler(ChannelType.RAFT, (senderId, payload) -> {
-            if (payload.equals(RaftMessages.PING)) {
-                return CompletableFuture.completedFuture(payload);
-            }
-            Message request = RaftMessages.decode(payload);
-            if (!(request instanceof RequestVoteRequest vote)) {
-                return raftNode.handleRaftRequest(senderId, request);
-            }
+        interceptVotes(node, (senderId, vote, handler) -> {
             if (!vote.getPreVote()) {
                 candidateIdsByTerm
                         .computeIfAbsent(vote.getTerm(), term -> ConcurrentHashMap.newKeySet())
                         .add(senderId);
             }
             return CompletableFuture.runAsync(() -> {}, delayedExecutor)
-                    .thenCompose(unused -> assertDoesNotThrow(() -> raftNode.handleRaftRequest(senderId, vote)))
+                    .thenCompose(unused -> handler.get())
                     .thenApplyAsync(response -> response, delayedExecutor);
+        });
+    }
+
+    private interface VoteInterceptor {
+        /** @param handler passes {@code vote} to the replica */
+        CompletableFuture<ByteString> intercept(
+                String senderId, RequestVoteRequest vote, Supplier<CompletableFuture<ByteString>> handler);
+    }
+
+    private static void interceptVotes(TestCluster.Node node, VoteInterceptor interceptor) throws IOException {
+        RaftNode<?> raftNode = ((Replica<?>) node.log()).requireNode();
+        node.transport().setRequestHandler(ChannelType.RAFT, (senderId, payload) -> {
+            if (payload.equals(RaftMessages.PING)) {
+                return CompletableFuture.completedFuture(payload);
+            }
+            Message request = RaftMessages.decode(payload);
+            return request instanceof RequestVoteRequest vote
+                    ? interceptor.intercept(
+                            senderId, vote, () -> assertDoesNotThrow(() -> raftNode.handleRaftRequest(senderId, vote)))
+                    : raftNode.handleRaftRequest(senderId, request);
         });
     }
 }

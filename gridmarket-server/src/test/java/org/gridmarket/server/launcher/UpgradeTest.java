@@ -28,6 +28,7 @@ import org.gridmarket.core.network.BaseLoad;
 import org.gridmarket.core.network.FileRow;
 import org.gridmarket.core.pricing.SlotSupply;
 import org.gridmarket.core.pricing.Tranche;
+import org.gridmarket.core.view.MarketDetail;
 import org.gridmarket.files.DurableFiles;
 import org.gridmarket.protocol.control.ControlGrpc;
 import org.gridmarket.protocol.control.NodeRequest;
@@ -166,6 +167,47 @@ class UpgradeTest {
         }
     }
 
+    /** 0.1.0 recorded no file that it loaded, so a rerun of one looks like a new forecast. The operator set 2 kW up to hour 60. */
+    @Test
+    void firstScenarioAfterAnUpgradeFromTheFirstReleaseReplacesNoStoredValue() throws Exception {
+        extractFixture(ARCHIVE_NAMES.get(0));
+        try (LocalCluster cluster = LocalCluster.start(TestClusters.createOptions(directory.resolve("paused")), null);
+                GridClient client = GridClient.create(cluster.getClusterFile())) {
+            for (int run = 0; run < 2; run++) {
+                assertThat(publishForecasts(client, 1)).isFalse();
+                assertThat(getSlot(client, "south-1", toFixtureMillis(55)).baseLoadWatts())
+                        .isEqualTo(2000);
+            }
+            assertThat(getSlot(client, "north-2", toFixtureMillis(55)).baseLoadWatts())
+                    .isEqualTo(1000);
+
+            assertThat(publishForecasts(client, 3)).isTrue();
+            assertThat(getSlot(client, "south-1", toFixtureMillis(55)).baseLoadWatts())
+                    .isEqualTo(3000);
+        }
+    }
+
+    @Test
+    void newBaseLoadFileAppliesAfterAnUpgradeFromAReleaseThatRecordedItsFiles() throws Exception {
+        extractFixture("release-0.2.0.tar.xz");
+        try (LocalCluster cluster = LocalCluster.start(TestClusters.createOptions(directory.resolve("paused")), null);
+                GridClient client = GridClient.create(cluster.getClusterFile())) {
+            assertThat(publishForecasts(client, 1)).isTrue();
+            assertThat(getSlot(client, "south-1", toFixtureMillis(55)).baseLoadWatts())
+                    .isEqualTo(1000);
+        }
+    }
+
+    /** Loads the fixtures' scenario with {@code loadKw} on two feeders in hour 55. Returns whether every row was applied. */
+    private boolean publishForecasts(GridClient client, int loadKw) throws IOException {
+        Path files = Files.createDirectories(directory.resolve("scenario"));
+        Files.writeString(
+                files.resolve("base_load.csv"),
+                "node_id,start,load_kw\nsouth-1,%1$s,%2$d\nnorth-2,%1$s,%2$d\n"
+                        .formatted(Instant.ofEpochMilli(toFixtureMillis(55)), loadKw));
+        return new ScenarioLoader(writeFixtureScenario("")).publishForecasts(client);
+    }
+
     /** The operator of each fixture set values up to hour 60, and paused the cluster at hour 26. */
     @ParameterizedTest
     @FieldSource("ARCHIVE_NAMES")
@@ -234,12 +276,14 @@ class UpgradeTest {
     }
 
     private static long getImportLimitWatts(GridClient client, long slotMillis) {
-        return client.getQueries().getMarket("north-1").join().slots().stream()
+        return getSlot(client, "north-1", slotMillis).importFlow().limitWatts();
+    }
+
+    private static MarketDetail.Slot getSlot(GridClient client, String marketId, long slotMillis) {
+        return client.getQueries().getMarket(marketId).join().slots().stream()
                 .filter(slot -> slot.startMillis() == slotMillis)
                 .findAny()
-                .orElseThrow()
-                .importFlow()
-                .limitWatts();
+                .orElseThrow();
     }
 
     private static long toFixtureMillis(int hours) {
