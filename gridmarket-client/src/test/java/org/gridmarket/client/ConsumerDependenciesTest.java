@@ -38,7 +38,9 @@ class ConsumerDependenciesTest {
                 .newXPath()
                 .evaluate(
                         NETTY_ARTIFACTS,
-                        DocumentBuilderFactory.newInstance().newDocumentBuilder().parse(pomFile.toFile()),
+                        DocumentBuilderFactory.newInstance()
+                                .newDocumentBuilder()
+                                .parse(pomFile.toFile()),
                         XPathConstants.NODESET);
         return IntStream.range(0, nodes.getLength())
                 .mapToObj(index -> nodes.item(index).getTextContent())

@@ -84,7 +84,10 @@ final class ControlChanges {
             if (hashes.size() == MAX_BASE_LOAD_FILE_COUNT) {
                 load.removeBaseLoadFiles(0);
             }
-            return startChange(view).setLoad(load.addBaseLoadFiles(file)).build();
+            // 0.1.0 recorded no files, so the first one may be a rerun of its own. It must lose to every stored value.
+            boolean mayBeRerun = hashes.isEmpty() && !load.hasMinPowerHash();
+            load.addBaseLoadFiles(mayBeRerun ? file.toBuilder().setTimeMillis(0).build() : file);
+            return startChange(view).setLoad(load).build();
         }
         if (index < hashes.size() - 1) {
             throw new InvalidInputException("base_load.csv: the cluster has loaded this content before, and a later"

@@ -4,23 +4,23 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
 import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
+import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
 import java.io.IOException;
-import com.google.protobuf.ByteString;
 import java.util.List;
-import java.util.Optional;
-import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.Supplier;
-import org.junit.jupiter.api.Test;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Supplier;
 import org.gridmarket.replication.raft.RaftMessages;
 import org.gridmarket.replication.transport.ChannelType;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -71,7 +71,8 @@ class SplitVoteTest extends ClusterFixture {
         cluster.waitFor(() -> !lostRequests.isEmpty());
         RequestVoteRequest candidacy = lostRequests.get(0);
         Supplier<Optional<RequestVoteRequest>> findRetry = () -> lostRequests.stream()
-                .filter(vote -> vote.getServerId().equals(candidacy.getServerId()) && vote.getTerm() > candidacy.getTerm())
+                .filter(vote ->
+                        vote.getServerId().equals(candidacy.getServerId()) && vote.getTerm() > candidacy.getTerm())
                 .findFirst();
         cluster.waitFor(() -> findRetry.get().isPresent());
         assertThat(findRetry.get().orElseThrow().getPreVote()).isTrue();

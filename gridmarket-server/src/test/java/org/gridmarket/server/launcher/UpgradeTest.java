@@ -175,15 +175,12 @@ class UpgradeTest {
                 GridClient client = GridClient.create(cluster.getClusterFile())) {
             for (int run = 0; run < 2; run++) {
                 assertThat(publishForecasts(client, 1)).isFalse();
-                assertThat(getSlot(client, "south-1", toFixtureMillis(55)).baseLoadWatts())
-                        .isEqualTo(2000);
+                awaitBaseLoad(client, "south-1", 2000);
             }
-            assertThat(getSlot(client, "north-2", toFixtureMillis(55)).baseLoadWatts())
-                    .isEqualTo(1000);
+            awaitBaseLoad(client, "north-2", 1000);
 
             assertThat(publishForecasts(client, 3)).isTrue();
-            assertThat(getSlot(client, "south-1", toFixtureMillis(55)).baseLoadWatts())
-                    .isEqualTo(3000);
+            awaitBaseLoad(client, "south-1", 3000);
         }
     }
 
@@ -193,9 +190,15 @@ class UpgradeTest {
         try (LocalCluster cluster = LocalCluster.start(TestClusters.createOptions(directory.resolve("paused")), null);
                 GridClient client = GridClient.create(cluster.getClusterFile())) {
             assertThat(publishForecasts(client, 1)).isTrue();
-            assertThat(getSlot(client, "south-1", toFixtureMillis(55)).baseLoadWatts())
-                    .isEqualTo(1000);
+            awaitBaseLoad(client, "south-1", 1000);
         }
+    }
+
+    private static void awaitBaseLoad(GridClient client, String marketId, long expectedWatts) {
+        awaitCondition()
+                .untilAsserted(() -> assertThat(
+                                getSlot(client, marketId, toFixtureMillis(55)).baseLoadWatts())
+                        .isEqualTo(expectedWatts));
     }
 
     /** Loads the fixtures' scenario with {@code loadKw} on two feeders in hour 55. Returns whether every row was applied. */
