@@ -3,6 +3,7 @@ package org.gridmarket.cli;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
+import java.lang.management.ManagementFactory;
 import java.util.List;
 import java.util.Objects;
 import org.gridmarket.cli.cluster.ClusterCommand;
@@ -18,6 +19,7 @@ import org.gridmarket.cli.operator.OrderCommand;
 import org.gridmarket.cli.operator.QueryCommands;
 import org.gridmarket.cli.operator.TokenCommand;
 import org.gridmarket.cli.operator.UploadCommands;
+import org.gridmarket.cli.options.Invocation;
 import org.gridmarket.core.InvalidInputException;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -30,7 +32,7 @@ import picocli.CommandLine.ScopeType;
         mixinStandardHelpOptions = true,
         versionProvider = Main.VersionProvider.class,
         scope = ScopeType.INHERIT)
-public final class Main {
+public final class Main implements Invocation {
     public static final int EXIT_SUCCESS = 0;
     public static final int EXIT_FAILED_CHECK = 1;
     public static final int EXIT_BAD_INPUT = 2;
@@ -87,10 +89,20 @@ public final class Main {
         }
     }
 
-    private Main() {}
+    private final boolean hasOwnProcess;
+
+    private Main(boolean hasOwnProcess) {
+        this.hasOwnProcess = hasOwnProcess;
+    }
+
+    @Override
+    public long getStartupMillis() {
+        return hasOwnProcess ? ManagementFactory.getRuntimeMXBean().getUptime() : 0;
+    }
 
     public static void main(String[] arguments) {
-        System.exit(createCommandLine(selectSubcommands(arguments)).execute(arguments));
+        System.exit(
+                createCommandLine(new Main(true), selectSubcommands(arguments)).execute(arguments));
     }
 
     /** Returns only the subcommand that {@code arguments} name, if any. Reflection on all of them dominates startup. */
@@ -105,11 +117,11 @@ public final class Main {
     }
 
     public static CommandLine createCommandLine() {
-        return createCommandLine(SUBCOMMANDS);
+        return createCommandLine(new Main(false), SUBCOMMANDS);
     }
 
-    private static CommandLine createCommandLine(List<Class<?>> subcommands) {
-        CommandLine commandLine = new CommandLine(new Main());
+    private static CommandLine createCommandLine(Main root, List<Class<?>> subcommands) {
+        CommandLine commandLine = new CommandLine(root);
         subcommands.forEach(commandLine::addSubcommand);
         return commandLine
                 .setCaseInsensitiveEnumValuesAllowed(true)

@@ -8,6 +8,7 @@ import java.util.UUID;
 import org.gridmarket.client.GridClient;
 import org.gridmarket.core.InputBounds;
 import org.gridmarket.core.market.Operation;
+import org.gridmarket.core.network.NetworkNode;
 import org.gridmarket.core.network.ScheduledLimit;
 import org.gridmarket.gateway.dashboard.Dashboard;
 import org.gridmarket.protocol.v1.ChangeRecord;
@@ -131,6 +132,21 @@ class LimitDialogTest {
 
         browser.enterText("#limit-import", "-5", Keys.ENTER);
         assertThat(String.join("", browser.listTexts("#limit-status"))).isEmpty();
+    }
+
+    @Test
+    void confirmationDoesNotCoverALaterRating() {
+        Alert confirmation = submitLimit("800");
+        NetworkNode node =
+                client.getQueries().getMarket(MARKET_ID).join().overview().node();
+        client.getOperations()
+                .apply(new Operation.SetRating(MARKET_ID, node.importLimitWatts() - 1000, node.exportLimitWatts()))
+                .join();
+
+        confirmation.accept();
+
+        browser.waitForText("#limit-error", "The limit is not added", "rating settings");
+        assertThat(listLimitWatts()).isEmpty();
     }
 
     private static Alert submitLimit(String importKw) {

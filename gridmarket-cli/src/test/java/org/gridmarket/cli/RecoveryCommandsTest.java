@@ -133,6 +133,8 @@ class RecoveryCommandsTest {
 
             sendRestrictions(clusterDirectory);
             addFeeder(cluster, "added-feeder");
+            addFeeder(cluster, "retired-feeder");
+            runOn(clusterDirectory, 0, "retire retired-feeder");
             assertThat(runOn(clusterDirectory, 0, "cluster confirm-recovery"))
                     .contains(
                             "added-feeder",
@@ -141,6 +143,8 @@ class RecoveryCommandsTest {
                             "import limit 0 kW",
                             "kept: read-only",
                             "--yes")
+                    .containsPattern("Retired markets:\\s+retired-feeder")
+                    .containsOnlyOnce("retired-feeder")
                     .doesNotContain("leaked");
             assertThat(fetchCallerStatus(cluster, keptSecret)).isEqualTo(401);
             runOn(clusterDirectory, 0, "cluster confirm-recovery --yes --reason checked");

@@ -1,7 +1,6 @@
 package org.gridmarket.client;
 
 import com.google.common.collect.Lists;
-import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -10,9 +9,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.gridmarket.core.InvalidInputException;
 import org.gridmarket.core.market.Operation;
 import org.gridmarket.core.network.Device;
@@ -30,7 +30,7 @@ final class BulkEnrolment {
 
     private final Routing routing;
     private final String token;
-    private final ChangeOptions options;
+    private final OperationCall call;
     private final List<Operation.EnrolDevices> enrolments = new ArrayList<>();
 
     /** One request of a dry run at a time writes these. */
@@ -38,12 +38,11 @@ final class BulkEnrolment {
 
     private long remainingQuota;
 
-    private record Batch(int shardId, List<Operation.EnrolDevices> enrolments) {}
+    private record Batch(int shardId, List<Integer> indexes) {}
 
     BulkEnrolment(Routing routing, String token, ChangeOptions options, List<Device> devices) {
         this.routing = routing;
         this.token = token;
-        this.options = options;
         Set<String> deviceIds = new HashSet<>();
         Map<String, String> feederIdsByHomeId = new HashMap<>();
         Map<String, List<Device>> devicesByFeederId = new LinkedHashMap<>();
@@ -59,32 +58,16 @@ final class BulkEnrolment {
         }
         devicesByFeederId.forEach((feederId, ofFeeder) -> Lists.partition(ofFeeder, DEVICES_PER_REQUEST)
                 .forEach(part -> enrolments.add(new Operation.EnrolDevices(feederId, part))));
+        call = new OperationCall(routing, token, options, enrolments);
     }
 
     /** Returns the number of devices whose ids are new. */
     CompletableFuture<Long> enrolDevices(boolean isDryRun) {
         return routing.resolve(token, Lists.transform(enrolments, Operation.EnrolDevices::marketId))
                 .thenCompose(resolved -> routing.callWithTable(token, this::checkDevices))
-                .thenCompose(batches -> runInTurn(
-                        isDryRun ? List.of() : batches,
-                        batch -> new OperationCall(routing, token, deriveOptions(batch), batch.enrolments())
-                                .applyByRoutingTable()))
+                .thenCompose(batches ->
+                        runInTurn(isDryRun ? List.of() : batches, batch -> call.applyByRoutingTable(batch.indexes())))
                 .thenApply(done -> newCount);
-    }
-
-    /** A key belongs to one call of a market, and a large feeder needs several. */
-    private ChangeOptions deriveOptions(Batch batch) {
-        String key = options.idempotencyKey();
-        return key == null
-                ? options
-                : options.withIdempotencyKey(UUID.nameUUIDFromBytes((key + "\n"
-                                        + batch.enrolments()
-                                                .get(0)
-                                                .devices()
-                                                .get(0)
-                                                .id())
-                                .getBytes(StandardCharsets.UTF_8))
-                        .toString());
     }
 
     private CompletableFuture<List<Batch>> checkDevices(RoutingTable table) {
@@ -105,7 +88,8 @@ final class BulkEnrolment {
         ApplyOperationsRequest request = ApplyOperationsRequest.newBuilder()
                 .setShardId(batch.shardId())
                 .setDryRun(true)
-                .addAllOperations(Lists.transform(batch.enrolments(), OperationCodec::encode))
+                .addAllOperations(
+                        Lists.transform(batch.indexes(), index -> OperationCodec.encode(enrolments.get(index))))
                 .build();
         return routing.callLeader(
                         batch.shardId(),
@@ -121,29 +105,32 @@ final class BulkEnrolment {
     }
 
     private List<Batch> splitIntoBatches(RoutingTable table) {
-        Map<Integer, List<Operation.EnrolDevices>> enrolmentsByShardId = new TreeMap<>();
-        enrolments.forEach(enrolment -> enrolmentsByShardId
-                .computeIfAbsent(table.getShardId(enrolment.marketId()), id -> new ArrayList<>())
-                .add(enrolment));
+        Map<Integer, List<Integer>> indexesByShardId = IntStream.range(0, enrolments.size())
+                .boxed()
+                .collect(Collectors.groupingBy(
+                        index -> table.getShardId(enrolments.get(index).marketId()),
+                        TreeMap::new,
+                        Collectors.toList()));
         List<Batch> batches = new ArrayList<>();
-        enrolmentsByShardId.forEach((shardId, ofShard) -> {
+        indexesByShardId.forEach((shardId, indexes) -> {
             int deviceCount = DEVICES_PER_REQUEST;
-            for (Operation.EnrolDevices enrolment : ofShard) {
+            for (int index : indexes) {
+                Operation.EnrolDevices enrolment = enrolments.get(index);
                 if (deviceCount + enrolment.devices().size() > DEVICES_PER_REQUEST) {
                     batches.add(new Batch(shardId, new ArrayList<>()));
                     deviceCount = 0;
                 }
-                batches.get(batches.size() - 1).enrolments().add(enrolment);
+                batches.get(batches.size() - 1).indexes().add(index);
                 deviceCount += enrolment.devices().size();
             }
         });
         return batches;
     }
 
-    private static CompletableFuture<?> runInTurn(List<Batch> batches, Function<Batch, CompletableFuture<?>> call) {
+    private static CompletableFuture<?> runInTurn(List<Batch> batches, Function<Batch, CompletableFuture<?>> step) {
         CompletableFuture<?> previous = CompletableFuture.allOf();
         for (Batch batch : batches) {
-            previous = previous.thenCompose(done -> call.apply(batch));
+            previous = previous.thenCompose(done -> step.apply(batch));
         }
         return previous;
     }

@@ -38,6 +38,10 @@ public record ChangeOptions(
         return new ChangeOptions(idempotencyKey, seenVersion, newReason, mayLowerMargin, origin);
     }
 
+    public ChangeOptions withOrigin(ChangeOrigin newOrigin) {
+        return new ChangeOptions(idempotencyKey, seenVersion, reason, mayLowerMargin, newOrigin);
+    }
+
     /** Returns the header of a new call. */
     ChangeHeader createHeader() {
         ChangeHeader.Builder header = ChangeHeader.newBuilder()

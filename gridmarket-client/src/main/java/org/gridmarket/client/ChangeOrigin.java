@@ -21,6 +21,11 @@ public record ChangeOrigin(@Nullable Long startNanos, BooleanSupplier isAbandone
     /** An unnoticed stall takes up to 300 ms, and the clocks' tolerance 100 ms, of the 500 ms after which two calls are ordered. */
     private static final long MAX_AGE_ERROR_MILLIS = 100;
 
+    /** Returns the origin of a call that started {@code ageMillis} ago, and whose caller waits for its result. */
+    public static ChangeOrigin ofAge(long ageMillis) {
+        return new ChangeOrigin(System.nanoTime() - TimeUnit.MILLISECONDS.toNanos(ageMillis), () -> false);
+    }
+
     /** Returns the origin of a call that starts now. */
     ChangeOrigin startCall() {
         return startNanos == null ? new ChangeOrigin(System.nanoTime(), isAbandoned) : this;
@@ -31,8 +36,9 @@ public record ChangeOrigin(@Nullable Long startNanos, BooleanSupplier isAbandone
      * uses it. The node adds the time for which it held the request, which {@code handlingReader} returns from the response. The rest of
      * the round trip is transit time, and the read is repeated until the stated age covers it.
      */
-    <T> CompletableFuture<T> readVersion(LongFunction<CompletableFuture<T>> reader, ToLongFunction<T> handlingReader) {
-        return readVersion(reader, handlingReader, 0, 0);
+    public <T> CompletableFuture<T> readVersion(
+            LongFunction<CompletableFuture<T>> reader, ToLongFunction<T> handlingReader) {
+        return startCall().readVersion(reader, handlingReader, 0, 0);
     }
 
     private <T> CompletableFuture<T> readVersion(

@@ -9,9 +9,13 @@ import java.util.function.IntFunction;
 import java.util.stream.Stream;
 import org.gridmarket.core.network.ScheduledLimit;
 import org.gridmarket.protocol.LimitViewCodec;
+import org.gridmarket.protocol.control.ChangeResponse;
 import org.gridmarket.protocol.control.ControlGrpc;
+import org.gridmarket.protocol.control.GetVersionRequest;
 import org.gridmarket.protocol.v1.ChangeRecord;
 import org.gridmarket.protocol.v1.ChangeServiceGrpc;
+import org.gridmarket.protocol.v1.GetVersionsRequest;
+import org.gridmarket.protocol.v1.GetVersionsResponse;
 import org.gridmarket.protocol.v1.ListChangesRequest;
 import org.gridmarket.protocol.v1.ListChangesResponse;
 import org.gridmarket.protocol.v1.ListLimitsRequest;
@@ -49,6 +53,44 @@ public final class ChangeQueries {
                             .toList();
                     return changes.subList(Math.max(0, changes.size() - request.getMaxCount()), changes.size());
                 });
+    }
+
+    /** Returns the version that the parameters and the tokens had at the start of {@code origin}. */
+    public CompletableFuture<Long> readControlVersion(ChangeOrigin origin) {
+        return origin.readVersion(
+                        ageMillis -> routing.callAnyNode(new UnaryRequest<>(
+                                token,
+                                ControlGrpc.getGetVersionMethod(),
+                                GetVersionRequest.newBuilder()
+                                        .setAgeMillis(ageMillis)
+                                        .build())),
+                        ChangeResponse::getHandlingMillis)
+                .thenApply(ChangeResponse::getControlVersion);
+    }
+
+    /** Returns the version that {@code marketId} had at the start of {@code origin}. */
+    public CompletableFuture<Long> readMarketVersion(String marketId, ChangeOrigin origin) {
+        ChangeOrigin started = origin.startCall();
+        GetVersionsRequest request =
+                GetVersionsRequest.newBuilder().addMarketIds(marketId).build();
+        return routing.callMarketShard(
+                token,
+                marketId,
+                shardId -> started.readVersion(
+                                ageMillis -> queries.callShard(
+                                        shardId,
+                                        ChangeServiceGrpc.getGetVersionsMethod(),
+                                        id -> request.toBuilder()
+                                                .setShardId(id)
+                                                .setAgeMillis(ageMillis)
+                                                .build()),
+                                GetVersionsResponse::getHandlingMillis)
+                        .thenApply(response -> {
+                            if (response.getMarketMoved()) {
+                                throw new MarketMovedException("market '" + marketId + "' is moving to another shard");
+                            }
+                            return response.getVersionsByMarketIdOrDefault(marketId, 0);
+                        }));
     }
 
     /** Returns the limits whose id starts with {@code limitIdPrefix}, by market id. */

@@ -10,9 +10,7 @@ import java.util.function.Consumer;
 import org.gridmarket.core.order.Command;
 import org.gridmarket.core.view.Quote;
 import org.gridmarket.protocol.access.DeviceScope;
-import org.gridmarket.protocol.control.ChangeResponse;
 import org.gridmarket.protocol.control.ControlGrpc;
-import org.gridmarket.protocol.control.GetVersionRequest;
 import org.gridmarket.protocol.control.MaintenanceGrpc;
 import org.gridmarket.protocol.v1.OperationProto;
 import org.jspecify.annotations.Nullable;
@@ -200,15 +198,7 @@ public final class GridClient implements AutoCloseable {
         OperationProto.ChangeHeader header = changeOptions.createHeader();
         CompletableFuture<Long> version = header.hasSeenVersion()
                 ? CompletableFuture.completedFuture(header.getSeenVersion())
-                : origin.readVersion(
-                                ageMillis -> routing.callAnyNode(new UnaryRequest<>(
-                                        token,
-                                        ControlGrpc.getGetVersionMethod(),
-                                        GetVersionRequest.newBuilder()
-                                                .setAgeMillis(ageMillis)
-                                                .build())),
-                                ChangeResponse::getHandlingMillis)
-                        .thenApply(ChangeResponse::getControlVersion);
+                : getChangeQueries().readControlVersion(origin);
         return version.thenApply(seenVersion -> {
             origin.checkNotAbandoned();
             return header.toBuilder().setSeenVersion(seenVersion).build();

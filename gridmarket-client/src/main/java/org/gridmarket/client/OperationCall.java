@@ -1,5 +1,7 @@
 package org.gridmarket.client;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import io.grpc.MethodDescriptor;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -43,6 +45,10 @@ final class OperationCall {
     private final ChangeOrigin origin;
     private final ChangeHeader header;
     private final List<Operation> operations;
+
+    /** Each operation's position among those of its market. With other content, a reused key then fails and skips nothing. */
+    private final int[] marketPositions;
+
     private final Map<String, MarketState> statesByMarketId = new ConcurrentHashMap<>();
     private final SortedMap<Integer, Operation.Publication> outdatedByIndex = new ConcurrentSkipListMap<>();
 
@@ -58,10 +64,20 @@ final class OperationCall {
         origin = options.origin().startCall();
         this.operations = List.copyOf(operations);
         header = options.createHeader();
+        Multiset<String> marketIds = HashMultiset.create();
+        marketPositions = this.operations.stream()
+                .mapToInt(operation ->
+                        operation instanceof Operation.OnMarket onMarket ? marketIds.add(onMarket.marketId(), 1) : 0)
+                .toArray();
     }
 
     CompletableFuture<List<Operation.Publication>> applyByRoutingTable() {
-        Queue<Integer> unapplied = new ConcurrentLinkedQueue<>(listIndexes());
+        return applyByRoutingTable(listIndexes());
+    }
+
+    /** Applies the operations at {@code indexes}. The parts of a call must keep the order of each market's operations. */
+    CompletableFuture<List<Operation.Publication>> applyByRoutingTable(List<Integer> indexes) {
+        Queue<Integer> unapplied = new ConcurrentLinkedQueue<>(indexes);
         return callWithTable(table -> {
             Map<Integer, List<Integer>> indexesByShardId = groupByShard(unapplied, table);
             return Futures.gather(
@@ -235,7 +251,7 @@ final class OperationCall {
     private OperationProto.Operation encodeOperation(int index) {
         Operation operation = operations.get(index);
         OperationProto.Operation message = OperationCodec.encode(operation);
-        ChangeHeader.Builder operationHeader = header.toBuilder().setIndex(index);
+        ChangeHeader.Builder operationHeader = header.toBuilder().setIndex(marketPositions[index]);
         MarketState state = statesByMarketId.get(message.getMarketId());
         if (state != null && needsVersion(operation)) {
             operationHeader.setSeenVersion(state.version());

@@ -75,25 +75,32 @@ final class ConfirmRecoveryCommand extends ClusterAction {
     private static void printMarkets(PrintWriter output, GridClient client, Map<String, Integer> epochsByMarketId) {
         List<String> restrictedLines = new ArrayList<>();
         List<String> unrestrictedIds = new ArrayList<>();
+        List<String> retiredIds = new ArrayList<>();
         for (List<String> marketIds :
                 Iterables.partition(new TreeSet<>(epochsByMarketId.keySet()), MAX_CONCURRENT_QUERIES)) {
             new TreeMap<>(Futures.await(Futures.gather(marketIds, client.getQueries()::getMarket)))
                     .forEach((marketId, market) -> {
-                        if (market.scheduledLimits().isEmpty() && market.marginWatts() == 0) {
+                        if (market.overview().retired()) {
+                            retiredIds.add(marketId);
+                        } else if (market.scheduledLimits().isEmpty() && market.marginWatts() == 0) {
                             unrestrictedIds.add(marketId);
                         } else {
                             restrictedLines.addAll(describeMarket(market));
                         }
                     });
         }
-        if (!unrestrictedIds.isEmpty()) {
-            output.println("Markets that will trade up to their ratings, with no limit and no margin:");
-            Iterables.partition(unrestrictedIds, IDS_PER_LINE)
-                    .forEach(ids -> output.println("  " + String.join(" ", ids)));
-        }
+        printIds(output, "Retired markets:", retiredIds);
+        printIds(output, "Markets that will trade up to their ratings, with no limit and no margin:", unrestrictedIds);
         if (!restrictedLines.isEmpty()) {
             output.println("Markets with a limit or a margin:");
             restrictedLines.forEach(output::println);
+        }
+    }
+
+    private static void printIds(PrintWriter output, String heading, List<String> marketIds) {
+        if (!marketIds.isEmpty()) {
+            output.println(heading);
+            Iterables.partition(marketIds, IDS_PER_LINE).forEach(ids -> output.println("  " + String.join(" ", ids)));
         }
     }
 

@@ -1,6 +1,7 @@
 package org.gridmarket.cli.operator;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.collect.Lists;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.ConnectException;
@@ -12,32 +13,45 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import org.gridmarket.client.ClusterFile;
+import org.gridmarket.client.Futures;
 import org.gridmarket.core.InvalidInputException;
 import org.gridmarket.gateway.http.Json;
 import org.jspecify.annotations.Nullable;
 
-/** A blocking client of the HTTP API. It uses the first node that accepts a connection. */
+/** A blocking client of the HTTP API. It stays with the first node that responds, until that refuses a connection. */
 final class ApiClient {
     private static final String JSON = "application/json";
     private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(3);
     private static final Duration RESPONSE_TIMEOUT = Duration.ofSeconds(45);
 
+    /** A node that has not responded by then may be stopped, so the next one is probed too. */
+    private static final long PROBE_INTERVAL_MILLIS = 300;
+
     private final HttpClient httpClient;
     private final List<String> nodeUrls;
     private final String token;
+    private @Nullable String selectedUrl;
 
     ApiClient(ClusterFile cluster, String token) {
         this.httpClient = cluster.createHttpClientBuilder()
                 .connectTimeout(CONNECT_TIMEOUT)
                 .build();
-        this.nodeUrls = cluster.nodes().stream().map(ClusterFile.Node::httpUrl).toList();
+        this.nodeUrls = new ArrayList<>(Lists.transform(cluster.nodes(), ClusterFile.Node::httpUrl));
+        // Nodes are often listed by site, and all nodes of a site fail together.
+        Collections.shuffle(nodeUrls.subList(Math.min(1, nodeUrls.size()), nodeUrls.size()));
         this.token = token;
     }
 
@@ -67,20 +81,6 @@ final class ApiClient {
 
     JsonNode get(String target) {
         return call("GET", target, null);
-    }
-
-    /** Returns the ETag of the resource {@code target}. */
-    String readVersion(String target) {
-        try {
-            HttpResponse<InputStream> response = send("GET", target, null, Map.of("Accept", JSON));
-            response.body().close();
-            return response.headers()
-                    .firstValue("ETag")
-                    .orElseThrow(
-                            () -> new ApiException("GET " + target + " returned no ETag; upgrade the cluster first"));
-        } catch (IOException exception) {
-            throw new ApiException("GET " + target + " failed: " + exception);
-        }
     }
 
     JsonNode call(String method, String target, @Nullable Object body) {
@@ -125,18 +125,52 @@ final class ApiClient {
     }
 
     private HttpResponse<InputStream> sendToAnyNode(HttpRequest.Builder request, String target) throws IOException {
-        for (String nodeUrl : nodeUrls) {
-            try {
-                return httpClient.send(
-                        request.uri(URI.create(nodeUrl + target)).build(), HttpResponse.BodyHandlers.ofInputStream());
-            } catch (ConnectException | HttpConnectTimeoutException exception) {
-                // The request was not sent, so trying the next node cannot repeat it.
-            } catch (InterruptedException exception) {
-                Thread.currentThread().interrupt();
-                throw new IOException("interrupted", exception);
+        try {
+            if (selectedUrl != null) {
+                try {
+                    return sendToNode(request, selectedUrl + target);
+                } catch (ConnectException | HttpConnectTimeoutException exception) {
+                    // The request was not sent, so trying another node cannot repeat it.
+                }
+            }
+            selectedUrl = findRespondingNode();
+            return sendToNode(request, selectedUrl + target);
+        } catch (InterruptedException exception) {
+            Thread.currentThread().interrupt();
+            throw new IOException("interrupted", exception);
+        }
+    }
+
+    private HttpResponse<InputStream> sendToNode(HttpRequest.Builder request, String url)
+            throws IOException, InterruptedException {
+        return httpClient.send(request.uri(URI.create(url)).build(), HttpResponse.BodyHandlers.ofInputStream());
+    }
+
+    /** The kernel accepts connections for a stopped node too, so only a response shows that a node runs. */
+    private String findRespondingNode() throws InterruptedException {
+        record Probe(String url, @Nullable Throwable failure) {}
+        BlockingQueue<Probe> completed = new LinkedBlockingQueue<>();
+        List<CompletableFuture<?>> started = new ArrayList<>();
+        List<String> failures = new ArrayList<>();
+        while (failures.size() < nodeUrls.size()) {
+            if (started.size() < nodeUrls.size()) {
+                String url = nodeUrls.get(started.size());
+                HttpRequest request = HttpRequest.newBuilder(URI.create(url + "/healthz"))
+                        .timeout(RESPONSE_TIMEOUT)
+                        .build();
+                started.add(httpClient
+                        .sendAsync(request, HttpResponse.BodyHandlers.discarding())
+                        .whenComplete((response, failure) -> completed.add(new Probe(url, failure))));
+            }
+            Probe probe = completed.poll(PROBE_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+            if (probe != null) {
+                if (probe.failure() == null) {
+                    return probe.url();
+                }
+                failures.add(probe.url() + " (" + Futures.unwrap(probe.failure()) + ")");
             }
         }
-        throw new ApiException("no node accepts connections at " + nodeUrls);
+        throw new ApiException("no node responds: " + String.join(", ", failures));
     }
 
     private static String encodeComponent(String text) {

@@ -1,6 +1,7 @@
 package org.gridmarket.cli.operator;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import java.io.IOException;
 import java.io.InputStreamReader;
 import java.io.PrintWriter;
@@ -9,6 +10,8 @@ import java.nio.charset.StandardCharsets;
 import java.util.Objects;
 import java.util.concurrent.Callable;
 import org.gridmarket.cli.cluster.ClusterOption;
+import org.gridmarket.cli.options.Invocation;
+import org.gridmarket.client.ChangeOrigin;
 import org.gridmarket.client.ClientException;
 import org.gridmarket.client.ClusterFile;
 import org.gridmarket.client.GridClient;
@@ -40,11 +43,15 @@ abstract class ApiCommand implements Callable<Integer> {
     @Option(names = "--json", description = "Prints the API's JSON response.")
     boolean printsJson;
 
+    CommandStart commandStart;
+
     /** Runs the command, and returns false for exit code 1. */
     abstract boolean execute(ApiClient api) throws InterruptedException;
 
     @Override
     public final Integer call() throws InterruptedException {
+        long startupMillis = ((Invocation) spec.root().userObject()).getStartupMillis();
+        commandStart = new CommandStart(ChangeOrigin.ofAge(startupMillis), startupMillis);
         ClusterFile cluster = clusterOption.readClusterFile();
         ApiClient api = new ApiClient(cluster, selectToken(cluster));
         try {
@@ -83,6 +90,12 @@ abstract class ApiCommand implements Callable<Integer> {
     final boolean printResponse(JsonNode response) {
         spec.commandLine().getOut().print(printsJson ? Json.encode(response) + "\n" : TextRenderer.render(response));
         return !response.path("status").asText().equals("refused");
+    }
+
+    /** Prints {@code status} in place of the empty {@code response} of a write, and returns true. */
+    final boolean printStatus(JsonNode response, String status) {
+        return printResponse(
+                printsJson ? response : JsonNodeFactory.instance.objectNode().put("status", status));
     }
 
     final void printWarning(String message) {

@@ -33,7 +33,7 @@ abstract class CapacityCommand extends ChangeCommand {
         while (!isEffective(change, version) && System.nanoTime() - deadlineNanos < 0) {
             Thread.sleep(POLL_INTERVAL_MILLIS);
             change.remove("overload");
-            change.setAll((ObjectNode) api.get(formatVersionPath(marketId)));
+            change.setAll((ObjectNode) readChangeStatus(api, marketId));
         }
         // The printed version must be that of the printed limits, since the operator may send it as --if-match.
         change.put("requestedVersion", version);

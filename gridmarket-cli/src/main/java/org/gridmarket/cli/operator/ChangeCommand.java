@@ -9,11 +9,8 @@ import org.gridmarket.protocol.change.ChangeHeaders;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
-/** A command that writes. It sends an idempotency key and, where the write overwrites a value, the version that it has read. */
+/** A command that writes. It sends an idempotency key and, where the write overwrites a value, the version of its start. */
 abstract class ChangeCommand extends ApiCommand {
-    /** Unlike the parameters, the list of tokens is read from the leader of the control shard. */
-    static final String CONTROL_VERSION_PATH = "/v1/tokens";
-
     @Option(names = "--reason", paramLabel = "TEXT", description = "Why, for the record that 'changes' lists.")
     private String reason = "";
 
@@ -30,25 +27,26 @@ abstract class ChangeCommand extends ApiCommand {
     @Nullable
     Long seenVersion;
 
-    /** @param versionPath the resource whose present version is sent in the absence of --if-match, or null to send none */
-    final JsonNode sendChange(
-            ApiClient api, String method, String path, @Nullable Object body, @Nullable String versionPath) {
-        String entityTag = seenVersion == null && versionPath != null ? api.readVersion(versionPath) : null;
-        return sendChangeWithTag(api, method, path, body, entityTag);
+    /** Returns the value of --if-match, or else the version that {@code marketId} had when the command started. */
+    final long readMarketVersion(ApiClient api, String marketId) {
+        return seenVersion != null ? seenVersion : commandStart.readVersion(api, marketId);
     }
 
-    /** @param entityTag the ETag that is sent in the absence of --if-match, or null to send none */
-    final JsonNode sendChangeWithTag(
-            ApiClient api, String method, String path, @Nullable Object body, @Nullable String entityTag) {
+    /** As {@link #readMarketVersion}, for the parameters and the tokens. */
+    final long readControlVersion(ApiClient api) {
+        return seenVersion != null ? seenVersion : commandStart.readVersion(api, null);
+    }
+
+    /** @param version is sent as If-Match unless it is null */
+    final JsonNode sendChange(
+            ApiClient api, String method, String path, @Nullable Object body, @Nullable Long version) {
         if (!idempotencyKey.matches("[!-~]+")) {
             throw new InvalidInputException(
                     "--idempotency-key '" + idempotencyKey + "' is invalid: expected ASCII characters without spaces");
         }
         Map<String, String> headers = new HashMap<>(Map.of("Idempotency-Key", idempotencyKey));
-        if (seenVersion != null) {
-            headers.put("If-Match", "\"" + seenVersion + "\"");
-        } else if (entityTag != null) {
-            headers.put("If-Match", entityTag);
+        if (version != null) {
+            headers.put("If-Match", "\"" + version + "\"");
         }
         try {
             String query = reason.isEmpty() ? "" : ApiClient.formatQuery(Map.of("reason", reason));
@@ -59,11 +57,15 @@ abstract class ChangeCommand extends ApiCommand {
         }
     }
 
-    static String formatVersionPath(String marketId) {
-        return ApiClient.formatPath("markets", marketId, "change");
+    /** Returns the present version and status of the changes of {@code marketId}. */
+    static JsonNode readChangeStatus(ApiClient api, String marketId) {
+        return api.get(ApiClient.formatPath("markets", marketId, "change"));
     }
 
     final ChangeOptions getChangeOptions() {
-        return ChangeOptions.DEFAULTS.withIdempotencyKey(idempotencyKey).withReason(reason);
+        return ChangeOptions.DEFAULTS
+                .withIdempotencyKey(idempotencyKey)
+                .withReason(reason)
+                .withOrigin(commandStart.origin());
     }
 }

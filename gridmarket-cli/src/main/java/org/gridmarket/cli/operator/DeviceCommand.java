@@ -35,17 +35,10 @@ public final class DeviceCommand {
         @Parameters(paramLabel = "DEVICE", description = "The device id.")
         String deviceId;
 
-        /** An aggregator cannot read a market, so the node reads the version for it. */
-        static @Nullable String findVersionPath(ApiClient api, String feederId) {
-            return api.get("/v1/caller").path("role").asText().equals("aggregator")
-                    ? null
-                    : formatVersionPath(feederId);
-        }
-
-        final boolean sendToDevice(ApiClient api, String method, @Nullable Object body) {
+        final JsonNode sendToDevice(ApiClient api, String method, @Nullable Object body) {
             String path = ApiClient.formatPath("devices", deviceId);
             String feederId = api.get(path).path("feederId").asText();
-            return printResponse(sendChange(api, method, path, body, findVersionPath(api, feederId)));
+            return sendChange(api, method, path, body, readMarketVersion(api, feederId));
         }
     }
 
@@ -113,12 +106,14 @@ public final class DeviceCommand {
                     minPowerKw,
                     "aggregatorId",
                     aggregatorId));
-            return printResponse(sendChange(
-                    api,
-                    "POST",
-                    ApiClient.formatPath("markets", feederId, "devices"),
-                    Map.of("devices", List.of(device)),
-                    findVersionPath(api, feederId)));
+            return printStatus(
+                    sendChange(
+                            api,
+                            "POST",
+                            ApiClient.formatPath("markets", feederId, "devices"),
+                            Map.of("devices", List.of(device)),
+                            readMarketVersion(api, feederId)),
+                    "enrolled");
         }
     }
 
@@ -203,7 +198,7 @@ public final class DeviceCommand {
 
         @Override
         boolean execute(ApiClient api) {
-            return sendToDevice(
+            return printResponse(sendToDevice(
                     api,
                     "PATCH",
                     ApiClient.collectFields(
@@ -214,7 +209,7 @@ public final class DeviceCommand {
                             "minPowerKw",
                             minPowerKw,
                             "aggregatorId",
-                            aggregatorId));
+                            aggregatorId)));
         }
     }
 
@@ -222,7 +217,7 @@ public final class DeviceCommand {
     static final class Remove extends DeviceChange {
         @Override
         boolean execute(ApiClient api) {
-            return sendToDevice(api, "DELETE", null);
+            return printStatus(sendToDevice(api, "DELETE", null), "removed");
         }
     }
 }

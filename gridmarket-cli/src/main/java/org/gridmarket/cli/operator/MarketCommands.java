@@ -62,13 +62,17 @@ public final class MarketCommands {
                             "--remove takes no power and no period; add a limit in a command of its own");
                 }
                 String path = ApiClient.formatPath("markets", marketId, "limits", removedId);
-                return awaitEffective(api, marketId, sendChange(api, "DELETE", path, null, null));
+                return awaitEffective(api, marketId, sendChange(api, "DELETE", path, null, seenVersion));
             }
             String path = ApiClient.formatPath("markets", marketId, "limits");
             if (body.isEmpty()) {
                 return printResponse(api.get(path));
             }
-            JsonNode response = sendChange(api, "POST", path, body, null);
+            // A limit within the rating lifts nothing, and --replace needs a version that the operator has seen.
+            Long version = aboveRating != null && replace == null
+                    ? Long.valueOf(readMarketVersion(api, marketId))
+                    : seenVersion;
+            JsonNode response = sendChange(api, "POST", path, body, version);
             if (!response.path("lowerLimitIds").isEmpty()) {
                 printWarning("the lower limits " + response.path("lowerLimitIds")
                         + " still apply in its period; to lift one, run 'gridmarket limit MARKET --remove LIMIT_ID'");
@@ -91,7 +95,7 @@ public final class MarketCommands {
             return awaitEffective(
                     api,
                     marketId,
-                    sendChange(api, "POST", path, Map.of("marginKw", marginKw), formatVersionPath(marketId)));
+                    sendChange(api, "POST", path, Map.of("marginKw", marginKw), readMarketVersion(api, marketId)));
         }
     }
 
@@ -105,7 +109,7 @@ public final class MarketCommands {
             return printResponse(
                     overrides.isEmpty()
                             ? api.get("/v1/parameters")
-                            : sendChange(api, "PATCH", "/v1/parameters", overrides, CONTROL_VERSION_PATH));
+                            : sendChange(api, "PATCH", "/v1/parameters", overrides, readControlVersion(api)));
         }
     }
 }

@@ -38,7 +38,7 @@ public final class MeasureCommand extends ApiCommand {
 
     @Override
     boolean execute(ApiClient api) {
-        String measuredTime = time == null ? api.get("/v1/clock").path("time").asText() : time;
+        String measuredTime = time == null ? commandStart.readMarketTime(api).toString() : time;
         List<Map<String, Object>> measurements = powerKwByMarketId.entrySet().stream()
                 .map(flow -> ApiClient.collectFields(
                         "marketId", flow.getKey(), "time", measuredTime, "powerKw", flow.getValue()))

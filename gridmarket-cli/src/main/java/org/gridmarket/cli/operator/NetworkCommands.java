@@ -48,7 +48,7 @@ public final class NetworkCommands {
                     ApiClient.collectFields("marketId", marketId, "parentId", parentId, "kind", kind);
             body.putAll(Map.of("importLimitKw", importKw, "exportLimitKw", exportKw));
             body.put("baseLoad", UploadCommands.listLoads(loadKwByStart, api));
-            return printResponse(sendChange(api, "POST", "/v1/markets", body, null));
+            return printStatus(sendChange(api, "POST", "/v1/markets", body, seenVersion), "added");
         }
     }
 
@@ -67,7 +67,8 @@ public final class NetworkCommands {
         boolean execute(ApiClient api) throws InterruptedException {
             Map<String, Object> body = ApiClient.collectFields("importLimitKw", importKw, "exportLimitKw", exportKw);
             String path = ApiClient.formatPath("markets", marketId);
-            return awaitEffective(api, marketId, sendChange(api, "PATCH", path, body, formatVersionPath(marketId)));
+            return awaitEffective(
+                    api, marketId, sendChange(api, "PATCH", path, body, readMarketVersion(api, marketId)));
         }
     }
 
@@ -83,7 +84,14 @@ public final class NetworkCommands {
         boolean execute(ApiClient api) throws InterruptedException {
             String path = ApiClient.formatPath("markets", marketId);
             return awaitEffective(
-                    api, marketId, sendChange(api, "DELETE", path, Map.of("cancelOrders", cancelOrders), null));
+                    api,
+                    marketId,
+                    sendChange(
+                            api,
+                            "DELETE",
+                            path,
+                            Map.of("cancelOrders", cancelOrders),
+                            readMarketVersion(api, marketId)));
         }
     }
 
@@ -131,31 +139,40 @@ public final class NetworkCommands {
         boolean execute(ApiClient api) throws InterruptedException {
             String path = ApiClient.formatPath("markets", feederId, "switch");
             if (step.confirm) {
-                return printResponse(
-                        sendChangeWithTag(api, "POST", path + "/confirm", null, readCheckedTag(api, path)));
+                return printResponse(sendChange(api, "POST", path + "/confirm", null, readCheckedVersion(api, path)));
             } else if (step.abandon) {
-                sendChangeWithTag(api, "DELETE", path, null, readCheckedTag(api, path));
+                sendChange(api, "DELETE", path, null, readCheckedVersion(api, path));
                 return awaitStatus(api, path, "none");
             } else if (parentId != null) {
-                sendChange(api, "POST", path, Map.of("parentId", parentId), null);
+                sendChange(api, "POST", path, Map.of("parentId", parentId), readMarketVersion(api, feederId));
                 return awaitStatus(api, path, "reserved");
             }
             return printResponse(api.get(path));
         }
 
-        /** Returns the ETag of a state with no open switch to another parent than --to, or null without that option. */
-        private @Nullable String readCheckedTag(ApiClient api, String path) {
+        /** Returns the version of a state with no open switch to another parent than --to, or only --if-match without that option. */
+        private @Nullable Long readCheckedVersion(ApiClient api, String path) {
+            // The version precedes the checks, so a switch that begins after them outdates it.
+            long version = readMarketVersion(api, feederId);
             if (parentId == null) {
-                return null;
+                // Sending the version would permit the end of another token's switch.
+                if (seenVersion == null
+                        && readChangeStatus(api, feederId)
+                                        .path("requestedVersion")
+                                        .asLong()
+                                != version) {
+                    throw new InvalidInputException(
+                            "the change did not execute, because feeder '" + feederId
+                                    + "' changed during the command; read its switch, and repeat the command if it is still needed");
+                }
+                return seenVersion;
             }
-            // The tag precedes the check, so a switch that begins after the check outdates it.
-            String entityTag = api.readVersion(path);
             String openParentId = api.get(path).path("newParentId").asText(parentId);
             if (!openParentId.equals(parentId)) {
                 throw new InvalidInputException("feeder '" + feederId + "' has an open switch to '" + openParentId
                         + "', not to '" + parentId + "'");
             }
-            return entityTag;
+            return version;
         }
 
         private boolean awaitStatus(ApiClient api, String path, String status) throws InterruptedException {

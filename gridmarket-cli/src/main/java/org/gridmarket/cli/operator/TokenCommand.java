@@ -76,7 +76,7 @@ public final class TokenCommand {
                     "name", name, "role", role, "deviceIdPrefixes", prefixes, "expiresAt", expiresAt);
             token.putAll(ApiClient.collectFields("aggregatorId", aggregatorId, "deviceQuota", deviceQuota));
             token.putAll(ApiClient.collectFields("serviceLevels", serviceLevels, "permissions", permissions));
-            return printResponse(sendChange(api, "POST", "/v1/tokens", token, CONTROL_VERSION_PATH));
+            return printResponse(sendChange(api, "POST", "/v1/tokens", token, readControlVersion(api)));
         }
     }
 
@@ -96,7 +96,7 @@ public final class TokenCommand {
         @Override
         boolean execute(ApiClient api) {
             JsonNode response =
-                    sendChange(api, "DELETE", ApiClient.formatPath("tokens", name), null, CONTROL_VERSION_PATH);
+                    sendChange(api, "DELETE", ApiClient.formatPath("tokens", name), null, readControlVersion(api));
             JsonNode unconfirmedIds = response.path("unconfirmedNodeIds");
             if (!unconfirmedIds.isEmpty()) {
                 printWarning("token '" + name + "' is revoked, but nodes " + unconfirmedIds

@@ -102,7 +102,11 @@ public final class UploadCommands {
             Object body = ApiClient.collectFields(
                     field, values, "issuedAt", issueTime == null ? null : issueTime.toInstant());
             return sendChange(
-                    api, "POST", ApiClient.formatPath("markets", market, resource), body, formatVersionPath(market));
+                    api,
+                    "POST",
+                    ApiClient.formatPath("markets", market, resource),
+                    body,
+                    readMarketVersion(api, market));
         }
 
         private boolean uploadFile(GridClient client, Path path) throws InterruptedException {

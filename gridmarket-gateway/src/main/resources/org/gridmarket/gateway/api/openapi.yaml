@@ -535,6 +535,20 @@ paths:
           content:
             application/json: {schema: {$ref: "#/components/schemas/Changes"}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/changes/version:
+    get:
+      operationId: getVersion
+      summary: Returns the version that applied when a program's call began, for If-Match.
+      description: Repeat the request if its round trip exceeds handlingMillis by over 100 ms, since the age was then out of date.
+      parameters:
+        - {name: marketId, in: query, schema: {type: string}, description: "Default: the parameters and the tokens."}
+        - {name: ageMillis, in: query, schema: {type: integer, minimum: 0, maximum: 86400000, default: 0}, description: "The real time since the call began."}
+      responses:
+        "200":
+          description: Success.
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/Version"}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/markets/{marketId}/margin:
     parameters:
       - {name: marketId, in: path, required: true, schema: {type: string}}
@@ -1150,6 +1164,12 @@ components:
         curtailedKwh: {type: number}
         amountGbp: {type: number}
         releaseMarginGbp: {type: number, description: The value of released and curtailed energy above its refunds.}
+    Version:
+      type: object
+      required: [version, handlingMillis]
+      properties:
+        version: {type: integer}
+        handlingMillis: {type: integer, description: "The time for which the node held the request. It has added that to ageMillis."}
     Clock:
       type: object
       required: [time, speed]

@@ -63,15 +63,16 @@ export function postJson(path, body) {
  * @param {"POST" | "DELETE"} method
  * @param {string} path
  * @param {object} body
+ * @param {Record<string, string>} conditions further headers
  */
-export function sendChange(method, path, body) {
+export function sendChange(method, path, body, conditions = {}) {
   // Unlike randomUUID, this also exists in a page that a proxy serves over plain HTTP.
   const key = crypto.getRandomValues(new Uint32Array(4)).join("-");
   const send = () =>
     sendRequest(
       path,
       { method, body: JSON.stringify(body), signal: AbortSignal.timeout(WRITE_TIMEOUT_MILLIS) },
-      { "Idempotency-Key": key },
+      { "Idempotency-Key": key, ...conditions },
     );
   return send().catch((error) => (isOutcomeUnknown(error) ? send() : Promise.reject(error)));
 }

@@ -108,6 +108,7 @@ function submitLimit(event) {
 async function addLimit() {
   /** @type {Limits} */
   const schedule = await getJson(getLimitsPath());
+  const version = schedule.requestedVersion;
   const ratingsKw = { import: schedule.normalImportLimitKw, export: schedule.normalExportLimitKw };
   /** @type {Record<string, string | boolean | undefined>} */
   const body = { start: readInstant("limit-start"), end: readInstant("limit-end"), reason: readReason() };
@@ -122,7 +123,8 @@ async function addLimit() {
       body.aboveRating = true;
     }
   }
-  return sendChange("POST", getLimitsPath(), body);
+  // The confirmation covers only the ratings that it showed, also if the request is delayed or repeated.
+  return sendChange("POST", getLimitsPath(), body, body.aboveRating ? { "If-Match": `"${version}"` } : {});
 }
 
 /** @param {string} limitId */

@@ -40,6 +40,7 @@ interface ChangeStatus {
 }
 
 interface Limits extends ChangeStatus {
+  requestedVersion: number;
   normalImportLimitKw: number;
   normalExportLimitKw: number;
   limits: Limit[];

@@ -30,9 +30,11 @@ import org.gridmarket.client.ClientException;
 import org.gridmarket.client.ClientOptions;
 import org.gridmarket.client.Futures;
 import org.gridmarket.client.GridClient;
+import org.gridmarket.client.Operations;
 import org.gridmarket.control.StatusReports;
 import org.gridmarket.control.rebalancing.MarketMover;
 import org.gridmarket.core.InputBounds;
+import org.gridmarket.core.InvalidInputException;
 import org.gridmarket.core.config.Parameter;
 import org.gridmarket.core.market.Operation;
 import org.gridmarket.core.network.Device;
@@ -192,6 +194,44 @@ class ChangeOrderTest {
                     .applyAll(List.of(limit, new Operation.RemoveLimit(feederId, limit.limitId())))
                     .join();
         }
+    }
+
+    @Test
+    void lastBatchOfAnImportDoesNotRestoreADeviceThatWasRemovedDuringTheFirst() throws InterruptedException {
+        List<Device> devices = IntStream.rangeClosed(0, 2048)
+                .mapToObj(index -> createBattery("imported-" + index, "south-1"))
+                .toList();
+        operator.getOperations().enrolDevices(devices, false).join();
+        Obstruction obstruction = new Obstruction((method, headers) -> method.equals("GetVersions"), false);
+        try (GridClient client = GridClient.create(ClientOptions.of(cluster.getClusterFile())
+                .withChannelCustomizer(channel -> channel.intercept(obstruction)))) {
+            CompletableFuture<?> earlier = client.getOperations().enrolDevices(devices, false);
+            obstruction.firstFailure.await();
+            Thread.sleep(ORDERING_INTERVAL.toMillis());
+            operator.getOperations()
+                    .apply(new Operation.RemoveDevices("south-1", List.of("imported-2048")))
+                    .join();
+            Thread.sleep(ORDERING_INTERVAL.toMillis());
+            obstruction.active = false;
+
+            assertSuperseded(() -> Futures.await(earlier));
+        }
+    }
+
+    @Test
+    void reusedKeyDoesNotSkipOtherDevices() {
+        Operations withKey = operator.withChangeOptions(ChangeOptions.DEFAULTS.withIdempotencyKey("import"))
+                .getOperations();
+        withKey.enrolDevices(List.of(createBattery("first", FEEDER_ID), createBattery("second", "south-1")), false)
+                .join();
+
+        assertThatThrownBy(() -> Futures.await(withKey.enrolDevices(List.of(createBattery("third", "south-1")), false)))
+                .isInstanceOf(InvalidInputException.class)
+                .hasMessageContaining("key");
+    }
+
+    private static Device createBattery(String deviceId, String feederId) {
+        return new Device(deviceId, "home-" + deviceId, feederId, DeviceKind.BATTERY, 5000, 5000);
     }
 
     @Test

@@ -77,6 +77,19 @@ class OperatorApiTest {
     }
 
     @Test
+    void versionOfAnEarlierTimePrecedesAChange() {
+        long changedVersion = api.post(market + "/margin", "{'marginKw': 30}")
+                .get("requestedVersion")
+                .asLong();
+        String target = "/v1/changes/version?marketId=" + feederId;
+
+        assertThat(otherNode.get(target + "&ageMillis=60000").get("version").asLong())
+                .isLessThan(changedVersion);
+        api.call(400, "GET", target + "&ageMillis=-1", "");
+        api.call(404, "GET", target + "-unknown", "");
+    }
+
+    @Test
     void removalNamesOneLimit() {
         api.post(market + "/limits", "{'importLimitKw': 12}");
         String emergency = market + "/limits/"

@@ -1,0 +1,41 @@
+package org.gridmarket.cli.operator;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.time.Instant;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.gridmarket.client.ChangeOrigin;
+import org.gridmarket.client.Futures;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads the versions and the market time that applied when the operator started the command. A present value would cover the changes
+ * that were acknowledged while the command waited, and so permit it to reverse them.
+ */
+record CommandStart(ChangeOrigin origin, long startupMillis) {
+    /** Returns the version of {@code marketId}, or that of the parameters and tokens if it is null. */
+    long readVersion(ApiClient api, @Nullable String marketId) {
+        CompletableFuture<JsonNode> response = origin.readVersion(
+                ageMillis -> {
+                    Map<String, Object> query = ApiClient.collectFields("marketId", marketId, "ageMillis", ageMillis);
+                    return CompletableFuture.completedFuture(
+                            api.get("/v1/changes/version" + ApiClient.formatQuery(query)));
+                },
+                version -> version.path("handlingMillis").asLong());
+        return Futures.await(response).path("version").asLong();
+    }
+
+    Instant readMarketTime(ApiClient api) {
+        return Futures.await(origin.readVersion(
+                ageMillis -> {
+                    JsonNode clock = api.get("/v1/clock");
+                    double speed = clock.path("speed").asDouble();
+                    // At the speed of a fast simulated clock, the start of the JVM alone would make a measurement
+                    // stale.
+                    double marketAgeMillis = (ageMillis - startupMillis) * speed + startupMillis * Math.min(1, speed);
+                    return CompletableFuture.completedFuture(
+                            Instant.parse(clock.path("time").asText()).minusMillis((long) marketAgeMillis));
+                },
+                time -> 0));
+    }
+}
