@@ -104,6 +104,22 @@ the queue and the two late reads separately.
 From the third read on, the age includes the shorter of the last two transit times, so a slow link costs three reads. The accepted error fell from 250 to 100 ms, because
 with an unnoticed stall of 300 ms and the clocks' tolerance of 100 ms it exceeded the promised half second.
 
+### The command line read its version too late
+
+A command read the present version, and sent it as `If-Match`. With the first node stopped for 18 s, that read returned the version of a later change, and an explicit version also
+bypasses the stall probes. Seven kinds of command reversed an acknowledged change. Each batch of an import had the same error, since it was a call of its own.
+
+| Option | Why not |
+|---|---|
+| Fail a command whose read was slow | A failover would refuse commands that conflict with nothing |
+| Send the command's age with the write, and no version | A write that the network delays is then dated late, and may lower a margin |
+| Read the version through the Java client | Each command would start gRPC too |
+| **The client's dated read over HTTP (`/v1/changes/version`), from the start of the process** | Built |
+
+`measure` reads the clock in the same way. A command also probes the nodes, and uses the first that responds, since the kernel accepts connections for a stopped process. The probe alone would
+have hidden the bug from the test that found it, so `DelayedCommandTest` stalls the only node. The dashboard sends the version of the ratings that its confirmation showed, because its
+automatic repeat after a 503 was dated anew.
+
 ### Uploading 9,000 forecasts
 
 The aim was 10 s. Three nodes, each with all 9,312 markets, and the client shared four cores. Nearly 90% of a node's samples were in ticks, not in applying the forecasts: a change of a
