@@ -56,7 +56,7 @@ public final class ArrayColumn {
             int requiredLength = usedLength + length;
             // The arena is replaced only when it is nearly full or mostly empty, so that it rarely becomes garbage.
             if (arena.length < requiredLength + requiredLength / 8 || arena.length > requiredLength * 4) {
-                arena = Arrays.copyOf(arena, requiredLength + requiredLength * 2 / 5);
+                arena = IntArrayPool.resizeArray(arena, requiredLength + requiredLength * 3 / 10);
             }
         }
         usedLength += length;

@@ -50,8 +50,8 @@ public final class Table implements RowStore {
 
     /** Appends a row of zeros and returns its index. */
     public int appendRow() {
-        if (rowCount * columnCount == cells.length) {
-            cells = Arrays.copyOf(cells, (rowCount + rowCount / 5 + 4) * columnCount);
+        if ((rowCount + 1) * columnCount > cells.length) {
+            cells = IntArrayPool.resizeArray(cells, (rowCount + rowCount / 12 + 4) * columnCount);
         }
         return rowCount++;
     }
