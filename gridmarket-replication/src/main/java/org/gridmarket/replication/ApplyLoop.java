@@ -104,8 +104,7 @@ final class ApplyLoop {
             hasDeferredEntries = true;
             catchUp.copyIfBehindBy(deferralLimit, stateMachine.getMaxDeferredReplay());
             queue.waitForChange(DEFERRAL_POLL_NANOS);
-        } else {
-            catchUp.copyIfReplayIsSlow();
+        } else if (!catchUp.copyIfReplayIsSlow()) {
             if (!driver.restoreNewerSnapshot(queue.getLastPosition().index()) && !applyNextEntry(committed)) {
                 queue.waitForChange(DURABILITY_POLL_NANOS);
             }

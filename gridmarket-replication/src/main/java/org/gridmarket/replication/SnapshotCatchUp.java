@@ -75,15 +75,21 @@ final class SnapshotCatchUp {
         }
     }
 
-    /** Advances the copy of an executing replica, which tries again for as long as its backlog is long. */
-    void copyIfReplayIsSlow() throws IOException {
+    /**
+     * Advances the copy of an executing replica, which tries again for as long as its backlog is long.
+     *
+     * @return whether an attempt has ended. That can take seconds, after which a standby may have to defer
+     */
+    boolean copyIfReplayIsSlow() throws IOException {
         long lastIndex = queue.getLastPosition().index();
         if (attempt == null && estimateReplayNanos(lastIndex) > maxReplayNanos && System.nanoTime() - retryNanos >= 0) {
             startAttempt(lastIndex);
         }
-        if (attempt != null && tryFinishAttempt(attempt, maxReplayNanos / 2)) {
+        boolean hasEnded = attempt != null && tryFinishAttempt(attempt, maxReplayNanos / 2);
+        if (hasEnded) {
             retryNanos = System.nanoTime() + RETRY_DELAY_NANOS;
         }
+        return hasEnded;
     }
 
     private long estimateReplayNanos(long lastIndex) {

@@ -28,6 +28,7 @@ public final class ListStateMachine implements StateMachine<CompletableFuture<Lo
     volatile long applyCostNanos;
     volatile boolean batchesApply;
     volatile long maxDeferredEntries;
+    volatile boolean defersRestore;
     volatile Duration maxDeferredReplay = Duration.ofHours(1);
     volatile long deferredCopyBytesPerSecond = Long.MAX_VALUE;
     final AtomicInteger copyRateCheckCount = new AtomicInteger();
@@ -95,7 +96,7 @@ public final class ListStateMachine implements StateMachine<CompletableFuture<Lo
     @Override
     public long getMaxDeferredEntries(boolean needsRestore) {
         deferralCheckCount.incrementAndGet();
-        return maxDeferredEntries;
+        return needsRestore && defersRestore ? Integer.MAX_VALUE : maxDeferredEntries;
     }
 
     @Override

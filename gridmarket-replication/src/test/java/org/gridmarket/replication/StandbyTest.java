@@ -136,6 +136,22 @@ class StandbyTest extends ClusterFixture {
     }
 
     @Test
+    void defersLoadingASnapshotThatItCopiedWhileExecuting() {
+        int restoreCount = standby.restoreCount.get();
+        long index = cluster.getStatus("b").appliedIndex();
+        commitSlowValues();
+        standby.applyCostNanos = Duration.ofMillis(200).toNanos();
+        standby.defersRestore = true;
+
+        standby.maxDeferredEntries = 0;
+
+        cluster.waitFor(() -> cluster.getStatus("c").snapshotIndex() > index + MAX_DEFERRED_ENTRIES / 2);
+        int checkCount = standby.deferralCheckCount.get();
+        commitUntil(() -> standby.deferralCheckCount.get() > checkCount + 5);
+        assertThat(standby.restoreCount).hasValue(restoreCount);
+    }
+
+    @Test
     void resumesFromTheCopiedSnapshotAndThenTakesItsOwn() throws IOException {
         copySnapshots(2);
 
