@@ -79,7 +79,9 @@ final class ClientStream {
         for (int index = calls.size() - 1; index >= 0 && index < calls.size(); index--) {
             calls.get(index).runRound(intervalNanos);
         }
-        if (hasAnswer || readingPaused || nanosSinceResponse >= MAX_EVENT_DELAY_NANOS) {
+        // An answer that is due in this round will carry the events.
+        long maxDelayNanos = MAX_EVENT_DELAY_NANOS + (awaitsAnswer() ? intervalNanos : 0);
+        if (hasAnswer || readingPaused || nanosSinceResponse >= maxDelayNanos) {
             flush();
         }
     }

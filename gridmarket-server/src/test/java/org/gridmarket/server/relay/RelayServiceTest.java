@@ -106,6 +106,35 @@ class RelayServiceTest {
     }
 
     @Test
+    void eventsShareTheResponseOfAnAnswerThatIsDueInThisRound() {
+        intervalMillis = 500;
+        Client client = openClient(1);
+        TradeChannel channel = leaderStreams.get(0).channel;
+        client.responses.clear();
+
+        channel.sendResponse(RESULT.toByteString(), /* isAnswer= */ false);
+        client.sendBatches(1);
+        await().pollInterval(5, TimeUnit.MILLISECONDS).until(() -> countBatches() == 1);
+        channel.sendResponse(RESULT.toByteString(), /* isAnswer= */ true);
+
+        await().until(() -> client.countPayloads() == 2);
+        assertThat(client.responses).map(RelayResponse::getMessagesCount).containsExactly(2);
+    }
+
+    @Test
+    void eventsReachAClientWhoseRequestsAreNeverAnswered() {
+        Client client = openClient(1);
+
+        client.sendBatches(1);
+        leaderStreams.get(0).channel.sendResponse(RESULT.toByteString(), /* isAnswer= */ false);
+
+        await().pollInterval(1, TimeUnit.MILLISECONDS).until(() -> {
+            client.sendBatches(1);
+            return client.countPayloads() == 2;
+        });
+    }
+
+    @Test
     void roundStartsWhenEachActiveRelayHasDeliveredItsFrame() {
         intervalMillis = 1000;
         RelayService leader = servicesByNodeId.get("b");
