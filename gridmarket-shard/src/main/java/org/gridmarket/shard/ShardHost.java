@@ -246,10 +246,10 @@ public final class ShardHost implements AutoCloseable {
         double coreUtilization =
                 coreTimes.computeUtilizationSince(sampledCoreTimes).orElse(0);
         sampledCoreTimes = coreTimes;
-        node.standbyPolicy().takeSample(node.cpu().getUtilization(), coreUtilization, nowNanos);
         long commonMillis = (long) (node.clock().findMarketMillis().orElse(0) / clockSpeed);
         long commonNanos = node.time().getMonotonicNanos();
         boolean isSaturated = saturation.update(node.cpu().getUtilization(), coreUtilization, findMaxEntryWaitNanos());
+        node.standbyPolicy().takeSample(node.cpu().getUtilization(), coreUtilization, isSaturated, nowNanos);
         node.roundClock().update(node.cpu().getUtilization(), isSaturated, commonMillis, commonNanos);
     }
 

@@ -53,12 +53,14 @@ final class StandbyPolicy {
     /**
      * @param coreUtilization the busy share of the node's cores since the last sample, or 0 if it is unknown. It includes the kernel's
      *     network processing, steal time and other processes, which {@code processUtilization} does not.
+     * @param isSaturated whether the cell has long rounds. They lower the utilization to about the limit, around which the standby
+     *     would start and stop.
      */
-    void takeSample(double processUtilization, double coreUtilization, long nowNanos) {
+    void takeSample(double processUtilization, double coreUtilization, boolean isSaturated, long nowNanos) {
         standbyCpu.takeSample(nowNanos);
         otherApplyCpu.takeSample(nowNanos);
         meanCoreUtilization = CpuMeter.smoothUtilization(meanCoreUtilization, coreUtilization);
-        double utilization = computeUtilizationWithoutStandbys(processUtilization);
+        double utilization = isSaturated ? 1 : computeUtilizationWithoutStandbys(processUtilization);
         if (isBusy(utilization + RESTORE_UTILIZATION_MARGIN)) {
             restoreTimeNanos = nowNanos + RESTORE_DELAY_NANOS;
         }

@@ -12,6 +12,7 @@ class StandbyPolicyTest {
     private int coreCount = 1;
     private StandbyPolicy policy = new StandbyPolicy(60, coreCount, 0);
     private long nowNanos;
+    private boolean isSaturated;
 
     @Test
     void defersWhileTheOtherReplicasFillTheCore() {
@@ -77,6 +78,15 @@ class StandbyPolicyTest {
         assertThat(policy.shouldDefer(false)).isFalse();
     }
 
+    @Test
+    void defersWhileOnlyLongRoundsKeepTheLoadBelowTheLimit() {
+        isSaturated = true;
+        runLoad(20, 0.48, 0.3, 0.15, 0);
+
+        assertThat(policy.shouldDefer(false)).isTrue();
+        assertThat(policy.shouldDefer(true)).isTrue();
+    }
+
     private void runLoad(int seconds, double processShare, double otherApplyShare, double standbyShare) {
         runLoad(seconds, processShare, processShare, otherApplyShare, standbyShare);
     }
@@ -87,7 +97,7 @@ class StandbyPolicyTest {
             nowNanos += SECOND_NANOS;
             policy.recordApply(false, (long) (otherApplyShare * coreCount * SECOND_NANOS));
             policy.recordApply(true, (long) (standbyShare * coreCount * SECOND_NANOS));
-            policy.takeSample(processShare, coreShare, nowNanos);
+            policy.takeSample(processShare, coreShare, isSaturated, nowNanos);
         }
     }
 }
