@@ -83,9 +83,14 @@ public final class SupplyBalancer {
         return !balancers.isEmpty() && balancers.stream().noneMatch(SupplyBalancer::hasRemoteChild);
     }
 
-    /** Returns whether a parent of the tree on this shard has a recovery round, during which it passes no new share on. */
+    /**
+     * Returns whether a parent of the tree on this shard has a recovery round, during which no new share reaches its children, or may still
+     * open one for a new child.
+     */
     boolean isTreeRecovering() {
-        return listTreeBalancers.get().stream().anyMatch(SupplyBalancer::isRecovering);
+        return listTreeBalancers.get().stream()
+                .anyMatch(balancer ->
+                        balancer.isRecovering() || balancer.allowanceState.getRecoveryPhase() != RecoveryPhase.NONE);
     }
 
     private boolean hasRemoteChild() {
@@ -383,8 +388,9 @@ public final class SupplyBalancer {
             return new Round(nowMillis, true, SlotValues.copyOf(horizon.toEpochSlot(0), levelsWh), connected, true);
         }
         int minIntervalMillis = pace.isDeferring() ? BUSY_ROUND_INTERVAL_MILLIS : ROUND_INTERVAL_MILLIS;
-        // New curves can put the loads into different tranches, so they carry the level without a delay.
-        long intervalMillis = link.getPeriods().lastId() == roundPeriodId ? minIntervalMillis : 1;
+        // New curves can put the loads into different tranches, so they carry the level without a delay. A share round has balanced nothing.
+        boolean isUrgent = link.getPeriods().lastId() != roundPeriodId || (round.movesShares() && connected);
+        long intervalMillis = isUrgent ? 1 : minIntervalMillis;
         if (roundDue && Math.abs(nowMillis - round.id()) >= intervalMillis) {
             roundPeriodId = link.getPeriods().lastId();
             roundDue = false;
