@@ -388,7 +388,8 @@ public final class SupplyBalancer {
             return new Round(nowMillis, true, SlotValues.copyOf(horizon.toEpochSlot(0), levelsWh), connected, true);
         }
         int minIntervalMillis = pace.isDeferring() ? BUSY_ROUND_INTERVAL_MILLIS : ROUND_INTERVAL_MILLIS;
-        // New curves can put the loads into different tranches, so they carry the level without a delay. A share round has balanced nothing.
+        // New curves can put the loads into different tranches, so they carry the level without a delay. A share round
+        // has balanced nothing.
         boolean isUrgent = link.getPeriods().lastId() != roundPeriodId || (round.movesShares() && connected);
         long intervalMillis = isUrgent ? 1 : minIntervalMillis;
         if (roundDue && Math.abs(nowMillis - round.id()) >= intervalMillis) {

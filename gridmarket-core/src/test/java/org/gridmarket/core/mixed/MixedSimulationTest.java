@@ -103,6 +103,19 @@ class MixedSimulationTest {
     @Test
     void sharesOfOneShardChangeTogetherDuringARecovery() {
         assertAllChecksHold(1_020_367);
+        assertAllChecksHold(
+                Set.of(
+                        Feature.NETWORK_CHANGES,
+                        Feature.TRANCHES,
+                        Feature.SWITCHES,
+                        Feature.REPUBLICATIONS,
+                        Feature.BUSY_SHARDS),
+                2_302_084);
+    }
+
+    @Test
+    void shareRoundDelaysNoBalancing() {
+        assertAllChecksHold(2_207_652);
     }
 
     @Test
@@ -113,6 +126,11 @@ class MixedSimulationTest {
     @Test
     void feederThatCanStartGoldKeepsTheRowForItsGrant() {
         assertAllChecksHold(1_061_451, 2_023_536);
+    }
+
+    @Test
+    void goldMinimumThatNoGrantCanMeetLeavesTheFeedersOffsetToLowerLevels() {
+        assertAllChecksHold(2_214_472);
     }
 
     @Test
@@ -146,6 +164,12 @@ class MixedSimulationTest {
     @ExpectedFailure("a price falls between a claim and its grant, and admits gold that has made no claim")
     void goldWithALimitPriceLeavesTheGrantToItsClaim() {
         assertAllChecksHold(1_055_314);
+    }
+
+    @Test
+    @ExpectedFailure("a substation gives a lower level the allowance that its parent is about to recall")
+    void goldGetsHeadroomThatTwoMarketsDivideAtOnce() {
+        assertAllChecksHold(2_210_281);
     }
 
     private static void assertAllChecksHold(long... seeds) {
