@@ -94,11 +94,25 @@ Seeds 300,001 to 340,000 broke the order of levels twice in serving, and both pa
 The wait has a bound because no rule has both a strict order and a derating that always finishes. The pledge may be held by a sibling that is cut off, and may have sold it. The derated feeder
 cannot tell that from a slow answer, and its only cut that needs no headroom is gold's. After twice a link's maximum age it therefore counts the sibling as unreachable, and levels hold only among reachable feeders.
 
+## Orders that waited beside headroom
+
+| Seeds | Cause | Fix |
+|---|---|---|
+| 1,061,451, 2,023,536 | At the gate a feeder kept a row for a gold minimum only while its target covered it, so bronze booked before the grant came | Gold keeps it while the maximum flow covers it |
+| 2,214,472 | **That fix idled headroom.** A parent does not count what opposite fills free in a gross row, so the maximum flow promised a grant that never came | It applies only to a floor of at least 0 |
+| 1,087,282 | Relief rounds without a trade alternated in direction, and each moved the netting, so their inputs never repeated. Two ran in every tick, and recalled the grant for which an order waited | The backoff compares with the last round of the same direction |
+| 1,105,261 | A negative capacity made a feeder's rent points negative. A sibling's slack took that pledge, so the opposite row could not net | Ahead of the ranked slots, rent points stay at 0 |
+| 2,005,134 | In a ranked slot before its gate, a request lacked its holdback, and spare headroom went to returning pledges | The lowest rent point includes it there too |
+| 21,588, with extra features | Two opposite releases requested their difference, although a limit inside the slot blocked it | That limit bounds the request, as it does for one release |
+
+With all of them but the second, seven cases of `tools/evaluate_allocation.py` on seed 8311 kept their share of the optimum to 0.1 point, and the worst homes of `shortage-20` rose by 0.5 point.
+
 ## What remains
 
-These are 3 of seeds 1,000,001 to 1,111,000.
+Each has an expected failure, in `QueueDelayTest` or `MixedSimulationTest`.
 
 | Seeds | Cause | Why it is open |
 |---|---|---|
-| 1,027,529, and probably 1,055,314 | Gold whose limit price is below the highest rent makes no claim, but books from the headroom that was kept for other gold | Its claim would keep headroom that it stops wanting once the rent rises |
-| 1,061,451 | A gold minimum exceeds the unsold headroom of its own feeder too, so no step is reported. A cancel frees enough at both markets, and bronze books before the grant arrives | The feeder keeps a row only while its target covers the minimum. Keeping it for the maximum flow was not tried |
+| 1,027,529, 1,055,314 | Gold whose limit price refuses the highest rent or the reported price makes no claim, but books from the headroom that was kept for other gold | Its claim would keep headroom that it stops wanting once the price rises |
+| 2,210,281 | A substation and its parent divide freed headroom at once. Silver books the substation's remainder while the parent recalls that much for another subtree, and gold's minimum no longer fits | The substation would have to wait for its parent after every cancel |
+| 1,053,472 | Silver leaves room for another minimum power, and claims it. A later fill makes that room too small, which wakes no queue before the gate | A pass over the queue for each fill in such a row costs scans in the main job |

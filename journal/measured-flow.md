@@ -68,6 +68,10 @@ With the feeder expected on both paths again, it fails 1 of 1,500 seeds, so `Mea
 otherwise counted until the next tick, after a jump of the clock too. Another seed showed that the check must allow for the last minute's fills of a feeder that has left, as it does for a node's own.
 The feeder's flow was first read at the start of a tick. In seed 1,081,096 a busy shard then curtailed and reported 6 kW inside that tick, so one sample was 6 kW too high and hid load for a minute. It is now read between the tick's halves.
 
+That was still the wrong quantity on the new path. An ancestor's position holds the feeder's last *summary*, so subtracting its present flow left the difference in the window for a minute: 642 W of hidden load in seed 1,097,159,
+and a false export in 1,101,329. The new path now subtracts what the new parent has received, and a parent with a reservation defers no row, so that the markets above have it in the same tick.
+In seed 1,112,738 a switch explained a reading from before its transfer, and freed 4.2 kW. A transfer now fixes the rise of the last reading.
+
 ## Cost
 
 `evening-peak` at scale 0.05 (468 markets, 200,000 devices, 110,000 live orders, 81,000 of them queued), three nodes on three cores of a busy machine, no commands.

@@ -68,15 +68,20 @@ Each batch of 3,000 fresh seeds ran on the newest commit, with all features.
 | `PENDING_RELEASE` | 1,096,632 | Fixed. The first fix slept if the free power equalled the amount that had been too little, although another release had used that amount since |
 | `PROGRESS`, `FIRM_FILLS` | 1,069,097, 1,081,397 | Fixed. The first fix for changes of devices skipped unchanged orders, which left one deferred, and still released a remainder when the device's minimum changed |
 | `REDUCTION` | 1,069,603, 1,076,454, 1,081,096 | Fixed. Each had a switch. In the second, the check was wrong |
-| `REDUCTION` | 1,097,159, 1,101,329 | Open, and not traced. Each is a reading during a switch |
-| `TERMINATION` | 1,070,183, 1,099,094, 1,100,312 | Open. One order fills by 1 to 3 Wh in each 4 s. It is probably the [geometric convergence](supply-position.md#a-level-that-was-one-round-old) of a small share. Two are without busy shards |
-| `PROGRESS`, `PROGRESS_BY_NETTING` | 1,087,282, 1,105,261 | Open, and not traced. Both are without busy shards |
-| `SUPPLIER` | 1,020,367 | Open. A fill met a feeder's share in flight |
-| `LEVEL_ORDER` | 3 | [Open](grants-by-claims.md#what-remains) |
+| `REDUCTION` | 1,097,159, 1,101,329 | [Fixed](measured-flow.md#a-feeder-in-a-switch), with 1,112,738. Each is a reading during a switch |
+| `TERMINATION` | 1,070,183, 1,099,094, 1,100,312 | Open. One order fills by 1 to 3 Wh in each 4 s. It is the [geometric convergence](supply-position.md#a-level-that-was-one-round-old) of a small share. Two are without busy shards |
+| `PROGRESS`, `PROGRESS_BY_NETTING` | 1,087,282, 1,105,261 | [Fixed](grants-by-claims.md#orders-that-waited-beside-headroom) |
+| `SUPPLIER` | 1,020,367 | [Fixed](supply-position.md#a-share-for-a-new-feeder). A fill met a feeder's share in flight |
+| `LEVEL_ORDER` | 3 | One is fixed, and two are [open](grants-by-claims.md#what-remains) |
 | `PROGRESS` | 1,053,472 | Open. Silver left room for another minimum power and still claimed it. A later fill made that room too small, which wakes no queue. Waking it on each fall of headroom would add scans |
-| `SWITCH` | 1,065,169 | The documented wait for the netting direction. The check does not recognize it, because it nets the feeder's part-slot fills, and the engine does not |
+| `SWITCH` | 1,065,169 | The documented wait for the netting direction. The check missed it, because it netted part-slot fills. It now requires that the feeder takes headroom which other whole-slot fills free |
 
-Seed 21,588, with `-DenabledFeatures=NETWORK_CHANGES,TRANCHES,SWITCHES,MOVES`, also fails `PROGRESS`. A feeder with two opposite pending releases holds a grant above its own capacity. It was not traced further.
+Forcing features finds more. With switches, network changes and tranches in every seed, these two were faults of the checks:
+
+| Kind | Seed and further features | Finding |
+|---|---|---|
+| `SWITCH` | 2,012,441, with `MEASUREMENTS,RECOVERIES` | A later change that overloads the old path may block a switch, and the check knew only pending versions. It now also accepts a measured reduction that the flow there exceeds |
+| `SOLVENCY` | 2,314,450, with `RECOVERIES,SELLS` | Not repaired. A busy feeder filled 4.25 s after a cancel, when the network already counted as idle, and so on the curve before a publication. The final settlement was right |
 
 ### Planted faults
 

@@ -122,7 +122,7 @@ pending and firm seeds above. In seed 641, `I + E` is 1 W.
 
 **The promise is narrower than that proof.** The steps use the headroom that the parent holds or that its ancestors have not sold. An ancestor curtails no other subtree to make room, and a derating
 that was pending at the upgrade counts as in effect, apart from the allowances that were still out. Feeders on one shard also take turns, although one commit could cut both sides. A safe step can exist in
-these three cases, so they stay a known issue. Seeds 1,001 to 3,000 exceeded no limit. Six kept fills in an outage, and five of those a pending derating. Each of the six had fills below limits of 0 both ways that
+these three cases, so they stay a known issue. `InterruptedTradesUpgradeTest` has the last as an expected failure. Seeds 1,001 to 3,000 exceeded no limit. Six kept fills in an outage, and five of those a pending derating. Each of the six had fills below limits of 0 both ways that
 0.2.0 had confirmed.
 
 ### An outage on one shard

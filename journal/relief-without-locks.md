@@ -105,6 +105,7 @@ because a curtailment refunds exactly what was paid. So a removal counts as a de
 - I expected readers of events to need no change for a release of no power. The benchmark's audit dropped an order at a cancel with no pending release, and reported
   one charge in 28 million commands as a change of an order that is not live. The charge was right, and the audit now bounds it. The cancel's decision still has no field for a
   possible charge: only the list of live orders shows it. Reporting it as a pending release would claim firm energy that does not exist.
+  The benchmark requires that the charge covers the rest of a slot which the order's window covered. It cannot require the commitment: no event shows one, and a sale at the energy price looks like any other fill.
 - I expected only bids to need a rule.
 - I expected only the seller's removal to prevent a purchase, so the property test credited what removed sellers repaid. That missed third devices, and
   sellers that were enrolled again before their release. It also credited repayments for sales that had a buyer, which could hide another deficit.

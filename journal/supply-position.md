@@ -130,6 +130,15 @@ part of the position's load. No price changes, so it needs no guard, and a paren
 | A new feeder that is cut off | Its target goes to its siblings | Keeping it, so that they release in every round and get it back |
 | After lost entries | Children that hold more than their parent are cut directly | |
 
+Four later faults came from mixed seeds:
+
+| Seed | Cause | Fix |
+|---|---|---|
+| 1,020,367 | A direct division must reach every feeder in one input, but a parent in a recovery round passes no share on. A fill met 83% of the curve | A tree on one shard keeps its shares while a parent recovers. Its feeders trade on one position, so a new one needs none meanwhile |
+| 2,302,084, with extra features | The first fix looked only for open recovery rounds. A recovering parent opens one for a new child *after* it has divided | It looks at the recovery phase too |
+| 2,012,868, with extra features | Only a substation without feeders had answered the share round. It took the released share, and could never release it, so the new feeder never traded | Such a child counts as not having answered |
+| 2,207,652 | A share round for one unit of rounding restarted the 4 s interval, and a publication met unbalanced shards | The round after a share round has no delay, unless a feeder is cut off |
+
 ## The upgrade from slices
 
 A fuzzer ran mixed seeds on the classes of 0.2.0 and continued from its snapshots. Six seeds were insolvent.
@@ -149,6 +158,8 @@ A feeder cannot tell on which side of the upgrade the other trade fell, so conve
 
 Mixed seed 321,047 had not ended after 300 s. A limit order on a shard with a share of 3.6% got half of that share in each round. The result of a round made its feeder request the next one, the order filled after that report,
 and no further report was due. So each round had the level from before the last fill. The first trade after each answer is now reported, and the seed ends in 186 s. Convergence is still geometric, so a smaller share takes longer.
+That is the cause of every later failure of `TERMINATION` that was traced: in seeds 1,070,183, 1,099,094 and 1,100,312 each fill is 3 to 5% below the last. In `QueueDelayTest`, a shard with 2% gets under half of its tranche in a minute.
+A round moves load only toward each shard's share of the level, and solvency rests on that. Giving a shard the others' depth needs the loans of 0.2.0 again, so it stays open.
 
 ## Recoveries
 
