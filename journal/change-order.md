@@ -134,6 +134,19 @@ supply point's base load reprices all its feeders, and each request then waited 
 The engine changed between the first two rows, so the gain of the packing alone is unknown. Requests in flight did not help, because the cores were full: an upload costs each node about 20 s of CPU, and the
 client 4 s before its first request. A cell with its documented share of 2,250 feeders took 4 to 8 s.
 
+### Reruns after an upgrade
+
+The first design left four known issues where 0.1.0 had no record of a change. Their triggers were tried again on that release's stored cluster, with `cluster load` and `fleet`.
+
+| Row from before the upgrade | Result |
+|---|---|
+| A limit above a stored one | Both exist, and the lower applies |
+| A limit of which the cluster has no trace, as after an operator's removal | It applies, and is listed. A removed and an unsent row leave the same bytes, so this is the restrictive reading |
+| Supply that differs from the stored value | It is skipped with a warning |
+| Base load below an operator's correction | **A bug:** it applied without a warning, and freed headroom. A file's time had changed from its first supply row's to that of its first registration, and 0.1.0 registered none |
+
+The first file of a cluster that 0.1.0 loaded now has the issue time 0. It fills gaps, and a differing row gets a warning. If a new file comes first and that release's own file after it, the latter still counts as new.
+
 ### Token secrets
 
 The ticket carried the seed from which a repeated `CreateToken` got the same secret. The secret is now an HMAC, under the caller's own token, of the name, the key and the

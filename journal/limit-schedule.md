@@ -33,6 +33,7 @@ meanwhile.
 | `replace`? | Kept, with a mandatory version. It is the only atomic way to set a value, and the fault check needs limits as registers | The command line reading that version itself, which would lift limits that its user has not seen |
 | What is "that file"? | A hash of its rows, in each row's id. A market stores the last row number of each file, so a row applies once | One source for all scenarios: the second day's file would lift the first day's rows |
 | Stored limits? | Each direction and period gets an id, and no row replaces it | Guessing their source from the old change records, which the first release lacks |
+| A row above the rating? | An error when the file is read, unless the row has `yes` in `above_rating`. A market caps rows at a rating that was set later | A command option: it confirms every row, mistyped ones too, and eight commands read scenarios. Capping with a warning: a released study with such rows would change its results |
 
 The audit reads old operations from the history, where they have no ids. It takes the latest as the limit, which is never below the true one, unless a limit above the rating
 outlived the removal of a derating. Its old logic would have been 40 lines for data that no replay can execute.

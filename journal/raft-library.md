@@ -93,3 +93,6 @@ These come from reading the 1.4.1 source, except the last.
 SOFAJRaft 1.4.1 keeps its write lock if a candidate's step-down at a vote timeout throws. `stepDownWhenVoteTimedout` stays on. By the source,
 that step-down keeps the term, so it writes nothing, and it only stops and restarts timers and replicators. Without it, a cut-off
 candidate raises its term at each timeout with no pre-vote, and deposes a healthy leader when it returns.
+
+That still holds after [the changes against split votes](split-votes.md), which depend on it: only a candidate that returns to a pre-vote meets their arbitration again. The step-down reaches three pieces of our code, and none
+can throw. The vote timer only cancels a task, `ElectionTimer` sets a reference, and `SnapshotTransfer.cancel` cancels a future. `SplitVoteTest.candidateWithoutVotesReturnsToPreVotesInItsTerm` fails with the option off.

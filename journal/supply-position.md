@@ -181,6 +181,21 @@ In `release_priced_outside_quote`, a round has given the other shards their shar
 The buyer's shard could keep that depth instead, but then the others hold less than their share of the load, and sell a used tranche after the next publication, as in `republished_tranche_sold_twice`.
 A second, balanced load for each feeder, adopted with each new curve, could pass both. It was not built: it doubles the protocol's state, and fails again for a fill that is wider than its shard's part of the tranche.
 
+A second reading, by a model that wrote none of the rounds, found no broken promise, and a manual that hid the effect.
+
+| Claim | Finding |
+|---|---|
+| A trade has the price of its shard's curve | It holds to the penny. The shard has 6 of 20 feeders, so 2.55 of the slot's 8.5 kWh above the edge. 2.55 kWh at £100 and 0.95 kWh at −£50, in four slots, are £0.83 |
+| A release gets the lesser of what was paid and the current value | It holds for the shard's value. The manual did not say whose value, and named only fills between two rounds. The loss also occurs on balanced shards |
+| A named quote guarantees the price | It holds: the amendment is refused. A cancel cannot name a quote |
+| The quote shows the shard's depth, as the design first said | **It does not.** The quote was £100 before and after. No released page promised a depth, and a field would not change the refund. A client that needs the price amends at a quote, and cancels the rest |
+
+**No rule without a wait gives every cancel the tree's value.** Let two homes on different shards each hold *q* at the price *p*, and let other homes' sales bring the load to *d* above an edge, with *q* ≤ *d* < 2*q*. The price below the edge is lower.
+Either cancel alone is worth *pq*, and both together are worth less than 2*pq*. Until a message arrives, a shard has the same inputs whether or not the other has a cancel. If each refunds *pq* when it is alone, both do so together,
+and homes pay less than the merit-order cost. So one of them refunds less even when it is alone, or waits. This proves that some such case exists in every design, not that this one must: the unbuilt second load would pass it.
+
+`TradeValueTest.releaseBeyondTheDepthOfItsShardExecutesAtOnceUnlessItNamesAQuote` checks the exact refund, the refusal and the spread.
+
 ## Audit
 
 `SupplyAudit` allowed 1% over a tree. It now requires the exact cost in each final slot. A trade near a change of supply or base load may still be on either curve,
