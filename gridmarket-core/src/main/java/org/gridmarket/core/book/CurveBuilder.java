@@ -58,7 +58,7 @@ final class CurveBuilder {
                     .setOutgoing(row, Summary.LOWEST_FLOOR, IntegerMath.saturate(book.computeLowestFloor(row)));
         }
         if (!book.hasReportedQueue(row) && isOutdated(row)) {
-            demand.clear(Horizon.toSlot(row) + 1);
+            demand.clear(Horizon.toSlot(row), Horizon.toSlot(row) + 1);
             publishCurve(row);
         }
     }

@@ -61,7 +61,7 @@ final class DemandCollector {
     /** Replaces the scratch demand. It is complete only in {@code slots}. */
     void collectDemand(Direction newDirection, BitSet slots) {
         direction = newDirection;
-        demand.clear(horizon.getSlotCount());
+        demand.clear(0, horizon.getSlotCount());
         book.scratch.curveBudget.consume(orders.getRowCount() + slots.cardinality() * ScanBudget.PUBLISHED_ROW_COST);
         long queuedWh = 0;
         if (orders.isAnyWaiting(direction)) {

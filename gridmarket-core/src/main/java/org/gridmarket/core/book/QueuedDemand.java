@@ -57,18 +57,18 @@ final class QueuedDemand {
     /** {@code slot, rank, watts} of each order that accepts any rent in a ranked slot. */
     private final IntArrayList rankedRequests = new IntArrayList();
 
-    void clear(int slotCount) {
+    void clear(int firstSlot, int endSlot) {
         for (long[] watts : priceLimitedWatts) {
-            Arrays.fill(watts, 0, slotCount, 0);
+            Arrays.fill(watts, firstSlot, endSlot, 0);
         }
         for (long[] watts : powersByKind) {
-            Arrays.fill(watts, 0, slotCount, 0);
+            Arrays.fill(watts, firstSlot, endSlot, 0);
         }
-        Arrays.fill(rankedBookableWatts, 0, slotCount, 0);
-        Arrays.fill(releaseWatts, 0, slotCount, 0);
-        Arrays.fill(releaseStepWatts, 0, slotCount, 0);
+        Arrays.fill(rankedBookableWatts, firstSlot, endSlot, 0);
+        Arrays.fill(releaseWatts, firstSlot, endSlot, 0);
+        Arrays.fill(releaseStepWatts, firstSlot, endSlot, 0);
         for (int[][] table : stepWatts) {
-            Arrays.fill(table[0], 0, slotCount, 0);
+            Arrays.fill(table[0], firstSlot, endSlot, 0);
         }
         rankedRequests.clear();
     }
