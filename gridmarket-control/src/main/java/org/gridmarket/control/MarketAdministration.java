@@ -100,12 +100,16 @@ final class MarketAdministration {
                 Futures.await(client.getOperations().apply(addition));
             }
             mayHaveChanged = true;
-            hasOtherForecast =
-                    !Futures.await(client.getOperations().preview(forecast)).isEmpty();
+            // Another call must not mix its forecast with the market's. This call's own fills the periods that have
+            // none.
+            hasOtherForecast = !isNew
+                    && added == null
+                    && !Futures.await(client.getOperations().preview(forecast)).isEmpty();
             if (!hasOtherForecast) {
-                Futures.await(client.getOperations().applyAll(forecast));
+                hasOtherForecast =
+                        !Futures.await(client.getOperations().publish(forecast)).isEmpty();
+                openMarket(feeder, ancestorIds, !baseLoads.isEmpty());
             }
-            openMarket(feeder, ancestorIds, !baseLoads.isEmpty());
         } catch (InvalidInputException | ClientException exception) {
             if (exception instanceof InvalidInputException && !mayHaveChanged) {
                 throw exception;

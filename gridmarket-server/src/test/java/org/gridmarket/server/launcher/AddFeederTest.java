@@ -124,6 +124,44 @@ class AddFeederTest {
     }
 
     @Test
+    @Order(Integer.MAX_VALUE) // It leaves an unattached market on the shards that were not selected.
+    void forecastThatOvertakesTheAdditionKeepsItsOtherPeriods() {
+        long startMillis = TestClusters.CLOCK.startMillis();
+        // The state after an addition's first step on the shard, and another operator's forecast.
+        List<Operation> operations = List.of(
+                new Operation.AddMarket(
+                        new NetworkNode("overtaken", "north", NodeKind.FEEDER, 50_000, 0),
+                        List.of("gsp", "north"),
+                        List.of()),
+                new Operation.SetBaseLoad("overtaken", List.of(new BaseLoad(startMillis, 2000))));
+        for (int shardId :
+                operator.getQueries().getRoutingTable().join().shards().keySet()) {
+            operator.getOperations().applyOnShard(shardId, operations).join();
+        }
+        AddFeederRequest request = AddFeederRequest.newBuilder()
+                .setId("overtaken")
+                .setParentId("north")
+                .setImportLimitWatts(50_000)
+                .putBaseLoadWatts(startMillis, 1000)
+                .putBaseLoadWatts(startMillis + Duration.ofMinutes(30).toMillis(), 9000)
+                .build();
+        GridClient withKey = operator.withChangeOptions(ChangeOptions.DEFAULTS.withIdempotencyKey("add-overtaken"));
+
+        assertThatThrownBy(() -> Futures.await(withKey.callAnyNode(ControlGrpc.getAddFeederMethod(), request)))
+                .hasMessageContaining("already exists with another base load");
+        withKey.callAnyNode(ControlGrpc.getAddFeederMethod(), request).join();
+
+        MarketDetail feeder = await().atMost(Duration.ofSeconds(30))
+                .until(
+                        () -> operator.getQueries().getMarket("overtaken").join(),
+                        market -> !market.overview().changeStatus().isPending());
+        assertThat(feeder.slots())
+                .extracting(slot -> slot.baseLoadWatts())
+                .startsWith(2000L)
+                .contains(9000L);
+    }
+
+    @Test
     void existingIdWithAnotherRatingIsInvalid() {
         AddFeederRequest.Builder request =
                 AddFeederRequest.newBuilder().setId("rated").setParentId("north");
