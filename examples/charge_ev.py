@@ -23,12 +23,12 @@ Json = dict[str, Any]
 
 
 def open_request(cluster: Json, path: str, body: Json | None = None, accept: str = "application/json") -> HTTPResponse:
-    """Tries the nodes in turn. Resending a command is safe, because its sequence makes it execute once."""
+    """Stays with a node until it fails. Resending a command is safe, because its sequence makes it execute once."""
     headers = {"Authorization": f"Bearer {cluster['operatorToken']}", "Accept": accept}
     data = None if body is None else json.dumps(body).encode()
     context = ssl.create_default_context(cadata=cluster.get("caCertificate"))
-    for attempt in range(MAX_ATTEMPTS):
-        url = cluster["nodes"][attempt % len(cluster["nodes"])]["httpUrl"] + path
+    for _ in range(MAX_ATTEMPTS):
+        url = cluster["nodes"][0]["httpUrl"] + path
         try:
             response: HTTPResponse = urlopen(Request(url, data, headers), timeout=60, context=context)
             return response
@@ -38,6 +38,7 @@ def open_request(cluster: Json, path: str, body: Json | None = None, accept: str
             time.sleep(int(error.headers["Retry-After"]))
         except (OSError, HTTPException) as error:
             print(f"{url}: {error}", file=sys.stderr)
+        cluster["nodes"].append(cluster["nodes"].pop(0))
     sys.exit(f"error: {path} failed {MAX_ATTEMPTS} times")
 
 

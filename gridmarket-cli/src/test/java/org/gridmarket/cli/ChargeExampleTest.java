@@ -8,6 +8,7 @@ import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
@@ -22,15 +23,22 @@ class ChargeExampleTest {
         HttpServer server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
         server.createContext("/", ChargeExampleTest::handleRequest);
         server.start();
+        int closedPort;
+        try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+            closedPort = socket.getLocalPort();
+        }
         try {
             Path clusterFile = Files.writeString(
                     directory.resolve("cluster.json"),
-                    "{\"operatorToken\": \"t\", \"nodes\": [{\"httpUrl\": \"http://localhost:"
+                    "{\"operatorToken\": \"t\", \"nodes\": [{\"httpUrl\": \"http://localhost:" + closedPort
+                            + "\"}, {\"httpUrl\": \"http://localhost:"
                             + server.getAddress().getPort() + "\"}]}");
             Path script = Path.of(System.getProperty("gridmarket.projectDirectory"), "examples", "charge_ev.py");
             Process process = new ProcessBuilder("python3", script.toString(), clusterFile.toString(), "ev").start();
 
             assertThat(process.getInputStream()).asString(UTF_8).isEqualTo("queued: 0 kWh\nfilled: 30 kWh\n");
+            // Each attempt at a silent node would take a whole timeout.
+            assertThat(process.getErrorStream()).asString(UTF_8).containsOnlyOnce(":" + closedPort);
             assertThat(process.waitFor()).isZero();
         } finally {
             server.stop(0);

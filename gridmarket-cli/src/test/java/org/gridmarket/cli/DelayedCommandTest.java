@@ -39,6 +39,9 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** Runs operator commands whose first node is stalled. */
 @Timeout(120)
 class DelayedCommandTest {
+    private static final Scenario SCENARIO =
+            Scenario.open(Path.of(System.getProperty("gridmarket.projectDirectory"), "examples/small-network"));
+
     /** Overlapping calls that start this far apart are ordered. */
     private static final long ORDERING_INTERVAL_MILLIS = 500;
 
@@ -53,10 +56,8 @@ class DelayedCommandTest {
 
     @BeforeAll
     static void startCluster() throws Exception {
-        Scenario scenario =
-                Scenario.open(Path.of(System.getProperty("gridmarket.projectDirectory"), "examples/small-network"));
         cluster =
-                InProcessCluster.start(directory, 3, scenario, new ClockDefinition(true, scenario.getStartMillis(), 1));
+                InProcessCluster.start(directory, 3, SCENARIO, new ClockDefinition(true, SCENARIO.getStartMillis(), 1));
         node = cluster.getClusterFile().nodes().get(0);
         clusterPath = writeClusterFile(node.httpUrl());
         runCommand(clusterPath, 0, "token create old --role read_only");
@@ -107,6 +108,23 @@ class DelayedCommandTest {
     }
 
     @Test
+    void measurementIsFreshOnAFastClock(@TempDir Path fastDirectory) throws Exception {
+        try (LocalCluster fast = InProcessCluster.start(
+                fastDirectory, 3, SCENARIO, new ClockDefinition(true, SCENARIO.getStartMillis(), 60))) {
+            Path path = Files.writeString(
+                    fastDirectory.resolve("fast.json"), fast.getClusterFile().toJson());
+            Process process = new ProcessBuilder(
+                            TestCommandLine.createProcessCommand("measure", "north=10", "--cluster=" + path))
+                    .redirectErrorStream(true)
+                    .start();
+
+            assertThat(process.getInputStream())
+                    .asString(StandardCharsets.UTF_8)
+                    .containsPattern("staleCount +0");
+        }
+    }
+
+    @Test
     void commandDatesFromTheStartOfItsProcess() throws Exception {
         // The process blocks before it executes the command, until its arguments arrive.
         Process process = new ProcessBuilder(TestCommandLine.createProcessCommand("@/dev/stdin"))
@@ -138,6 +156,7 @@ class DelayedCommandTest {
             assertThat(runCommand(path, 0, "device enrol ev-8 --feeder west --home home-8 --kind ev --max-import-kw 7"))
                     .containsPattern("status +enrolled");
             assertThat(runCommand(path, 0, "device remove ev-8")).containsPattern("status +removed");
+            assertThat(runCommand(path, 0, "dashboard")).startsWith(node.httpUrl());
         }
     }
 

@@ -1,5 +1,6 @@
 package org.gridmarket.cli.cluster;
 
+import java.io.IOException;
 import java.io.PrintWriter;
 import org.gridmarket.client.ClusterFile;
 import org.gridmarket.gateway.dashboard.Dashboard;
@@ -15,9 +16,11 @@ public final class DashboardCommand extends ClusterAction {
     private ClusterOption cluster = new ClusterOption();
 
     @Override
-    protected boolean execute(PrintWriter output) {
+    protected boolean execute(PrintWriter output) throws IOException, InterruptedException {
         ClusterFile file = cluster.readClusterFile();
-        output.println(Dashboard.formatSignInUrl(file.nodes().get(0).httpUrl(), file.operatorToken()));
+        String httpUrl =
+                NodeProbe.findRespondingUrl(file, file.createHttpClientBuilder().build());
+        output.println(Dashboard.formatSignInUrl(httpUrl, file.operatorToken()));
         return true;
     }
 }

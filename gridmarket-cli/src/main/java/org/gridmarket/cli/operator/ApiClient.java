@@ -1,7 +1,6 @@
 package org.gridmarket.cli.operator;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import com.google.common.collect.Lists;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.ConnectException;
@@ -13,20 +12,13 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
-import java.util.concurrent.BlockingQueue;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
+import org.gridmarket.cli.cluster.NodeProbe;
 import org.gridmarket.client.ClusterFile;
-import org.gridmarket.client.Futures;
 import org.gridmarket.core.InvalidInputException;
 import org.gridmarket.gateway.http.Json;
 import org.jspecify.annotations.Nullable;
@@ -37,11 +29,8 @@ final class ApiClient {
     private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(3);
     private static final Duration RESPONSE_TIMEOUT = Duration.ofSeconds(45);
 
-    /** A node that has not responded by then may be stopped, so the next one is probed too. */
-    private static final long PROBE_INTERVAL_MILLIS = 300;
-
     private final HttpClient httpClient;
-    private final List<String> nodeUrls;
+    private final ClusterFile cluster;
     private final String token;
     private @Nullable String selectedUrl;
 
@@ -49,9 +38,7 @@ final class ApiClient {
         this.httpClient = cluster.createHttpClientBuilder()
                 .connectTimeout(CONNECT_TIMEOUT)
                 .build();
-        this.nodeUrls = new ArrayList<>(Lists.transform(cluster.nodes(), ClusterFile.Node::httpUrl));
-        // Nodes are often listed by site, and all nodes of a site fail together.
-        Collections.shuffle(nodeUrls.subList(Math.min(1, nodeUrls.size()), nodeUrls.size()));
+        this.cluster = cluster;
         this.token = token;
     }
 
@@ -133,7 +120,7 @@ final class ApiClient {
                     // The request was not sent, so trying another node cannot repeat it.
                 }
             }
-            selectedUrl = findRespondingNode();
+            selectedUrl = findRespondingUrl();
             return sendToNode(request, selectedUrl + target);
         } catch (InterruptedException exception) {
             Thread.currentThread().interrupt();
@@ -146,31 +133,12 @@ final class ApiClient {
         return httpClient.send(request.uri(URI.create(url)).build(), HttpResponse.BodyHandlers.ofInputStream());
     }
 
-    /** The kernel accepts connections for a stopped node too, so only a response shows that a node runs. */
-    private String findRespondingNode() throws InterruptedException {
-        record Probe(String url, @Nullable Throwable failure) {}
-        BlockingQueue<Probe> completed = new LinkedBlockingQueue<>();
-        List<CompletableFuture<?>> started = new ArrayList<>();
-        List<String> failures = new ArrayList<>();
-        while (failures.size() < nodeUrls.size()) {
-            if (started.size() < nodeUrls.size()) {
-                String url = nodeUrls.get(started.size());
-                HttpRequest request = HttpRequest.newBuilder(URI.create(url + "/healthz"))
-                        .timeout(RESPONSE_TIMEOUT)
-                        .build();
-                started.add(httpClient
-                        .sendAsync(request, HttpResponse.BodyHandlers.discarding())
-                        .whenComplete((response, failure) -> completed.add(new Probe(url, failure))));
-            }
-            Probe probe = completed.poll(PROBE_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
-            if (probe != null) {
-                if (probe.failure() == null) {
-                    return probe.url();
-                }
-                failures.add(probe.url() + " (" + Futures.unwrap(probe.failure()) + ")");
-            }
+    private String findRespondingUrl() throws InterruptedException {
+        try {
+            return NodeProbe.findRespondingUrl(cluster, httpClient);
+        } catch (IOException exception) {
+            throw new ApiException(String.valueOf(exception.getMessage()));
         }
-        throw new ApiException("no node responds: " + String.join(", ", failures));
     }
 
     private static String encodeComponent(String text) {

@@ -51,7 +51,7 @@ abstract class ApiCommand implements Callable<Integer> {
     @Override
     public final Integer call() throws InterruptedException {
         long startupMillis = ((Invocation) spec.root().userObject()).getStartupMillis();
-        commandStart = new CommandStart(ChangeOrigin.ofAge(startupMillis), startupMillis);
+        commandStart = new CommandStart(ChangeOrigin.ofAge(startupMillis));
         ClusterFile cluster = clusterOption.readClusterFile();
         ApiClient api = new ApiClient(cluster, selectToken(cluster));
         try {
