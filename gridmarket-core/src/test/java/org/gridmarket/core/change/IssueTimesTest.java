@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Arrays;
 import java.util.Random;
+import org.gridmarket.core.market.Operation;
 import org.junit.jupiter.api.Test;
 
 class IssueTimesTest {
@@ -15,11 +16,12 @@ class IssueTimesTest {
         Arrays.fill(expectedMillis, -1);
         for (int count = 0; count < 500; count++) {
             int period = random.nextInt(expectedMillis.length);
-            expectedMillis[period] = random.nextInt(3);
+            expectedMillis[period] = Operation.Publication.INITIAL_TIME + random.nextInt(3);
             times.setIssueTime(period * 10L, period * 10L + 10, expectedMillis[period]);
             for (int index = 0; index < expectedMillis.length; index++) {
                 assertThat(times.hasLaterIssue(index * 10L, expectedMillis[index]))
-                        .isFalse();
+                        .as("only an initial value yields to one with the same time")
+                        .isEqualTo(expectedMillis[index] == Operation.Publication.INITIAL_TIME);
                 assertThat(times.hasLaterIssue(index * 10L, expectedMillis[index] - 1))
                         .isEqualTo(expectedMillis[index] >= 0);
             }
