@@ -20,6 +20,7 @@ import org.gridmarket.core.allowance.Signal;
 import org.gridmarket.core.allowance.Summary;
 import org.gridmarket.core.allowance.Update;
 import org.gridmarket.core.migration.DiscardedTurns;
+import org.gridmarket.core.migration.LegacyTables;
 import org.gridmarket.core.migration.VersionOneState;
 import org.gridmarket.core.network.Direction;
 import org.gridmarket.core.policy.ColdStart;
@@ -550,7 +551,7 @@ public final class Clearing implements Allocator {
         if (codec.hasFieldsOf(4)) {
             codec.readOrWriteBits(reviewedRows);
         } else {
-            reviewedRows.set(0, horizon.getRowCount(), codec.readOrWriteField(false));
+            LegacyTables.readReviewedRows(codec, reviewedRows, horizon.getRowCount());
         }
         forecastChanged = codec.readOrWriteField(forecastChanged);
         if (codec.hasFieldsOf(2)) {

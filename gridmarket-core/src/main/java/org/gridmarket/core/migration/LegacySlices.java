@@ -60,6 +60,11 @@ public final class LegacySlices {
         skipNumbers(reader, reader.getVersion() == 3 ? 3 : 0);
     }
 
+    /** Earlier versions changed the curves without a new period id. A root skips an id, so that its next update starts new periods. */
+    public static int countUnusedPeriodIds(Codec codec) {
+        return codec.getVersion() <= 3 ? 1 : 0;
+    }
+
     public static void skipBalancer(Codec reader) {
         if (reader.getVersion() > 1) {
             reader.readOrWriteField(new long[0]);

@@ -1,6 +1,6 @@
 package org.gridmarket.core.migration;
 
-import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.BitSet;
 import java.util.function.IntFunction;
 import org.gridmarket.core.network.Direction;
 import org.gridmarket.core.state.Codec;
@@ -64,15 +64,8 @@ public final class LegacyTables {
         }
     }
 
-    /** Widens a ledger's closed slots, each a key and {@code storedAccountCount} amounts. The parts of the rent that they did not itemize are zero. */
-    public static LongArrayList widenClosedSlots(long[] storedValues, int storedAccountCount, int accountCount) {
-        LongArrayList values = new LongArrayList();
-        for (long value : storedValues) {
-            values.add(value);
-            if (values.size() % (accountCount + 1) == storedAccountCount + 1) {
-                values.size(values.size() + accountCount - storedAccountCount);
-            }
-        }
-        return values;
+    /** Reads the rows that a parent has reviewed, for which earlier versions stored one flag. */
+    public static void readReviewedRows(Codec reader, BitSet rows, int rowCount) {
+        rows.set(0, rowCount, reader.readOrWriteField(false));
     }
 }

@@ -3,6 +3,7 @@ package org.gridmarket.core.pricing;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.gridmarket.core.IntegerMath;
+import org.gridmarket.core.migration.supply.LegacyRentBalances;
 import org.gridmarket.core.settlement.Ledger;
 import org.gridmarket.core.state.Codec;
 import org.gridmarket.core.time.Horizon;
@@ -39,14 +40,12 @@ final class RentBalances {
         }
     }
 
-    /** Must follow the reading of {@code ledger}, whose network rent stands in for the balances before format version 3. */
+    /** Must follow the reading of {@code ledger}. */
     void readOrWriteFields(Codec codec, Ledger ledger) {
         if (codec.hasFieldsOf(3)) {
             codec.readOrWriteMap(balancesByEpochSlot, 0L, balance -> codec.readOrWriteField((long) balance));
-            return;
-        }
-        for (int slot = 0; slot < horizon.getSlotCount(); slot++) {
-            addRent(slot, Math.max(0, ledger.sumNetworkRent(slot)));
+        } else {
+            LegacyRentBalances.deriveBalances(ledger, horizon.getSlotCount(), this::addRent);
         }
     }
 }

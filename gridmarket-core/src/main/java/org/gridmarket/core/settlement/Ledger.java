@@ -18,7 +18,7 @@ import org.gridmarket.core.IntegerMath;
 import org.gridmarket.core.allowance.Link;
 import org.gridmarket.core.allowance.Summary;
 import org.gridmarket.core.config.Parameter;
-import org.gridmarket.core.migration.LegacyTables;
+import org.gridmarket.core.migration.LegacyAccounts;
 import org.gridmarket.core.network.Direction;
 import org.gridmarket.core.state.Codec;
 import org.gridmarket.core.state.Table;
@@ -366,28 +366,16 @@ public final class Ledger {
     }
 
     public void readOrWriteFields(Codec codec) {
-        int storedAccountCount =
-                codec.hasFieldsOf(4) ? accountCount : codec.hasFieldsOf(2) ? premiumAccount : releaseMarginAccount;
-        openSlots.readOrWriteColumns(codec, storedAccountCount * 2);
+        LegacyAccounts accounts = new LegacyAccounts(codec, accountCount, pathIds.size());
+        openSlots.readOrWriteColumns(codec, accounts.getStoredCount() * 2);
         codec.readOrWriteMap(closedSlotsByDay, new byte[0], codec::readOrWriteField);
         codec.readOrWriteMap(carriesBySlot, new long[0], codec::readOrWriteField);
-        totals = codec.readOrWriteField(totals);
-        totalCarries = codec.readOrWriteField(totalCarries);
+        accounts.widenSlots(carriesBySlot, closedSlotsByDay, Ledger::unpack, Ledger::pack);
+        totals = accounts.widenAmounts(codec.readOrWriteField(totals));
+        totalCarries = accounts.widenAmounts(codec.readOrWriteField(totalCarries));
         if (codec.hasFieldsOf(4)) {
             formerRents.readOrWriteFields(codec);
         }
-        if (storedAccountCount < accountCount) {
-            appendRentParts(storedAccountCount);
-        }
-    }
-
-    /** The parts of the rent that an earlier format version did not itemize are zero. */
-    private void appendRentParts(int storedAccountCount) {
-        totals = Arrays.copyOf(totals, accountCount);
-        totalCarries = Arrays.copyOf(totalCarries, accountCount);
-        carriesBySlot.replaceAll((second, carries) -> Arrays.copyOf(carries, accountCount));
-        closedSlotsByDay.replaceAll(
-                (day, packed) -> pack(LegacyTables.widenClosedSlots(unpack(packed), storedAccountCount, accountCount)));
     }
 
     public long computeClosedSlotBytes() {

@@ -15,6 +15,7 @@ import org.gridmarket.core.allowance.SlotValues;
 import org.gridmarket.core.allowance.Summary.Header;
 import org.gridmarket.core.allowance.SupplyCurves;
 import org.gridmarket.core.config.Parameter;
+import org.gridmarket.core.migration.LegacySlices;
 import org.gridmarket.core.migration.supply.VersionTwoPayments;
 import org.gridmarket.core.settlement.Money;
 import org.gridmarket.core.settlement.Posting;
@@ -212,7 +213,6 @@ public final class ClosingCorrections {
         if (VersionTwoPayments.appliesTo(codec) && allowanceState.isRoot()) {
             startPeriods(VersionTwoPayments.PERIOD_ID, true);
         }
-        // Earlier versions changed the curves without a new id, so the next update starts new periods.
-        lastPeriodId += !codec.hasFieldsOf(4) && allowanceState.isRoot() ? 1 : 0;
+        lastPeriodId += allowanceState.isRoot() ? LegacySlices.countUnusedPeriodIds(codec) : 0;
     }
 }

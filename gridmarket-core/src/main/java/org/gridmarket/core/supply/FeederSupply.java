@@ -12,8 +12,7 @@ import org.gridmarket.core.allowance.SlotValues;
 import org.gridmarket.core.allowance.SupplyCurves;
 import org.gridmarket.core.allowance.SupplyReport;
 import org.gridmarket.core.allowance.SupplySignal;
-import org.gridmarket.core.migration.LegacySlices;
-import org.gridmarket.core.migration.supply.VersionTwoPayments;
+import org.gridmarket.core.migration.supply.LegacyFeederSupply;
 import org.gridmarket.core.network.Direction;
 import org.gridmarket.core.settlement.Ledger;
 import org.gridmarket.core.state.Codec;
@@ -409,28 +408,16 @@ public final class FeederSupply {
         return Arrays.copyOfRange(values, Horizon.ROWS_PER_SLOT, values.length + Horizon.ROWS_PER_SLOT);
     }
 
-    private void withholdLentDepth() {
-        for (int slot = 0; slot < horizon.getSlotCount(); slot++) {
-            for (Direction direction : Direction.BOTH) {
-                withheldWh[Horizon.toRow(slot, direction)] =
-                        link.getLegacyShifts().computeMissingDepthWh(horizon.toEpochSlot(slot), direction);
-            }
-        }
-        withheldRoundCount = Arrays.stream(withheldWh).sum() > 0 ? UPGRADE_ROUND_COUNT : 0;
-    }
-
     /** Must follow the reading of the boundary and the ledger. */
     public void readOrWriteFields(Codec codec) {
         if (!codec.hasFieldsOf(4)) {
-            curves = link.getCurves();
-            share = link.getSupplySignal().share();
-            link.getSupplySignal().transferredWh().addTo(transferredWh, horizon.toEpochSlot(0));
-            withholdLentDepth();
-            BitSet republishedSlots = LegacySlices.readFeederSlices(codec);
-            periodReporter.setPeriods(
-                    VersionTwoPayments.appliesTo(codec)
-                            ? VersionTwoPayments.openPeriods(allowanceState, ledger, republishedSlots)
-                            : link.getPeriods());
+            LegacyFeederSupply stored = new LegacyFeederSupply(codec, allowanceState, ledger);
+            curves = stored.getCurves();
+            periodReporter.setPeriods(stored.getPeriods());
+            share = stored.getShare();
+            transferredWh = stored.computeTransferredWh();
+            withheldWh = stored.computeLentDepthWh();
+            withheldRoundCount = Arrays.stream(withheldWh).sum() > 0 ? UPGRADE_ROUND_COUNT : 0;
             return;
         }
         curves = curves.readOrWriteFields(codec);

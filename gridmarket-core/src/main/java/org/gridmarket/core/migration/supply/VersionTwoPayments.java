@@ -28,7 +28,7 @@ public final class VersionTwoPayments {
      * Version 2 paid the supplier the cost of the load on the slice, and valued each transfer at the level's price. The root corrects that
      * part of the payment, and an account of no period holds the rest. Nobody has paid for the imbalance of {@code republishedSlots}.
      */
-    public static CurvePeriods openPeriods(AllowanceState allowanceState, Ledger ledger, BitSet republishedSlots) {
+    static CurvePeriods openPeriods(AllowanceState allowanceState, Ledger ledger, BitSet republishedSlots) {
         Link link = allowanceState.getLink();
         SupplyCurves curves = link.getCurves();
         SupplySignal signal = link.getSupplySignal();
