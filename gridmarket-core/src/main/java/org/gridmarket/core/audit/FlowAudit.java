@@ -23,8 +23,8 @@ import org.jspecify.annotations.Nullable;
  * alone may exceed a limit, but then no fill below the node may flow in that direction. Below an outage the final schedule has no fill at all.
  *
  * <p>{@link #finish} checks every instant of the final schedule, and accepts the shards' events in any interleaving.
- * {@link #checkCommit} also finds an overload that was later undone, but needs them in causal order. It is not
- * thread-safe.
+ * {@link #checkCommit} also finds an overload that was later undone, but needs them in causal order. Both derive the limits
+ * from the operations. A caller that knows them in another way passes them to {@link #checkSchedule}. It is not thread-safe.
  */
 public final class FlowAudit {
     private static final long MILLIS_PER_SECOND = 1000;
@@ -129,6 +129,11 @@ public final class FlowAudit {
         } else if (operation instanceof Operation.OpenMarket market) {
             openMarket(getNode(market.marketId()));
         }
+    }
+
+    /** Adds the nodes from a root down to a feeder, for a caller that passes no operations. */
+    public void addNodes(List<String> pathIds) {
+        addPath(pathIds);
     }
 
     /** Returns the last node of the path. */
@@ -286,7 +291,12 @@ public final class FlowAudit {
         for (Node node : nodesById.values()) {
             for (long slotStartMillis : node.flowsBySlot.keySet().toLongArray()) {
                 if (slotStartMillis < beforeMillis) {
-                    checkFinalSchedule(node.flowsBySlot.remove(slotStartMillis));
+                    checkSlot(
+                            node.flowsBySlot.remove(slotStartMillis),
+                            node.capacity,
+                            0,
+                            Long.MAX_VALUE,
+                            "in the final schedule");
                 }
             }
         }
@@ -296,7 +306,21 @@ public final class FlowAudit {
         closeSlots(Long.MAX_VALUE);
     }
 
-    private void checkFinalSchedule(SlotFlow flow) {
+    /**
+     * Checks every instant of a node's present schedule in {@code [fromMillis, toMillis)} against {@code limits}. Inside a slot, those
+     * may change only where an operation has changed a limit. Returns the highest import in thousandths of its limit.
+     */
+    public long checkSchedule(String nodeId, FlowLimits limits, long fromMillis, long toMillis) {
+        long peakPermille = 0;
+        for (SlotFlow flow : getNode(nodeId).flowsBySlot.values()) {
+            if (flow.startMillis + slotMillis > fromMillis && flow.startMillis < toMillis) {
+                peakPermille = Math.max(peakPermille, checkSlot(flow, limits, fromMillis, toMillis, "in the schedule"));
+            }
+        }
+        return peakPermille;
+    }
+
+    private long checkSlot(SlotFlow flow, FlowLimits limits, long fromMillis, long toMillis, String occasion) {
         flow.node.capacity.forEachLimitEdge(edgeMillis -> {
             if (edgeMillis > flow.startMillis && edgeMillis < flow.startMillis + slotMillis) {
                 flow.stepWatts.addTo(edgeMillis, 0);
@@ -305,30 +329,32 @@ public final class FlowAudit {
         long[] instants = flow.listInstants();
         long watts = flow.lastInstantWatts;
         long boughtWatts = flow.lastInstantBoughtWatts;
-        for (int index = instants.length - 1; index >= 0; index--) {
-            long soldWatts = boughtWatts - watts;
-            if ((boughtWatts != 0 || soldWatts != 0) && flow.node.capacity.hasOutage(instants[index])) {
-                violations.add(
-                        Check.LIMITS,
-                        "node '" + flow.node.id + "' has an outage at " + Instant.ofEpochMilli(instants[index])
-                                + ", but the final schedule below it buys " + boughtWatts + " W and sells " + soldWatts
-                                + " W");
-            } else {
-                checkInstant(
-                        flow.node,
-                        instants[index],
-                        flow.node.capacity.computeBounds(instants[index]),
-                        watts,
-                        boughtWatts,
-                        "in the final schedule");
+        long peakPermille = 0;
+        long instantMillis = Long.MAX_VALUE;
+        for (int index = instants.length - 1; index >= 0 && instantMillis > fromMillis; index--) {
+            instantMillis = Math.max(fromMillis, instants[index]);
+            if (instantMillis < toMillis) {
+                FlowLimits.Bounds bounds = limits.computeBounds(instantMillis);
+                peakPermille = Math.max(peakPermille, 1000 * watts / Math.max(1, bounds.maximumWatts()));
+                long soldWatts = boughtWatts - watts;
+                if ((boughtWatts != 0 || soldWatts != 0) && limits.hasOutage(instantMillis)) {
+                    violations.add(
+                            Check.LIMITS,
+                            "node '" + flow.node.id + "' has an outage at " + Instant.ofEpochMilli(instantMillis)
+                                    + ", but its subtree buys " + boughtWatts + " W and sells " + soldWatts
+                                    + " W " + occasion);
+                } else {
+                    checkInstant(flow.node, instantMillis, bounds, watts, boughtWatts, occasion);
+                }
             }
             watts -= flow.stepWatts.get(instants[index]);
             boughtWatts -= flow.stepBoughtWatts.get(instants[index]);
         }
+        return peakPermille;
     }
 
     private void checkInstant(
-            Node node, long instantMillis, NodeCapacity.Bounds bounds, long watts, long boughtWatts, String occasion) {
+            Node node, long instantMillis, FlowLimits.Bounds bounds, long watts, long boughtWatts, String occasion) {
         long soldWatts = boughtWatts - watts;
         long minimumWatts = soldWatts > 0 ? bounds.minimumWatts() : Math.min(0, bounds.minimumWatts());
         long maximumWatts = boughtWatts > 0 ? bounds.maximumWatts() : Math.max(0, bounds.maximumWatts());

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * The flexible flow that a node's limits, its margin and its subtree's base load permit. While a change is pending, the market
  * promises only the loosest of the old and new values.
  */
-final class NodeCapacity {
+final class NodeCapacity implements FlowLimits {
     private static final long PENDING = Long.MAX_VALUE;
     /** The audit checks this much of each gap between forecasts. */
     private static final long CHECKED_GAP_MILLIS = 48 * BaseLoad.PERIOD_MILLIS;
@@ -38,9 +38,6 @@ final class NodeCapacity {
 
     /** The part of the node's measured reduction that it has claimed to fit. */
     private MeasuredReduction reduction = new MeasuredReduction("", 0, 0, 0, 0, true);
-
-    /** The permitted range of net flexible import. It excludes zero where base load alone exceeds a limit. */
-    record Bounds(long minimumWatts, long maximumWatts) {}
 
     private record LimitChange(Operation limit, long effectiveMillis) {}
 
@@ -142,7 +139,8 @@ final class NodeCapacity {
         }
     }
 
-    Bounds computeBounds(long instantMillis) {
+    @Override
+    public Bounds computeBounds(long instantMillis) {
         long importWatts = computeLimitWatts(instantMillis, Direction.IMPORT, importLimitWatts);
         long exportWatts = computeLimitWatts(instantMillis, Direction.EXPORT, exportLimitWatts);
         Load load = getLoad(instantMillis - instantMillis % BaseLoad.PERIOD_MILLIS);
@@ -175,7 +173,8 @@ final class NodeCapacity {
     }
 
     /** Returns whether both limits are 0 at {@code instantMillis}, with and without the pending changes. */
-    boolean hasOutage(long instantMillis) {
+    @Override
+    public boolean hasOutage(long instantMillis) {
         return computeLimitWatts(instantMillis, Direction.IMPORT, importLimitWatts) == 0
                 && computeLimitWatts(instantMillis, Direction.EXPORT, exportLimitWatts) == 0;
     }

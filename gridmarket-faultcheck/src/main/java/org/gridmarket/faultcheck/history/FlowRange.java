@@ -17,8 +17,4 @@ record FlowRange(long minimumWatts, long maximumWatts) {
     FlowRange extendTo(FlowRange other) {
         return new FlowRange(Math.min(minimumWatts, other.minimumWatts), Math.max(maximumWatts, other.maximumWatts));
     }
-
-    boolean overlaps(FlowRange other) {
-        return minimumWatts <= other.maximumWatts && other.minimumWatts <= maximumWatts;
-    }
 }

@@ -1,20 +1,23 @@
 package org.gridmarket.faultcheck.history;
 
-import java.time.Instant;
 import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.ToLongFunction;
+import org.gridmarket.core.InputBounds;
+import org.gridmarket.core.audit.FlowAudit;
+import org.gridmarket.core.audit.FlowLimits;
+import org.gridmarket.core.audit.Violations;
 import org.gridmarket.core.network.NodeKind;
 import org.gridmarket.core.order.FillKind;
 import org.gridmarket.protocol.DecodedEvent;
 
 /**
- * Sums the delivered schedule changes up the network, and compares them with the {@link Capacities}.
+ * Passes the delivered schedule changes and the {@link Capacities} to a {@link FlowAudit}.
  *
  * <p>Shards deliver with different delays, so the sum of what has arrived is not a state that ever existed. But a
  * feeder's committed flow at the start of a sample is one of the values that it shows until the sample ends. The sum of
@@ -24,16 +27,36 @@ import org.gridmarket.protocol.DecodedEvent;
 final class LimitCheck implements Consumer<Observation> {
     private record NodeSlot(String nodeId, long startMillis) {}
 
-    /** The power of the buys and of the sells, each without netting. */
-    private record GrossFlow(long boughtWatts, long soldWatts) {
-        static final GrossFlow ZERO = new GrossFlow(0, 0);
+    /** The schedule of the feeders that have had a change, and of their ancestors. */
+    private final class Schedule {
+        private final Violations violations = new Violations();
+        private final FlowAudit audit = new FlowAudit(violations);
+        private final Set<String> nodeIds = new HashSet<>();
+        private long instantCount;
 
-        static GrossFlow of(boolean isBuy, long importWatts) {
-            return isBuy ? new GrossFlow(importWatts, 0) : new GrossFlow(0, -importWatts);
+        void addChange(String feederId, FillKind kind, long startMillis, long endMillis, long watts) {
+            if (!nodeIds.contains(feederId)) {
+                nodeIds.addAll(capacities.listPath(feederId));
+                audit.addNodes(capacities.listPath(feederId));
+            }
+            audit.addChange(feederId, kind, startMillis, endMillis, watts);
         }
 
-        GrossFlow plus(GrossFlow other) {
-            return new GrossFlow(boughtWatts + other.boughtWatts, soldWatts + other.soldWatts);
+        /** Checks the instants before {@code endMillis}, and returns the highest import in thousandths of its limit. */
+        Map<NodeKind, Long> checkFlows(long endMillis, Function<FlowRange, FlowLimits.Bounds> toBounds) {
+            Map<NodeKind, Long> peaksPermille = new EnumMap<>(NodeKind.class);
+            for (String nodeId : nodeIds) {
+                FlowLimits limits = instantMillis -> {
+                    instantCount++;
+                    return toBounds.apply(getPermittedFlow(nodeId, Slots.getStartMillis(instantMillis)));
+                };
+                peaksPermille.merge(
+                        capacities.getNode(nodeId).kind(),
+                        audit.checkSchedule(nodeId, limits, 0, endMillis),
+                        Math::max);
+            }
+            findings.addAudit(Promise.LIMITS, instantCount, violations);
+            return peaksPermille;
         }
     }
 
@@ -41,7 +64,7 @@ final class LimitCheck implements Consumer<Observation> {
     private final Capacities capacities;
     private final Map<NodeSlot, Long> feederWatts = new HashMap<>();
     private final Map<NodeSlot, FlowRange> sampledFeederRanges = new HashMap<>();
-    private final Map<String, Map<Long, GrossFlow>> powerStepsByFeederId = new HashMap<>();
+    private final Schedule deliveredSchedule = new Schedule();
     private final Set<NodeSlot> overloadedSlots = new HashSet<>();
     private final Map<NodeKind, Long> peakLoadingPermille = new EnumMap<>(NodeKind.class);
 
@@ -68,18 +91,23 @@ final class LimitCheck implements Consumer<Observation> {
         } else if (observation instanceof Observation.FlowSampleEnded) {
             checkSample();
         } else if (observation instanceof Observation.RunEnded end) {
-            checkFinalSchedule(end.marketMillis());
+            // No later event can change the instants before the end.
+            peakLoadingPermille.putAll(deliveredSchedule.checkFlows(
+                    end.marketMillis(),
+                    permitted -> new FlowLimits.Bounds(permitted.minimumWatts(), permitted.maximumWatts())));
         }
     }
 
     private void addChanges(DecodedEvent event) {
-        Map<Long, GrossFlow> steps = powerStepsByFeederId.computeIfAbsent(event.getFeederId(), id -> new HashMap<>());
         for (int index = 0; index < event.getChangeCount(); index++) {
             long watts = event.getChangePowerWatts(index);
             long endMillis = event.getChangeEndMillis(index);
-            boolean isBuy = (event.getChangeKind(index) == FillKind.FILL) == (watts > 0);
-            steps.merge(event.getChangeStartMillis(index), GrossFlow.of(isBuy, watts), GrossFlow::plus);
-            steps.merge(endMillis, GrossFlow.of(isBuy, -watts), GrossFlow::plus);
+            deliveredSchedule.addChange(
+                    event.getFeederId(),
+                    event.getChangeKind(index),
+                    event.getChangeStartMillis(index),
+                    endMillis,
+                    watts);
             if (endMillis == Slots.getStartMillis(endMillis)) {
                 NodeSlot slot = new NodeSlot(event.getFeederId(), endMillis - Slots.LENGTH_MILLIS);
                 FlowRange range = sampledFeederRanges.getOrDefault(slot, FlowRange.of(0));
@@ -88,52 +116,36 @@ final class LimitCheck implements Consumer<Observation> {
         }
     }
 
+    /** The lowest flows must fit the import limits, and the highest the export limits. A sample lacks the gross flows, so 0 W always fits. */
     private void checkSample() {
-        Map<NodeSlot, FlowRange> sums = new HashMap<>();
-        sampledFeederRanges.forEach((slot, range) -> capacities
-                .listPath(slot.nodeId())
-                .forEach(nodeId -> sums.merge(new NodeSlot(nodeId, slot.startMillis()), range, FlowRange::plus)));
-        sums.forEach((slot, range) ->
-                checkFlow(slot.nodeId(), slot.startMillis() + Slots.LENGTH_MILLIS - 1, range, GrossFlow.ZERO));
+        buildSampledSchedule(FlowRange::minimumWatts)
+                .checkFlows(
+                        Long.MAX_VALUE,
+                        permitted -> new FlowLimits.Bounds(
+                                -InputBounds.MAX_NODE_WATTS, Math.max(0, permitted.maximumWatts())));
+        buildSampledSchedule(FlowRange::maximumWatts)
+                .checkFlows(
+                        Long.MAX_VALUE,
+                        permitted -> new FlowLimits.Bounds(
+                                Math.min(0, permitted.minimumWatts()), InputBounds.MAX_NODE_WATTS));
     }
 
-    /** Checks the instants before {@code endMillis}, which no later event can change. */
-    private void checkFinalSchedule(long endMillis) {
-        Map<String, NavigableMap<Long, GrossFlow>> stepsByNodeId = new HashMap<>();
-        powerStepsByFeederId.forEach((feederId, steps) -> {
-            for (String nodeId : capacities.listPath(feederId)) {
-                Map<Long, GrossFlow> sums = stepsByNodeId.computeIfAbsent(nodeId, id -> new TreeMap<>());
-                steps.forEach((instantMillis, step) -> sums.merge(instantMillis, step, GrossFlow::plus));
-            }
-        });
-        stepsByNodeId.forEach((nodeId, steps) -> {
-            GrossFlow flow = GrossFlow.ZERO;
-            for (Map.Entry<Long, GrossFlow> step : steps.headMap(endMillis).entrySet()) {
-                flow = flow.plus(step.getValue());
-                long watts = flow.boughtWatts() - flow.soldWatts();
-                FlowRange limits = checkFlow(nodeId, step.getKey(), FlowRange.of(watts), flow);
-                peakLoadingPermille.merge(
-                        capacities.getNode(nodeId).kind(),
-                        1000 * watts / Math.max(1, limits.maximumWatts()),
-                        Math::max);
-            }
-        });
+    private Schedule buildSampledSchedule(ToLongFunction<FlowRange> getWatts) {
+        Schedule schedule = new Schedule();
+        sampledFeederRanges.forEach((slot, range) -> schedule.addChange(
+                slot.nodeId(),
+                FillKind.FILL,
+                slot.startMillis(),
+                slot.startMillis() + Slots.LENGTH_MILLIS,
+                getWatts.applyAsLong(range)));
+        return schedule;
     }
 
-    /** Returns the limits that applied. A direction without {@code knownFills} may be overloaded by base load alone. */
-    private FlowRange checkFlow(String nodeId, long instantMillis, FlowRange flow, GrossFlow knownFills) {
-        FlowRange permitted = capacities.getPermittedFlow(nodeId, Slots.getStartMillis(instantMillis));
+    private FlowRange getPermittedFlow(String nodeId, long slotMillis) {
+        FlowRange permitted = capacities.getPermittedFlow(nodeId, slotMillis);
         if (permitted.minimumWatts() > 0 || permitted.maximumWatts() < 0) {
-            overloadedSlots.add(new NodeSlot(nodeId, Slots.getStartMillis(instantMillis)));
+            overloadedSlots.add(new NodeSlot(nodeId, slotMillis));
         }
-        FlowRange limits = new FlowRange(
-                knownFills.soldWatts() > 0 ? permitted.minimumWatts() : Math.min(0, permitted.minimumWatts()),
-                knownFills.boughtWatts() > 0 ? permitted.maximumWatts() : Math.max(0, permitted.maximumWatts()));
-        findings.checkThat(
-                Promise.LIMITS,
-                flow.overlaps(limits),
-                () -> "node '" + nodeId + "' at " + Instant.ofEpochMilli(instantMillis) + " has " + flow + ", outside "
-                        + limits);
-        return limits;
+        return permitted;
     }
 }
