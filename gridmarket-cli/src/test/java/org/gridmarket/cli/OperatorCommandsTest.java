@@ -86,6 +86,24 @@ class OperatorCommandsTest {
     }
 
     @Test
+    void repeatedKeyIsInvalid() {
+        assertThat(runCommand(2, "measure south-1=105 north-1=3 south-1=2")).contains("'south-1' is given twice");
+        assertThat(runCommand(
+                        2, "add-market twice --parent north --import-kw 5 --export-kw 5 --base-load 20:00=9,20:00=1"))
+                .contains("'20:00' is given twice");
+    }
+
+    @Test
+    void changesShowTheValueAndPeriodOfAPlannedLimit() {
+        runCommand(0, "add-market planned --parent north --import-kw 5 --export-kw 5");
+        runCommand(0, "limit planned --import-kw 3 --start 2030-01-16T20:00:00Z --end 2030-01-16T21:00:00Z");
+
+        assertThat(runCommand(0, "changes planned"))
+                .contains("limitKw=3.000 start=2030-01-16T20:00:00Z end=2030-01-16T21:00:00Z");
+        runCommand(0, "retire planned");
+    }
+
+    @Test
     void switchesAFeeder() {
         runCommand(0, "add-market spur --parent north --import-kw 5 --export-kw 5");
         assertThat(runCommand(0, "switch spur --to south --wait-seconds 60")).containsPattern("status +reserved");

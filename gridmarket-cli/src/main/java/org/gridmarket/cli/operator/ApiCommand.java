@@ -7,7 +7,10 @@ import java.io.InputStreamReader;
 import java.io.PrintWriter;
 import java.io.Reader;
 import java.nio.charset.StandardCharsets;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import org.gridmarket.cli.cluster.ClusterOption;
 import org.gridmarket.cli.options.Invocation;
@@ -20,6 +23,7 @@ import org.gridmarket.gateway.http.Json;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.ArgSpec;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
@@ -52,6 +56,7 @@ abstract class ApiCommand implements Callable<Integer> {
     public final Integer call() throws InterruptedException {
         long startupMillis = ((Invocation) spec.root().userObject()).getStartupMillis();
         commandStart = new CommandStart(ChangeOrigin.ofAge(startupMillis));
+        spec.args().forEach(ApiCommand::checkUniqueKeys);
         ClusterFile cluster = clusterOption.readClusterFile();
         ApiClient api = new ApiClient(cluster, selectToken(cluster));
         try {
@@ -61,6 +66,18 @@ abstract class ApiCommand implements Callable<Integer> {
             return ExitCode.SOFTWARE;
         } finally {
             spec.commandLine().getOut().flush();
+        }
+    }
+
+    /** picocli keeps only the last value of a repeated key. */
+    private static void checkUniqueKeys(ArgSpec argument) {
+        // The values of a map alternate between key and value.
+        List<String> values = argument.typeInfo().isMap() ? argument.stringValues() : List.of();
+        Set<String> keys = new HashSet<>();
+        for (int index = 0; index < values.size(); index += 2) {
+            if (!keys.add(values.get(index))) {
+                throw new InvalidInputException(argument.paramLabel() + ": '" + values.get(index) + "' is given twice");
+            }
         }
     }
 

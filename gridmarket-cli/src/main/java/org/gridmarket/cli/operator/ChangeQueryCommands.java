@@ -41,6 +41,9 @@ public final class ChangeQueryCommands {
             its margin and 500 of tokens. Idempotency keys and versions are recognized for as long as the record \
             reaches back to them. Measurements are not recorded.""")
     public static final class ListChanges extends ApiCommand {
+        /** Enough for both directions of a limit. */
+        private static final int MAX_ELEMENT_COUNT = 2;
+
         @Parameters(arity = "0..1", paramLabel = "MARKET", description = "The market id (default: the whole cluster).")
         private @Nullable String marketId;
 
@@ -74,18 +77,26 @@ public final class ChangeQueryCommands {
             return printResponse(page);
         }
 
-        /** Gives each value one cell, which holds the length of a list in place of its elements. */
+        /** Gives each value one cell, which holds only the first elements of a long list. */
         private static void summarizeValues(ObjectNode change) {
             for (String name : List.of("oldValue", "newValue")) {
                 String text = change.remove(name)
                         .propertyStream()
                         .map(member -> member.getKey() + "="
                                 + (member.getValue().isArray()
-                                        ? "[" + member.getValue().size() + "]"
+                                        ? summarizeList(member.getValue())
                                         : TextRenderer.formatValue(member.getValue())))
                         .collect(Collectors.joining(" "));
                 change.put(name, text.isEmpty() ? "-" : text);
             }
+        }
+
+        private static String summarizeList(JsonNode list) {
+            int omittedCount = list.size() - MAX_ELEMENT_COUNT;
+            return list.valueStream()
+                    .limit(MAX_ELEMENT_COUNT)
+                    .map(TextRenderer::formatValue)
+                    .collect(Collectors.joining(", ", "[", omittedCount > 0 ? " and " + omittedCount + " more]" : "]"));
         }
     }
 }

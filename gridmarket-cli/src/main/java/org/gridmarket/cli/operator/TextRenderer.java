@@ -59,6 +59,11 @@ final class TextRenderer {
         if (value.isArray()) {
             return value.valueStream().map(TextRenderer::formatValue).collect(Collectors.joining(", "));
         }
+        if (value.isObject()) {
+            return value.propertyStream()
+                    .map(member -> member.getKey() + "=" + formatValue(member.getValue()))
+                    .collect(Collectors.joining(" ", "{", "}"));
+        }
         return value.isNumber() ? value.decimalValue().toPlainString() : value.asText();
     }
 
