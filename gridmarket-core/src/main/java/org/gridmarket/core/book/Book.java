@@ -164,7 +164,7 @@ final class Book {
 
     /** Returns whether the order may have fills that others rely on, and that must be released all the same. */
     boolean hasForcedRelease(int order) {
-        return isOfRemovedDevice(order) || ratingChanges.isBlocked(orders.getDevice(order));
+        return isOfRemovedDevice(order) || ratingChanges.isBlocked(order);
     }
 
     OrderStatus getStatus(int order) {

@@ -75,9 +75,9 @@ public final class DeviceChanges {
             book.policy.countDevice(device, -deviceCount);
             devices.setEquipment(device, attributes);
             book.policy.countDevice(device, deviceCount);
-            if (reapplyTerms(device, previous)) {
-                book.ratingChanges.pendingDevices.set(device);
-                releaseExcess(device);
+            for (int sideKey : reapplyTerms(device, previous)) {
+                book.ratingChanges.pendingSides.set(sideKey);
+                releaseExcess(sideKey);
             }
         }
         completeTransfer(device);
@@ -96,14 +96,16 @@ public final class DeviceChanges {
         }
     }
 
-    /** Returns whether the change restricts an order. Otherwise no release is forced, even one that an amendment has requested. */
-    private boolean reapplyTerms(int device, Device previous) {
-        boolean isRestrictive = false;
+    /** Returns the keys of the sides on which the change restricts an order. Another side has no forced release, even one that an amendment has requested. */
+    private int[] reapplyTerms(int device, Device previous) {
+        IntStream.Builder sideKeys = IntStream.builder();
         for (int order : listOrders(device)) {
             Direction direction = orders.getDirection(order);
             int ratingWatts = devices.getRatingWatts(device, direction);
             long oldRatingWatts = direction == Direction.IMPORT ? previous.maxImportWatts() : previous.maxExportWatts();
-            isRestrictive |= ratingWatts < oldRatingWatts;
+            if (ratingWatts < oldRatingWatts) {
+                sideKeys.add(book.ratingChanges.toKey(order));
+            }
             if (orders.isCancelled(order) || orders.getDeadline(order) <= book.horizon.getTradingSecond()) {
                 continue;
             }
@@ -112,25 +114,27 @@ public final class DeviceChanges {
                 commandHandler.cancelForRemoval(order);
             } else {
                 commandHandler.reapplyTerms(order);
-                isRestrictive |= orders.getMinWatts(order) > oldMinWatts;
+                if (orders.getMinWatts(order) > oldMinWatts) {
+                    sideKeys.add(book.ratingChanges.toKey(order));
+                }
                 commitReleases(order);
             }
         }
-        return isRestrictive;
+        return sideKeys.build().distinct().toArray();
     }
 
     /** Releases what exceeds the rating together with the device's other orders, and what a release has had to leave so far. */
-    private void releaseExcess(int device) {
+    private void releaseExcess(int sideKey) {
         if (!book.horizon.getClock().isCurrentQuoteValid()) {
             return;
         }
         boolean blocked = false;
-        for (int order : listOrders(device)) {
-            blocked |= !releaseExcessOfOrder(order);
+        for (int order : listOrders(sideKey / Direction.BOTH.size())) {
+            blocked |= book.ratingChanges.toKey(order) == sideKey && !releaseExcessOfOrder(order);
         }
-        book.ratingChanges.pendingDevices.set(device, blocked);
-        if (blocked != book.ratingChanges.isBlocked(device)) {
-            book.ratingChanges.blockedDevices.set(device, blocked);
+        book.ratingChanges.pendingSides.set(sideKey, blocked);
+        if (blocked != book.ratingChanges.blockedSides.get(sideKey)) {
+            book.ratingChanges.blockedSides.set(sideKey, blocked);
             curtailer.requestCheck();
         }
     }
@@ -179,12 +183,12 @@ public final class DeviceChanges {
     }
 
     boolean isPending() {
-        return !pendingOwnersByDevice.isEmpty() || !book.ratingChanges.pendingDevices.isEmpty();
+        return !pendingOwnersByDevice.isEmpty() || !book.ratingChanges.pendingSides.isEmpty();
     }
 
     void continueChanges() {
         if (isPending()) {
-            ((BitSet) book.ratingChanges.pendingDevices.clone()).stream().forEach(this::releaseExcess);
+            ((BitSet) book.ratingChanges.pendingSides.clone()).stream().forEach(this::releaseExcess);
             List.copyOf(pendingOwnersByDevice.keySet()).forEach(device -> completeTransfer(device.intValue()));
         }
     }

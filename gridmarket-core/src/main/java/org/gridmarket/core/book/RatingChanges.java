@@ -1,6 +1,7 @@
 package org.gridmarket.core.book;
 
 import java.util.BitSet;
+import org.gridmarket.core.network.Direction;
 import org.gridmarket.core.order.OrderTable;
 import org.gridmarket.core.order.Schedule;
 import org.gridmarket.core.state.Codec;
@@ -8,23 +9,30 @@ import org.gridmarket.core.state.Codec;
 /** The devices whose rating or minimum power has changed, for as long as they may hold fills that they cannot follow. */
 final class RatingChanges {
     private final Book book;
-    final BitSet pendingDevices = new BitSet();
 
-    /** The pending devices whose release lacks headroom, for which the {@link Curtailer} makes room. */
-    final BitSet blockedDevices = new BitSet();
+    /** By {@linkplain #toKey key}, the sides of devices that a change has restricted. */
+    final BitSet pendingSides = new BitSet();
+
+    /** The pending sides whose release lacks headroom, for which the {@link Curtailer} makes room. */
+    final BitSet blockedSides = new BitSet();
 
     RatingChanges(Book book) {
         this.book = book;
     }
 
-    boolean isBlocked(int device) {
-        return blockedDevices.get(device);
+    /** Returns the index of the device and the side of {@code order}. */
+    int toKey(int order) {
+        return book.orders.getDevice(order) * Direction.BOTH.size()
+                + book.orders.getDirection(order).getIndex();
+    }
+
+    boolean isBlocked(int order) {
+        return !blockedSides.isEmpty() && blockedSides.get(toKey(order));
     }
 
     /** Returns whether the device cannot follow a fill of the scratch schedule that others rely on. Its other fills stay firm. */
     boolean isForcedRelease(int order, int fill) {
-        return book.isOfRemovedDevice(order)
-                || (isBlocked(book.orders.getDevice(order)) && computeExcessWatts(order, fill) > 0);
+        return book.isOfRemovedDevice(order) || (isBlocked(order) && computeExcessWatts(order, fill) > 0);
     }
 
     /** Returns the power of a fill in the scratch schedule that its device cannot follow. The device's earlier orders keep theirs. */
@@ -55,7 +63,7 @@ final class RatingChanges {
     }
 
     void readOrWriteFields(Codec codec) {
-        codec.readOrWriteBits(pendingDevices);
-        codec.readOrWriteBits(blockedDevices);
+        codec.readOrWriteBits(pendingSides);
+        codec.readOrWriteBits(blockedSides);
     }
 }

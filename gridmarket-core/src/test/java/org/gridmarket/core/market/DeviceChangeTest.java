@@ -107,6 +107,21 @@ class DeviceChangeTest {
     }
 
     @Test
+    void lowerExportRatingForcesNoPendingReleaseOfABuy() {
+        TestGrid grid = GridBuilder.describeFeeder(1000).build();
+        changeDevice(grid, "a", null, 2000L, null);
+        grid.submit("a", Action.PLACE, "sell", sell(500).withSlots(3, 3), Command.NO_QUOTE);
+        grid.place("a", buy(500).withPower(1000));
+        grid.place("b", sell(1000).withPower(2000));
+        grid.amend("a", buy(1000).withSlots(2, 2).withPower(2000));
+
+        grid.apply(new Operation.ChangeDevice("feeder", "a", null, 3000L, null, null));
+        grid.runPriceRounds();
+
+        assertThat(List.of(sumWatts(grid, "a", 1), sumWatts(grid, "b", 1))).containsExactly(1000L, -2000L);
+    }
+
+    @Test
     void higherMinimumPowerLeavesNoFillBelowIt() {
         TestGrid grid = GridBuilder.describeFeeder(1000).build();
         grid.place("a", buy(4000).withPower(8000));
