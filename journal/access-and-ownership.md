@@ -53,12 +53,13 @@ The order's terms are applied again, which releases as an amendment does. That l
 `RatingChanges` gives the first to the latest order. The second becomes a remainder of the `Curtailer`, priced as a release. Cancelling such an order would have been shorter, but would also
 have cancelled an ordinary order whenever the change arrived while the quote was invalid.
 
-Two later findings:
+Three later findings:
 
 - **A known issue that was none.** The README said that a fill which offsets overloaded base load stays firm above a lowered rating, and delays a transfer. That came from an exemption in the mixed
   simulation's `RATING` and `REMOVAL` checks, and from no failure. A row without fills may unwind to 0 whatever its capacity, so the release completes. The exemption is gone, and `DeviceChangeTest` has the cases.
 - **Wrong money.** While one release was blocked, every cut of that device was priced as a release. A battery whose export rating fell thus lost the refund of the purchase that relied on its sale.
   The test is now for each fill. `OrderChecker` found it in 5 of 200 seeds, once a change excused only the orders that it restricts.
+- **A curtailment without a cause.** A lower export rating marked the whole device, and so forced the pending release of its amended buy (mixed seed 2,426,497). The mark is now for each side.
 
 ## Enrolment within a quota
 

@@ -76,12 +76,26 @@ Each batch of 3,000 fresh seeds ran on the newest commit, with all features.
 | `PROGRESS` | 1,053,472 | Open. Silver left room for another minimum power and still claimed it. A later fill made that room too small, which wakes no queue. Waking it on each fall of headroom would add scans |
 | `SWITCH` | 1,065,169 | The documented wait for the netting direction. The check missed it, because it netted part-slot fills. It now requires that the feeder takes headroom which other whole-slot fills free |
 
-Forcing features finds more. With switches, network changes and tranches in every seed, these two were faults of the checks:
+### After those fixes
 
-| Kind | Seed and further features | Finding |
+Later fresh seeds, with all features:
+
+| Seeds | Commit | Failing seeds |
 |---|---|---|
-| `SWITCH` | 2,012,441, with `MEASUREMENTS,RECOVERIES` | A later change that overloads the old path may block a switch, and the check knew only pending versions. It now also accepts a measured reduction that the flow there exceeds |
-| `SOLVENCY` | 2,314,450, with `RECOVERIES,SELLS` | Not repaired. A busy feeder filled 4.25 s after a cancel, when the network already counted as idle, and so on the curve before a publication. The final settlement was right |
+| 2,000,001 to 2,006,000 | 65e27336 | 1 |
+| 2,020,001 to 2,026,000 | ae7c40cd | 1 |
+| 2,200,001 to 2,216,000 | da6905d9 | 4 |
+| 2,400,001 to 2,434,000 | 890f0122 | 5 |
+
+Their causes are in [grants](grants-by-claims.md#orders-that-waited-beside-headroom), [supply](supply-position.md#a-share-for-a-new-feeder) and [ownership](access-and-ownership.md#a-lower-rating).
+Forcing features into every seed found more. These failures are the checks', and only the first was repaired:
+
+| Kind | Seeds | Finding |
+|---|---|---|
+| `SWITCH` | 2,012,441, with `SWITCHES,MEASUREMENTS,NETWORK_CHANGES,RECOVERIES,TRANCHES` | A later change that overloads the old path may block a switch, and the check knew only pending versions. It now also accepts a measured reduction that the flow there exceeds |
+| `SUPPLIER`, `SOLVENCY` | 2,420,092, and 2,314,450 with `SWITCHES,TRANCHES,NETWORK_CHANGES,RECOVERIES,SELLS` | Over 4 s passed between two fills, so the network counted as idle. The second had the curve from before a publication, which had not reached its feeder |
+| `RENT` | 2,405,170 | A recovery prevented a purchase of relief. The check excuses the premium, but not the documented loss on the energy, which was posted after the confirmation |
+| `CURTAILMENT_ORDER` | 2,503,262, with `DEVICE_CHANGES,SELLS,MINIMUM_POWERS,AMENDMENTS` | Gold's minimum power exceeded the new capacity, so it lost all, and silver kept its last 197 W. Why that cut came late was not traced |
 
 ### Planted faults
 
