@@ -58,6 +58,27 @@ class FlowAuditTest {
         assertThat(violations.listExamples()).singleElement().asString().contains("'root'", "-101 W");
     }
 
+    /** The flow is 70 W in the first half of the slot, and 30 W in the second. The periods are in milliseconds from its start. */
+    @ParameterizedTest
+    @CsvSource({
+        "0, 0, 0, 0",
+        "0, 1, 1, 1400",
+        "899999, 1800000, 1, 1400",
+        "900000, 1800000, 0, 600",
+        "1800000, 3600000, 0, 0"
+    })
+    void checksOnlyTheGivenPeriodAgainstTheCallersLimits(
+            long fromMillis, long toMillis, int expectedViolationCount, long expectedPeakPermille) {
+        audit.addChange("a", START_MILLIS, MIDDLE_MILLIS, 40);
+        audit.addChange("b", START_MILLIS, END_MILLIS, 30);
+
+        long peakPermille = audit.checkSchedule(
+                "root", millis -> new FlowLimits.Bounds(-50, 50), START_MILLIS + fromMillis, START_MILLIS + toMillis);
+
+        assertThat(violations.listExamples()).hasSize(expectedViolationCount);
+        assertThat(peakPermille).isEqualTo(expectedPeakPermille);
+    }
+
     @Test
     void findsOffsettingFillsThatStayFirmBelowAnEffectiveOutage() {
         audit.addChange("a", START_MILLIS, END_MILLIS, 80);

@@ -119,6 +119,18 @@ class MixedSimulationTest {
     }
 
     @Test
+    void switchThatAMeasurementOfTheOldPathBlocksCanBeAbandoned() {
+        assertAllChecksHold(
+                Set.of(
+                        Feature.NETWORK_CHANGES,
+                        Feature.TRANCHES,
+                        Feature.SWITCHES,
+                        Feature.MEASUREMENTS,
+                        Feature.RECOVERIES),
+                2_012_441);
+    }
+
+    @Test
     void limitOnTheFeederEndsASwitchThatPartSlotFillsDelay() {
         assertAllChecksHold(1_065_169);
     }

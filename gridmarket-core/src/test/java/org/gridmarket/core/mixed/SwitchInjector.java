@@ -165,11 +165,13 @@ final class SwitchInjector {
         findings.require(Check.SWITCH, feeder == null, () -> "the feeder does not return: " + readSwitch());
     }
 
-    /** Returns whether a measurement leaves an ancestor on the old path alone too little capacity for the feeder's fills. */
+    /** Returns whether the switch waits for an ancestor on the old path alone, which a measurement leaves too little capacity for the feeder's fills. */
     private boolean hasMeasuredExcess(NodeLedger node) {
         long nowMillis = checkedGrid.getNowMillis();
         return node != feeder
                 && !newParent.path.contains(node)
+                && grid.getChangeStatus(node.id).effectiveVersion()
+                        < readSwitch().versionsByMarketId().getOrDefault(node.id, 0L)
                 && anyRowMatches((slot, direction) -> {
                     SlotFlows flows = new SlotFlows(ledger, slot, direction, nowMillis);
                     return node.getReductionWatts(TestGrid.toSlotMillis(slot), direction) > 0

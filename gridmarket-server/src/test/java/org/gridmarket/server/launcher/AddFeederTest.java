@@ -89,6 +89,9 @@ class AddFeederTest {
                 .join();
 
         withKey.callAnyNode(ControlGrpc.getAddFeederMethod(), request).join();
+        // Without the key, a repeat cannot be told from another addition.
+        assertThatThrownBy(() -> Futures.await(operator.callAnyNode(ControlGrpc.getAddFeederMethod(), request)))
+                .hasMessageContaining("already exists with another base load");
 
         MarketDetail feeder = await().atMost(Duration.ofSeconds(30))
                 .until(
