@@ -23,5 +23,7 @@ version=$(./gridmarket --version | sed 's/^gridmarket //')
 [ "$(grep '^## ' "$project_directory/CHANGELOG.md" | grep -nF "## $version")" = "1:## $version" ]
 ./gridmarket demo --duration-seconds 5
 "$project_directory/distribution/check_manual.py" tutorial "unpacked archive"
+# All other checks of limits share the audit's code.
+"$project_directory/tools/check_run.py" "unpacked archive"/tutorial-data/{study,results}
 "$project_directory/distribution/check_grpc_example.sh" ./gridmarket "unpacked archive/examples"
 PYTHONPATH="unpacked archive/examples" python3 "$project_directory/distribution/test_charge_fleet.py"

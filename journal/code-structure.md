@@ -52,10 +52,15 @@ A snapshot is an untagged sequence of fields, so an earlier one can only be read
 | Option | Result |
 |---|---|
 | Convert the bytes to the present format before any live class sees them | Not built. It needs a second copy of the whole layout, and the index of version 1, the pledges and the issue times are derived from live objects |
-| Move each obsolete layout into `core.migration`, and leave a guard where a field was added | **Chosen.** 80 calls of `Codec.hasFieldsOf` remain in the live classes |
+| Move each obsolete layout into `core.migration`, and leave a guard where a field was added | **Chosen.** 77 calls of `Codec.hasFieldsOf` remain in the live classes |
 
 `ArchitectureTest` lets only a `migration` package read the format version. The 98 snapshots of formats 1 to 3 in the fixtures and test resources
 convert to the same bytes as before the move. The guards can go only with a neutral export, written by the earlier release itself.
+
+Two kinds of conversion remain in live classes, because a package may not depend on one that calls it:
+
+- `Link` and the values that it holds (`SupplySignal`, `SupplyReport`, `LoadRange`, `PublishedLoads`) pass what `migration` has read to their own constructors.
+- `Market`, `OperatorState`, `Capacity`, `OrderTable`, `ColdStart` and `PledgeRebuild` derive state that earlier formats lack, with private methods of the live rules.
 
 No other module has such a package. Their formats are protobuf, in which an absent field has a default, or are still written, as the first archive format is.
 
@@ -64,20 +69,24 @@ node that applied the completion under the earlier release. Stored positions inc
 
 ## Limit checkers
 
-The target was two: the audit's, and an independent one. The engine's tests now have two, and the project has four.
+Two checkers compare flows with limits: `FlowAudit`, and `tools/check_run.py`, which has no product code and which CI runs on the tutorial's simulation.
+Two more were first kept, because each knows the limits in its own way. They keep only that knowledge, and pass it to `FlowAudit.checkSchedule` as `FlowLimits`.
 
-| Checker | Input | What only it checks |
+| Source of limits | Input | What only it knows |
 |---|---|---|
-| `FlowAudit` | Logs, or events in causal order. The benchmark's `LimitAudit` only feeds it | Measured reductions |
-| `NodeModel` | Every input of an engine test | Every future instant after each input, against the effective forecast. The audit checks a slot's last instant until the slot closes, and allows a pending forecast |
-| `LimitCheck` | What clients saw during faults | Changes with an unknown outcome, and flows known only as ranges |
-| `tools/check_run.py` | A run's CSV files, with no product code | That a derating binds within 5 s of its row |
+| The audit's `NodeCapacity` | Logs, or events in causal order. The benchmark's `LimitAudit` only feeds it | Measured reductions |
+| `NodeModel` | Every input of an engine test | The effective forecast, for every future instant after each input. The audit's own limits allow a pending forecast |
+| `Capacities`, through `LimitCheck` | What clients saw during faults | Changes with an unknown outcome. A flow that is known only as a range becomes two schedules, its lowest and its highest |
+| `tools/check_run.py` | A run's CSV files | That a derating binds within 5 s of its row |
 
-Deleting any of the last three would weaken its tests. The mixed simulation had a fifth, which differed from `NodeModel` in pairing each pending
+On 20,000 random histories, 8,125 of them with an overload, `LimitCheck` counts the same violations as with its own comparison. The cost is that a fault in
+`FlowAudit` now blinds the engine's tests and the fault check too. `FlowAuditTest` and the planted faults guard it.
+
+The mixed simulation had a fifth, which differed from `NodeModel` in pairing each pending
 limit with its own margin. `NodeModel` now does that too. On the 1.76 million capacities that the simulation's tests compare, it was never the looser one,
-and was stricter on 8,875. Three planted faults fail on the same seeds as before:
+and was stricter on 8,875. Three planted faults fail on the same seeds with that fifth checker, with `NodeModel`'s own comparison, and now:
 
-| Fault | Seeds of 60 that catch it, before and after |
+| Fault | Seeds of 60 that catch it |
 |---|---|
 | A parent regrants before the release | 20 |
 | A parent trusts stale curves | 19 |
