@@ -134,6 +134,19 @@ supply point's base load reprices all its feeders, and each request then waited 
 The engine changed between the first two rows, so the gain of the packing alone is unknown. Requests in flight did not help, because the cores were full: an upload costs each node about 20 s of CPU, and the
 client 4 s before its first request. A cell with its documented share of 2,250 feeders took 4 to 8 s.
 
+A second profile, on three nodes and twelve busy cores, had 90% of the apply time in ticks and 8% in the forecasts themselves. Feeders' reports are 21%, and the rest is spread over summaries, clearing and signals.
+The command needs 4 to 6 s of CPU, of which 1.3 s read the file.
+
+| Change, alone | Result |
+|---|---|
+| Requests of up to 256 KiB, 1 MiB and 2 MiB, four alternating uploads each | 9.7 to 17.0, 9.6 to 15.6 and 10.4 to 16.8 s. Dropped. **Wrong guess:** that each tree was still repriced by several requests. One already holds 730 feeders |
+| A feeder's report of one row cleared the demand of all earlier slots | Fixed. It was 3% of the apply time in the profile, which is too little to show in wall times |
+| The optimizing compiler for the command, three dry runs | 6.8 to 7.5 s of CPU against 4.4 to 4.5, and no shorter. Dropped |
+| The serial collector with a young generation of 256 MB | 3.9 to 4.1 s of CPU, and about 0.6 s shorter. Dropped: a fixed size does not fit small heaps |
+
+What stands in the way: a changed forecast changes every row of its feeder's capacity and of its tree's prices, and one tick does all that for a request's feeders. Commands wait for that tick.
+Spreading it over ticks needs a budget like the one for curtailments, and was not built.
+
 ### Reruns after an upgrade
 
 The first design left four known issues where 0.1.0 had no record of a change. Their triggers were tried again on that release's stored cluster, with `cluster load` and `fleet`.

@@ -32,6 +32,19 @@ shared four cores of a busy machine.
 | 2,250, a cell's share at the documented size | 216,000 | 2.9 s | 7.6, 4.0 and 5.3 s | 5.3 s |
 | 9,000 | 864,000 | 4.3 s | 21, 17 and 11 s | 22 s |
 
+The 9,000 feeders were timed again on twelve shared cores, with twelve supply points, one device on each feeder and no orders. Each row is a new cluster, whose first upload meets code that is not compiled yet.
+Twelve threads sent a cancel every 0.1 s. The nodes' CPU time includes 5 s after the upload.
+
+| Nodes | Cores that other work kept busy before | Stored, s | CPU of the nodes, s | Longest wait of a command, s |
+|---|---|---|---|---|
+| 3 | 8.3 | 10.1, 11.8, 10.7 | 68, 72, 65 | 1.9, 2.5, 1.2 |
+| 3 | 3.1 | 7.9, 7.3, 6.4 | 65, 62, 58 | 0.9, 2.0, 0.8 |
+| 12 | Not measured | 13.5, 11.4, 11.6 | 131, 99, 100 | 7.9, 4.2, 3.0 |
+| 12 | 10.0 | 13.7, 9.7, 9.4 | 130, 89, 83 | 8.2, 4.3, 3.5 |
+| 12 | 6.4 | 11.9, 8.8, 7.9 | 123, 85, 80 | 6.2, 2.2, 2.4 |
+
+The time follows the free cores. [Attempts to shorten it](change-order.md#uploading-9000-forecasts) found no large cost that could go.
+
 ## Invoices
 
 The command keeps 17 bytes for each schedule change and reading in a temporary directory inside the output directory. Its memory grows with the devices, not the period.
