@@ -3,6 +3,7 @@ package org.gridmarket.replication;
 import com.alipay.sofa.jraft.core.NodeImpl;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.concurrent.TimeUnit;
 import org.gridmarket.replication.raft.ReplicaContext;
 import org.gridmarket.replication.storage.LogPosition;
@@ -104,7 +105,7 @@ final class ApplyLoop {
             hasDeferredEntries = true;
             catchUp.copyIfBehindBy(deferralLimit, stateMachine.getMaxDeferredReplay());
             queue.waitForChange(DEFERRAL_POLL_NANOS);
-        } else if (!catchUp.copyIfReplayIsSlow()) {
+        } else if (!catchUp.copyIfReplayIsSlow(getAcceptedReplay())) {
             if (!driver.restoreNewerSnapshot(queue.getLastPosition().index()) && !applyNextEntry(committed)) {
                 queue.waitForChange(DURABILITY_POLL_NANOS);
             }
@@ -119,6 +120,14 @@ final class ApplyLoop {
         long entryLimit = stateMachine.getMaxDeferredEntries(driver.needsRestore());
         PeerRoles.Roles roles = entryLimit > 0 ? peers.findRoles() : null;
         return roles != null && roles.isFollowerExecuting() ? entryLimit : 0;
+    }
+
+    /**
+     * Returns the backlog that a standby replays rather than copying a snapshot. Each load leaves a whole state in the old generation, and
+     * after the wait for spare CPU it would be behind again.
+     */
+    private Duration getAcceptedReplay() {
+        return driver.isStandby() && !queue.hasTasks() ? stateMachine.getMaxDeferredReplay() : Duration.ZERO;
     }
 
     /** The limit ends as soon as anything waits for this replica to execute. */

@@ -78,11 +78,14 @@ final class SnapshotCatchUp {
     /**
      * Advances the copy of an executing replica, which tries again for as long as its backlog is long.
      *
+     * @param acceptedReplay raises the backlog from which it starts an attempt
      * @return whether an attempt has ended. That can take seconds, after which a standby may have to defer
      */
-    boolean copyIfReplayIsSlow() throws IOException {
+    boolean copyIfReplayIsSlow(Duration acceptedReplay) throws IOException {
         long lastIndex = queue.getLastPosition().index();
-        if (attempt == null && estimateReplayNanos(lastIndex) > maxReplayNanos && System.nanoTime() - retryNanos >= 0) {
+        if (attempt == null
+                && estimateReplayNanos(lastIndex) > Math.max(maxReplayNanos, acceptedReplay.toNanos())
+                && System.nanoTime() - retryNanos >= 0) {
             startAttempt(lastIndex);
         }
         boolean hasEnded = attempt != null && tryFinishAttempt(attempt, maxReplayNanos / 2);

@@ -18,12 +18,12 @@
  *
  * <table>
  *   <tr><th>Backlog of a follower <th>Effect
- *   <tr><td>Up to 0.5 s <td>It runs at the lowest thread priority, on the CPU that its node's leader leaves. A
+ *   <tr><td>Up to 0.5 s <td>It runs below its node's leader, and above snapshots, compression and standbys. A
  *       preferred leader always has normal priority
  *   <tr><td>Over 0.5 s <td>It has normal priority
  *   <tr><td>Over 1 s <td>{@code cluster status}, {@code /readyz} and {@code cluster wait-ready} report it. It lets the
  *       other follower campaign first
- *   <tr><td>Over 2 s <td>It copies a snapshot
+ *   <tr><td>Over 2 s <td>It copies a snapshot. A standby that nothing waits for replays up to 15 s instead
  *   <tr><td>Over 256 entries <td>The standby executes in its place
  * </table>
  *
@@ -48,7 +48,8 @@
  * 10%, the standby leaves committed entries in its log, and {@code cluster status} counts them. Other work includes
  * the kernel, steal time and other processes of any priority, unless they leave the standby a whole core. Under a
  * container's CPU quota, or without Linux, only the node's process counts. Once they have cost its peers 15 s of CPU
- * time, or exceed 6,000, it copies the other follower's snapshot and history, and compacts its log. Its disk alone is
+ * time, or exceed 6,000, it copies the other follower's snapshot and history, and compacts its log. It downloads
+ * 24 MiB a second for each core, and at full speed once it must execute. Its disk alone is
  * still enough for a forced recovery.
  *
  * <table>

@@ -29,6 +29,7 @@ public final class ListStateMachine implements StateMachine<CompletableFuture<Lo
     volatile boolean batchesApply;
     volatile long maxDeferredEntries;
     volatile boolean defersRestore;
+    volatile String standbyNodeId;
     volatile Duration maxDeferredReplay = Duration.ofHours(1);
     volatile long deferredCopyBytesPerSecond = Long.MAX_VALUE;
     final AtomicInteger copyRateCheckCount = new AtomicInteger();
@@ -91,6 +92,11 @@ public final class ListStateMachine implements StateMachine<CompletableFuture<Lo
     @Override
     public boolean prefersBatchedApply() {
         return batchesApply;
+    }
+
+    @Override
+    public String getStandbyNodeId() {
+        return standbyNodeId;
     }
 
     @Override

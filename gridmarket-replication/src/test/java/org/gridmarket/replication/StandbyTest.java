@@ -152,6 +152,19 @@ class StandbyTest extends ClusterFixture {
     }
 
     @Test
+    void replaysOnSpareCpuWhatItWasAllowedToDefer() {
+        int restoreCount = standby.restoreCount.get();
+        standby.standbyNodeId = "c";
+        commitSlowValues();
+        standby.applyCostNanos = Duration.ofMillis(100).toNanos();
+
+        standby.maxDeferredEntries = 0;
+
+        waitForExecution();
+        assertThat(standby.restoreCount).hasValue(restoreCount);
+    }
+
+    @Test
     void resumesFromTheCopiedSnapshotAndThenTakesItsOwn() throws IOException {
         copySnapshots(2);
 

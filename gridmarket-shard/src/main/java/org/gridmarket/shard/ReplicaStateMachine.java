@@ -5,6 +5,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
@@ -233,11 +234,17 @@ final class ReplicaStateMachine implements StateMachine<Proposal> {
 
     @Override
     public long getMaxDeferredEntries(boolean needsRestore) {
-        boolean mayDefer = node.standbyPolicy().shouldDefer(needsRestore)
-                && role.isStandby()
-                && !replica.isPaused()
-                && !divergenceDetector.doPeersDisagree();
+        boolean mayDefer = node.standbyPolicy().shouldDefer(needsRestore) && role.isStandby() && !isExecutionUrgent();
         return mayDefer ? StandbyPolicy.MAX_DEFERRED_ENTRIES : 0;
+    }
+
+    @Override
+    public Duration getMaxDeferredReplay() {
+        return isExecutionUrgent() ? Duration.ZERO : StateMachine.super.getMaxDeferredReplay();
+    }
+
+    private boolean isExecutionUrgent() {
+        return replica.isPaused() || divergenceDetector.doPeersDisagree();
     }
 
     @Override
