@@ -103,6 +103,11 @@ One load host sent too many commands late, by at most 66 ms. The run was slower 
 
 It found two faults that no smaller run had. `bench merge` could not read a result with a storm. And one cancelled order, which had never traded, was charged £0.0002 with no change of power.
 
+## With long rounds for the whole cell
+
+The question: in a local model with a tunnel on each node's core, keeping a cell in long rounds cut its packets by a third, and brought p99 under 100 ms. The model's cost for a packet is a guess, and it has no hypervisor.
+Does the gain hold on twelve machines, and do shards now stay with their leaders through a herd?
+
 ## What stands in the way
 
 | Obstacle | Measurement on these machines |

@@ -4,9 +4,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Arrays;
 import java.util.Random;
+import org.gridmarket.core.market.Operation;
 import org.junit.jupiter.api.Test;
 
 class IssueTimesTest {
+    @Test
+    void initialValueOverwritesNoOther() {
+        IssueTimes times = new IssueTimes();
+        times.setIssueTime(0, 10, Operation.Publication.INITIAL_TIME);
+
+        assertThat(times.hasLaterIssue(0, Operation.Publication.INITIAL_TIME)).isTrue();
+        assertThat(times.hasLaterIssue(10, Operation.Publication.INITIAL_TIME)).isFalse();
+        assertThat(times.hasLaterIssue(0, 1)).isFalse();
+    }
+
     @Test
     void agreesWithAnArrayAndKeepsOneStepForEachRun() {
         Random random = new Random(1);
@@ -15,7 +26,7 @@ class IssueTimesTest {
         Arrays.fill(expectedMillis, -1);
         for (int count = 0; count < 500; count++) {
             int period = random.nextInt(expectedMillis.length);
-            expectedMillis[period] = random.nextInt(3);
+            expectedMillis[period] = 2 + random.nextInt(3);
             times.setIssueTime(period * 10L, period * 10L + 10, expectedMillis[period]);
             for (int index = 0; index < expectedMillis.length; index++) {
                 assertThat(times.hasLaterIssue(index * 10L, expectedMillis[index]))
