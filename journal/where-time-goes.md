@@ -108,6 +108,8 @@ It found two faults that no smaller run had. `bench merge` could not read a resu
 The question: in a local model with a tunnel on each node's core, keeping a cell in long rounds cut its packets by a third, and brought p99 under 100 ms. The model's cost for a packet is a guess, and it has no hypervisor.
 Does the gain hold on twelve machines, and do shards now stay with their leaders through a herd?
 
+The first run was worse than the last, on other machines. So a second question: are the machines slower, or the code? `65e27336` and the newest code then ran on the same twelve.
+
 ## What stands in the way
 
 | Obstacle | Measurement on these machines |

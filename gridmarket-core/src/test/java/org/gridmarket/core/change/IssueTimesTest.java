@@ -26,7 +26,7 @@ class IssueTimesTest {
         Arrays.fill(expectedMillis, -1);
         for (int count = 0; count < 500; count++) {
             int period = random.nextInt(expectedMillis.length);
-            expectedMillis[period] = 2 + random.nextInt(3);
+            expectedMillis[period] = 2L + random.nextInt(3);
             times.setIssueTime(period * 10L, period * 10L + 10, expectedMillis[period]);
             for (int index = 0; index < expectedMillis.length; index++) {
                 assertThat(times.hasLaterIssue(index * 10L, expectedMillis[index]))
