@@ -9,16 +9,6 @@ import org.junit.jupiter.api.Test;
 
 class IssueTimesTest {
     @Test
-    void initialValueOverwritesNoOther() {
-        IssueTimes times = new IssueTimes();
-        times.setIssueTime(0, 10, Operation.Publication.INITIAL_TIME);
-
-        assertThat(times.hasLaterIssue(0, Operation.Publication.INITIAL_TIME)).isTrue();
-        assertThat(times.hasLaterIssue(10, Operation.Publication.INITIAL_TIME)).isFalse();
-        assertThat(times.hasLaterIssue(0, 1)).isFalse();
-    }
-
-    @Test
     void agreesWithAnArrayAndKeepsOneStepForEachRun() {
         Random random = new Random(1);
         IssueTimes times = new IssueTimes();
@@ -26,11 +16,12 @@ class IssueTimesTest {
         Arrays.fill(expectedMillis, -1);
         for (int count = 0; count < 500; count++) {
             int period = random.nextInt(expectedMillis.length);
-            expectedMillis[period] = 2L + random.nextInt(3);
+            expectedMillis[period] = Operation.Publication.INITIAL_TIME + random.nextInt(3);
             times.setIssueTime(period * 10L, period * 10L + 10, expectedMillis[period]);
             for (int index = 0; index < expectedMillis.length; index++) {
                 assertThat(times.hasLaterIssue(index * 10L, expectedMillis[index]))
-                        .isFalse();
+                        .as("only an initial value yields to one with the same time")
+                        .isEqualTo(expectedMillis[index] == Operation.Publication.INITIAL_TIME);
                 assertThat(times.hasLaterIssue(index * 10L, expectedMillis[index] - 1))
                         .isEqualTo(expectedMillis[index] >= 0);
             }
