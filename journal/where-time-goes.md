@@ -110,6 +110,26 @@ Does the gain hold on twelve machines, and do shards now stay with their leaders
 
 The first run was worse than the last, on other machines. So a second question: are the machines slower, or the code? `65e27336` and the newest code then ran on the same twelve.
 
+One run each, in this order, with seed 9102, a warm-up of 120 s at the peak, and 95 s measured. The recorder ran at nice 19 and read no metrics, so there are no finishing times. No run had a violation or an undecided command.
+
+| Commit | Fill the book | Median second: p50; p99 | Overall p99 | Worst second's p99 | Transfers by the slow-leader rules |
+|---|---|---|---|---|---|
+| `edeb6d71`, long rounds | 106 s | 88; 631 ms | Not computed | 11.4 s | 44, with a herd |
+| `65e27336`, before them | 76 s | 95; 475 ms | 1,475 ms, with 2,474 refusals | 13.6 s | 25 |
+| `46503360`, also with events on the answer, paced copies and deferring standbys | 84 s | 68; 247 ms | 401 ms | 1.0 s | 22 |
+
+| Mean share of a core, % | Markets | Event loop | JIT | Kernel, tunnel and other threads | Steal | Idle |
+|---|---|---|---|---|---|---|
+| `65e27336` | 24 | 16 | 4 | 34 | 15 | 7 |
+| `46503360` | 21 | 15 | 3 | 35 | 10 | 16 |
+
+The first run's herd had a p50 of 15 s and a p99 of 66 s. Its nodes received about 2,000 TCP segments a second, where the model had 1,300.
+
+**These machines were slower than the last twelve:** nearly the same code had 176 ms there, and 475 ms here. The newest code is better on them, but its steal time was also 5 points lower, so one run does not give the size of the gain.
+The peak still misses 100 ms, and shards still change leaders, most often by the rules for saturation and slow entries. The book filled more slowly in both newer runs, which was not traced.
+
+**Wrong guess:** that long rounds alone would bring the peak near its target, as in the model. The model has equal cores and no steal time, which on these machines ranged from 7 to 25%.
+
 ## What stands in the way
 
 | Obstacle | Measurement on these machines |
