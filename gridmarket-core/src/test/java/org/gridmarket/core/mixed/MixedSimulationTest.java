@@ -184,6 +184,13 @@ class MixedSimulationTest {
         assertAllChecksHold(2_210_281);
     }
 
+    @Test
+    @ExpectedFailure(
+            "a feeder keeps no headroom that its opposite fills free for a gold minimum power that also needs a grant")
+    void goldMinimumGetsItsFeedersOffsetAndAGrant() {
+        assertAllChecksHold(2_406_618);
+    }
+
     private static void assertAllChecksHold(long... seeds) {
         assertAllChecksHold(Set.of(), seeds);
     }
