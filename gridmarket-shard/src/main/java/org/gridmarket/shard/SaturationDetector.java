@@ -2,6 +2,8 @@ package org.gridmarket.shard;
 
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Decides whether a cell's cores are so busy that longer rounds, with fewer packets, would answer sooner. One thread samples, and any
@@ -12,6 +14,8 @@ import java.util.concurrent.atomic.AtomicInteger;
  * process must be high too. journal/packet-cost.md has the measurements.
  */
 final class SaturationDetector {
+    private static final Logger LOGGER = LoggerFactory.getLogger(SaturationDetector.class);
+
     /** A process below this is not the cause of busy cores. */
     private static final double MIN_PROCESS_UTILIZATION = 0.25;
 
@@ -64,6 +68,11 @@ final class SaturationDetector {
         contrarySampleCount = isSampleSaturated == isSaturated ? 0 : contrarySampleCount + 1;
         if (contrarySampleCount == REQUIRED_SAMPLE_COUNT) {
             isSaturated = isSampleSaturated;
+            LOGGER.info(
+                    "The node {} long rounds: its cores are {}% busy, of which {} points are outside the process",
+                    isSaturated ? "requests" : "no longer requests",
+                    Math.round(100 * utilization),
+                    Math.round(100 * externalUtilization));
             contrarySampleCount = 0;
         }
         int peerReportAge = samplesSincePeerReport.getAndUpdate(count -> Math.min(PEER_REPORT_SAMPLE_COUNT, count + 1));
