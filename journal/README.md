@@ -67,6 +67,7 @@ the [manual](../README.md#documentation) describes the present product. [bugs/](
 | [standby-replica](standby-replica.md) | Must three replicas execute? | The third executes only on spare CPU | Yes; backlogs replaced its rules for lagging followers |
 | [stored-results](stored-results.md) | Should followers store the leader's results? | Followers keep executing: storing was built, and missed 100 ms | Yes |
 | [backlogs](backlogs.md) | How far may a leader be ahead? | 1 s of CPU time, with one apply loop that Raft never waits for | Yes |
+| [background-work](background-work.md) | Why did a busy cell stall? | Followers fell behind snapshots and copies, and then halved their leader's CPU | Yes |
 | [catching-up](catching-up.md) | How does a restarted replica catch up? | It copies a fresh snapshot from the other follower | Yes; backlogs extended it to running followers |
 | [failure-detection](failure-detection.md) | When does a follower suspect its leader? | On silence, a closed connection or starvation. Both must agree | Yes |
 | [failover-time](failover-time.md) | Why did failovers take over 2 s? | Hold requests to silent peers, and prefer the complete replica | Yes |

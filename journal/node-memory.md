@@ -104,3 +104,19 @@ encodes one market at a time, and entries encode only the markets that they chan
 
 A second profile of 150 s found the encoder's buffer down from 190 MB to 2. **What stands in the way** is 102 MB of order tables, 43 of arenas and 23 of unsettled ids, out of 319: an array that grows by a fifth leaves five times its growth behind.
 The snapshot's blocks were another 87, which happens once. Tables in fixed pages would leave nothing, but add a dependent load to each access. Growing by half would save about 190 MB of the 1,200, and cost 13 bytes for each device. Neither was built.
+
+### Reusing outgrown arrays
+
+Feeders differ in size, so the array that one table has outgrown soon fits another. `IntArrayPool` rounds the lengths of tables and arenas to four for each doubling, and holds outgrown arrays by weak references.
+[An earlier pool](command-cost.md#what-stands-in-the-way) had 4 MB, and was judged by the speed of a command.
+
+`CellBenchmark 1000000 3 9203 peak:3333:600 peak:3333:600 peak:3333:600` with a node's heap options, once each, side by side. Served energy was equal, and the time of a command differed by under 10%, in both directions.
+
+| Option | Old generation after a fifth of the collections, MiB | After 30 minutes |
+|---|---|---|
+| Grow by a fifth, as before | 1,191 | 1,945 |
+| Grow by half | 1,233 | 1,762 |
+| **The pool, and the next length** | 1,077 | **1,327** |
+| The pool, and growth by at least a quarter | 1,102 | 1,361 |
+
+On real nodes of a busy host, at 10,000 commands/s with the pool, every node still had a full collection of 430 to 507 ms within 12 minutes. Its standby [loaded snapshots in a loop](background-work.md#a-standby-that-copied-in-a-loop), at 220 MB each.

@@ -109,7 +109,7 @@ of the entries that the standby lacks, and it copies beyond 15 s. A limit of 6,0
 At 90,000 commands/s (`bench --tls --devices 1000000 --clients 100 --seed 9111`, 120 s on a busy machine) each standby then copied every 27 to 39 s. **The copies still show:** the three periods with a p99 above 500 ms each began
 within 5 s of one. Snapshots took 7.3% of a core in the worst of them, against 2.0% between them, and followers fell far enough behind to get the leader's priority.
 
-Limiting a deferring standby's download to 25 MB/s was tried in one run with that seed. Its p99 was 3,326 ms against 639, but it had waits of 4 s before any copy, so the host decided the result. It was not kept, and deserves a run on an idle machine.
+Limiting a deferring standby's download to 25 MB/s was tried in one run with that seed. Its p99 was 3,326 ms against 639, but it had waits of 4 s before any copy, so the host decided the result. It was not kept then. [A later attempt](background-work.md) kept it, with the other causes removed.
 
 ## Load outside the process
 

@@ -148,3 +148,25 @@ runs waited 63 core-seconds for its host. In the other two, most seconds had a p
 No profile covers those stalls. On a busy machine, such stalls [coincided with a standby's copy](standby-replica.md) of a snapshot.
 
 **Wrong guess:** that steps of 14 s show the capacity. They passed 105,000/s in two runs of three.
+
+### Without the stalls
+
+[Background work](background-work.md) caused them. At `e3a1e8e4`, one run on an idle machine held 27,000 commands/s per core for 120 s with a p99 of 85 ms. **The target of 45,000 is missed, and 30,000 has not been shown.**
+The cores are now full. These are the mean shares of a core from `/proc`, in percent.
+
+| Commands/s per core | Leader | Follower | Event loop, log and other threads | Compilers | Snapshots, compression and standby | Collector | Idle |
+|---|---|---|---|---|---|---|---|
+| 20,000 | 20 | 19 | 30 | 5 | 4 | 1 | 19 |
+| 27,000 | 26 | 24 | 32 | 5 | 2 | 1 | 8 |
+
+Each further 1,000 commands/s cost about 1.9 points, so 45,000 would need about 1.25 cores. It takes a third less work on the two executing replicas and the event loop together.
+A profile at 30,000 on a busy host divides the replicas' time as follows.
+
+| Work | Share, % |
+|---|---|
+| Deciding commands | 38 |
+| Prefetching for them | 20 |
+| Feeders' turns and ticks, of which about half rank queues and build curves | 30 |
+| `DecisionIndex`, the memory estimate, messages, history and the rest | 12 |
+
+Young collections take 22 to 33 ms every 2 to 4 s, and so add directly to the p99. Two thirds of that time scan dirty cards. A node allocates 140 MB/s at 22,000 commands/s, and no site has over 4% of it.
