@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
 import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteResponse;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
 import java.io.IOException;
@@ -45,6 +46,39 @@ class SplitVoteTest extends ClusterFixture {
         assertThat(candidateIdsByTerm.values())
                 .isNotEmpty()
                 .allSatisfy(candidateIds -> assertThat(candidateIds).hasSize(1));
+    }
+
+    @Test
+    void lowerIdWithAPendingRequestGrantsTheMoreCompleteLog() throws IOException {
+        startMembers();
+        cluster.moveLeadership("a");
+        cluster.commitValues(1);
+        cluster.assertNoValueLost("b", "c");
+        cluster.isolateNode("b");
+        cluster.commitValues(1);
+        cluster.stopNodes("a");
+        CompletableFuture<Void> lowerIdRequest = new CompletableFuture<>();
+        CompletableFuture<ByteString> firstResponse = new CompletableFuture<>();
+        interceptVotes(cluster.getNode("c"), (senderId, vote, handler) -> {
+            lowerIdRequest.complete(null);
+            return firstResponse.thenCompose(unused -> handler.get());
+        });
+        interceptVotes(
+                cluster.getNode("b"),
+                (senderId, vote, handler) -> lowerIdRequest
+                        .thenCompose(unused -> handler.get())
+                        .thenApply(response -> {
+                            firstResponse.complete(response);
+                            return response;
+                        }));
+
+        cluster.reconnectNode("b");
+
+        cluster.waitFor(firstResponse::isDone);
+        assertThat(RaftMessages.decode(firstResponse.join()))
+                .isInstanceOfSatisfying(
+                        RequestVoteResponse.class,
+                        response -> assertThat(response.getGranted()).isTrue());
     }
 
     /** A candidate that raised its term at each vote timeout would depose a healthy leader on its return. */

@@ -194,11 +194,17 @@ class UpgradeTest {
         }
     }
 
+    /** A lower forecast shows only once it is effective. */
     private static void awaitBaseLoad(GridClient client, String marketId, long expectedWatts) {
         awaitCondition()
-                .untilAsserted(() -> assertThat(
-                                getSlot(client, marketId, toFixtureMillis(55)).baseLoadWatts())
-                        .isEqualTo(expectedWatts));
+                .until(() -> !client.getQueries()
+                        .getMarket(marketId)
+                        .join()
+                        .overview()
+                        .changeStatus()
+                        .isPending());
+        assertThat(getSlot(client, marketId, toFixtureMillis(55)).baseLoadWatts())
+                .isEqualTo(expectedWatts);
     }
 
     /** Loads the fixtures' scenario with {@code loadKw} on two feeders in hour 55. Returns whether every row was applied. */
