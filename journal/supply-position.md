@@ -194,6 +194,9 @@ A second reading, by a model that wrote none of the rounds, found no broken prom
 Either cancel alone is worth *pq*, and both together are worth less than 2*pq*. Until a message arrives, a shard has the same inputs whether or not the other has a cancel. If each refunds *pq* when it is alone, both do so together,
 and homes pay less than the merit-order cost. So one of them refunds less even when it is alone, or waits. This proves that some such case exists in every design, not that this one must: the unbuilt second load would pass it.
 
+A third reader accepted that proof, but not for the reported case. There each slot has one fill, of *q* = 3.5 kWh, and *d* = 8.5 kWh, so no cancels can cross the edge.
+That case stays a known issue, with the expected failure `TradeValueTest.cancelOfTheOnlyFillIsRefundedWhatWasPaid`.
+
 `TradeValueTest.releaseBeyondTheDepthOfItsShardExecutesAtOnceUnlessItNamesAQuote` checks the exact refund, the refusal and the spread.
 
 ## Audit

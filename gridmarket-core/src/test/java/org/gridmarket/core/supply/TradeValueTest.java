@@ -11,6 +11,7 @@ import static org.gridmarket.core.supply.GridAccounts.sumAmounts;
 import static org.gridmarket.core.supply.GridAccounts.sumSettlement;
 
 import java.util.List;
+import org.gridmarket.core.fixture.ExpectedFailure;
 import org.gridmarket.core.fixture.GridBuilder;
 import org.gridmarket.core.fixture.RecordedEvent;
 import org.gridmarket.core.fixture.TestGrid;
@@ -152,6 +153,15 @@ class TradeValueTest {
         long spread = 1500L * (HIGH_PRICE - LOW_PRICE);
         assertThat(closeSlots(grid, 2)).isEqualTo(new Money(spread, 0, 0, spread, 0, spread));
         grid.finishAudit();
+    }
+
+    /** No other order has a fill, so no concurrent cancel could take the tree's load below the edge. */
+    @Test
+    @ExpectedFailure("a round gives other shards their share of the depth that the cancelled fill created")
+    void cancelOfTheOnlyFillIsRefundedWhatWasPaid() {
+        buyAboveTheEdge(4, 1);
+
+        assertThat(grid.cancel("ev").sumAmounts()).isEqualTo(-3500L * HIGH_PRICE);
     }
 
     @Test
