@@ -44,3 +44,11 @@ One run at `65e27336`: a million devices, 100 clients, 10,000 commands/s for 480
 | Safety | All commands were decided, `bench` found no violation, and `audit` passed on a backup with 6.2 million decisions |
 
 **Only this run showed** that `cluster status` failed when the first node of `cluster.json` was silent. A killed process refuses a connection at once, so the next node was tried.
+
+The logs of that run showed three causes, which were fixed afterwards. **The machines have not run the fixes.**
+
+| Cause | Change |
+|---|---|
+| A snapshot came one chunk of 480 KiB for each round trip, through two busy event loops. A copy took 13 to 50 s, against 2 s on loopback | Up to eight chunks are in flight. The window halves when a chunk takes 100 ms, because heartbeats share the connection |
+| The move for the sake of sites began while no shard had a leader | It waits until no replica on the cell's nodes reports a wait |
+| A node's [backoff](slow-leader.md#a-transfer-must-help) never ended, so another led two shards for minutes | Followers on spare CPU no longer extend it |

@@ -66,7 +66,7 @@ would not have that delay, and [came next](failure-detection.md).
 
 The six herds of seeds 1105, 1106 and 1114, all beyond capacity, caused no transfer.
 
-## Open: transfers on saturated machines
+## Transfers on saturated machines
 
 On twelve one-core virtual machines at `c8a2aa22`, the rules moved a shard 14 times in six minutes, with no fault, from the book's fill onwards. Shards returned after 25 s to two minutes,
 and some left again. In the herd, the nodes that led two shards finished after up to 61 s, against a median of 35 s.
@@ -74,9 +74,34 @@ and some left again. In the herd, the nodes that led two shards finished after u
 In 10 of the 14 the follower was 2 to 6 entries ahead. In the two logs that were read, the node had entries of 0.6 to 2.4 s shortly before. That suggests a stall of 400 ms under the lag rule, but the log did not name
 the rule. It does now, with the stored and the applied index of both replicas.
 
-No rule was changed, because the same 400 ms bound the failover from a slow disk. Two candidates remain:
+The backoff lengthened each mistake. It restarted whenever one of the node's followers was 1 s behind, which is normal for a follower on a busy node's spare CPU. On six machines,
+one shard could not return for three minutes, although its own replica had caught up.
 
-- Where only the applied index lags, and the apply thread has been using CPU, allow a longer window. That leader is busy, not blocked.
-- Let a report carry its node's spare CPU, and transfer for a busy leader only to a node that can carry a second shard. Every successor in a cell already leads one.
+## A transfer must help
 
-The backoff lengthens each mistake: it restarts whenever one of the node's followers is 1 s behind, which is normal while the node is busy.
+The rules show that a leader is slow, and not that its successor would be faster: every successor in a cell already leads a shard. The rejected options were ruled out by argument.
+
+| Option | Verdict |
+|---|---|
+| A longer window when the successor is saturated | Rejected. The same 400 ms bound the failover from a slow disk, also on busy cores |
+| Compare the CPU time of the two processes | Rejected. A node on a slow disk can be busy with its compiler or its relay |
+| Compare what the leader's apply thread gets with what the successor's node has left | Chosen, in `TransferBenefit`. The rules and their windows are unchanged |
+
+A blocked or starved leader runs for under an eighth of the rule's window, and is replaced as before. A running one needs a successor with that much idle time, or with over twice its share of a core.
+Garbage collections count as running. The rules that compare the cost of equal entries count idle time 2.5 times, so that a slow processor is still replaced at the peak.
+The eighth is an estimate: a saturated node's apply threads get about half of its core, and steal time and the second leader each halve that.
+
+The backoff now restarts only if the node stores any group's entries late, or applies late those of the group that it gave up.
+
+The first version measured the last 400 ms for every rule. After a stall, a leader that had just run out of work then counted as blocked, under the saturation rule's 1.2 s.
+
+Three pinned nodes had 600,000 devices, 14,000 commands/s and a fivefold price herd. A process on each core was busy in random bursts, 60% of the time. One run each, with seed 7106:
+
+| Build | Transfers | Longest wait, s |
+|---|---|---|
+| Without the test | 1, during the book's fill, to a node with no idle time. The shard returned after 39 s | 7.3 |
+| With it | 0 | 8.1 |
+
+**That imitation is too mild to show a gain in a herd,** and the twelve machines have not run this build.
+
+A shard that returns to a JVM which has just started can still leave again. The new leader runs its code for the first time, and its predecessor has idle time, so the transfer is justified by these rules.
