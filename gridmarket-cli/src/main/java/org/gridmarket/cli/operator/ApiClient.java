@@ -15,29 +15,30 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
+import org.gridmarket.cli.cluster.NodeProbe;
 import org.gridmarket.client.ClusterFile;
 import org.gridmarket.core.InvalidInputException;
 import org.gridmarket.gateway.http.Json;
 import org.jspecify.annotations.Nullable;
 
-/** A blocking client of the HTTP API. It uses the first node that accepts a connection. */
+/** A blocking client of the HTTP API. It stays with the first node that responds, until that refuses a connection. */
 final class ApiClient {
     private static final String JSON = "application/json";
     private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(3);
     private static final Duration RESPONSE_TIMEOUT = Duration.ofSeconds(45);
 
     private final HttpClient httpClient;
-    private final List<String> nodeUrls;
+    private final ClusterFile cluster;
     private final String token;
+    private @Nullable String selectedUrl;
 
     ApiClient(ClusterFile cluster, String token) {
         this.httpClient = cluster.createHttpClientBuilder()
                 .connectTimeout(CONNECT_TIMEOUT)
                 .build();
-        this.nodeUrls = cluster.nodes().stream().map(ClusterFile.Node::httpUrl).toList();
+        this.cluster = cluster;
         this.token = token;
     }
 
@@ -67,20 +68,6 @@ final class ApiClient {
 
     JsonNode get(String target) {
         return call("GET", target, null);
-    }
-
-    /** Returns the ETag of the resource {@code target}. */
-    String readVersion(String target) {
-        try {
-            HttpResponse<InputStream> response = send("GET", target, null, Map.of("Accept", JSON));
-            response.body().close();
-            return response.headers()
-                    .firstValue("ETag")
-                    .orElseThrow(
-                            () -> new ApiException("GET " + target + " returned no ETag; upgrade the cluster first"));
-        } catch (IOException exception) {
-            throw new ApiException("GET " + target + " failed: " + exception);
-        }
     }
 
     JsonNode call(String method, String target, @Nullable Object body) {
@@ -125,18 +112,33 @@ final class ApiClient {
     }
 
     private HttpResponse<InputStream> sendToAnyNode(HttpRequest.Builder request, String target) throws IOException {
-        for (String nodeUrl : nodeUrls) {
-            try {
-                return httpClient.send(
-                        request.uri(URI.create(nodeUrl + target)).build(), HttpResponse.BodyHandlers.ofInputStream());
-            } catch (ConnectException | HttpConnectTimeoutException exception) {
-                // The request was not sent, so trying the next node cannot repeat it.
-            } catch (InterruptedException exception) {
-                Thread.currentThread().interrupt();
-                throw new IOException("interrupted", exception);
+        try {
+            if (selectedUrl != null) {
+                try {
+                    return sendToNode(request, selectedUrl + target);
+                } catch (ConnectException | HttpConnectTimeoutException exception) {
+                    // The request was not sent, so trying another node cannot repeat it.
+                }
             }
+            selectedUrl = findRespondingUrl();
+            return sendToNode(request, selectedUrl + target);
+        } catch (InterruptedException exception) {
+            Thread.currentThread().interrupt();
+            throw new IOException("interrupted", exception);
         }
-        throw new ApiException("no node accepts connections at " + nodeUrls);
+    }
+
+    private HttpResponse<InputStream> sendToNode(HttpRequest.Builder request, String url)
+            throws IOException, InterruptedException {
+        return httpClient.send(request.uri(URI.create(url)).build(), HttpResponse.BodyHandlers.ofInputStream());
+    }
+
+    private String findRespondingUrl() throws InterruptedException {
+        try {
+            return NodeProbe.findRespondingUrl(cluster, httpClient);
+        } catch (IOException exception) {
+            throw new ApiException(String.valueOf(exception.getMessage()));
+        }
     }
 
     private static String encodeComponent(String text) {
