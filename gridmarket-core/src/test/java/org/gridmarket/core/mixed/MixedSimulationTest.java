@@ -119,6 +119,18 @@ class MixedSimulationTest {
     }
 
     @Test
+    void switchThatAMeasurementOfTheOldPathBlocksCanBeAbandoned() {
+        assertAllChecksHold(
+                Set.of(
+                        Feature.NETWORK_CHANGES,
+                        Feature.TRANCHES,
+                        Feature.SWITCHES,
+                        Feature.MEASUREMENTS,
+                        Feature.RECOVERIES),
+                2_012_441);
+    }
+
+    @Test
     void limitOnTheFeederEndsASwitchThatPartSlotFillsDelay() {
         assertAllChecksHold(1_065_169);
     }
@@ -170,6 +182,13 @@ class MixedSimulationTest {
     @ExpectedFailure("a substation gives a lower level the allowance that its parent is about to recall")
     void goldGetsHeadroomThatTwoMarketsDivideAtOnce() {
         assertAllChecksHold(2_210_281);
+    }
+
+    @Test
+    @ExpectedFailure(
+            "a feeder keeps no headroom that its opposite fills free for a gold minimum power that also needs a grant")
+    void goldMinimumGetsItsFeedersOffsetAndAGrant() {
+        assertAllChecksHold(2_406_618);
     }
 
     private static void assertAllChecksHold(long... seeds) {
