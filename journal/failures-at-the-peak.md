@@ -68,3 +68,39 @@ would compile the relay before the node needs it. It was not built.
 
 It held 536 MiB against a limit of 512, at a capacity of 81,797 commands/s. One later run passed, with 411 and 461 MiB at 185,097/s. None of the changes above concerns the heap, and which of the engine's
 and the snapshots' changes lowered it was not isolated.
+
+## Nineteen kills in a row
+
+At `a0607227`, with seed 7108 and four generator cores on a busy machine, the three nodes got SIGKILL in turn. Each kill came 4 s after the cell was ready again, so after the first the successor was the node that had just restarted.
+
+| Figure | Result |
+|---|---|
+| Longest wait after the kill | Median 1.0 s. **Three of 19 passed 2 s:** 2.2, 2.4 and 4.5 s |
+| The same with a warm successor, in other runs | The new leader served after 74 to 108 ms, in five kills |
+| Ready after the restart | 23 to 45 s, median 33 |
+| The whole cell, at the end | The longest wait was 35 s, and it was ready after 42 s. An earlier run of `65e27336`, whose snapshots were older, gave 55 and 70 s |
+| Violations and failed commands | None |
+
+**A priority inversion causes the worst waits.** A follower applies an entry on a thread of low priority. If it is elected meanwhile, that entry must end first, and the failover has just saturated the core.
+In the two slowest kills it took 0.8 and 2.4 s. In a herd, the elected replica's own thread got no CPU time in the first second. Raising that thread's priority would fix it, but Linux allows that only with
+`CAP_SYS_NICE` or a raised `RLIMIT_NICE`. It is not fixed.
+
+### Tried and not kept
+
+| Change | Result | Verdict |
+|---|---|---|
+| While a replica takes over, the node's other leader proposes only with its ticks | A kill 4 s into a tenfold herd had a leader after 2.4 s without it, and 2.9 and 3.5 s with it. The other leader's share of the core fell from 35 to 17%, but the event loop and the compilers kept half | No gain |
+| The optimizing compiler has nice 11 from the start | Alternated: ready after 31 and 32 s, against 36 and 40 s. Both times the returned shard left again under the saturation rule, and at nice 0 neither time | It only moves the wait |
+
+The longest waits in those three herds were 12 to 16 s. One core then decides two thirds of a million commands, so the engine's speed bounds them, not the failover.
+
+### Twice the capacity
+
+With four generator cores, 100 clients offered a million devices' usual commands for 60 s. One run each, with `--herd-kind rate --herd-seconds 60`:
+
+| Offered, commands/s | Decided in each 10 s, thousands a second | Longest wait, s | Oldest quote, ms |
+|---|---|---|---|
+| 160,000 | 117, 125, 162, 148, 122, 98 | 53 | 799 |
+| 260,000 | 128, 144, 136, 144, 170, 152 | 76 | 680 |
+
+The first run's mean, 129,000, is the capacity that the second doubled. The second never fell below 99% of that, although its worst period was 88% of its own mean. No command failed, and no shard changed its leader.

@@ -143,3 +143,5 @@ with term 0, so a client that follows the manual could have left too. Why the sp
 The stream left a healthy node for the sake of a shard that no node could reach, so the fix is to the rule. The manual and `gateway.proto` now ask for a leader with a term. The check's client follows that: it takes
 the result of `GetLeader` from its direct client's searches, and still leaves a node that is cut off from a serving leader, after the same 2 s. The limit, the workload and the faults are unchanged.
 A stream whose own node dies reconnects during the failover, not after it.
+
+That seed then passed, in one run on six busy cores. The price is that the stream's 2 s now start when the shard has a leader. With the stream on a leader whose output was blocked, commands waited 2.9 to 3.3 s.

@@ -102,6 +102,11 @@ Three pinned nodes had 600,000 devices, 14,000 commands/s and a fivefold price h
 | Without the test | 1, during the book's fill, to a node with no idle time. The shard returned after 39 s | 7.3 |
 | With it | 0 | 8.1 |
 
-**That imitation is too mild to show a gain in a herd,** and the twelve machines have not run this build.
+That imitation is too mild to show a gain in a herd. Twelve one-core virtual machines then ran the peak once with each build: **25 transfers before, and 22 with the test.**
+The overall p99 fell from 1,475 to 401 ms, but that includes other changes. So the guess that successors were as saturated was mostly wrong. In 18 of the 22 the successor's core was 19 to 58% idle, and in 17 the leader had run for under a fifth of the time.
+Five shards account for 20 of them. Their leaders spent most of the time inside the state machine without running, and whether on steal time, packets or the disk was not measured.
+
+**Shards therefore still flap there,** because the balancer returns each to the same slow machine when its backoff ends. The doubling spaces that out. Not returning a shard until the preferred node has
+more idle time than its present one would end it, and was not built.
 
 A shard that returns to a JVM which has just started can still leave again. The new leader runs its code for the first time, and its predecessor has idle time, so the transfer is justified by these rules.

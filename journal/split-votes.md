@@ -35,6 +35,8 @@ Twenty kills of that seed on five saturated cores, one run each, one after the o
 
 **The split votes are gone, and the waits on five cores are no shorter.** We had taken the visible defect for the whole cause. On six cores, 3 of 16 kills still passed 2 s.
 
+All 92 faults of seed 56505 then passed, in one run on six busy cores at `a0607227`. Its three kills cost 528, 624 and 1,101 ms, and its three slow disks at most 1,234 ms.
+
 ## What stands in the way
 
 The check kills a leader as soon as the previous victim reports no lag. Its successor is then often that victim, a JVM that has run Raft for a second. The cores have no idle time: a command's
