@@ -86,6 +86,7 @@ Later fresh seeds, with all features:
 | 2,020,001 to 2,026,000 | ae7c40cd | 1 |
 | 2,200,001 to 2,216,000 | da6905d9 | 4 |
 | 2,400,001 to 2,434,000 | 890f0122 | 5 |
+| 2,600,001 to 2,614,000 | fad5aa73 | 4 |
 
 Their causes are in [grants](grants-by-claims.md#orders-that-waited-beside-headroom), [supply](supply-position.md#a-share-for-a-new-feeder) and [ownership](access-and-ownership.md#a-lower-rating).
 Forcing features into every seed found more. These failures are the checks', and only the first was repaired:

@@ -191,6 +191,18 @@ class MixedSimulationTest {
         assertAllChecksHold(2_406_618);
     }
 
+    @Test
+    @ExpectedFailure("a parent does not raise a target for a gold claim of 160 W")
+    void smallGoldClaimPrecedesSilver() {
+        assertAllChecksHold(2_609_954);
+    }
+
+    @Test
+    @ExpectedFailure("a buy waits although its feeder's sells offset it")
+    void buyBooksTheOffsetBelowALimitInsideItsSlot() {
+        assertAllChecksHold(2_600_348);
+    }
+
     private static void assertAllChecksHold(long... seeds) {
         assertAllChecksHold(Set.of(), seeds);
     }
