@@ -65,8 +65,8 @@ A switch changed every 4 s, in a random order of all combinations, for 130 to 16
 ### Standbys
 
 Long rounds lowered the load to 55 to 80%, which spans the [standby's](standby-replica.md) limit of 60%. It started and stopped every few seconds, and copied and loaded a snapshot
-whenever it started with a backlog: seven times in about 100 s in one cell. A standby now defers for as long as its cell has long rounds. The next run had no copy in three minutes,
-34% idle against 25%, and a p99 of 91 ms against 110. Those two runs were not paired.
+whenever it started with a backlog: seven times in 120 s in one cell, partly because it also loaded a copy without asking the policy again. A standby now defers for as long as its cell has long rounds. The next run had no copy in three minutes,
+34% idle against 25%, and a p99 of 91 ms against 110. Those two runs were not paired, and the first had the delay of events in only half of its periods.
 
 ### Compiler options
 
@@ -92,6 +92,9 @@ No run had a violation, and the energy served was equal to 0.01 points.
 
 **A p99 of 100 ms is missed.** Both runs of the third pair include the copy of a snapshot.
 
+On loopback, one run of each had a p99 of 69 and 56 ms at 10,000/s, and of 65 and 62 ms at 45,000/s, before and after. So the changes cost nothing there.
+On the same twelve virtual machines, one run of each had a median second's p99 of 475 and 247 ms, and the later one had 16% idle. They were slower than the first twelve.
+
 ## What stands in the way
 
 | Obstacle | Measurement |
@@ -99,7 +102,7 @@ No run had a violation, and the energy served was equal to 0.01 points.
 | Two packets for each client and round | 1,575 of 2,440. Longer rounds do not help: at 50 ms the p99 was no lower |
 | A round of 40 ms leaves little time for a pause | A command waits up to 40 ms, and then about 24 ms for its round. Quiet seconds had a p99 of 70 to 80 ms; a collection, a snapshot or steal time of 30 ms passes 100 |
 | A flat profile | At 20 ms, the event loop's 18 points are 4.4 in the kernel and no Java method over 0.2. The markets' 25 points are 14 for ticks and turns, and 6.5 for commands. The ticks were not changed |
-| Slower machines than the model | Twelve machines at `edeb6d71`, which has only the long rounds, had a p50 of 88 ms and a p99 of 631 ms. Some had 30 to 47% steal time, and shards changed their leader 44 times in 9 minutes. That build did not log the length of its rounds |
+| Slower machines than the model | Twelve machines at `edeb6d71`, which has only the long rounds, had a p50 of 88 ms and a p99 of 631 ms. Some had 30 to 47% steal time, and shards changed their leader 44 times in 9 minutes. The later build still had 22 such changes in its run. Neither logged the length of its rounds |
 
 Not built: a client that uses one relay for all cells, which passes frames on through one node of each other cell. On twelve nodes that would be about 37 packets for each node and round
 in place of 66. It adds two hops, a relay would need the leaders of shards that it does not hold, and a node's streams would again [grow with the cluster](cost-per-node.md).
