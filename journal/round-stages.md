@@ -145,3 +145,15 @@ the result of `GetLeader` from its direct client's searches, and still leaves a 
 A stream whose own node dies reconnects during the failover, not after it.
 
 That seed then passed, in one run on six busy cores. The price is that the stream's 2 s now start when the shard has a leader. With the stream on a leader whose output was blocked, commands waited 2.9 to 3.3 s.
+
+### A second failure, which is not fixed
+
+```sh
+./gridmarket fault-check --faults 44 --seed 7111 --tls --standby --kinds KILL_LEADER,SLOW_WRITES,PAUSE_LEADER,EMPTY_DISK
+```
+
+At `cef4f0f9`, on seven cores, this **failed** `FAILOVER` once in 22 bounded faults, with 2,352 ms under `slow_writes`. That failover had ended after 1.05 s. Two seconds into the fault, the other cell's fault paused the node
+that held the gateway stream. The client left it after the manual's 2 s of silence, and its commands for both cells waited that long. The check charges a wait to every fault that is open on the feeder's cell.
+
+A paused gateway thus costs its streams over 2 s for every market. It sends a heartbeat every 250 ms, so clients could leave sooner. Neither that rule nor the check was changed.
+The 11 kills of that run cost at most 930 ms, and no election split its vote.
