@@ -47,7 +47,8 @@ No run had a violation, and energy served was equal to 0.02 point. In both old r
 **The other four pairs gave no usable figure.** At 25,000 on that machine, the old build timed out while filling the book. The new one took 110 s for the fill and the standbys' catch-up, and was stopped before its end.
 An earlier machine was slower, and its host withheld up to 89 core-seconds in a run. There both builds were overloaded at 30,000 and 45,000, with a p99 of 30 to 90 s, and so was the old one at 37,000.
 The build with these changes decided fewer commands in those overloads: 60,000 against 78,000 a second, and 64,000 against 94,000. At 37,000 it ended with an exception before the warm-up, whose text was lost.
-**Whether the changes or the host caused that difference is not established.**
+That difference did not repeat. On a busy host, in the order old, new, new, old, 135,000 commands/s for 30 s gave 127,000 and 117,000 decisions a second before these changes, and 113,000 and 126,000 with them.
+Overloads of 120 s were not repeated.
 
 ## A standby that copied in a loop
 
@@ -64,6 +65,8 @@ and copied the next. At 10,000 commands/s on a busy host, nodes loaded up to eig
 | Copies or snapshots less often | It lengthens the replay after a failure, and would mostly move the stall out of the 120 s |
 
 ## The price
+
+**Filling the book is slower:** 18, 21, 24 and 24 s, against 14, 14, 15 and 23 on the same busy host. The likely cause is that the optimizing compiler, at nice 11, no longer outranks followers. No other value was tried.
 
 If a peer fails during a paced copy, the standby abandons it, and replays about 4 s more than the 15. A follower's snapshot can now hold a tenth of the heap until its file is written.
 A node whose `jvm.options` lack `JavaPriority2_To_OSPriority` runs its followers at nice 3, close to its leader.

@@ -120,3 +120,4 @@ Feeders differ in size, so the array that one table has outgrown soon fits anoth
 | The pool, and growth by at least a quarter | 1,102 | 1,361 |
 
 On real nodes of a busy host, at 10,000 commands/s with the pool, every node still had a full collection of 430 to 507 ms within 12 minutes. Its standby [loaded snapshots in a loop](background-work.md#a-standby-that-copied-in-a-loop), at 220 MB each.
+That loop is fixed, but no run of 30 minutes has followed, so **the target of 100 ms is not shown**. A full collection still takes 0.5 s when it comes.
