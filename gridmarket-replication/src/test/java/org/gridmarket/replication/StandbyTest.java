@@ -119,14 +119,17 @@ class StandbyTest extends ClusterFixture {
 
     @Test
     void limitsTheRateOfItsCopyOnlyWhileItMayDefer() {
-        int restoreCount = standby.restoreCount.get();
-        long index = cluster.getStatus("c").snapshotIndex();
         standby.deferredCopyBytesPerSecond = 1;
         limitDeferredEntries();
-        commitUntil(() -> standby.copyRateCheckCount.get() > 0);
+        // A copy that began during the set-up can end at any time before the limited one starts.
+        int setUpCheckCount = standby.copyRateCheckCount.get();
+        commitUntil(() -> standby.copyRateCheckCount.get() > setUpCheckCount + 2);
+        int restoreCount = standby.restoreCount.get();
+        long index = cluster.getStatus("c").snapshotIndex();
 
         // The checks are 100 ms apart.
-        cluster.waitFor(() -> standby.copyRateCheckCount.get() > 10);
+        int checkCount = standby.copyRateCheckCount.get();
+        cluster.waitFor(() -> standby.copyRateCheckCount.get() > checkCount + 10);
         assertThat(cluster.getStatus("c").snapshotIndex()).isEqualTo(index);
 
         standby.maxDeferredEntries = 0;
