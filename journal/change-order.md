@@ -120,6 +120,9 @@ bypasses the stall probes. Seven kinds of command reversed an acknowledged chang
 have hidden the bug from the test that found it, so `DelayedCommandTest` stalls the only node. The dashboard sends the version of the ratings that its confirmation showed, because its
 automatic repeat after a 503 was dated anew.
 
+`switch --confirm` and `--abandon` without `--to` still sent no version, because `If-Match` also permits ending another token's switch. They compared versions before the write instead,
+so a write that the network delayed ended a later switch of the same token. They now send `startVersion` in the body, which reaches the shard as an implicit version: it orders the call, and permits nothing.
+
 ### Uploading 9,000 forecasts
 
 The aim was 10 s. Three nodes, each with all 9,312 markets, and the client shared four cores. Nearly 90% of a node's samples were in ticks, not in applying the forecasts: a change of a

@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.gridmarket.client.ClusterFile;
 import org.gridmarket.client.GridClient;
@@ -35,6 +36,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Runs operator commands whose first node is stalled. */
 @Timeout(120)
@@ -88,6 +90,29 @@ class DelayedCommandTest {
 
         assertThat(runDelayed(2, "switch switched --confirm", "switch switched --to south --wait-seconds 60"))
                 .contains("the change did not execute");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"confirm", "abandon"})
+    void delayedWriteDoesNotEndALaterSwitchOfTheSameToken(String step) throws Exception {
+        String command = "switch feeder-" + step;
+        runCommand(
+                clusterPath,
+                0,
+                "add-market parent-" + step + " --kind substation --parent gsp --import-kw 50 --export-kw 50");
+        runCommand(clusterPath, 0, "add-market feeder-" + step + " --parent north --import-kw 5 --export-kw 5");
+        runCommand(clusterPath, 0, command + " --to south --wait-seconds 60");
+
+        String output = runDelayed(
+                exchange -> !exchange.getRequestMethod().equals("GET"),
+                2,
+                command + " --" + step,
+                command + " --abandon --wait-seconds 60",
+                command + " --to parent-" + step + " --wait-seconds 60");
+
+        assertThat(output).contains("the change did not execute");
+        assertThat(runCommand(clusterPath, 0, command)).containsPattern("newParentId +parent-" + step);
+        runCommand(clusterPath, 0, command + " --" + step + " --wait-seconds 60");
     }
 
     @Test
@@ -160,8 +185,14 @@ class DelayedCommandTest {
         }
     }
 
-    /** Holds the requests of {@code earlier} in a proxy until {@code later} has succeeded, and returns the output of {@code earlier}. */
     private static String runDelayed(int expectedExitCode, String earlier, String later) throws Exception {
+        return runDelayed(exchange -> true, expectedExitCode, earlier, later);
+    }
+
+    /** Holds the requests of {@code earlier} that match {@code isDelayed} until {@code laterCommands} have succeeded, and returns its output. */
+    private static String runDelayed(
+            Predicate<HttpExchange> isDelayed, int expectedExitCode, String earlier, String... laterCommands)
+            throws Exception {
         CompletableFuture<Void> arrival = new CompletableFuture<>();
         CompletableFuture<Void> release = new CompletableFuture<>();
         HttpClient client = cluster.getClusterFile().createHttpClientBuilder().build();
@@ -169,8 +200,10 @@ class DelayedCommandTest {
         HttpServer proxy = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
         proxy.setExecutor(executor);
         proxy.createContext("/", exchange -> {
-            arrival.complete(null);
-            release.join();
+            if (isDelayed.test(exchange)) {
+                arrival.complete(null);
+                release.join();
+            }
             forwardRequest(client, exchange);
         });
         proxy.start();
@@ -183,7 +216,9 @@ class DelayedCommandTest {
                     CompletableFuture.supplyAsync(() -> runCommand(path, expectedExitCode, earlier), executor);
             CompletableFuture.anyOf(arrival, output).join();
             Thread.sleep(ORDERING_INTERVAL_MILLIS);
-            runCommand(clusterPath, 0, later);
+            for (String later : laterCommands) {
+                runCommand(clusterPath, 0, later);
+            }
             release.complete(null);
             return output.join();
         } finally {

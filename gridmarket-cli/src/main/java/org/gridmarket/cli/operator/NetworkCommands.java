@@ -140,9 +140,9 @@ public final class NetworkCommands {
         boolean execute(ApiClient api) throws InterruptedException {
             String path = ApiClient.formatPath("markets", feederId, "switch");
             if (step.confirm) {
-                return printResponse(sendChange(api, "POST", path + "/confirm", null, readCheckedVersion(api, path)));
+                return printResponse(endSwitch(api, "POST", path, "/confirm"));
             } else if (step.abandon) {
-                sendChange(api, "DELETE", path, null, readCheckedVersion(api, path));
+                endSwitch(api, "DELETE", path, "");
                 return awaitStatus(api, path, "none");
             } else if (parentId != null) {
                 sendChange(api, "POST", path, Map.of("parentId", parentId), readMarketVersion(api, feederId));
@@ -151,29 +151,24 @@ public final class NetworkCommands {
             return printResponse(api.get(path));
         }
 
-        /** Returns the version of a state with no open switch to another parent than --to, or only --if-match without that option. */
-        private @Nullable Long readCheckedVersion(ApiClient api, String path) {
-            // The version precedes the checks, so a switch that begins after them outdates it.
+        /** Sends the step with a version. Only --to or --if-match makes that an If-Match, which may end another token's switch. */
+        private JsonNode endSwitch(ApiClient api, String method, String path, String pathSuffix) {
+            // The version precedes the check, so a switch that begins after the check outdates it.
             long version = readMarketVersion(api, feederId);
-            if (parentId == null) {
-                // Sending the version would permit the end of another token's switch.
-                if (seenVersion == null
-                        && readChangeStatus(api, feederId)
-                                        .path("requestedVersion")
-                                        .asLong()
-                                != version) {
-                    throw new InvalidInputException(
-                            "the change did not execute, because feeder '" + feederId
-                                    + "' changed during the command; read its switch, and repeat the command if it is still needed");
-                }
-                return seenVersion;
+            if (parentId != null) {
+                checkOpenParent(api, path, parentId);
             }
-            String openParentId = api.get(path).path("newParentId").asText(parentId);
-            if (!openParentId.equals(parentId)) {
+            return parentId == null && seenVersion == null
+                    ? sendChange(api, method, path + pathSuffix, Map.of("startVersion", version), null)
+                    : sendChange(api, method, path + pathSuffix, null, version);
+        }
+
+        private void checkOpenParent(ApiClient api, String path, String expectedId) {
+            String openParentId = api.get(path).path("newParentId").asText(expectedId);
+            if (!openParentId.equals(expectedId)) {
                 throw new InvalidInputException("feeder '" + feederId + "' has an open switch to '" + openParentId
-                        + "', not to '" + parentId + "'");
+                        + "', not to '" + expectedId + "'");
             }
-            return version;
         }
 
         private boolean awaitStatus(ApiClient api, String path, String status) throws InterruptedException {

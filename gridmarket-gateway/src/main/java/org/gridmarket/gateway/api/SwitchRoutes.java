@@ -9,6 +9,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import org.eclipse.jetty.http.HttpMethod;
 import org.eclipse.jetty.http.HttpStatus;
+import org.gridmarket.client.ChangeOptions;
 import org.gridmarket.client.GridClient;
 import org.gridmarket.client.RoutingTable;
 import org.gridmarket.core.InvalidInputException;
@@ -96,17 +97,24 @@ final class SwitchRoutes {
     }
 
     private static CompletableFuture<Response> confirmSwitch(Request request, Field body, GridClient client) {
-        body.asObject();
-        return endSwitch(client, new Operation.ConfirmSwitch(request.getPathId("marketId"), 0))
+        return endSwitch(applyStartVersion(client, body), new Operation.ConfirmSwitch(request.getPathId("marketId"), 0))
                 .thenCompose(applied -> describeSwitch(request, client));
     }
 
     private static CompletableFuture<Response> abandonSwitch(Request request, Field body, GridClient client) {
-        body.asObject();
         String feederId = request.getPathId("marketId");
-        return endSwitch(client, new Operation.AbandonSwitch(feederId))
+        return endSwitch(applyStartVersion(client, body), new Operation.AbandonSwitch(feederId))
                 .thenCompose(applied -> awaitReturn(client, feederId, MAX_RETURN_POLL_COUNT))
                 .thenCompose(returned -> describeSwitch(request, client));
+    }
+
+    /** Like If-Match, which takes precedence, {@code startVersion} protects a later switch. It does not permit ending another token's. */
+    private static GridClient applyStartVersion(GridClient client, Field body) {
+        long startVersion = body.asObject("startVersion").get("startVersion").asLongOrElse(0, Long.MAX_VALUE, -1);
+        ChangeOptions options = client.getChangeOptions();
+        return startVersion < 0 || options.seenVersion() != null
+                ? client
+                : client.withChangeOptions(options.withImplicitVersion(startVersion));
     }
 
     /** Without an open switch, the shard decides whether the call is a repeat or an error. */

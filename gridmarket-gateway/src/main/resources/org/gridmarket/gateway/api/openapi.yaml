@@ -388,6 +388,8 @@ paths:
         - {name: reason, in: query, schema: {type: string}, description: "As in the body."}
         - {$ref: "#/components/parameters/IdempotencyKey"}
         - {$ref: "#/components/parameters/IfMatch"}
+      requestBody:
+        content: {application/json: {schema: {$ref: "#/components/schemas/SwitchEnd"}}}
       responses:
         "200":
           description: Success.
@@ -404,6 +406,8 @@ paths:
         - {name: reason, in: query, schema: {type: string}, description: "As in the body."}
         - {$ref: "#/components/parameters/IdempotencyKey"}
         - {$ref: "#/components/parameters/IfMatch"}
+      requestBody:
+        content: {application/json: {schema: {$ref: "#/components/schemas/SwitchEnd"}}}
       responses:
         "200":
           description: Success.
@@ -1462,6 +1466,11 @@ components:
       properties:
         pricePerMwh: {type: number}
         quantityKw: {type: number}
+    SwitchEnd:
+      type: object
+      properties:
+        startVersion: {type: integer, format: int64, minimum: 0, description: "The feeder's version when the caller started. Without If-Match, the call gets 409 if the switch has changed since. It does not permit ending another token's switch."}
+        reason: {type: string, maxLength: 512}
     NewSwitch:
       type: object
       required: [parentId]
