@@ -41,6 +41,19 @@ class ChangeLogTest {
     }
 
     @Test
+    void repeatOfAnEvictedChangeIsOutdatedAtItsFirstVersion() {
+        long firstVersion = version;
+        Change first = addChange(ChangeKind.DEVICE, 1, 0, "ev");
+        int laterCount = 0;
+        while (log.findExecution(first) != null && laterCount < 1000) {
+            addChange(ChangeKind.DEVICE, 100 + laterCount++, 0, "other");
+        }
+
+        assertThat(laterCount).isBetween(16, 999);
+        assertThat(log.isOutdated(first, firstVersion, version)).isTrue();
+    }
+
+    @Test
     void longCallIsNeitherOutdatedByItselfNorRepeated() {
         for (int index = 0; index < 100; index++) {
             assertThat(log.isOutdated(createChange(ChangeKind.MARGIN, 1, index), 0, version))
