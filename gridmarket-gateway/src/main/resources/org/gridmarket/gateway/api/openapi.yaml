@@ -840,7 +840,7 @@ components:
     IdempotencyKey:
       name: Idempotency-Key
       in: header
-      description: A repeat of the same token's call with this key does not execute again.
+      description: A repeat of the same token's call with this key does not execute again while the key is retained, which is for at least the last 16 changes of its kind.
       schema: {type: string, maxLength: 128}
     IfMatch:
       name: If-Match
