@@ -55,3 +55,46 @@ The comparison with 0.2.0 used an earlier form of that command: `--rate 10000,21
 
 The first run of each build was its slowest, the new build's by far more. The cause is unknown. At 15,000/s the new median p99 is worse, and that was not traced to a commit.
 The suspect is the [cap on rounds](cell-relay.md), which raised the network's CPU time and leaves the nodes at 92 to 100% there.
+
+## The ordinary peak and a price herd, against 0.2.0
+
+Three alternating runs each of `96732221` (0.2.0) and `e29aff30`, on an idle 32-core AMD EPYC virtual machine. In the third pair, the host withheld
+152 and 97 s of CPU time, against less than 1 s in the others.
+
+```sh
+options="--tls --devices 1000000 --generator-cores 12 --seed 90417 --timeout-seconds 90"
+./gridmarket bench $options --clients 100 --rate 10000 --warm-up-seconds 20 --duration-seconds 20   # 0.2.0
+./gridmarket bench $options --clients 100 --rate 10000,10000 --warm-up-seconds 20 --duration-seconds 40 \
+  --herd-start-seconds 20 --herd-seconds 10 --set-up-seconds 48
+./gridmarket bench $options --clients 2 --rate 105000,150000,195000 --warm-up-rate 60000 --warm-up-seconds 15 --duration-seconds 30
+```
+
+| Measure | 0.2.0, run 2 | `e29aff30`, run 1 | Run 2 | Run 3 |
+|---|---|---|---|---|
+| p50 in 20 s at 10,000/s, ms | 41 | 21 | 21 | 22 |
+| p99, ms | 103 | 91 | 60 | 50.4 |
+| CPU of each node, % | 78, 74, 73 | 67, 66, 68 | 59, 60, 59 | 59, 53, 55 |
+| Refusals | 0 | 0 | 0 | 0 |
+| Follower lag, entries | 9 | 13 | 10 | 13 |
+| p50 in the herd of 100,000/s, seconds 20 to 30, ms | | 51 | 34 | 342 |
+| p99 in the herd, ms | | 885 | 102 | 5,145 |
+| CPU of each node in the herd, % | | 98, 100, 100 | 98, 99, 96 | 100, 100, 100 |
+| Refusals in the herd, all retried | | 576 | 0 | 3,515, and 111 after it |
+| Time until p99 is 100 ms again, s | | 1 | 0 | 2 |
+| Follower lag at the end, entries | | 15 | 11 | 11 |
+| Oldest quote, ms | 369 | 695 | 417 | 747 |
+| Second of the slot boundary | None | 13 | 17 | −3 |
+| Energy served at the end, % | 48.21 | 42.20 | 42.24 | 42.25 |
+| Filling the book, s | 27.1 | 19.8 | 20.0 | 30.4 |
+
+These four runs had no violation, no failure and no saturated generator.
+
+What these runs do not show:
+
+- **A herd across a slot boundary.** The boundary was meant for second 25, but the set-up took 56 to 76 s, more than `--set-up-seconds`. The default of 55 s is also too short.
+  In runs 1 and 2 the boundary fell into the 20 s at 10,000/s instead, so their p99 and CPU include it. Those of run 3 and of 0.2.0 do not.
+- **A change in energy served.** 42.2% is after a herd and a boundary, and 48.2% is after neither.
+- **Runs 1 and 3 of 0.2.0.** A timeout of 150 s for the whole process ended them, during the final checks and the measured period. Run 2 took 145 s.
+- **Two clients.** Timeouts of 88, 99 and 64 s ended all three runs without a result, two in the measured period and one while the book filled.
+
+The timeouts came from a wrong estimate of the time outside the load: with a million devices, start-up, filling and the final checks took 80 to 106 s of each complete run.
