@@ -70,3 +70,20 @@ and copied the next. At 10,000 commands/s on a busy host, nodes loaded up to eig
 
 If a peer fails during a paced copy, the standby abandons it, and replays about 4 s more than the 15. A follower's snapshot can now hold a tenth of the heap until its file is written.
 A node whose `jvm.options` lack `JavaPriority2_To_OSPriority` runs its followers at nice 3, close to its leader.
+
+## Three pairs at 25,000 per core
+
+`65e27336` and `40669fcc` ran alternately on another idle machine, with seed 9311 and the clients' default timeout of 30 s. **Neither held the rate.** Nodes were 95 to 99% busy, where the earlier machine had 91 to 93% at 27,000.
+
+| Build | p50, ms | p99, ms | Commands that timed out | Filling the book, s | CPU that the host withheld, s |
+|---|---|---|---|---|---|
+| Old | Stopped after 240 s | | | | 118 |
+| New | 55 | 4,080 | 0 | 16 | 14 |
+| Old | 297 | 34,341 | 503,114 | 15 | 109 |
+| New | 55 | 30,015 | 509,615 | 28 | 18 |
+| Old | 53 | 2,687 | 0 | 15 | 10 |
+| New | 52 | 420 | 0 | 27 | 2 |
+
+No run had a violation. A command took 38 to 41 µs of CPU in both builds, so the changes removed stalls and added no capacity. The new build's second run is not explained, and it fills the book more slowly.
+
+**Wrong guess:** that one run at 27,000 showed a rate that holds. With under a tenth of the core in reserve, the host decides the result.

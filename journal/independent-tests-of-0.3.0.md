@@ -146,3 +146,19 @@ An aggregator with a quota could also restore, with any rating, a device that an
 Refusing every restore by an aggregator was rejected, because a customer who returns would use up its quota.
 
 A second reader accepted the change to `AccessApiTest.bulkEnrolmentWithABadDeviceChangesNothing`. It keeps every assertion, but restores the device on its feeder first. It did not check that the refused call enrols no other device, and now does.
+
+## The last attempts
+
+Two more testers tried to lift a restriction by stalling a node or a command.
+
+| Find | State |
+|---|---|
+| A delayed limit above the rating lifted a later, lower rating | Fixed |
+| A repeated `add-market` overwrote a later forecast | Fixed |
+| A command read its version from a stalled node, and so reversed a later change | Fixed |
+| A delayed `switch --confirm` confirmed a later switch | Fixed |
+| A repeat executes again once its idempotency key is evicted | A stated limit |
+| A stalled `cluster resume` or `cluster confirm-recovery --yes` applies to a later pause or recovery | Open, with no test in the repository |
+
+On `40669fcc`, the clients' records showed no violation in two runs with 25 faults and 163,402 recorded decisions, each with a restore, a forced recovery and an audit. They did not cover invariants 5 and 8, rationing, invoices, power loss or full size.
+A tester who used only the manual installed the program both ways, and completed the tutorial, the runbooks and a month of 400 devices with a clean audit. Eight passages needed a correction.

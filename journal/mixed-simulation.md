@@ -114,6 +114,18 @@ The table has the failing seeds of 300. `PlantedFaultTest` keeps the first three
 | A home's opposite fill has no price floor | `WASH_TRADE` | 5 |
 | A withdrawn bid pays no premium | `RENT` | 4 of 1,500 |
 
+### 100,000 seeds on one commit
+
+Seeds 3,000,000 to 3,099,999 ran on `4b49c89b`, which has the final market rules. Twelve failed, and none on limits or deratings. **None was traced,** so some may be faults of the checks.
+
+| Check | Seeds |
+|---|---|
+| `SOLVENCY` | 3012913 |
+| `CURTAILMENT_ORDER` | 3014891 |
+| `LEVEL_ORDER` | 3006830, 3026146, 3082119, 3084511, 3087235, 3092330 |
+| `PROGRESS` | 3015701, 3026664 |
+| `TERMINATION`, with fills of 4 W | 3001207, 3080645 |
+
 ## Sustained load
 
 The seeds send a few commands a second, so they miss a scheduler that starves. `SustainedLoadTest` amends orders without a pause, and moves the demand between

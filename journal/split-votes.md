@@ -37,6 +37,8 @@ Twenty kills of that seed on five saturated cores, one run each, one after the o
 
 All 92 faults of seed 56505 then passed, in one run on six busy cores at `a0607227`. Its three kills cost 528, 624 and 1,101 ms, and its three slow disks at most 1,234 ms.
 
+A later run of `fault-check --faults 70 --seed 9301 --tls --moves --standby` at `8f7aa2d6` **failed** `FAILOVER`: slow writes cost 4,970 ms. A full test run shared its seven cores by then. Killed leaders cost 404 to 821 ms, and no other check failed.
+
 ## What stands in the way
 
 The check kills a leader as soon as the previous victim reports no lag. Its successor is then often that victim, a JVM that has run Raft for a second. The cores have no idle time: a command's

@@ -203,6 +203,18 @@ class MixedSimulationTest {
         assertAllChecksHold(2_600_348);
     }
 
+    @Test
+    @ExpectedFailure("a slot has paid the supplier less than the merit-order cost; the cause is not traced")
+    void supplierGetsTheMeritOrderCost() {
+        assertAllChecksHold(3_012_913);
+    }
+
+    @Test
+    @ExpectedFailure("a feeder curtails silver with a minimum power before bronze; the cause is not traced")
+    void bronzeIsCurtailedBeforeASilverMinimumPower() {
+        assertAllChecksHold(3_014_891);
+    }
+
     private static void assertAllChecksHold(long... seeds) {
         assertAllChecksHold(Set.of(), seeds);
     }
