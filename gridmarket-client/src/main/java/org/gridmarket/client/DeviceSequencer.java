@@ -102,7 +102,8 @@ final class DeviceSequencer {
                 draft.orderId(),
                 draft.terms(),
                 draft.quoteVersion(),
-                submissionId);
+                submissionId,
+                draft.requiredOwner());
         streams.route(new PendingCommand(command, feederId, submission.deadlineNanos(), result -> {
             boolean wrongSequence =
                     result instanceof CommandResult.Gap || result instanceof CommandResult.PayloadConflict;

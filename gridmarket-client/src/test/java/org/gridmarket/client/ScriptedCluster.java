@@ -211,6 +211,8 @@ final class ScriptedCluster implements AutoCloseable {
                 result.addUndecidedBuilder().setIndex(index).setExpectedSequence(gap.expectedSequence());
             } else if (outcome instanceof CommandOutcome.UnknownDevice) {
                 result.addUndecidedBuilder().setIndex(index).setUnknownDevice(true);
+            } else if (outcome instanceof CommandOutcome.Forbidden) {
+                result.addUndecidedBuilder().setIndex(index).setForbidden(true);
             } else if (outcome instanceof CommandOutcome.Repeated) {
                 UndecidedCommand.Builder repeat =
                         result.addUndecidedBuilder().setIndex(index).setPayloadConflict(true);
