@@ -3,6 +3,7 @@ package org.gridmarket.scenario.csv;
 import de.siegmar.fastcsv.reader.CsvParseException;
 import de.siegmar.fastcsv.reader.CsvReader;
 import de.siegmar.fastcsv.reader.CsvRecord;
+import de.siegmar.fastcsv.reader.FieldMismatchStrategy;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -74,8 +75,9 @@ record CsvHeader(Path file, char separator, long lineNumber, List<String> labels
             return CsvReader.builder()
                     .fieldSeparator(separator)
                     .detectBomHeader(true)
-                    .allowExtraFields(true)
-                    .allowMissingFields(true)
+                    .extraFieldStrategy(FieldMismatchStrategy.IGNORE)
+                    .missingFieldStrategy(FieldMismatchStrategy.IGNORE)
+                    .allowUnclosedQuote(false)
                     .maxBufferSize(MAX_FIELD_CHARS)
                     .ofCsvRecord(file);
         } catch (IOException exception) {

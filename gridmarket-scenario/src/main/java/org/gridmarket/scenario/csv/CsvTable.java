@@ -65,7 +65,10 @@ public final class CsvTable implements AutoCloseable {
             throw new InvalidInputException(
                     file + ", row " + header.lineNumber() + ": the header has no column " + String.join(", ", missing));
         }
-        return new CsvTable(header, CsvRecords.open(header), new NumberParser(header), new TimeParser(header, zone));
+        int minFieldCount =
+                1 + requiredColumns.stream().mapToInt(header::findColumn).max().orElse(0);
+        return new CsvTable(
+                header, CsvRecords.open(header, minFieldCount), new NumberParser(header), new TimeParser(header, zone));
     }
 
     /** Returns those of {@code candidates} that the file's header has. */
