@@ -68,7 +68,7 @@ public final class ChangeQueryCommands {
                             "action",
                             action,
                             "before",
-                            Times.expand(before, api),
+                            Times.of(api).expand(before),
                             "limit",
                             limit)));
             if (!printsJson) {

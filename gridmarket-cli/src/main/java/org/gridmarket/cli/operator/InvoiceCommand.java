@@ -85,7 +85,7 @@ public final class InvoiceCommand extends ApiCommand {
 
     private static long parseTime(String option, String text, ApiClient api) {
         try {
-            return OffsetDateTime.parse(Times.expand(text, api)).toInstant().toEpochMilli();
+            return OffsetDateTime.parse(Times.of(api).expand(text)).toInstant().toEpochMilli();
         } catch (DateTimeException | ArithmeticException exception) {
             throw new InvalidInputException(
                     option + " '" + text + "' is invalid: expected an ISO 8601 time with an offset, or a date",

@@ -44,9 +44,9 @@ public final class MarketCommands {
 
         @Override
         boolean execute(ApiClient api) throws InterruptedException {
-            String startTime = Times.expand(start, api);
+            String startTime = Times.of(api).expandStart(start, end);
             Map<String, Object> body =
-                    ApiClient.collectFields("start", startTime, "end", Times.expandAfter(end, startTime, api));
+                    ApiClient.collectFields("start", startTime, "end", Times.of(api).expandEnd(end, startTime));
             body.putAll(ApiClient.collectFields(
                     "importLimitKw",
                     importKw,

@@ -90,10 +90,10 @@ public final class OrderCommand {
         Map<String, Object> override(Map<String, Object> defaults, ApiClient api) {
             String start = earliestStart == null && defaults.get("earliestStart") instanceof JsonNode orderStart
                     ? orderStart.textValue()
-                    : Times.expand(earliestStart, api);
+                    : Times.of(api).expandStart(earliestStart, deadline);
             Map<String, Object> fields = new LinkedHashMap<>(defaults);
             fields.putAll(ApiClient.collectFields(
-                    "earliestStart", start, "deadline", Times.expandAfter(deadline, start, api)));
+                    "earliestStart", start, "deadline", Times.of(api).expandEnd(deadline, start)));
             fields.putAll(ApiClient.collectFields(
                     "energyKwh", energyKwh, "maxPowerKw", maxPowerKw, "minPowerKw", minPowerKw));
             fields.putAll(ApiClient.collectFields("serviceLevel", serviceLevel, "limitPricePerMwh", limitPrice));

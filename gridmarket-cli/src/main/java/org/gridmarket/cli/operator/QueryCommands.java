@@ -42,7 +42,7 @@ public final class QueryCommands {
         @Override
         boolean execute(ApiClient api) {
             return printResponse(api.get(ApiClient.formatPath("devices", deviceId, "orders", orderId, "explanation")
-                    + ApiClient.formatQuery(ApiClient.collectFields("at", Times.expand(time, api)))));
+                    + ApiClient.formatQuery(ApiClient.collectFields("at", Times.of(api).expand(time)))));
         }
     }
 
@@ -116,7 +116,7 @@ public final class QueryCommands {
 
         String formatQuery(ApiClient api) {
             return ApiClient.formatQuery(
-                    ApiClient.collectFields("from", Times.expand(from, api), "to", Times.expand(to, api)));
+                    ApiClient.collectFields("from", Times.of(api).expand(from), "to", Times.of(api).expand(to)));
         }
     }
 
