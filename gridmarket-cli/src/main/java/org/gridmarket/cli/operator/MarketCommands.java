@@ -45,8 +45,8 @@ public final class MarketCommands {
         @Override
         boolean execute(ApiClient api) throws InterruptedException {
             String startTime = Times.of(api).expandStart(start, end);
-            Map<String, Object> body =
-                    ApiClient.collectFields("start", startTime, "end", Times.of(api).expandEnd(end, startTime));
+            Map<String, Object> body = ApiClient.collectFields(
+                    "start", startTime, "end", Times.of(api).expandEnd(end, startTime));
             body.putAll(ApiClient.collectFields(
                     "importLimitKw",
                     importKw,

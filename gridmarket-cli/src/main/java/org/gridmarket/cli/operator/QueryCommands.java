@@ -42,7 +42,8 @@ public final class QueryCommands {
         @Override
         boolean execute(ApiClient api) {
             return printResponse(api.get(ApiClient.formatPath("devices", deviceId, "orders", orderId, "explanation")
-                    + ApiClient.formatQuery(ApiClient.collectFields("at", Times.of(api).expand(time)))));
+                    + ApiClient.formatQuery(
+                            ApiClient.collectFields("at", Times.of(api).expand(time)))));
         }
     }
 
@@ -115,8 +116,8 @@ public final class QueryCommands {
         private @Nullable String to;
 
         String formatQuery(ApiClient api) {
-            return ApiClient.formatQuery(
-                    ApiClient.collectFields("from", Times.of(api).expand(from), "to", Times.of(api).expand(to)));
+            return ApiClient.formatQuery(ApiClient.collectFields(
+                    "from", Times.of(api).expand(from), "to", Times.of(api).expand(to)));
         }
     }
 

@@ -72,7 +72,9 @@ final class Times {
         Instant next = findNextOccurrence(text, now);
         Instant previous = next.minus(DAY);
         Duration age = Duration.between(previous, now);
-        boolean hasEnded = end != null && isTimeOfDay(end) && !findNextOccurrence(end, previous).isAfter(now);
+        boolean hasEnded = end != null
+                && isTimeOfDay(end)
+                && !findNextOccurrence(end, previous).isAfter(now);
         if (hasEnded || age.compareTo(Duration.between(now, next)) > 0) {
             return next.toString();
         }

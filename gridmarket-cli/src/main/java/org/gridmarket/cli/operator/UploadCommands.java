@@ -233,7 +233,8 @@ public final class UploadCommands {
         boolean publishValues(ApiClient api, String market) {
             List<Object> bodies =
                     tranches.stream().map(PublishSupply::parseTranche).toList();
-            Object slot = ApiClient.collectFields("start", Times.of(api).expandHalfHourStart(start), "tranches", bodies);
+            Object slot =
+                    ApiClient.collectFields("start", Times.of(api).expandHalfHourStart(start), "tranches", bodies);
             return printResponse(sendValues(api, market, "supply", "slots", List.of(slot)));
         }
 
@@ -249,8 +250,8 @@ public final class UploadCommands {
 
     static List<Map<String, Object>> listLoads(Map<String, String> loadKwByStart, ApiClient api) {
         return loadKwByStart.entrySet().stream()
-                .map(load ->
-                        ApiClient.collectFields("start", Times.of(api).expandHalfHourStart(load.getKey()), "loadKw", load.getValue()))
+                .map(load -> ApiClient.collectFields(
+                        "start", Times.of(api).expandHalfHourStart(load.getKey()), "loadKw", load.getValue()))
                 .toList();
     }
 }

@@ -82,12 +82,13 @@ final class CsvRecords {
             String field = record.getField(index);
             if ((field.indexOf('\n') >= 0 || field.indexOf('\r') >= 0) && hasSeparatorsOfRow(field)) {
                 String text = String.join(
-                        String.valueOf(header.separator()),
-                        record.getFields().subList(index, record.getFieldCount()));
+                        String.valueOf(header.separator()), record.getFields().subList(index, record.getFieldCount()));
                 if (text.lines().skip(1).anyMatch(this::hasSeparatorsOfRow)) {
-                    throw new InvalidInputException(header.file() + ", row " + lineNumber + ", field " + (index + 1)
-                            + ": the quoted value ends in row " + (lineNumber + (field + " ").lines().count() - 1)
-                            + " and appears to contain other rows; remove the stray quotes, or the value's line breaks");
+                    throw new InvalidInputException(
+                            header.file() + ", row " + lineNumber + ", field " + (index + 1)
+                                    + ": the quoted value ends in row "
+                                    + (lineNumber + (field + " ").lines().count() - 1)
+                                    + " and appears to contain other rows; remove the stray quotes, or the value's line breaks");
                 }
             }
         }
