@@ -7,6 +7,7 @@ The archive holds `paused/` (a cluster after `cluster pause`), its `backup/`, `u
 and then stopped without a pause), and in `expected/` what the release's API answered during the pause.
 With `--overloads`, `south-1` also gets orders that rules version 2 commits beyond its limit, at hours 56 and 58.
 With `--open-trades`, the pause interrupts what `add_open_trades` and `pause_during_relief` describe, at hours 40 to 49.
+With `--network-changes`, which needs 0.3.0, three more feeders hold what `add_network_changes` describes.
 """
 
 import argparse
@@ -33,6 +34,7 @@ START = datetime(2030, 1, 15, 17, tzinfo=UTC)
 BASE_PORT = 9310
 FEEDER_IDS = ["north-1", "north-2", "south-1"]
 HOME_IDS = [f"{feeder_id}-home-{index}" for feeder_id in FEEDER_IDS for index in range(3)]
+ADDED_FEEDER_IDS = ["switching", "retired", "metered"]
 SERVICE_LEVELS = ["gold", "silver", "bronze"]
 NETWORK = """node_id,parent_id,kind,import_limit_kw,export_limit_kw
 gsp,,gsp,60,60
@@ -70,19 +72,24 @@ class Cluster:
     def __init__(self, program: Path) -> None:
         self.program = program
 
-    def run_command(self, *arguments: str) -> None:
+    def run_program(self, *arguments: str) -> None:
         environment = os.environ | {"GRIDMARKET_CLUSTER": "cluster/cluster.json"}
-        subprocess.run([self.program, "cluster", *arguments], check=True, env=environment)
+        subprocess.run([self.program, *arguments], check=True, env=environment)
+
+    def run_command(self, *arguments: str) -> None:
+        self.run_program("cluster", *arguments)
 
     def read_cluster_file(self) -> Any:
         return json.loads(Path("cluster/cluster.json").read_text())
 
-    def call_api(self, target: str, body: object = None, method: str | None = None, accept: str = "*/*") -> str:
+    def call_api(
+        self, target: str, body: object = None, method: str | None = None, headers: dict[str, str] | None = None
+    ) -> str:
         cluster = self.read_cluster_file()
         request = urllib.request.Request(
             cluster["nodes"][0]["httpUrl"] + target,
             None if body is None else json.dumps(body).encode(),
-            {"Authorization": "Bearer " + cluster["operatorToken"], "Accept": accept},
+            {"Authorization": "Bearer " + cluster["operatorToken"], "Accept": "*/*"} | (headers or {}),
             method=method,
         )
         with urllib.request.urlopen(request, timeout=60) as response:
@@ -249,6 +256,46 @@ def pause_during_relief(cluster: Cluster) -> None:
     raise SystemExit("no pause fell between a sale of relief and its purchase; run the script again")
 
 
+def add_network_changes(cluster: Cluster, directory: Path) -> None:
+    """Adds three feeders, each with a vehicle of `acme` that has a fill in hour 57.
+
+    `switching` has an open switch from `north` to `south`, and `retired` is retired. `metered` has a keyed margin and a
+    measured reduction, and its vehicle has been transferred to `bolt`, which has placed an order in hour 59.
+    """
+    for name in ("acme", "bolt"):
+        token = cluster.call_api("/v1/tokens", {"name": name, "role": "aggregator", "aggregatorId": name})
+        (directory / f"token-{name}.json").write_text(token)
+    base_load = [{"start": format_time(slot / 2), "loadKw": 0.5} for slot in range(52, 120)]
+    for feeder_id in ADDED_FEEDER_IDS:
+        cluster.run_program("add-market", feeder_id, "--parent=north", "--import-kw=12", "--export-kw=12")
+        cluster.call_api(f"/v1/markets/{feeder_id}/base-load", {"baseLoad": base_load})
+        device = [f"{feeder_id}-ev", f"--feeder={feeder_id}", f"--home={feeder_id}-home", "--aggregator-id=acme"]
+        cluster.run_program("device", "enrol", *device, "--kind=ev", "--max-import-kw=7")
+        cluster.send_command(f"{feeder_id}-ev", build_order("buy", 3, 57))
+    time.sleep(4)
+    cluster.run_program("retire", "retired", "--cancel-orders")
+    cluster.run_program("device", "change", "metered-ev", "--aggregator-id=bolt")
+    cluster.send_command("metered-ev", build_order("buy", 3, 59))
+    cluster.call_api("/v1/markets/metered/margin", {"marginKw": 1}, headers={"Idempotency-Key": "fixture-margin"})
+    cluster.run_program("switch", "switching", "--to=south")
+    while cluster.get_json("/v1/markets/switching/switch")["status"] != "reserved":
+        time.sleep(0.1)
+    measurement = {"marketId": "metered", "time": cluster.get_json("/v1/clock")["time"], "powerKw": 4.5}
+    cluster.call_api("/v1/measurements", {"measurements": [measurement]})
+    time.sleep(1)
+
+
+def write_network_answers(cluster: Cluster, directory: Path) -> None:
+    targets = ["/v1/markets/switching/switch"]
+    for feeder_id in ADDED_FEEDER_IDS:
+        targets += [f"/v1/markets/{feeder_id}", f"/v1/devices/{feeder_id}-ev", f"/v1/devices/{feeder_id}-ev/events"]
+    write_responses(cluster, targets, directory / "network.json")
+
+
+def write_responses(cluster: Cluster, targets: list[str], file: Path) -> None:
+    file.write_text("{" + ",\n".join(f"{json.dumps(target)}: {cluster.call_api(target)}" for target in targets) + "}\n")
+
+
 def write_expected_answers(cluster: Cluster, directory: Path) -> None:
     targets = ["/v1/tokens"] + [f"/v1/homes/{home_id}/statement" for home_id in HOME_IDS]
     order_rows: list[list[object]] = [["device_id", "order_id", "filled_wh", "home_shortfall_ppm"]]
@@ -262,15 +309,15 @@ def write_expected_answers(cluster: Cluster, directory: Path) -> None:
                 order_rows.append(
                     [device["deviceId"], order["orderId"], round(order["filledKwh"] * 1000), shortfall_ppm]
                 )
-    (directory / "responses.json").write_text(
-        "{" + ",\n".join(f"{json.dumps(target)}: {cluster.call_api(target)}" for target in targets) + "}\n"
-    )
+    write_responses(cluster, targets, directory / "responses.json")
     market_ids = [row.split(",")[0] for row in NETWORK.splitlines()[1:]]
     limits = {market_id: cluster.get_json(f"/v1/markets/{market_id}/limits") for market_id in market_ids}
     (directory / "limits.json").write_text(json.dumps(limits))
     with (directory / "orders.csv").open("w") as file:
         csv.writer(file, lineterminator="\n").writerows(order_rows)
-    settlement = cluster.call_api("/v1/settlement?from=2030-01-15T00:00:00Z&to=2030-01-20T00:00:00Z", accept="text/csv")
+    settlement = cluster.call_api(
+        "/v1/settlement?from=2030-01-15T00:00:00Z&to=2030-01-20T00:00:00Z", headers={"Accept": "text/csv"}
+    )
     (directory / "settlement.csv").write_text(settlement)
 
 
@@ -294,12 +341,16 @@ def write_fixture(cluster: Cluster, arguments: argparse.Namespace, directory: Pa
     run_market(cluster)
     if arguments.overloads:
         add_overloads(cluster)
+    if arguments.network_changes:
+        add_network_changes(cluster, directory / "expected")
     if arguments.open_trades:
         add_open_trades(cluster)
         pause_during_relief(cluster)
     else:
         cluster.run_command("pause")
     write_expected_answers(cluster, directory / "expected")
+    if arguments.network_changes:
+        write_network_answers(cluster, directory / "expected")
     cluster.run_command("backup", "--output-directory", str(directory / "backup"))
     cluster.run_command("stop", "--data-directory=cluster")
     copy_cluster(cluster, directory / "paused")
@@ -319,6 +370,7 @@ def main() -> None:
     parser.add_argument("--clock-speed", type=int, default=240, help="also applies after the upgrade")
     parser.add_argument("--overloads", action="store_true")
     parser.add_argument("--open-trades", action="store_true")
+    parser.add_argument("--network-changes", action="store_true")
     arguments = parser.parse_args()
     cluster = Cluster(arguments.program.resolve())
     output_file = arguments.output_file.resolve()

@@ -97,6 +97,8 @@ record ReleasedResponses(JsonNode responsesByTarget, Api api) {
         JsonNode sequence = events.isEmpty()
                 ? actual.get("lastSequence")
                 : events.get(events.size() - 1).get("sequence");
+        // A restore begins a new epoch.
+        expected.set("epochId", actual.get("epochId"));
         expected.put("cursor", sequence + "@" + actual.get("epochId"));
     }
 

@@ -49,7 +49,7 @@ class UpgradeTest {
     private static final HttpClient HTTP_CLIENT = HttpClient.newHttpClient();
     private static final List<String> NODE_IDS = List.of("node-1", "node-2", "node-3");
     private static final List<String> ARCHIVE_NAMES =
-            List.of("release-0.1.0.tar.xz", "release-rules-2.tar.xz", "release-0.2.0.tar.xz");
+            List.of("release-0.1.0.tar.xz", "release-rules-2.tar.xz", "release-0.2.0.tar.xz", "release-0.3.0.tar.xz");
     private static final String ORDER = """
             {"sequence": 4, "action": "place", "orderId": "upgraded", "side": "buy", "energyKwh": 1, "maxPowerKw": 7,
              "earliestStart": "2030-01-18T01:00:00Z", "deadline": "2030-01-18T03:00:00Z", "serviceLevel": "gold"}""";
@@ -93,6 +93,68 @@ class UpgradeTest {
         checkCluster(directory.resolve("restored"));
     }
 
+    /** {@code add_network_changes} of the fixture's script describes this state. */
+    @Test
+    void switchMeasurementTransferRetirementAndKeyOutliveTheUpgrade() throws Exception {
+        extractFixture("release-0.3.0.tar.xz");
+        JsonNode expected = readExpected("network.json");
+        try (LocalCluster cluster = LocalCluster.start(TestClusters.createOptions(directory.resolve("paused")), null)) {
+            for (String feederId : List.of("switching", "retired", "metered")) {
+                String market = "/v1/markets/" + feederId;
+                String device = "/v1/devices/" + feederId + "-ev";
+                assertSameValues(cluster, expected, market, "/parentId", "/retired", "/marginKw", "/money/chargedGbp");
+                assertSameValues(cluster, expected, device, "/aggregatorId", "/removed", "/orders", "/transfers");
+                assertSameValues(cluster, expected, device + "/events", "/lastSequence", "/events/0/changes");
+            }
+            assertSameValues(cluster, expected, "/v1/markets/metered", "/measurement");
+            assertSameValues(cluster, expected, "/v1/markets/switching/switch", "/status", "/newParentId");
+            String events = sendRequest(
+                    createRequest(cluster, "/v1/devices/metered-ev/events"),
+                    readExpected("token-bolt.json").get("token").asText());
+            assertThat(events).contains("open-59").doesNotContain("open-57");
+
+            sendChange(cluster, "/v1/markets/metered/margin", "later-margin", "{\"marginKw\": 2}");
+            sendChange(cluster, "/v1/markets/metered/margin", "fixture-margin", "{\"marginKw\": 1}");
+            assertThat(getJson(cluster, "/v1/markets/metered").get("marginKw").asDouble())
+                    .isEqualTo(2);
+
+            sendChange(cluster, "/v1/markets/switching/switch/confirm", "confirmation", "{}");
+            awaitCondition()
+                    .until(() -> getJson(cluster, "/v1/markets/switching/switch")
+                            .get("status")
+                            .asText()
+                            .equals("none"));
+            assertThat(getJson(cluster, "/v1/markets/switching").get("parentId").asText())
+                    .isEqualTo("south");
+            assertSameValues(cluster, expected, "/v1/devices/switching-ev", "/orders");
+            cluster.takeFinalSnapshots();
+        }
+        assertThat(Audit.checkCluster(directory.resolve("paused")).violations().listExamples())
+                .isEmpty();
+    }
+
+    private static void assertSameValues(LocalCluster cluster, JsonNode responses, String target, String... pointers)
+            throws Exception {
+        JsonNode actual = getJson(cluster, target);
+        for (String pointer : pointers) {
+            assertThat(actual.at(pointer))
+                    .as(target + pointer)
+                    .isEqualTo(responses.get(target).at(pointer));
+        }
+    }
+
+    private static void sendChange(LocalCluster cluster, String target, String key, String body) throws Exception {
+        sendRequest(
+                createRequest(cluster, target)
+                        .header("Idempotency-Key", key)
+                        .POST(HttpRequest.BodyPublishers.ofString(body)),
+                cluster.getClusterFile().operatorToken());
+    }
+
+    private static JsonNode getJson(LocalCluster cluster, String target) throws Exception {
+        return MAPPER.readTree(getText(cluster, target));
+    }
+
     @Test
     void unpausedClusterRefusesToRunAndKeepsItsLog() throws Exception {
         extractFixture(ARCHIVE_NAMES.get(0));
@@ -119,6 +181,8 @@ class UpgradeTest {
         }
         List<LogEntry> entries = readEntries(mixed);
         List<Path> stateFiles = listStateFiles(mixed);
+        int storedFormatVersion =
+                Map.of("release-0.2.0.tar.xz", 2, "release-0.3.0.tar.xz", 3).getOrDefault(archiveName, 1);
 
         try (LocalCluster cluster = new LocalCluster(TestClusters.createOptions(mixed));
                 GridClient client = GridClient.create(
@@ -147,7 +211,7 @@ class UpgradeTest {
                     .isNotNull();
             awaitCondition()
                     .ignoreExceptions()
-                    .until(() -> maintenance.readState().getFormatVersion() == (archiveName.contains("0.2.0") ? 2 : 1));
+                    .until(() -> maintenance.readState().getFormatVersion() == storedFormatVersion);
         }
 
         assertThat(readEntries(mixed)).isEqualTo(entries);
@@ -248,7 +312,8 @@ class UpgradeTest {
                                     .toList())
                             .join())
                     .isEmpty();
-            assertStoredLimitStaysUntilItIsRemoved(cluster, client);
+            assertStoredLimitStaysUntilItIsRemoved(
+                    cluster, client, archiveName.contains("0.3.0") ? "operator" : "upgrade");
             cluster.takeFinalSnapshots();
         }
         assertThat(Audit.checkCluster(directory.resolve("paused")).violations().listExamples())
@@ -256,7 +321,7 @@ class UpgradeTest {
     }
 
     /** The fixture has an import limit of 1 kW on north-1 from hour 51 to 53. */
-    private static void assertStoredLimitStaysUntilItIsRemoved(LocalCluster cluster, GridClient client)
+    private static void assertStoredLimitStaysUntilItIsRemoved(LocalCluster cluster, GridClient client, String source)
             throws Exception {
         long startMillis = toFixtureMillis(51);
         long endMillis = toFixtureMillis(53);
@@ -265,7 +330,7 @@ class UpgradeTest {
                         new Operation.SetLimit("north-1", startMillis, endMillis, 9000, 9000, new FileRow(1, 1)),
                         new Operation.AddLimit("north-1", "higher", startMillis, endMillis, 8000, 8000)))
                 .join();
-        JsonNode stored = MAPPER.readTree(getText(cluster, "/v1/limits?source=upgrade"))
+        JsonNode stored = MAPPER.readTree(getText(cluster, "/v1/limits?source=" + source))
                 .get("limits")
                 .valueStream()
                 .filter(limit -> limit.get("marketId").asText().equals("north-1")
