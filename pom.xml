@@ -5,7 +5,7 @@
 
   <groupId>org.gridmarket</groupId>
   <artifactId>gridmarket</artifactId>
-  <version>0.3.0</version>
+  <version>0.4.0</version>
   <packaging>pom</packaging>
   <description>A continuous electricity market that allocates flexible demand within network limits.</description>
 

@@ -6,7 +6,7 @@
   <parent>
     <groupId>org.gridmarket</groupId>
     <artifactId>gridmarket</artifactId>
-    <version>0.3.0</version>
+    <version>0.4.0</version>
   </parent>
 
   <artifactId>gridmarket-control</artifactId>

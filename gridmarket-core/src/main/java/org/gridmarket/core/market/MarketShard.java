@@ -27,7 +27,7 @@ public final class MarketShard {
      * Names the engine's behaviour in stored logs. A release must raise it if any input can give another output or state
      * than in the previous release.
      */
-    public static final int RULES_VERSION = 4;
+    public static final int RULES_VERSION = 5;
 
     public static final int TICK_MILLIS = ShardClock.TICK_MILLIS;
     public static final int MAX_QUOTE_AGE_MILLIS = ShardClock.MAX_QUOTE_AGE_MILLIS;

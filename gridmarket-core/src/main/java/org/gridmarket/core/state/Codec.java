@@ -19,7 +19,7 @@ import org.gridmarket.core.InvalidInputException;
  */
 public final class Codec {
     /** The version of snapshots and messages. Raise it with any change of layout, and keep reading older ones. */
-    public static final int FORMAT_VERSION = 4;
+    public static final int FORMAT_VERSION = 5;
 
     private static final int OLDEST_FORMAT_VERSION = 1;
     private static final int MAX_VARINT_BYTES = 10;
