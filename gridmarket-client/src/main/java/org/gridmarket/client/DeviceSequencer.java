@@ -2,18 +2,21 @@ package org.gridmarket.client;
 
 import java.security.SecureRandom;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
-import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.gridmarket.core.order.Command;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Sends the commands whose feeder or sequence must first be looked up. Each device has one such command in flight and
- * the others wait in order, so a command that consumes no sequence never leaves a gap for its successors.
+ * Sends the commands whose feeder or sequence must first be looked up. A command without a sequence is its device's only one in
+ * flight, so one that consumes no sequence never leaves a gap for its successors. Consecutive numbered commands share a lookup, and
+ * leave together.
  *
  * <p>Another writer may use the same sequence for an equal command. A random submission id keeps the market from answering
  * with that writer's decision.
@@ -62,76 +65,109 @@ final class DeviceSequencer {
                 return;
             }
         }
-        start(submission, 0);
+        start(List.of(submission));
     }
 
-    @SuppressWarnings("FutureReturnValueIgnored") // The last stage handles the failure.
-    private void start(Submission submission, int renumberings) {
-        String deviceId = submission.command().deviceId();
-        long sequence = submission.command().sequence();
-        if (submission.deadlineNanos() - System.nanoTime() <= 0) {
-            finish(
-                    submission,
-                    new CommandResult.Failed(new ClientException(
-                            ClientException.Kind.UNAVAILABLE,
-                            "the command timed out behind earlier commands of device '" + deviceId + "'")));
-        } else if (submission.numbered() && submission.feederId() != null) {
-            send(submission, submission.feederId(), sequence, renumberings);
+    /** @param run one submission without a sequence, or numbered ones */
+    private void start(List<Submission> run) {
+        Submission first = run.get(0);
+        if (first.numbered()) {
+            sendNumbered(run);
         } else {
-            CompletableFuture<Void> sent = !submission.numbered()
-                    ? locator.locate(streams.getToken(), deviceId, submission.feederId())
-                            .thenAccept(device ->
-                                    send(submission, device.getFeederId(), device.getNextSequence(), renumberings))
-                    : locator.findFeederId(streams.getToken(), deviceId)
-                            .thenAccept(feederId -> send(submission, feederId, sequence, renumberings));
-            sent.whenComplete((done, failure) -> {
-                if (failure != null) {
-                    finish(submission, Futures.toCommandResult(failure));
-                }
-            });
+            sendWithNextSequence(first, 0);
         }
     }
 
+    @SuppressWarnings("FutureReturnValueIgnored") // The callback handles the failure.
+    private void sendNumbered(List<Submission> run) {
+        String deviceId = run.get(0).command().deviceId();
+        AtomicInteger unansweredCount = new AtomicInteger(run.size());
+        locator.findFeederId(streams.getToken(), deviceId).whenComplete((feederId, failure) -> {
+            for (Submission submission : run) {
+                Consumer<CommandResult> callback = result -> {
+                    submission.callback().accept(result);
+                    if (unansweredCount.decrementAndGet() == 0) {
+                        startNext(deviceId, result);
+                    }
+                };
+                if (failure != null) {
+                    callback.accept(Futures.toCommandResult(failure));
+                } else if (hasTimedOut(submission)) {
+                    callback.accept(createTimeout(deviceId));
+                } else {
+                    streams.route(
+                            new PendingCommand(submission.command(), feederId, submission.deadlineNanos(), callback));
+                }
+            }
+        });
+    }
+
+    @SuppressWarnings("FutureReturnValueIgnored") // The last stage handles the failure.
+    private void sendWithNextSequence(Submission submission, int renumberings) {
+        String deviceId = submission.command().deviceId();
+        if (hasTimedOut(submission)) {
+            finish(submission, createTimeout(deviceId));
+            return;
+        }
+        locator.locate(streams.getToken(), deviceId, submission.feederId())
+                .thenAccept(device -> send(submission, device.getFeederId(), device.getNextSequence(), renumberings))
+                .whenComplete((done, failure) -> {
+                    if (failure != null) {
+                        finish(submission, Futures.toCommandResult(failure));
+                    }
+                });
+    }
+
     private void send(Submission submission, String feederId, long sequence, int renumberings) {
-        Command draft = submission.command();
-        long submissionId = submission.numbered() ? draft.submissionId() : RANDOM.nextLong(1, SUBMISSION_ID_BOUND);
-        Command command = new Command(
-                draft.deviceId(),
-                sequence,
-                draft.action(),
-                draft.orderId(),
-                draft.terms(),
-                draft.quoteVersion(),
-                submissionId,
-                draft.requiredOwner());
+        Command command = submission.command().withSequence(sequence, RANDOM.nextLong(1, SUBMISSION_ID_BOUND));
         streams.route(new PendingCommand(command, feederId, submission.deadlineNanos(), result -> {
             boolean wrongSequence =
                     result instanceof CommandResult.Gap || result instanceof CommandResult.PayloadConflict;
-            if (wrongSequence && !submission.numbered() && renumberings < MAX_RENUMBERINGS) {
-                start(submission, renumberings + 1);
+            if (wrongSequence && renumberings < MAX_RENUMBERINGS) {
+                sendWithNextSequence(submission, renumberings + 1);
             } else {
                 finish(submission, result);
             }
         }));
     }
 
+    private static boolean hasTimedOut(Submission submission) {
+        return submission.deadlineNanos() - System.nanoTime() <= 0;
+    }
+
+    private static CommandResult createTimeout(String deviceId) {
+        return new CommandResult.Failed(new ClientException(
+                ClientException.Kind.UNAVAILABLE,
+                "the command timed out behind earlier commands of device '" + deviceId + "'"));
+    }
+
     private void finish(Submission submission, CommandResult result) {
         submission.callback().accept(result);
-        Submission next = takeNext(submission.command().deviceId());
-        if (next != null && result instanceof CommandResult.Decided) {
-            start(next, 0);
-        } else if (next != null) {
+        startNext(submission.command().deviceId(), result);
+    }
+
+    private void startNext(String deviceId, CommandResult lastResult) {
+        List<Submission> run = takeNextRun(deviceId);
+        if (!run.isEmpty() && lastResult instanceof CommandResult.Decided) {
+            start(run);
+        } else if (!run.isEmpty()) {
             // A long queue of commands that fail at once would otherwise overflow the stack.
-            connections.runCallback(() -> start(next, 0));
+            connections.runCallback(() -> start(run));
         }
     }
 
-    private synchronized @Nullable Submission takeNext(String deviceId) {
-        Submission next =
-                Objects.requireNonNull(waitingByDeviceId.get(deviceId)).poll();
-        if (next == null) {
+    private synchronized List<Submission> takeNextRun(String deviceId) {
+        Queue<Submission> waiting = Objects.requireNonNull(waitingByDeviceId.get(deviceId));
+        if (waiting.isEmpty()) {
             waitingByDeviceId.remove(deviceId);
+            return List.of();
         }
-        return next;
+        List<Submission> run = new ArrayList<>();
+        do {
+            run.add(waiting.remove());
+        } while (run.get(0).numbered()
+                && !waiting.isEmpty()
+                && waiting.element().numbered());
+        return run;
     }
 }

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import org.gridmarket.protocol.v1.log.ScopedCommandBatch;
 import org.jspecify.annotations.Nullable;
 
@@ -46,6 +47,7 @@ final class CommandQueue {
 
     record Submission(
             String clientName,
+            BooleanSupplier tokenValidity,
             ScopedCommandBatch batch,
             int commandCount,
             long arrivalNanos,

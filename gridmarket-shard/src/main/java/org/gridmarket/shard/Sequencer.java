@@ -1,11 +1,13 @@
 package org.gridmarket.shard;
 
+import io.grpc.Status;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.gridmarket.core.InvalidInputException;
 import org.gridmarket.core.market.MarketShard;
@@ -145,9 +147,13 @@ final class Sequencer {
     }
 
     synchronized boolean offerCommands(
-            String clientName, ScopedCommandBatch batch, int commandCount, CompletableFuture<BatchOutcome> outcome) {
+            String clientName,
+            BooleanSupplier tokenValidity,
+            ScopedCommandBatch batch,
+            int commandCount,
+            CompletableFuture<BatchOutcome> outcome) {
         lastBatchNanos = time.getMonotonicNanos();
-        Submission submission = new Submission(clientName, batch, commandCount, lastBatchNanos, outcome);
+        Submission submission = new Submission(clientName, tokenValidity, batch, commandCount, lastBatchNanos, outcome);
         return recordOffer(!stopped && hasDiskSpace(batch) && commands.offer(submission));
     }
 
@@ -380,11 +386,27 @@ final class Sequencer {
         }
         commands.setEntryCommandLimit(policy.getEntryCommandLimit(), nowNanos);
         List<Submission> submissions = commands.take(getCommandLimit(), ENTRY_COMMAND_BYTES);
+        submissions.removeIf(this::rejectIfTokenIsInvalid);
         submissions.forEach(submission -> entry.addCommandBatches(submission.batch()));
         return new Proposal(
                 this,
                 entry.build(),
                 requests.stream().map(OperationRequest::result).toList(),
                 submissions);
+    }
+
+    /** A batch can wait for long, as during a pause. The client's next call learns why its token is refused. */
+    private boolean rejectIfTokenIsInvalid(Submission submission) {
+        if (submission.tokenValidity().getAsBoolean()) {
+            return false;
+        }
+        commands.finishSubmission(submission);
+        scheduler.execute(() -> submission
+                .outcome()
+                .completeExceptionally(Status.UNAVAILABLE
+                        .withDescription(
+                                "token '" + submission.clientName() + "' ceased to be valid while its commands waited")
+                        .asRuntimeException()));
+        return true;
     }
 }

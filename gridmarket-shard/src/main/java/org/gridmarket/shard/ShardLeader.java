@@ -7,6 +7,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.gridmarket.core.view.Quote;
 import org.gridmarket.protocol.BatchSchedule;
@@ -147,11 +148,17 @@ public final class ShardLeader {
 
     /**
      * Queues a batch, or returns false under overload. {@code outcome} completes on the apply thread, in the order of a
-     * client's submissions, or fails if it is not known whether the batch will commit.
+     * client's submissions, or fails if it is not known whether the batch will commit. It also fails
+     * if {@code tokenValidity} is false when the batch leaves the queue.
      */
     public boolean offerCommands(
-            String clientName, ScopedCommandBatch batch, int commandCount, CompletableFuture<BatchOutcome> outcome) {
-        return sequencer.offerCommands(clientName, batch, commandCount, outcome) || failIfStopped(outcome);
+            String clientName,
+            BooleanSupplier tokenValidity,
+            ScopedCommandBatch batch,
+            int commandCount,
+            CompletableFuture<BatchOutcome> outcome) {
+        return sequencer.offerCommands(clientName, tokenValidity, batch, commandCount, outcome)
+                || failIfStopped(outcome);
     }
 
     public BatchSchedule getRounds() {

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param terms the order's new terms; null exactly when {@code action} is a cancel
  * @param quoteVersion the quote at which the order must fill whole, or {@link #NO_QUOTE}
  * @param submissionId tells this command's retries from an equal command of another writer, or {@link #NO_SUBMISSION_ID}
- * @param requiredOwner the aggregator id that the device must have, with which a gateway sends its caller's command, or null
+ * @param requiredOwner the aggregator id that the device must have, or null. The leader replaces it with that of an aggregator's token
  */
 public record Command(
         String deviceId,
@@ -44,18 +44,11 @@ public record Command(
             String orderId,
             @Nullable OrderTerms terms,
             long quoteVersion) {
-        this(deviceId, sequence, action, orderId, terms, quoteVersion, NO_SUBMISSION_ID);
+        this(deviceId, sequence, action, orderId, terms, quoteVersion, NO_SUBMISSION_ID, null);
     }
 
-    public Command(
-            String deviceId,
-            long sequence,
-            Action action,
-            String orderId,
-            @Nullable OrderTerms terms,
-            long quoteVersion,
-            long submissionId) {
-        this(deviceId, sequence, action, orderId, terms, quoteVersion, submissionId, null);
+    public Command withSequence(long newSequence, long newSubmissionId) {
+        return new Command(deviceId, newSequence, action, orderId, terms, quoteVersion, newSubmissionId, requiredOwner);
     }
 
     /** Returns a hash of the payload, which tells a repeat from another command with the same sequence. */

@@ -7,7 +7,7 @@ import org.gridmarket.protocol.access.Caller;
 /** What a gateway needs from the process that hosts it. */
 public interface GatewayHost {
 
-    /** Returns a client that acts for the caller of the current gRPC call. */
+    /** Returns a client with the token of the current gRPC call. */
     GridClient getClient();
 
     BatchSchedule getRounds();

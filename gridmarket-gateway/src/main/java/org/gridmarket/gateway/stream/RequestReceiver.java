@@ -13,11 +13,9 @@ import org.gridmarket.core.order.Command;
 import org.gridmarket.protocol.CommandBatchReader;
 import org.gridmarket.protocol.access.Caller;
 import org.gridmarket.protocol.access.CallerCounter;
-import org.gridmarket.protocol.access.CommandRights;
 import org.gridmarket.protocol.v1.GatewayRequest;
-import org.jspecify.annotations.Nullable;
 
-/** The inbound half of a client's stream. It checks each command, and passes it to its shard. */
+/** The inbound half of a client's stream. It passes each command to its shard under the client's token, which the leader checks. */
 final class RequestReceiver implements StreamObserver<GatewayRequest> {
 
     private static final int RETRY_AFTER_MILLIS = 400;
@@ -29,8 +27,6 @@ final class RequestReceiver implements StreamObserver<GatewayRequest> {
     private static final int MIN_COMMANDS_PER_TOKEN = 512;
 
     private final Caller caller;
-    private final CommandRights rights;
-    private final @Nullable String requiredOwner;
     private final GridClient client;
     private final GatewayHost host;
     private final CallerCounter pendingCommands;
@@ -40,8 +36,6 @@ final class RequestReceiver implements StreamObserver<GatewayRequest> {
     RequestReceiver(
             Caller caller, GridClient client, GatewayHost host, CallerCounter pendingCommands, ResponseSender sender) {
         this.caller = caller;
-        this.rights = caller.getCommandRights();
-        this.requiredOwner = rights.scope().findRequiredOwner();
         this.client = client;
         this.host = host;
         this.pendingCommands = pendingCommands;
@@ -114,14 +108,12 @@ final class RequestReceiver implements StreamObserver<GatewayRequest> {
     private void submitCommand(CommandBatchReader reader, String feederId, Consumer<CommandResult> callback) {
         Command command;
         try {
-            command = reader.readNext(requiredOwner);
+            command = reader.readNext();
         } catch (InvalidInputException exception) {
             callback.accept(new CommandResult.Malformed(String.valueOf(exception.getMessage())));
             return;
         }
-        if (!rights.permits(command)) {
-            callback.accept(CommandOutcomes.FORBIDDEN);
-        } else if (feederId.isEmpty()) {
+        if (feederId.isEmpty()) {
             client.submit(command).thenAccept(callback);
         } else {
             client.send(command, feederId, callback);

@@ -25,6 +25,10 @@ public final class TokenInterceptor implements ServerInterceptor {
     /** The call's bearer token, for a service that calls other nodes on the caller's behalf. */
     public static final Context.Key<String> SECRET_KEY = Context.key("gridmarket-token");
 
+    /** Tells whether the token of a stream is still valid. Any thread may ask. */
+    public static final Context.Key<BooleanSupplier> VALIDITY_KEY =
+            Context.keyWithDefault("gridmarket-token-validity", () -> true);
+
     private static final String SCHEME = "Bearer ";
     private static final Status INVALID_TOKEN =
             Status.UNAUTHENTICATED.withDescription("the bearer token is missing, unknown or revoked");
@@ -76,7 +80,9 @@ public final class TokenInterceptor implements ServerInterceptor {
             return Contexts.interceptCall(context, call, headers, next);
         }
         RevocableCall<I, O> revocableCall = new RevocableCall<>(call, secret);
-        return revocableCall.wrapListener(Contexts.interceptCall(context, revocableCall, headers, next));
+        BooleanSupplier validity = () -> findValidCaller(secretHash) != null && isConfirmed.getAsBoolean();
+        return revocableCall.wrapListener(
+                Contexts.interceptCall(context.withValue(VALIDITY_KEY, validity), revocableCall, headers, next));
     }
 
     private @Nullable Caller findValidCaller(ByteString secretHash) {

@@ -10,6 +10,9 @@ public interface TradeChannel {
 
     boolean isReady();
 
+    /** Returns whether the stream's token is valid now. */
+    boolean hasValidToken();
+
     /** Asks for the next request. */
     void requestMessage();
 

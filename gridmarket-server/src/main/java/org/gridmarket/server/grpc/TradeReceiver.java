@@ -2,6 +2,7 @@ package org.gridmarket.server.grpc;
 
 import io.grpc.stub.StreamObserver;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import org.gridmarket.core.InvalidInputException;
 import org.gridmarket.protocol.CommandBatchReader;
 import org.gridmarket.protocol.access.Caller;
@@ -19,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 final class TradeReceiver implements StreamObserver<TradeRequest>, TradeStream {
     private final ShardHost host;
     private final Caller caller;
+    private final BooleanSupplier tokenValidity;
     private final TradeSender sender;
     private final CallerRates.BatchMeter meter;
     private final Runnable batchListener;
@@ -29,9 +31,16 @@ final class TradeReceiver implements StreamObserver<TradeRequest>, TradeStream {
 
     private boolean discardsRequests;
 
-    TradeReceiver(ShardHost host, Caller caller, TradeSender sender, CallerRates rates, Runnable batchListener) {
+    TradeReceiver(
+            ShardHost host,
+            Caller caller,
+            BooleanSupplier tokenValidity,
+            TradeSender sender,
+            CallerRates rates,
+            Runnable batchListener) {
         this.host = host;
         this.caller = caller;
+        this.tokenValidity = tokenValidity;
         this.sender = sender;
         this.meter = rates.createBatchMeter(caller);
         this.batchListener = batchListener;
@@ -131,7 +140,8 @@ final class TradeReceiver implements StreamObserver<TradeRequest>, TradeStream {
         sender.expectReply();
         if (!meter.admitBatch(commandCount)
                 || sender.isMemoryExhausted()
-                || !shardLeader.offerCommands(caller.name(), scopedBatch.build(), commandCount, future)) {
+                || !shardLeader.offerCommands(
+                        caller.name(), tokenValidity, scopedBatch.build(), commandCount, future)) {
             shardLeader.countRefusal(commandCount);
             meter.recordRefusals(commandCount);
             sender.addReply(new Reply(batchId, idealSendNanos, null));

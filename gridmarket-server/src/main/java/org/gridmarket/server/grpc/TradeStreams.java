@@ -6,8 +6,10 @@ import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import org.gridmarket.protocol.access.Caller;
 import org.gridmarket.protocol.access.CallerCounter;
+import org.gridmarket.protocol.access.TokenInterceptor;
 import org.gridmarket.protocol.v1.TradeRequest;
 import org.gridmarket.shard.ShardHost;
 
@@ -44,12 +46,20 @@ public final class TradeStreams {
     }
 
     private TradeReceiver createReceiver(Caller caller, TradeChannel channel, Runnable batchListener) {
-        return new TradeReceiver(host, caller, new TradeSender(channel, caller, resources), rates, batchListener);
+        return new TradeReceiver(
+                host,
+                caller,
+                channel::hasValidToken,
+                new TradeSender(channel, caller, resources),
+                rates,
+                batchListener);
     }
 
     StreamObserver<TradeRequest> openGrpcStream(Caller caller, ServerCallStreamObserver<ByteString> call) {
-        TradeReceiver receiver =
-                createReceiver(caller, new GrpcChannel(call), () -> directBatchNanos = System.nanoTime());
+        TradeReceiver receiver = createReceiver(
+                caller,
+                new GrpcChannel(call, TokenInterceptor.VALIDITY_KEY.get()),
+                () -> directBatchNanos = System.nanoTime());
         call.disableAutoRequest();
         call.setOnReadyThreshold(TradeChannel.READY_THRESHOLD_BYTES);
         call.setOnReadyHandler(receiver::onReady);
@@ -59,7 +69,13 @@ public final class TradeStreams {
         return receiver;
     }
 
-    private record GrpcChannel(ServerCallStreamObserver<ByteString> call) implements TradeChannel {
+    private record GrpcChannel(ServerCallStreamObserver<ByteString> call, BooleanSupplier tokenValidity)
+            implements TradeChannel {
+        @Override
+        public boolean hasValidToken() {
+            return tokenValidity.getAsBoolean();
+        }
+
         @Override
         public boolean isReady() {
             return call.isReady();

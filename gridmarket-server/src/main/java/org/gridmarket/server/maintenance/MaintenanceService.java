@@ -102,10 +102,6 @@ public final class MaintenanceService extends MaintenanceGrpc.MaintenanceImplBas
     public void callNode(NodeRequest request, StreamObserver<NodeResponse> observer) {
         Statuses.respond(observer, () -> {
             Caller.getCurrent().require(Permission.ADMINISTRATION);
-            if (request.hasGatewayNodeId()) {
-                // Such a token would outlive the revocation of the operator's own.
-                throw new InvalidInputException("only a node may request a gateway token");
-            }
             if (request.hasConfirmRecoveryShardId()) {
                 // The request names the caller for the record.
                 throw new InvalidInputException("only a node may send confirm_recovery_shard_id; call ConfirmRecovery");

@@ -25,7 +25,6 @@ import org.gridmarket.replication.SnapshotExport;
 import org.gridmarket.replication.transport.ChannelType;
 import org.gridmarket.replication.transport.NodeTransport;
 import org.gridmarket.server.grpc.EnrolmentGuard;
-import org.gridmarket.server.security.GatewayTokens;
 import org.gridmarket.shard.ShardHost;
 import org.gridmarket.shard.ShardLeader;
 import org.gridmarket.shard.rpc.CallExecutors;
@@ -43,7 +42,6 @@ public final class NodeRequests implements AutoCloseable {
     private final NodeTransport transport;
     private final ControlPlane control;
     private final ShardHost shards;
-    private final GatewayTokens gatewayTokens = new GatewayTokens();
     private final DeviceReservations reservations;
     private final ExecutorService executor = CallExecutors.createExecutor("node-request", THREAD_COUNT);
     private final Cache<String, SnapshotExport> exportsById = CacheBuilder.newBuilder()
@@ -62,10 +60,6 @@ public final class NodeRequests implements AutoCloseable {
                 ChannelType.MAINTENANCE,
                 (senderId, payload) ->
                         handleRequest(NodeRequest.parseFrom(payload)).thenApply(NodeResponse::toByteString));
-    }
-
-    public GatewayTokens getGatewayTokens() {
-        return gatewayTokens;
     }
 
     public EnrolmentGuard getEnrolmentGuard() {
@@ -132,7 +126,6 @@ public final class NodeRequests implements AutoCloseable {
                                 request.hasPause()
                                         ? request.getPause().getResumeCount()
                                         : control.getView().getState().getResumeCount());
-            case GATEWAY_NODE_ID -> response.setGatewayToken(gatewayTokens.issueToken(request.getGatewayNodeId()));
             case READ_EXPORT -> readChunk(request.getReadExport(), response);
             case CLOSE_EXPORT_ID -> exportsById.invalidate(request.getCloseExportId());
             case KIND_NOT_SET -> throw new InvalidInputException("the node request has no known kind");

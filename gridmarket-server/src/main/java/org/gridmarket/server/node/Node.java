@@ -219,21 +219,19 @@ public final class Node {
         services.add(new InvoiceOwnerService(
                         () -> cache.getView().getCallersBySecretHash().values())
                 .bindService());
-        GatewayCredentials credentials = new GatewayCredentials(member.getId(), cache, nodeRequests);
         GridClient gatewayClient = addComponent(GridClient.create(createClientOptions()
                 .withEventLoop(gatewayLoop)
-                .withMaxPendingCommands(GatewayService.MAX_PENDING_COMMANDS)
-                .withChannelCustomizer(channel -> channel.intercept(credentials))));
-        services.add(new GatewayService(new NodeGatewayHost(gatewayClient, rates, shards), gatewayLoop).bindService());
+                .withMaxPendingCommands(GatewayService.MAX_PENDING_COMMANDS)));
+        // The leader counts the same commands again, so the gateway has rates of its own.
+        services.add(
+                new GatewayService(new NodeGatewayHost(gatewayClient, new CallerRates(registry), shards), gatewayLoop)
+                        .bindService());
         addComponent(new GrpcServer(
                 new InetSocketAddress(bindAddress, member.getGrpcPort()),
                 eventLoops,
                 tls,
                 new TokenInterceptor(
-                        hash -> cache.getView()
-                                .getCallersBySecretHash()
-                                .getOrDefault(
-                                        hash, nodeRequests.getGatewayTokens().findCaller(hash)),
+                        hash -> cache.getView().getCallersBySecretHash().get(hash),
                         new NodeTokens(cache)::findRetryReason,
                         cache::isConfirmed),
                 rates,

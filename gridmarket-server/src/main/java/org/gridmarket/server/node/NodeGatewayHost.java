@@ -4,6 +4,7 @@ import org.gridmarket.client.GridClient;
 import org.gridmarket.gateway.stream.GatewayHost;
 import org.gridmarket.protocol.BatchSchedule;
 import org.gridmarket.protocol.access.Caller;
+import org.gridmarket.protocol.access.TokenInterceptor;
 import org.gridmarket.server.grpc.CallerRates;
 import org.gridmarket.shard.ShardHost;
 
@@ -22,7 +23,8 @@ final class NodeGatewayHost implements GatewayHost {
 
     @Override
     public GridClient getClient() {
-        return client.withFeedScope(Caller.getCurrent().getScope());
+        return client.withToken(TokenInterceptor.SECRET_KEY.get())
+                .withFeedScope(Caller.getCurrent().getScope());
     }
 
     @Override

@@ -129,6 +129,12 @@ final class LeaderLink extends Link {
         }
 
         @Override
+        public boolean hasValidToken() {
+            // The call's own check is confined to the event loop.
+            return host.createTokenCheck(secretHash).getAsBoolean();
+        }
+
+        @Override
         public boolean isReady() {
             return unreadByteCount.get() < READY_THRESHOLD_BYTES;
         }

@@ -117,6 +117,11 @@ class TradeStreamCostTest {
 
     private final class Channel implements TradeChannel {
         @Override
+        public boolean hasValidToken() {
+            return true;
+        }
+
+        @Override
         public boolean isReady() {
             return true;
         }

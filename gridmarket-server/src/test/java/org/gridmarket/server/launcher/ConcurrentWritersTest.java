@@ -10,7 +10,6 @@ import org.gridmarket.client.ClientOptions;
 import org.gridmarket.client.CommandRequest;
 import org.gridmarket.client.CommandResult;
 import org.gridmarket.client.GridClient;
-import org.gridmarket.core.order.Action;
 import org.gridmarket.core.order.Command;
 import org.gridmarket.shard.audit.Audit;
 import org.junit.jupiter.api.Timeout;
@@ -52,6 +51,6 @@ class ConcurrentWritersTest {
     }
 
     private static Command createLastCancel(long submissionId) {
-        return new Command("ev-1", 2 * ROUND_COUNT + 1, Action.CANCEL, "order", null, Command.NO_QUOTE, submissionId);
+        return CommandRequest.cancel("ev-1", "order").toCommand(1).withSequence(2 * ROUND_COUNT + 1, submissionId);
     }
 }

@@ -290,7 +290,7 @@ class GatewayStreamTest {
         return GatewayRequest.newBuilder().setCommands(CommandBatchWriter.encode(List.of(commands)));
     }
 
-    private static final class RawStream implements StreamObserver<GatewayResponse>, AutoCloseable {
+    static final class RawStream implements StreamObserver<GatewayResponse>, AutoCloseable {
 
         final Map<Long, DecodedEvent> decisionsByNumber = new ConcurrentHashMap<>();
         final Map<Long, UndecidedCommand> undecidedByNumber = new ConcurrentHashMap<>();
