@@ -40,6 +40,9 @@ public final class StatusReports {
     /** Ends a problem that only an upgrade resolves, so no command waits for its end. */
     static final String DROPPED_INPUTS = " inputs caused an internal error and were dropped; see the leader's log";
 
+    /** Ends a problem that only an operator resolves, so no command waits for its end. */
+    private static final String UNUSABLE_ARCHIVE = "; archived data is unreadable there until that is repaired";
+
     static final String OUTDATED_PARAMETERS = "the latest parameters are not applied yet";
 
     private StatusReports() {}
@@ -49,7 +52,7 @@ public final class StatusReports {
                 .setReachable(true)
                 .setServing(serving)
                 .setControlVersion(cache.isPopulated() ? cache.getView().getVersion() : 0);
-        logsByShardId.forEach((shardId, log) -> node.addReplicas(describeReplica(shardId, log.getStatus())));
+        logsByShardId.forEach((shardId, log) -> node.addReplicas(describeReplica(shardId, log.getStatus()).setArchiveProblem(log.getArchiveProblem())));
         return node.build();
     }
 
@@ -105,6 +108,7 @@ public final class StatusReports {
         return problem.endsWith(LOST_TRADES)
                 || problem.endsWith(UNCONFIRMED_RECOVERY)
                 || problem.endsWith(Sites.MISSING_SITE)
+                || problem.endsWith(UNUSABLE_ARCHIVE)
                 || problem.endsWith(DROPPED_INPUTS);
     }
 
@@ -159,7 +163,7 @@ public final class StatusReports {
                 .orElse("");
     }
 
-    private static ReplicaReport describeReplica(int shardId, ReplicaStatus status) {
+    private static ReplicaReport.Builder describeReplica(int shardId, ReplicaStatus status) {
         boolean leader = status.state() == ReplicaStatus.State.LEADER;
         boolean active = leader || status.state() == ReplicaStatus.State.FOLLOWER;
         String stateName = status.state().name().toLowerCase(Locale.ROOT).replace('_', ' ');
@@ -176,8 +180,7 @@ public final class StatusReports {
                         active || !status.waitingFor().isEmpty()
                                 ? status.waitingFor()
                                 : "the end of the state '" + stateName + "'")
-                .addAllUnresponsiveNodeIds(leader ? status.unresponsiveMembers() : List.of())
-                .build();
+                .addAllUnresponsiveNodeIds(leader ? status.unresponsiveMembers() : List.of());
     }
 
     private static ShardStatus.Builder describeShard(ShardAssignment shard, Map<String, NodeStatus> nodesById) {
@@ -193,6 +196,9 @@ public final class StatusReports {
                 status.setLeaderNodeId(nodeId);
             } else if (!replica.getWaitingFor().isEmpty()) {
                 status.addProblems(nodeId + " waits for " + replica.getWaitingFor());
+            }
+            if (replica != null && !replica.getArchiveProblem().isEmpty()) {
+                status.addProblems("on " + nodeId + ", " + replica.getArchiveProblem() + UNUSABLE_ARCHIVE);
             }
         }
         for (String nodeId : leader.getUnresponsiveNodeIdsList()) {

@@ -182,6 +182,11 @@ final class Replica<C> implements ReplicatedLog<C> {
     }
 
     @Override
+    public String getArchiveProblem() {
+        return run.getArchiveProblem();
+    }
+
+    @Override
     public boolean isTooFarAhead() {
         RaftNode<C> node = run.getNode();
         return node != null && node.isTooFarAhead();

@@ -73,6 +73,7 @@ final class ReplicaRun<C> {
     private @Nullable SnapshotArchiver archiver;
     private volatile boolean overrideRequested;
     private volatile List<String> missingMembers = List.of();
+    private volatile String archiveProblem = "";
     private volatile String waitingFor = "its log to load";
 
     ReplicaRun(ReplicaConfig<C> config, @Nullable Damage damage, boolean isDiskCurrent) {
@@ -326,7 +327,7 @@ final class ReplicaRun<C> {
         if (archive == null) {
             return;
         }
-        SnapshotArchiver started = new SnapshotArchiver(prepared.snapshots(), archive);
+        SnapshotArchiver started = new SnapshotArchiver(prepared.snapshots(), archive, config.directory());
         archiver = started;
         new DefaultThreadFactory("archive-" + config.groupId(), true, Thread.MIN_PRIORITY)
                 .newThread(() -> archiveUntilTermination(started))
@@ -337,9 +338,11 @@ final class ReplicaRun<C> {
         do {
             try {
                 started.archiveFiles();
+                archiveProblem = "";
             } catch (IOException | UncheckedIOException e) {
+                archiveProblem = String.valueOf(e.getMessage());
                 LOG.warn(
-                        "Group {} cannot write to its external archive, and keeps the files: {}",
+                        "Group {} cannot use its external archive: {}",
                         config.groupId(),
                         e.toString());
             }
@@ -391,6 +394,10 @@ final class ReplicaRun<C> {
                 loaded == null ? 0 : loaded.snapshots().getLatestPosition().index(),
                 /* hasDeferredEntries= */ false,
                 closed ? "" : describeWait());
+    }
+
+    String getArchiveProblem() {
+        return archiveProblem;
     }
 
     String describeWait() {

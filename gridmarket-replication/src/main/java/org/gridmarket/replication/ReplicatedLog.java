@@ -38,6 +38,9 @@ public interface ReplicatedLog<C> extends AutoCloseable {
 
     Backlog getBacklog();
 
+    /** Returns why the last use of the external archive failed, or an empty string. */
+    String getArchiveProblem();
+
     /**
      * Returns whether this leader has applied much more than any of its followers. It should then postpone its appends, or a
      * failover would wait for a growing backlog. That leaves it at least 30% of a core.

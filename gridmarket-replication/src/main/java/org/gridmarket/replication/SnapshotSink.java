@@ -27,9 +27,9 @@ public interface SnapshotSink {
     boolean addImmutableFile(Path file) throws IOException;
 
     /**
-     * Returns the state files of the snapshot at which the archive starts, or null if that is the start of the log. What
+     * Returns the verified state files of the snapshot at which the archive starts, or null if that is the start of the log. What
      * preceded it has passed the archive retention.
      */
     @Nullable
-    Path findBaseDirectory();
+    Path findBaseDirectory() throws IOException;
 }

@@ -193,6 +193,8 @@ final class StateMachineDriver<C> {
                 return false;
             }
             LOG.info("Group {} resumes execution from snapshot {}", context.groupId(), index);
+            // A standby may have stored it hours ago.
+            snapshot.verifyState(index);
             stopLeading();
             queue.skipEntries(index);
             runWithPriority(node.isLeader(false) || !isStandby(), () -> restoreSnapshot(snapshot));
@@ -354,7 +356,7 @@ final class StateMachineDriver<C> {
         }
 
         @Override
-        public @Nullable Path findBaseDirectory() {
+        public @Nullable Path findBaseDirectory() throws IOException {
             return builder.findBaseDirectory();
         }
 

@@ -14,11 +14,7 @@ record StoredSnapshotSource(StoredSnapshot snapshot, long index, boolean copiesF
 
     /** Returns a verified kept or latest state, for replay. Append-only files are restored by copy, and verified by their reader. */
     static SnapshotSource openBaseState(StoredSnapshot snapshot, long index) throws IOException {
-        for (SnapshotFile file : snapshot.manifest().getFilesList()) {
-            if (file.getSnapshotIndex() == index && file.getKind() == SnapshotFile.Kind.STATE) {
-                snapshot.verifyFile(file);
-            }
-        }
+        snapshot.verifyState(index);
         return new StoredSnapshotSource(snapshot, index, true);
     }
 

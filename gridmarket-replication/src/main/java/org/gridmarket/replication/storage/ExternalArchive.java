@@ -1,5 +1,7 @@
 package org.gridmarket.replication.storage;
 
+import java.util.List;
+import java.util.Set;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
@@ -12,12 +14,22 @@ import org.gridmarket.replication.proto.SnapshotFile;
  * A directory outside the replicas' disks for the immutable files of one group. Files are named by their content, so
  * replicas may share it. Nothing is deleted from it.
  *
- * @param directory is created, but its parent is not, so that an absent mount is an error
+ * @param directory is created with the first {@link ArchiveMarker}, but its parent is not
  * @param localBytes how much of its newest immutable files a replica also keeps on its own disk
  */
 public record ExternalArchive(Path directory, long localBytes) {
     Path getPath(Path localFile) {
         return directory.toAbsolutePath().resolve(localFile.getFileName());
+    }
+
+    /** Returns the oldest of {@code files}, which are in order of age, without which the others fit {@link #localBytes}. */
+    Set<SnapshotFile> selectExcessFiles(List<SnapshotFile> files) {
+        long remainingBytes = files.stream().mapToLong(SnapshotFile::getLengthBytes).sum();
+        int count = 0;
+        while (remainingBytes > localBytes) {
+            remainingBytes -= files.get(count++).getLengthBytes();
+        }
+        return Set.copyOf(files.subList(0, count));
     }
 
     /** Returns whether the archive's copy of {@code localFile} is readable and matches {@code expected}. */
@@ -34,10 +46,7 @@ public record ExternalArchive(Path directory, long localBytes) {
         if (StoredSnapshot.hasContent(getPath(localFile), expected)) {
             return;
         }
-        if (!Files.isDirectory(DurableFiles.getParent(directory))) {
-            throw new IOException("the archive directory " + DurableFiles.getParent(directory) + " does not exist");
-        }
-        Path partialFile = DurableFiles.createDirectories(directory).resolve("partial-" + UUID.randomUUID());
+        Path partialFile = directory.resolve("partial-" + UUID.randomUUID());
         try {
             try (OutputStream output = DirectFiles.createFile(partialFile)) {
                 Files.copy(localFile, output);

@@ -17,38 +17,61 @@ public final class SnapshotArchiver {
     private final SnapshotStore store;
     private final ExternalArchive archive;
     private final Set<Path> copiedFiles = new HashSet<>();
+    private final ArchiveMarker marker;
     private boolean stopped;
 
-    public SnapshotArchiver(SnapshotStore store, ExternalArchive archive) {
+    /** Whether the last call of {@link #archiveFiles} succeeded, so that the links need no check. */
+    private boolean areLinksVerified;
+
+    public SnapshotArchiver(SnapshotStore store, ExternalArchive archive, Path replicaDirectory) {
         this.store = store;
         this.archive = archive;
+        marker = new ArchiveMarker(replicaDirectory, archive);
     }
 
+    /** Throws if the archive is unusable, or lacks a file that only it should have. */
     public void archiveFiles() throws IOException {
         StoredSnapshot snapshot = store.pinLatest();
         if (snapshot == null) {
             return;
         }
+        boolean mustVerifyLinks = !areLinksVerified;
+        areLinksVerified = false;
         try {
-            List<SnapshotFile> files = listLocalFiles(snapshot);
-            long localBytes =
-                    files.stream().mapToLong(SnapshotFile::getLengthBytes).sum();
-            copiedFiles.retainAll(snapshot.listSharedPaths());
-            for (SnapshotFile file : files) {
-                Path path = snapshot.getPath(file);
-                boolean isExcess = localBytes > archive.localBytes();
-                // A copy is verified again before the local file goes, which can be days later.
-                if (isExcess || !copiedFiles.contains(path)) {
-                    archive.storeFile(path, file);
-                    copiedFiles.add(path);
-                }
-                if (isExcess) {
-                    releaseFile(snapshot, path);
-                    localBytes -= file.getLengthBytes();
-                }
+            marker.identifyArchive(snapshot);
+            storeFiles(snapshot);
+            if (mustVerifyLinks) {
+                verifyLinks(snapshot);
             }
+            areLinksVerified = true;
         } finally {
             store.unpinSnapshot(snapshot);
+        }
+    }
+
+    private void storeFiles(StoredSnapshot snapshot) throws IOException {
+        List<SnapshotFile> files = snapshot.listImmutableFiles().stream().filter(file -> !snapshot.isExternal(file)).toList();
+        Set<SnapshotFile> excessFiles = archive.selectExcessFiles(files);
+        copiedFiles.retainAll(snapshot.listSharedPaths());
+        for (SnapshotFile file : files) {
+            Path path = snapshot.getPath(file);
+            boolean isExcess = excessFiles.contains(file);
+            // A copy is verified again before the local file goes, which can be days later.
+            if (isExcess || !copiedFiles.contains(path)) {
+                archive.storeFile(path, file);
+                marker.requireCopy(archive.getPath(path));
+                copiedFiles.add(path);
+            }
+            if (isExcess) {
+                releaseFile(snapshot, path);
+            }
+        }
+    }
+
+    private static void verifyLinks(StoredSnapshot snapshot) throws IOException {
+        List<Path> danglingLinks = snapshot.listSharedPaths().stream().filter(Files::isSymbolicLink).filter(link -> !Files.exists(link)).sorted().toList();
+        if (!danglingLinks.isEmpty()) {
+            throw new IOException("the archive lacks " + danglingLinks.size() + " linked files, such as " + Files.readSymbolicLink(danglingLinks.get(0)));
         }
     }
 
@@ -62,18 +85,5 @@ public final class SnapshotArchiver {
             ExternalArchive.replaceByLink(
                     path, archive.getPath(path), snapshot.directory().resolveSibling("link"));
         }
-    }
-
-    /** Returns each immutable file that is not yet a link once, oldest first. */
-    private static List<SnapshotFile> listLocalFiles(StoredSnapshot snapshot) {
-        return snapshot.manifest().getFilesList().stream()
-                .filter(file -> file.getKind() == SnapshotFile.Kind.ARCHIVE
-                        || (file.getImmutableSinceIndex() > 0
-                                && file.getSnapshotIndex()
-                                        == snapshot.manifest().getIndex()))
-                .filter(file -> !Files.isSymbolicLink(snapshot.getPath(file)))
-                .sorted(Comparator.comparingLong(file ->
-                        file.getImmutableSinceIndex() > 0 ? file.getImmutableSinceIndex() : file.getSnapshotIndex()))
-                .toList();
     }
 }

@@ -68,9 +68,10 @@ public final class SnapshotBuilder {
         return new CheckedOutputStream(DirectFiles.createFile(path), checksum);
     }
 
-    /** Returns the state files of the oldest kept snapshot, or null if the archive starts at entry 1. */
-    public @Nullable Path findBaseDirectory() {
+    /** Returns the verified state files of the oldest kept snapshot, or null if the archive starts at entry 1. */
+    public @Nullable Path findBaseDirectory() throws IOException {
         long baseIndex = staged.getBaseIndex();
+        previous.verifyState(baseIndex);
         return baseIndex == 0 ? null : previous.getStateDirectory(baseIndex);
     }
 

@@ -1,5 +1,6 @@
 package org.gridmarket.replication.storage;
 
+import java.util.stream.Collectors;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
@@ -44,6 +45,9 @@ public final class SnapshotImporter {
         Set<Path> localPaths = local == null ? Set.of() : local.listSharedPaths();
         StoredSnapshot staged = store.stageSnapshot(manifest);
         Set<SnapshotFile> neededFiles = Set.copyOf(manifest.getFilesList());
+        Set<Path> excessPaths = archive == null
+                ? Set.of()
+                : archive.selectExcessFiles(staged.listImmutableFiles()).stream().map(staged::getSharedPath).collect(Collectors.toSet());
         for (int fileIndex = 0; fileIndex < remoteManifest.getFilesCount(); fileIndex++) {
             SnapshotFile file = remoteManifest.getFiles(fileIndex);
             if (!neededFiles.contains(file)) {
@@ -51,8 +55,8 @@ public final class SnapshotImporter {
             }
             checkName(file);
             Path downloadPath = staged.getSharedPath(file);
-            if (!localPaths.contains(downloadPath) && !StoredSnapshot.hasContent(downloadPath, file)) {
-                downloadFile(file, fileIndex, downloadPath);
+            if (!localPaths.contains(downloadPath)) {
+                obtainFile(file, fileIndex, downloadPath, excessPaths.contains(downloadPath));
             }
             if (!StoredSnapshot.isShared(file)) {
                 staged.linkFile(file, downloadPath);
@@ -87,15 +91,26 @@ public final class SnapshotImporter {
         return manifest.toBuilder().clearFiles().addAllFiles(files).build();
     }
 
-    private void downloadFile(SnapshotFile file, int fileIndex, Path downloadPath) throws IOException {
+    /** @param isExcess whether the file is beyond the local budget, so that a link to an archived copy suffices */
+    private void obtainFile(SnapshotFile file, int fileIndex, Path downloadPath, boolean isExcess) throws IOException {
+        if (StoredSnapshot.hasContent(downloadPath, file)) {
+            // An interrupted snapshot may have left it without an fsync.
+            DurableFiles.syncPath(downloadPath);
+            return;
+        }
         Path partialFile = downloadPath.resolveSibling("partial");
-        if (archive != null && archive.hasIntactCopy(downloadPath, file)) {
-            ExternalArchive.replaceByLink(downloadPath, archive.getPath(downloadPath), partialFile);
+        Path archivedCopy = archive != null && archive.hasIntactCopy(downloadPath, file) ? archive.getPath(downloadPath) : null;
+        if (archivedCopy != null && isExcess) {
+            ExternalArchive.replaceByLink(downloadPath, archivedCopy, partialFile);
             return;
         }
         Files.deleteIfExists(partialFile);
         try (OutputStream output = DirectFiles.createFile(partialFile)) {
-            fetcher.fetchFile(fileIndex, output);
+            if (archivedCopy != null) {
+                Files.copy(archivedCopy, output);
+            } else {
+                fetcher.fetchFile(fileIndex, output);
+            }
         }
         if (!StoredSnapshot.hasContent(partialFile, file)) {
             throw new IOException(downloadPath + ": checksum mismatch after the download");

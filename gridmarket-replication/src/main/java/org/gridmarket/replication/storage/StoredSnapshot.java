@@ -1,5 +1,6 @@
 package org.gridmarket.replication.storage;
 
+import java.util.Comparator;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -37,9 +38,7 @@ public record StoredSnapshot(Path directory, SnapshotManifest manifest) {
                 requireLength(snapshot.getPath(file), file.getLengthBytes());
             }
         }
-        for (SnapshotFile file : snapshot.listFiles(SnapshotFile.Kind.STATE, manifest.getIndex())) {
-            snapshot.verifyFile(file);
-        }
+        snapshot.verifyState(manifest.getIndex());
         return snapshot;
     }
 
@@ -145,6 +144,13 @@ public record StoredSnapshot(Path directory, SnapshotManifest manifest) {
         Files.createLink(getPath(file), existingFile);
     }
 
+    /** Verifies the state files of the latest or of a kept snapshot. */
+    public void verifyState(long snapshotIndex) throws IOException {
+        for (SnapshotFile file : listFiles(SnapshotFile.Kind.STATE, snapshotIndex)) {
+            verifyFile(file);
+        }
+    }
+
     public void verifyFile(SnapshotFile file) throws IOException {
         if (!hasContent(getPath(file), file)) {
             throw new CorruptDataException(getPath(file), "does not match the length and checksum in the manifest");
@@ -196,6 +202,16 @@ public record StoredSnapshot(Path directory, SnapshotManifest manifest) {
                 nextIndex = file.getSnapshotIndex() + 1;
             }
         }
+    }
+
+    /** Returns each file that will not change once, oldest first. */
+    List<SnapshotFile> listImmutableFiles() {
+        return manifest.getFilesList().stream()
+                .filter(file -> file.getKind() == SnapshotFile.Kind.ARCHIVE
+                        || (file.getImmutableSinceIndex() > 0 && file.getSnapshotIndex() == manifest.getIndex()))
+                .sorted(Comparator.comparingLong(file ->
+                        file.getImmutableSinceIndex() > 0 ? file.getImmutableSinceIndex() : file.getSnapshotIndex()))
+                .toList();
     }
 
     List<SnapshotFile> listArchiveFiles() {

@@ -4,6 +4,7 @@
  * <pre>
  * lock
  * recovery-permit                           lets the survivor of a forced recovery start once without its peers
+ * archive-marker                            a link to this replica's marker file in the external archive
  * current/vote                              term, vote and the owning node's id
  * current/log/&lt;first index&gt;.log             segments of about 16 MiB, one fdatasync per batch
  * current/snapshots/&lt;index&gt;/manifest        length and CRC32C of each of the snapshot's files
@@ -21,7 +22,7 @@
  * archive, along with up to two kept snapshots at which the archive can start. Installing it on another replica
  * therefore carries everything that replay needs. The receiver downloads only the files that it lacks.
  *
- * <p>A start verifies the log and the latest state. Archive and history files are verified when they are sent, and in
+ * <p>A start verifies the log and the latest state, and any state is verified before it is read. Archive and history files are verified when they are sent, and in
  * the background after each start and once a day.
  *
  * <p>{@code CommittedLog} needs a readable majority, and returns the most complete log among the directories. That log

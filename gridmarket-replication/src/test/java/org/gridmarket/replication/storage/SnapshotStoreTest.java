@@ -164,7 +164,7 @@ class SnapshotStoreTest {
         try (ReplicaStorage source = openStorage("a");
                 ReplicaStorage target = openStorage("b")) {
             saveTwoImmutableFiles(source);
-            new SnapshotArchiver(source.snapshots(), externalArchive).archiveFiles();
+            new SnapshotArchiver(source.snapshots(), externalArchive, directory.resolve("a")).archiveFiles();
             StoredSnapshot snapshot = saveSnapshot(source, 2);
 
             assertThat(immutableFiles).map(Files::isSymbolicLink).containsExactly(true, false);
@@ -181,7 +181,7 @@ class SnapshotStoreTest {
         Path mount = Files.createDirectory(directory.resolve("mount"));
         try (ReplicaStorage storage = openStorage("a")) {
             SnapshotArchiver archiver =
-                    new SnapshotArchiver(storage.snapshots(), new ExternalArchive(mount.resolve("group"), 1500));
+                    new SnapshotArchiver(storage.snapshots(), new ExternalArchive(mount.resolve("group"), 1500), directory.resolve("a"));
             saveTwoImmutableFiles(storage);
             archiver.archiveFiles();
             Files.move(mount, directory.resolve("unmounted"));
@@ -208,7 +208,7 @@ class SnapshotStoreTest {
         try (ReplicaStorage source = openStorage("a");
                 ReplicaStorage target = openStorage("b")) {
             saveTwoImmutableFiles(source);
-            new SnapshotArchiver(source.snapshots(), externalArchive).archiveFiles();
+            new SnapshotArchiver(source.snapshots(), externalArchive, directory.resolve("a")).archiveFiles();
             TestFiles.invertByte(TestFiles.findFiles(mount, "-old").get(0), 0);
 
             assertThat(importSnapshot(source.snapshots().getLatest(), target, 9))
