@@ -7,7 +7,7 @@ would close two slots for good. Shards must also agree with each other, at up to
 
 ## Options
 
-Only the last two were built.
+Only the last three were built.
 
 | Option | Verdict |
 |---|---|
@@ -15,7 +15,8 @@ Only the last two were built.
 | The wall clock at start, then monotonic time | Follows a clock that is wrong at start, and drifts |
 | Each leader continues from its shard's last stamp | Every election loses time, so shards drift apart |
 | Simulated time from a wall-clock anchor in the configuration | Multiplies skew by the speed. A cluster stopped for 10 minutes at speed 600 resumes four days later |
-| The median of five nodes' wall clocks | Chosen for real time |
+| The median of five nodes' wall clocks | [Followed one wrong site](bugs/bug-site-clocks.md) |
+| The median of a cell's wall clocks, with one vote for each site | Chosen for real time |
 | The maximum of the peers' readings and the logs' stamps | Chosen for simulated time |
 
 Simulated time has no outside truth, so it needs no wall clock. Every reading is a lower bound, so the maximum is safe

@@ -1,5 +1,7 @@
 package org.gridmarket.control;
 
+import com.google.common.collect.Iterables;
+import org.gridmarket.protocol.control.ShardAssignment;
 import java.util.List;
 import org.gridmarket.protocol.control.Load;
 import org.gridmarket.protocol.control.MarketAssignment;
@@ -33,6 +35,22 @@ public record CachedRouting(ControlCache cache) implements ShardRouting {
     @Override
     public List<String> getNodeIds() {
         return cache.getView().getNodeIds();
+    }
+
+    @Override
+    public List<String> getCellNodeIds(String nodeId) {
+        ControlView view = cache.getView();
+        List<ShardAssignment> shards = view.listShardsOfNode(nodeId);
+        if (!shards.isEmpty()) {
+            return Iterables.getLast(shards).getReplicaNodeIdsList();
+        }
+        List<Integer> shardIds = view.getMarketShardIds();
+        return shardIds.isEmpty() ? List.of() : view.getReplicaNodeIds(shardIds.get(Math.floorMod(nodeId.hashCode(), shardIds.size())));
+    }
+
+    @Override
+    public String getSite(String nodeId) {
+        return Sites.getSite(cache.getView(), nodeId);
     }
 
     @Override

@@ -78,7 +78,7 @@ public final class ShardHost implements AutoCloseable {
         this.curveMemory = new CurveMemoryExchange(routing, this::send, time);
         this.clockSpeed = clockDefinition.speed();
         MarketClock clock = MarketClock.create(clockDefinition, time);
-        ClockExchange clockExchange = new ClockExchange(clock, time, transport, routing::getNodeIds);
+        ClockExchange clockExchange = new ClockExchange(clock, time, transport, routing, this::isSoleReplica);
         MessageRouter router = new MessageRouter(routing, this::send, time);
         OperatingSystemMXBean system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
         int coreCount = Runtime.getRuntime().availableProcessors();
@@ -306,16 +306,16 @@ public final class ShardHost implements AutoCloseable {
                             .flatMap(replica -> listPeerIds(replica).stream())
                             .distinct()
                             .toList());
-            if (listReplicas().stream().anyMatch(ShardHost::isLeadingAlone)) {
+            if (isSoleReplica()) {
                 node.clockExchange().pollSelfIfIsolated();
             }
         }
     }
 
     /** After a forced recovery, the survivor is the only member of its groups. */
-    private static boolean isLeadingAlone(ShardReplica replica) {
-        return replica.findLeader() != null
-                && replica.getLog().getStatus().members().size() == 1;
+    private boolean isSoleReplica() {
+        return listReplicas().stream().anyMatch(replica -> replica.findLeader() != null
+                && replica.getLog().getStatus().members().size() == 1);
     }
 
     private List<String> listPeerIds(ShardReplica replica) {

@@ -1,10 +1,11 @@
 package org.gridmarket.shard;
 
+import org.gridmarket.shard.clock.ClockTopology;
 import java.util.List;
 import org.gridmarket.protocol.control.MarketAssignment;
 
 /** The node's cached view of placement. Its methods are called on the apply thread, so they must not block. */
-public interface ShardRouting {
+public interface ShardRouting extends ClockTopology {
     int NO_SHARD = -1;
 
     /** Returns the shard that hosts {@code marketId}, or {@link #NO_SHARD}. */
@@ -22,9 +23,6 @@ public interface ShardRouting {
 
     /** Returns the nodes that hold a replica of {@code shardId}, or an empty list for an unknown shard. */
     List<String> getReplicaNodeIds(int shardId);
-
-    /** Returns every node of the cluster, this one included, in the same order on all nodes. */
-    List<String> getNodeIds();
 
     /** Returns whether the cluster is loaded. Until then a simulated clock stays at its start. */
     boolean isClockStarted();

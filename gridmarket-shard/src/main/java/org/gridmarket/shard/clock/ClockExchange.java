@@ -5,7 +5,7 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.gridmarket.protocol.v1.log.ClockReading;
 import org.gridmarket.replication.transport.ChannelType;
@@ -13,7 +13,7 @@ import org.gridmarket.replication.transport.NodeTransport;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Exchanges clock readings with at most four peers, whatever the size of the cluster. */
+/** Exchanges clock readings with a few peers, whatever the size of the cluster. */
 public final class ClockExchange {
     private static final Logger LOGGER = LoggerFactory.getLogger(ClockExchange.class);
     private static final Duration TIMEOUT = Duration.ofSeconds(5);
@@ -21,15 +21,17 @@ public final class ClockExchange {
     private final MarketClock clock;
     private final TimeSource time;
     private final NodeTransport transport;
-    private final Supplier<List<String>> nodeIds;
+    private final ClockTopology topology;
+    private final BooleanSupplier isSoleReplica;
     private volatile long lastResponseMillis;
 
     /** Starts to answer the peers' requests. */
-    public ClockExchange(MarketClock clock, TimeSource time, NodeTransport transport, Supplier<List<String>> nodeIds) {
+    public ClockExchange(MarketClock clock, TimeSource time, NodeTransport transport, ClockTopology topology, BooleanSupplier isSoleReplica) {
         this.clock = clock;
         this.time = time;
         this.transport = transport;
-        this.nodeIds = nodeIds;
+        this.topology = topology;
+        this.isSoleReplica = isSoleReplica;
         lastResponseMillis = time.getMonotonicMillis();
         transport.setRequestHandler(ChannelType.SHARD, (senderId, payload) -> {
             clock.observeRequest(ClockReading.parseFrom(payload));
@@ -39,7 +41,7 @@ public final class ClockExchange {
 
     /** Sends one request to each peer, without blocking. */
     public void pollPeers() {
-        pollNodes(selectPeers(nodeIds.get(), transport.getNodeId()));
+        pollNodes(clock.selectPeers(topology, transport.getNodeId(), isSoleReplica));
     }
 
     /** Sends one request to each of {@code peerIds}, without blocking. */

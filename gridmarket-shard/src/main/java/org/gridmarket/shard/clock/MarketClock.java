@@ -1,5 +1,7 @@
 package org.gridmarket.shard.clock;
 
+import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.OptionalLong;
 import org.gridmarket.protocol.v1.log.ClockReading;
 
@@ -28,6 +30,9 @@ public sealed interface MarketClock permits UtcClock, SimulatedClock {
 
     /** Receives the stamp of another shard's entry, which may come from other nodes' clocks. */
     default void observeMessageStamp(long marketMillis) {}
+
+    /** Returns the nodes whose readings the clock needs now. It ignores the readings of others if they could make it wrong. */
+    List<String> selectPeers(ClockTopology topology, String ownId, BooleanSupplier isSoleReplica);
 
     ClockReading createReading();
 

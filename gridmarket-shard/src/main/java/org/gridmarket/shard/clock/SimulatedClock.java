@@ -1,5 +1,7 @@
 package org.gridmarket.shard.clock;
 
+import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.OptionalLong;
 import org.gridmarket.core.InputBounds;
 import org.gridmarket.protocol.v1.log.ClockReading;
@@ -67,6 +69,11 @@ final class SimulatedClock implements MarketClock {
     @Override
     public void observeMessageStamp(long marketMillis) {
         observeStamp(marketMillis);
+    }
+
+    @Override
+    public List<String> selectPeers(ClockTopology topology, String ownId, BooleanSupplier isSoleReplica) {
+        return ClockExchange.selectPeers(topology.getNodeIds(), ownId);
     }
 
     @Override

@@ -1,5 +1,8 @@
 package org.gridmarket.shard.clock;
 
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import com.google.common.collect.Maps;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -7,18 +10,23 @@ import java.util.stream.LongStream;
 import org.gridmarket.protocol.v1.log.ClockReading;
 
 /**
- * Market time as the median of this node's and its peers' wall clocks. Between samples, and while no two clocks agree,
- * it advances with monotonic time, so one wrong wall clock never moves it.
+ * Market time as the median of the {@link ClockVoters}' wall clocks. Between samples, and while no two votes agree,
+ * it advances with monotonic time, so neither one wrong clock nor one wrong site moves it.
  */
 final class UtcClock implements MarketClock {
     private static final long MAX_ROUND_TRIP_MILLIS = 1000;
     private static final long MAX_SAMPLE_AGE_MILLIS = 5000;
     private static final long MAX_DISAGREEMENT_MILLIS = 500;
+    private static final long STEP_CONFIRMATION_MILLIS = 2500;
 
     private final TimeSource time;
     private final Map<String, Sample> samplesByPeerId = new HashMap<>();
     private OptionalLong offsetMillis = OptionalLong.empty();
+    private ClockVoters voters = new ClockVoters("", Map.of());
     private long latestMillis;
+
+    /** The monotonic time until which new samples can confirm a forward step. */
+    private long stepDeadlineMillis = Long.MIN_VALUE;
 
     /** A peer's wall time minus this node's monotonic time. */
     private record Sample(long offsetMillis, long monotonicMillis) {}
@@ -55,6 +63,15 @@ final class UtcClock implements MarketClock {
     }
 
     @Override
+    public List<String> selectPeers(ClockTopology topology, String ownId, BooleanSupplier isSoleReplica) {
+        ClockVoters selected = ClockVoters.select(topology, ownId, isSoleReplica.getAsBoolean());
+        synchronized (this) {
+            voters = selected;
+        }
+        return selected.listPeerIds();
+    }
+
+    @Override
     public ClockReading createReading() {
         return ClockReading.newBuilder().setWallMillis(time.getWallMillis()).build();
     }
@@ -71,13 +88,20 @@ final class UtcClock implements MarketClock {
         samplesByPeerId.values().removeIf(sample -> nowMillis - sample.monotonicMillis() > MAX_SAMPLE_AGE_MILLIS);
         // The wall clock is read first, so that a pause between the two readings also errs toward the past.
         long ownOffsetMillis = time.getWallMillis() - time.getMonotonicMillis();
-        long[] offsets = LongStream.concat(
-                        LongStream.of(ownOffsetMillis),
-                        samplesByPeerId.values().stream().mapToLong(Sample::offsetMillis))
-                .sorted()
-                .toArray();
-        if (offsets.length > 2 || offsets[1] - offsets[0] <= MAX_DISAGREEMENT_MILLIS) {
-            offsetMillis = OptionalLong.of(offsets[(offsets.length - 1) / 2]);
+        long[] offsets = voters.collectVotes(ownOffsetMillis, Maps.transformValues(samplesByPeerId, Sample::offsetMillis));
+        if (offsets.length > 2 || (offsets.length == 2 && offsets[1] - offsets[0] <= MAX_DISAGREEMENT_MILLIS)) {
+            adoptOffset(offsets[(offsets.length - 1) / 2], nowMillis);
+        }
+    }
+
+    /** A forward step cannot be undone, so it needs new samples. Older ones may be of clocks that were wrong at different times. */
+    private void adoptOffset(long medianMillis, long nowMillis) {
+        if (medianMillis - offsetMillis.orElse(medianMillis) > MAX_DISAGREEMENT_MILLIS && nowMillis > stepDeadlineMillis) {
+            samplesByPeerId.clear();
+            stepDeadlineMillis = nowMillis + STEP_CONFIRMATION_MILLIS;
+        } else {
+            offsetMillis = OptionalLong.of(medianMillis);
+            stepDeadlineMillis = Long.MIN_VALUE;
         }
     }
 

@@ -3,7 +3,7 @@
  *
  * <table>
  *   <tr><th>Clock <th>Source <th>Use
- *   <tr><td>Market time, real <td>The median of the wall clocks of the node and up to four peers <td>Opens and closes
+ *   <tr><td>Market time, real <td>The median of the wall clocks of the node's cell, with one vote for each site <td>Opens and closes
  *       slots
  *   <tr><td>Market time, simulated <td>{@code --clock-start}, plus {@code --clock-speed} times monotonic time, moved
  *       up to any peer that is ahead <td>The same
@@ -12,8 +12,8 @@
  * </table>
  *
  * <ul>
- *   <li>Market time never goes back. One wrong wall clock does not move it, whether it jumps or is wrong from the
- *       start. While only two clocks are reachable and they differ by over 500 ms, market time advances with monotonic
+ *   <li>Market time never goes back. One wrong clock or site in each cell does not move it, whether it jumps or is wrong from the
+ *       start. While only two votes are reachable and they differ by over 500 ms, market time advances with monotonic
  *       time.
  *   <li>A node stamps no entry until a peer has confirmed its clock. A node that is the only member of a shard, as
  *       after a forced recovery, uses its own clock if no peer has responded for 5 s.

@@ -1,5 +1,6 @@
 package org.gridmarket.shard.clock;
 
+import org.junit.jupiter.api.BeforeEach;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -16,6 +17,11 @@ class MarketClockTest {
     private final ManualTime time = new ManualTime();
     private final MarketClock utc = MarketClock.create(ClockDefinition.UTC, time);
     private final MarketClock simulated = MarketClock.create(new ClockDefinition(true, NOW_MILLIS, 60), time);
+
+    @BeforeEach
+    void selectPeers() {
+        utc.selectPeers(() -> List.of("a", "b", "c"), "a", () -> false);
+    }
 
     @ParameterizedTest
     @ValueSource(longs = {HOUR_MILLIS, -HOUR_MILLIS})
