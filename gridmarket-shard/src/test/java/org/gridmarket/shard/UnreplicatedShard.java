@@ -22,12 +22,18 @@ public final class UnreplicatedShard implements AutoCloseable {
 
     private final Path directory;
     private final ShardObserver observer;
+    private final long segmentBytes;
     private final List<MarketMessage> sentMessages = new ArrayList<>();
     private ShardState state;
     private long index;
     private long term = 1;
 
     public UnreplicatedShard(Path directory, ShardObserver observer) throws IOException {
+        this(directory, observer, SEGMENT_BYTES);
+    }
+
+    public UnreplicatedShard(Path directory, ShardObserver observer, long segmentBytes) throws IOException {
+        this.segmentBytes = segmentBytes;
         this.directory = Files.createDirectories(directory);
         this.observer = observer;
         state = loadState(null);
@@ -98,7 +104,7 @@ public final class UnreplicatedShard implements AutoCloseable {
     private ShardState loadState(@Nullable SnapshotSource snapshot) throws IOException {
         return new ShardState(
                 EntryApplier.load(snapshot, new SkippedInputs(), observer),
-                new History(directory.resolve("history"), SEGMENT_BYTES),
+                new History(directory.resolve("history"), segmentBytes),
                 SnapshotFile.readDecisionIndex(snapshot));
     }
 }

@@ -1,5 +1,6 @@
 package org.gridmarket.control.rebalancing;
 
+import org.gridmarket.protocol.v1.log.PartialStatementFile;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.util.List;
@@ -42,6 +43,9 @@ final class MoveChunkReader {
                 .setFromBlockCursor(destination.getBlockCursor())
                 .setToBlockCursor(destination.getBlockCursor())
                 .setPackageOffset(offset);
+        if (destination.hasPartialFile()) {
+            delivery.setFromPartialFile(destination.getPartialFile()).setToPartialFile(destination.getPartialFile());
+        }
         if (delivery.getFromPosition() < source.getHistory().getRetainedPosition()) {
             addStatementFiles(delivery);
         } else {
@@ -72,15 +76,21 @@ final class MoveChunkReader {
             History.Segment segment = history.getSegment(cursor);
             StatementFile file = StatementFile.open(history, segment);
             List<String> feederIds = file.listFeederIds();
-            int blockIndex = (int) (cursor - segment.startPosition());
+            PartialStatementFile partialFile = delivery.getToPartialFile();
+            int blockIndex = StatementFile.findResumeIndex(segment, cursor, partialFile.getEndPosition(), partialFile.getBlockCount());
             for (; blockIndex < feederIds.size() && byteCount < maxEventBytes; blockIndex++) {
                 if (needsRecord(feederIds.get(blockIndex), segment.endPosition())) {
                     byteCount += addBlock(delivery, file.readBlock(blockIndex));
                 }
             }
-            boolean isComplete = blockIndex >= feederIds.size();
-            cursor = isComplete ? segment.endPosition() : segment.startPosition() + blockIndex;
-            position = isComplete ? Math.max(position, cursor) : position;
+            if (blockIndex < feederIds.size()) {
+                cursor = segment.startPosition();
+                delivery.setToPartialFile(PartialStatementFile.newBuilder().setEndPosition(segment.endPosition()).setBlockCount(blockIndex));
+            } else {
+                cursor = segment.endPosition();
+                position = Math.max(position, cursor);
+                delivery.clearToPartialFile();
+            }
         }
         delivery.setToBlockCursor(cursor).setToPosition(position);
     }

@@ -281,6 +281,7 @@ public final class ShardHandoff {
     private void receiveDelivery(HandoffDelivery delivery) {
         if (delivery.getFromPosition() != progress.getCopiedPosition()
                 || delivery.getFromBlockCursor() != progress.getBlockCursor()
+                || !delivery.getFromPartialFile().equals(progress.getPartialFile())
                 || delivery.getPackageOffset() != packageBytes.size()) {
             return;
         }
@@ -293,7 +294,11 @@ public final class ShardHandoff {
                 .forEach(event -> copiedEventPositions.appendEvent(event.toByteArray(), hasExpiredEvents, output));
         packageBytes = packageBytes.concat(
                 ByteString.copyFrom(delivery.getPackagePart().asReadOnlyByteBuffer()));
-        progress = progress.toBuilder()
+        HandoffProgress.Builder next = progress.toBuilder().clearPartialFile();
+        if (delivery.hasToPartialFile()) {
+            next.setPartialFile(delivery.getToPartialFile());
+        }
+        progress = next
                 .setHasExpiredEvents(hasExpiredEvents)
                 .setCopiedPosition(delivery.getToPosition())
                 .setBlockCursor(delivery.getToBlockCursor())

@@ -30,6 +30,7 @@ public final class ChargeReader {
     private long responseBytes;
     private long offset;
     private int blockIndex;
+    private long segmentEndOffset;
 
     /** @param request one whose end offset lies inside {@code history} */
     public ChargeReader(History history, ReadChargesRequest request, DeviceScope scope, int maxResponseBytes) {
@@ -43,6 +44,8 @@ public final class ChargeReader {
         blockIndex = request.getPosition().getBlockIndex();
         InputBounds.checkRange("history_offset", offset, 0, request.getEndOffset());
         InputBounds.checkRange("block_index", blockIndex, 0, Integer.MAX_VALUE);
+        segmentEndOffset = request.getPosition().getSegmentEndOffset();
+        InputBounds.checkRange("segment_end_offset", segmentEndOffset, blockIndex == 0 ? 0 : offset + 1, Long.MAX_VALUE);
     }
 
     /** The caller must check afterwards that the period's statements are still retained. */
@@ -61,7 +64,7 @@ public final class ChargeReader {
             }
         }
         if (offset < request.getEndOffset()) {
-            response.getNextBuilder().setHistoryOffset(offset).setBlockIndex(blockIndex);
+            response.getNextBuilder().setHistoryOffset(offset).setBlockIndex(blockIndex).setSegmentEndOffset(segmentEndOffset);
         }
         return response.build();
     }
@@ -90,9 +93,11 @@ public final class ChargeReader {
         }
     }
 
-    /** A segment that was compacted in the middle of its scan is read again from its first block. */
+    /** A segment that was compacted in the middle of its scan, or that another replica cut elsewhere, is read again from its first block. */
     private void readCompactedSegment(History.Segment segment) throws IOException {
+        blockIndex = StatementFile.findResumeIndex(segment, offset, segmentEndOffset, blockIndex);
         offset = segment.startPosition();
+        segmentEndOffset = segment.endPosition();
         if (blockIndex == 0 && request.getPeriod().getIncludesPrices()) {
             readCompactedPrices(segment);
         }

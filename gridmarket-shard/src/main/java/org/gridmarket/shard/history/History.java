@@ -128,7 +128,7 @@ public final class History implements Closeable {
         endPosition = position;
     }
 
-    /** Writes the records of one log entry. They share a segment, so all replicas have the same segments. */
+    /** Writes the records of one log entry. They share a segment. */
     public void append(RecordBuffer records) throws IOException {
         if (records.getStartPosition() != endPosition) {
             throw new IOException("history " + directory + " ends at position " + endPosition

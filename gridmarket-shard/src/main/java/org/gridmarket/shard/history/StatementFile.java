@@ -6,7 +6,7 @@ import java.util.List;
 import org.gridmarket.protocol.v1.log.BlockIndex;
 import org.gridmarket.protocol.v1.log.StatementBlock;
 
-/** The {@link StatementBlock}s of one compacted segment. All replicas have the same blocks in the same order. */
+/** The {@link StatementBlock}s of one compacted segment. They depend on the segment's start and end, which may differ between replicas. */
 public final class StatementFile {
     private final BlockFile file;
 
@@ -19,6 +19,14 @@ public final class StatementFile {
         Path path = history.findStatementFile(segment);
         return new StatementFile(
                 path == null ? new BlockFile(segment.file(), BlockIndex.getDefaultInstance()) : BlockFile.open(path));
+    }
+
+    /**
+     * Returns the block of {@code segment} at which to continue a read that took {@code blockCount} blocks of the segment {@code
+     * [startPosition, endPosition)} on any replica. For another segment that is the first block, so events may be read twice.
+     */
+    public static int findResumeIndex(History.Segment segment, long startPosition, long endPosition, int blockCount) {
+        return segment.startPosition() == startPosition && segment.endPosition() == endPosition ? blockCount : 0;
     }
 
     /** Returns each block's feeder. */

@@ -3,7 +3,7 @@
  * function of the log, so a record has the same byte position on every replica.
  *
  * <p>A segment ends at the first entry boundary after 64 MiB (half of {@code snapshotLogBytes}), and is named after
- * its first position.
+ * its first position. That setting is a node's own, so replicas may have different segments, and no cursor may rely on them.
  *
  * <table>
  *   <tr><th>Offset <th>Bytes <th>Field, big-endian
