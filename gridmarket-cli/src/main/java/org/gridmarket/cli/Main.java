@@ -5,6 +5,7 @@ import java.io.PrintWriter;
 import java.io.UncheckedIOException;
 import java.lang.management.ManagementFactory;
 import java.util.List;
+import java.util.Locale;
 import java.util.Objects;
 import org.gridmarket.cli.cluster.ClusterCommand;
 import org.gridmarket.cli.cluster.DashboardCommand;
@@ -101,6 +102,8 @@ public final class Main implements Invocation {
     }
 
     public static void main(String[] arguments) {
+        // Output and protocols must not depend on the machine, and libraries use the default locale too.
+        Locale.setDefault(Locale.ROOT);
         System.exit(
                 createCommandLine(new Main(true), selectSubcommands(arguments)).execute(arguments));
     }

@@ -75,6 +75,20 @@ class ArchitectureTest {
             "(?m)^  \\S.*\\b(float|double)\\b|^ +\\d+: ([fd](a?load|a?store|const|add|sub|mul|div|rem|neg|cmp|2)|[il]2[fd])");
 
     @Test
+    void caseConversionsIgnoreTheDefaultLocale() {
+        noClasses()
+                .should()
+                .accessTargetWhere(
+                        describe(
+                                "the target converts case in the default locale",
+                                (JavaAccess<?> access) -> access.getTarget()
+                                        .getFullName()
+                                        .matches(
+                                                "java\\.lang\\.String\\.to(Lower|Upper)Case\\(\\)|.*\\.WRITE_ENUMS_TO_LOWERCASE")))
+                .check(ALL_CLASSES);
+    }
+
+    @Test
     void modulesDependInOneDirection() {
         LayeredArchitecture architecture = layeredArchitecture().consideringOnlyDependenciesInLayers();
         for (String module : List.of(
