@@ -14,6 +14,9 @@ import org.gridmarket.protocol.control.MemoryState;
 final class DiskMonitor {
     private static final long MAX_REPORT_AGE_NANOS = TimeUnit.SECONDS.toNanos(10);
 
+    /** Also while a replacement lists four members: it needs two of the old three, and two of the new. */
+    private static final int QUORUM_SIZE = 2;
+
     private final String nodeId;
     private final Supplier<DiskSpace> probe;
     private final Map<String, Report> reportsByNodeId = new ConcurrentHashMap<>();
@@ -41,11 +44,11 @@ final class DiskMonitor {
     }
 
     /** Returns the state of the fullest disk that a commit needs. One full disk of three stops nothing, unless a node is down. */
-    DiskState getQuorumState(List<String> replicaNodeIds) {
-        return streamReports(replicaNodeIds)
+    DiskState getQuorumState(List<String> memberIds) {
+        return streamReports(memberIds)
                 .map(Report::state)
                 .sorted()
-                .limit(replicaNodeIds.size() / 2 + 1)
+                .limit(QUORUM_SIZE)
                 .max(Comparator.naturalOrder())
                 .orElse(DiskState.DISK_OK);
     }

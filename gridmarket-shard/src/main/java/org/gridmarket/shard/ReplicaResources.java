@@ -1,6 +1,7 @@
 package org.gridmarket.shard;
 
 import com.google.common.collect.Comparators;
+import java.util.List;
 import java.util.function.Supplier;
 import org.gridmarket.protocol.control.DiskState;
 import org.gridmarket.protocol.control.MemoryState;
@@ -16,9 +17,20 @@ public final class ReplicaResources {
     private volatile DiskState diskState = DiskState.DISK_OK;
     private volatile MemoryState memoryState = MemoryState.MEMORY_OK;
 
+    private volatile List<String> memberIds = List.of();
+
     ReplicaResources(int shardId, Supplier<MarketMemory> nodeMemory) {
         this.shardId = shardId;
         this.nodeMemory = nodeMemory;
+    }
+
+    /** Returns a recent sample of the nodes that take part in a commit, or none before the first. It takes no lock of the log. */
+    List<String> getMemberIds() {
+        return memberIds;
+    }
+
+    void setMemberIds(List<String> nodeIds) {
+        memberIds = nodeIds;
     }
 
     /** Returns the state of the fullest disk that a commit needs. */

@@ -122,6 +122,8 @@ public final class ShardHost implements AutoCloseable {
                     replication.getOptions().snapshotLogBytes() / 2);
             replica.start(replication);
             replicasByShardId.put(shardId, replica);
+            // The leader needs this disk's state before a new replica becomes a member.
+            scheduler.execute(() -> sendHashReport(replica));
         }
     }
 
@@ -264,7 +266,9 @@ public final class ShardHost implements AutoCloseable {
         disks.takeSample(getMarketMemory().getState());
         for (ShardReplica replica : listReplicas()) {
             List<String> nodeIds = node.routing().getReplicaNodeIds(replica.getShardId());
-            replica.getResources().setDiskState(disks.getQuorumState(nodeIds));
+            List<String> memberIds = replica.getLog().getStatus().members();
+            replica.getResources().setMemberIds(memberIds);
+            replica.getResources().setDiskState(disks.getQuorumState(memberIds.isEmpty() ? nodeIds : memberIds));
             replica.getResources().setMemoryState(disks.getWorstMemoryState(nodeIds));
         }
     }
@@ -314,8 +318,9 @@ public final class ShardHost implements AutoCloseable {
 
     /** After a forced recovery, the survivor is the only member of its groups. */
     private boolean isSoleReplica() {
-        return listReplicas().stream().anyMatch(replica -> replica.findLeader() != null
-                && replica.getLog().getStatus().members().size() == 1);
+        return listReplicas().stream()
+                .anyMatch(replica -> replica.findLeader() != null
+                        && replica.getResources().getMemberIds().size() == 1);
     }
 
     private List<String> listPeerIds(ShardReplica replica) {
