@@ -1,10 +1,10 @@
 package org.gridmarket.control;
 
 import com.google.common.collect.Iterables;
-import org.gridmarket.protocol.control.ShardAssignment;
 import java.util.List;
 import org.gridmarket.protocol.control.Load;
 import org.gridmarket.protocol.control.MarketAssignment;
+import org.gridmarket.protocol.control.ShardAssignment;
 import org.gridmarket.shard.ShardRouting;
 
 /** Answers the shard host's questions about placement from the cache. */
@@ -45,7 +45,9 @@ public record CachedRouting(ControlCache cache) implements ShardRouting {
             return Iterables.getLast(shards).getReplicaNodeIdsList();
         }
         List<Integer> shardIds = view.getMarketShardIds();
-        return shardIds.isEmpty() ? List.of() : view.getReplicaNodeIds(shardIds.get(Math.floorMod(nodeId.hashCode(), shardIds.size())));
+        return shardIds.isEmpty()
+                ? List.of()
+                : view.getReplicaNodeIds(shardIds.get(Math.floorMod(nodeId.hashCode(), shardIds.size())));
     }
 
     @Override

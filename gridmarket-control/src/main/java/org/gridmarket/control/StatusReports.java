@@ -52,7 +52,8 @@ public final class StatusReports {
                 .setReachable(true)
                 .setServing(serving)
                 .setControlVersion(cache.isPopulated() ? cache.getView().getVersion() : 0);
-        logsByShardId.forEach((shardId, log) -> node.addReplicas(describeReplica(shardId, log.getStatus()).setArchiveProblem(log.getArchiveProblem())));
+        logsByShardId.forEach((shardId, log) ->
+                node.addReplicas(describeReplica(shardId, log.getStatus()).setArchiveProblem(log.getArchiveProblem())));
         return node.build();
     }
 

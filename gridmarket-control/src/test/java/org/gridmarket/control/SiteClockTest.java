@@ -1,20 +1,20 @@
 package org.gridmarket.control;
 
-import org.gridmarket.control.placement.CellLayout;
 import static org.assertj.core.api.Assertions.assertThat;
+
 import java.nio.file.Path;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.stream.IntStream;
+import org.gridmarket.control.placement.CellLayout;
 import org.gridmarket.protocol.control.ControlState;
 import org.gridmarket.protocol.control.Member;
 import org.gridmarket.protocol.v1.log.ClockReading;
 import org.gridmarket.shard.clock.ClockDefinition;
 import org.gridmarket.shard.clock.ManualTime;
 import org.gridmarket.shard.clock.MarketClock;
-import java.util.OptionalLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -33,7 +33,8 @@ class SiteClockTest {
     void oneWrongSiteMovesNoClockWhileAnotherSiteIsDown(int nodeCount, long skewHours) {
         ControlView view = createView(nodeCount);
 
-        for (ControlView current : List.of(view, view.applyChange(MembershipChanges.replaceNode(view, "0", id -> true)))) {
+        for (ControlView current :
+                List.of(view, view.applyChange(MembershipChanges.replaceNode(view, "0", id -> true)))) {
             for (String nodeId : current.getNodeIds()) {
                 for (Set<String> stoppedSites : List.of(Set.<String>of(), Set.of("site-1"), Set.of("site-2"))) {
                     assertThat(runClock(current, nodeId, skewHours * HOUR_MILLIS, stoppedSites))
@@ -46,13 +47,16 @@ class SiteClockTest {
 
     @Test
     void survivorOfAForcedRecoveryConfirmsItsClockWithASpareOfItsSite() {
-        try (ControlCache cache = new ControlCache(directory.resolve("cache"), createView(4).getState())) {
+        try (ControlCache cache =
+                new ControlCache(directory.resolve("cache"), createView(4).getState())) {
             ManualTime time = new ManualTime();
             time.setWallMillis(NOW_MILLIS);
             MarketClock clock = MarketClock.create(ClockDefinition.UTC, time);
 
-            assertThat(clock.selectPeers(new CachedRouting(cache), "0", () -> true)).contains("3");
-            clock.observeResponse("3", ClockReading.newBuilder().setWallMillis(NOW_MILLIS).build(), 1);
+            assertThat(clock.selectPeers(new CachedRouting(cache), "0", () -> true))
+                    .contains("3");
+            clock.observeResponse(
+                    "3", ClockReading.newBuilder().setWallMillis(NOW_MILLIS).build(), 1);
 
             assertThat(clock.findMarketMillis()).hasValue(NOW_MILLIS);
         }
@@ -66,13 +70,19 @@ class SiteClockTest {
             for (int second = 1; second <= 20; second++) {
                 boolean hasFaults = second > 2;
                 long nowMillis = NOW_MILLIS + second * 1000L;
-                Map<String, Long> millisBySite = Map.of("site-0", nowMillis + (hasFaults ? skewMillis : 0), "site-1", nowMillis, "site-2", nowMillis);
+                Map<String, Long> millisBySite = Map.of(
+                        "site-0", nowMillis + (hasFaults ? skewMillis : 0), "site-1", nowMillis, "site-2", nowMillis);
                 time.advance(1000);
                 time.setWallMillis(millisBySite.get(Sites.getSite(view, nodeId)));
                 for (String peerId : clock.selectPeers(new CachedRouting(cache), nodeId, () -> false)) {
                     String site = Sites.getSite(view, peerId);
                     if (!hasFaults || !stoppedSites.contains(site)) {
-                        clock.observeResponse(peerId, ClockReading.newBuilder().setWallMillis(millisBySite.get(site)).build(), 1);
+                        clock.observeResponse(
+                                peerId,
+                                ClockReading.newBuilder()
+                                        .setWallMillis(millisBySite.get(site))
+                                        .build(),
+                                1);
                         clock.findMarketMillis();
                     }
                 }
@@ -82,12 +92,17 @@ class SiteClockTest {
     }
 
     private static ControlView createView(int nodeCount) {
-        List<String> nodeIds = IntStream.range(0, nodeCount).mapToObj(Integer::toString).toList();
+        List<String> nodeIds =
+                IntStream.range(0, nodeCount).mapToObj(Integer::toString).toList();
         return new ControlView(ControlState.newBuilder()
                 .setFormatVersion(ControlView.FORMAT_VERSION)
                 .setVersion(1)
                 .addAllMembers(nodeIds.stream()
-                        .map(id -> Member.newBuilder().setId(id).setHost(id).setSite("site-" + Integer.parseInt(id) % 3).build())
+                        .map(id -> Member.newBuilder()
+                                .setId(id)
+                                .setHost(id)
+                                .setSite("site-" + Integer.parseInt(id) % 3)
+                                .build())
                         .toList())
                 .addAllShards(CellLayout.assignShards(nodeIds, 0))
                 .build());

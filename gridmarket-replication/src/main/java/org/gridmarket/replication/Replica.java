@@ -204,8 +204,8 @@ final class Replica<C> implements ReplicatedLog<C> {
     }
 
     @Override
-    public void reportCorruption(String reason) {
-        run.terminate(new CorruptDataException(config.directory(), reason));
+    public void reportCorruption(String reason, @Nullable Throwable readFailure) {
+        run.terminate(new CorruptDataException(config.directory(), reason, readFailure));
     }
 
     @Override

@@ -41,6 +41,7 @@ final class ReplicaRun<C> {
     private static final long IDLE_SNAPSHOT_CHECK_INTERVAL_MILLIS = 200;
     private static final long ARCHIVE_INTERVAL_MILLIS = 10_000;
     private static final int MIN_SEGMENTS_PER_SNAPSHOT = 4;
+    private static final int ELECTION_TIMEOUTS_PER_READ_RETRY = 15;
 
     /**
      * Damage that a run must repair.
@@ -170,6 +171,9 @@ final class ReplicaRun<C> {
     private @Nullable PeerLogStates waitForReports() {
         PeerProber prober = new PeerProber(config.transport(), config.groupId());
         PeerLogStates reports = new PeerLogStates(nodeId, PeerLogStates.createReport(storage));
+        long retryNanos = System.nanoTime()
+                + ELECTION_TIMEOUTS_PER_READ_RETRY
+                        * config.options().electionTimeout().toNanos();
         do {
             boolean isOverridden = overrideRequested;
             reports.setAssignedMembers(
@@ -177,6 +181,12 @@ final class ReplicaRun<C> {
             boolean hasReports = probePeers(prober, reports);
             if (hasReports && (damage == null || isOverridden || damage.isRepairable(reports))) {
                 return reports;
+            }
+            if (damage != null && damage.cause().isReadFailure() && System.nanoTime() - retryNanos > 0) {
+                // The failure may have been transient, and may have hit the peers too.
+                terminate(new IOException("no peer repairs " + damage.cause().getMessage()));
+                damage = null;
+                return null;
             }
             if (!hasReports && missingMembers.isEmpty() && reports.isLoneSurvivor()) {
                 LOG.warn(
@@ -341,10 +351,7 @@ final class ReplicaRun<C> {
                 archiveProblem = "";
             } catch (IOException | UncheckedIOException e) {
                 archiveProblem = String.valueOf(e.getMessage());
-                LOG.warn(
-                        "Group {} cannot use its external archive: {}",
-                        config.groupId(),
-                        e.toString());
+                LOG.warn("Group {} cannot use its external archive: {}", config.groupId(), e.toString());
             }
         } while (!waitForTermination(ARCHIVE_INTERVAL_MILLIS));
     }

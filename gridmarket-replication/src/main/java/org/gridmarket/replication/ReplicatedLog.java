@@ -78,7 +78,12 @@ public interface ReplicatedLog<C> extends AutoCloseable {
      * Reports that the state machine's state or files are damaged. The replica stops, sets its data aside once its peers
      * can replace it, and recovers from them.
      */
-    void reportCorruption(String reason);
+    default void reportCorruption(String reason) {
+        reportCorruption(reason, null);
+    }
+
+    /** @param readFailure if not null, the data could not be read, and the replica loads it again unless its peers replace it soon */
+    void reportCorruption(String reason, @Nullable Throwable readFailure);
 
     /** Stops the replica and waits for its threads. Must not be called from a {@link StateMachine} callback. */
     @Override

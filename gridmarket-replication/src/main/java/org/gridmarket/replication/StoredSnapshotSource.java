@@ -2,7 +2,6 @@ package org.gridmarket.replication;
 
 import java.io.IOException;
 import java.nio.file.Path;
-import org.gridmarket.replication.proto.SnapshotFile;
 import org.gridmarket.replication.storage.StoredSnapshot;
 
 /** The state machine's view of one state in a {@link StoredSnapshot}. */

@@ -3,7 +3,6 @@ package org.gridmarket.shard;
 import java.io.IOException;
 import java.util.List;
 import org.gridmarket.shard.history.History;
-import org.gridmarket.shard.history.InvalidRecordException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -33,10 +32,7 @@ final class HistoryCompressionTask {
             }
         } catch (IOException exception) {
             LOGGER.warn("Cannot compress the history of shard {}: {}", replica.getShardId(), exception.toString());
-            if (exception instanceof InvalidRecordException
-                    && !state.getHistory().isClosed()) {
-                replica.getLog().reportCorruption(String.valueOf(exception.getMessage()));
-            }
+            replica.reportHistoryFailure(state.getHistory(), exception);
         }
     }
 }

@@ -11,6 +11,8 @@ import org.gridmarket.replication.ReplicatedLog;
 import org.gridmarket.replication.ReplicationException;
 import org.gridmarket.replication.ReplicationHost;
 import org.gridmarket.shard.handoff.ImportedMarketIndex;
+import org.gridmarket.shard.history.History;
+import org.gridmarket.shard.history.InvalidRecordException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -152,6 +154,13 @@ public final class ShardReplica {
     /** Returns whether the state may be wrong. A leader then proposes no entries and answers no calls. */
     boolean isDisputed() {
         return stateMachine.isDisputed();
+    }
+
+    /** Starts to recover from the peers if {@code failure} shows that {@code history} is damaged. */
+    public void reportHistoryFailure(History history, Exception failure) {
+        if (failure instanceof InvalidRecordException && !history.isClosed()) {
+            getLog().reportCorruption(String.valueOf(failure.getMessage()), failure.getCause());
+        }
     }
 
     StateHashReport createHashReport() {

@@ -1,8 +1,8 @@
 package org.gridmarket.shard;
 
-import org.gridmarket.shard.clock.ClockTopology;
 import java.util.List;
 import org.gridmarket.protocol.control.MarketAssignment;
+import org.gridmarket.shard.clock.ClockTopology;
 
 /** The node's cached view of placement. Its methods are called on the apply thread, so they must not block. */
 public interface ShardRouting extends ClockTopology {

@@ -1,6 +1,5 @@
 package org.gridmarket.control.rebalancing;
 
-import org.gridmarket.protocol.v1.log.PartialStatementFile;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.util.List;
@@ -8,6 +7,7 @@ import java.util.Set;
 import org.gridmarket.protocol.EventFields;
 import org.gridmarket.protocol.v1.log.HandoffDelivery;
 import org.gridmarket.protocol.v1.log.HandoffProgress;
+import org.gridmarket.protocol.v1.log.PartialStatementFile;
 import org.gridmarket.protocol.v1.log.StatementBlock;
 import org.gridmarket.shard.ShardState;
 import org.gridmarket.shard.history.ExpiredEventsException;
@@ -77,7 +77,8 @@ final class MoveChunkReader {
             StatementFile file = StatementFile.open(history, segment);
             List<String> feederIds = file.listFeederIds();
             PartialStatementFile partialFile = delivery.getToPartialFile();
-            int blockIndex = StatementFile.findResumeIndex(segment, cursor, partialFile.getEndPosition(), partialFile.getBlockCount());
+            int blockIndex = StatementFile.findResumeIndex(
+                    segment, cursor, partialFile.getEndPosition(), partialFile.getBlockCount());
             for (; blockIndex < feederIds.size() && byteCount < maxEventBytes; blockIndex++) {
                 if (needsRecord(feederIds.get(blockIndex), segment.endPosition())) {
                     byteCount += addBlock(delivery, file.readBlock(blockIndex));
@@ -85,7 +86,9 @@ final class MoveChunkReader {
             }
             if (blockIndex < feederIds.size()) {
                 cursor = segment.startPosition();
-                delivery.setToPartialFile(PartialStatementFile.newBuilder().setEndPosition(segment.endPosition()).setBlockCount(blockIndex));
+                delivery.setToPartialFile(PartialStatementFile.newBuilder()
+                        .setEndPosition(segment.endPosition())
+                        .setBlockCount(blockIndex));
             } else {
                 cursor = segment.endPosition();
                 position = Math.max(position, cursor);

@@ -22,7 +22,6 @@ import org.gridmarket.replication.transport.NodeTransport;
 import org.gridmarket.shard.ShardHost;
 import org.gridmarket.shard.ShardLeader;
 import org.gridmarket.shard.ShardReplica;
-import org.gridmarket.shard.history.InvalidRecordException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -125,10 +124,7 @@ public final class MoveSupervisor implements AutoCloseable {
                     "Move {} was interrupted, and the source's leader will continue it: {}",
                     move.getId(),
                     exception.toString());
-            if (exception instanceof InvalidRecordException
-                    && !leader.getState().getHistory().isClosed()) {
-                leader.getReplica().getLog().reportCorruption(String.valueOf(exception.getMessage()));
-            }
+            leader.getReplica().reportHistoryFailure(leader.getState().getHistory(), exception);
             Thread.sleep(RETRY_DELAY_MILLIS);
         }
     }

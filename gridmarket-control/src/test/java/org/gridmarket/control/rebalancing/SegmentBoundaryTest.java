@@ -1,9 +1,10 @@
 package org.gridmarket.control.rebalancing;
 
-import java.nio.file.Files;
 import static org.assertj.core.api.Assertions.assertThat;
+
 import com.google.protobuf.ByteString;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -27,7 +28,6 @@ import org.gridmarket.protocol.v1.log.HandoffStep;
 import org.gridmarket.protocol.v1.log.LogEntry;
 import org.gridmarket.protocol.v1.log.OperationBatch;
 import org.gridmarket.protocol.v1.log.ScopedCommandBatch;
-import org.gridmarket.protocol.v1.log.StatementBlock;
 import org.gridmarket.shard.ShardObserver;
 import org.gridmarket.shard.ShardState;
 import org.gridmarket.shard.TestCommands;
@@ -119,8 +119,8 @@ class SegmentBoundaryTest {
 
     private int copyHistory(IntFunction<ShardState> leadersByStep, Set<String> events) throws IOException {
         long endPosition = leadersByStep.apply(0).getHistory().getEndPosition();
-        try (UnreplicatedShard destination = new UnreplicatedShard(
-                Files.createTempDirectory(directory, "destination"), ShardObserver.NONE)) {
+        try (UnreplicatedShard destination =
+                new UnreplicatedShard(Files.createTempDirectory(directory, "destination"), ShardObserver.NONE)) {
             int step = 0;
             for (HandoffProgress progress = HandoffProgress.getDefaultInstance();
                     progress.getCopiedPosition() < endPosition;
@@ -130,7 +130,8 @@ class SegmentBoundaryTest {
                 destination.applyEntry(LogEntry.newBuilder()
                         .setMarketMillis(TestScenario.CLOCK.startMillis())
                         .addOperationBatches(OperationBatch.newBuilder()
-                                .setHandoffStep(HandoffStep.newBuilder().setMoveId(1).setDelivery(delivery))));
+                                .setHandoffStep(
+                                        HandoffStep.newBuilder().setMoveId(1).setDelivery(delivery))));
             }
             readCharges(ignored -> destination.getState(), events);
             return step;

@@ -30,13 +30,17 @@ final class ArchiveMarker {
             return;
         }
         List<Path> links = listLinks(snapshot);
-        if (links.isEmpty() ? isLinkIntoArchive(link) : 2 * links.stream().filter(Files::exists).count() <= links.size()) {
+        if (links.isEmpty()
+                ? isLinkIntoArchive(link)
+                : 2 * links.stream().filter(Files::exists).count() <= links.size()) {
             throw createUnmountedException();
         }
         if (!Files.isDirectory(DurableFiles.getParent(archiveDirectory))) {
-            throw new IOException("the archive directory " + DurableFiles.getParent(archiveDirectory) + " does not exist");
+            throw new IOException(
+                    "the archive directory " + DurableFiles.getParent(archiveDirectory) + " does not exist");
         }
-        Path marker = Files.createFile(DurableFiles.createDirectories(archiveDirectory).resolve(UUID.randomUUID() + ".marker"));
+        Path marker = Files.createFile(
+                DurableFiles.createDirectories(archiveDirectory).resolve(UUID.randomUUID() + ".marker"));
         DurableFiles.syncPath(marker);
         DurableFiles.syncPath(archiveDirectory);
         ExternalArchive.replaceByLink(link, marker, link.resolveSibling("archive-marker.tmp"));
@@ -70,6 +74,8 @@ final class ArchiveMarker {
     private IOException createUnmountedException() {
         Path root = DurableFiles.getParent(archiveDirectory);
         return new IOException("the archive directory " + root
-                + (Files.isDirectory(root) ? " is not mounted, or is not the one that this replica has used" : " does not exist"));
+                + (Files.isDirectory(root)
+                        ? " is not mounted, or is not the one that this replica has used"
+                        : " does not exist"));
     }
 }

@@ -47,7 +47,7 @@ public final class DirectFiles {
         try (FileChannel channel = openChannel(file, StandardOpenOption.READ)) {
             for (long offset = 0; offset < lengthBytes; offset += buffer.limit()) {
                 // A direct read from an unaligned end of the file would fail instead of returning -1.
-                if (offset >= channel.size() || channel.read(buffer.clear(), offset) < 0) {
+                if (offset >= channel.size() || LogFiles.readAt(file, channel, buffer.clear(), offset) < 0) {
                     throw new CorruptDataException(file, "shorter than " + lengthBytes + " bytes");
                 }
                 checksum.update(buffer.flip().limit((int) Math.min(buffer.limit(), lengthBytes - offset)));

@@ -1,11 +1,11 @@
 package org.gridmarket.replication.storage;
 
-import java.util.List;
-import java.util.Set;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.Set;
 import java.util.UUID;
 import org.gridmarket.files.DurableFiles;
 import org.gridmarket.replication.proto.SnapshotFile;
@@ -24,7 +24,8 @@ public record ExternalArchive(Path directory, long localBytes) {
 
     /** Returns the oldest of {@code files}, which are in order of age, without which the others fit {@link #localBytes}. */
     Set<SnapshotFile> selectExcessFiles(List<SnapshotFile> files) {
-        long remainingBytes = files.stream().mapToLong(SnapshotFile::getLengthBytes).sum();
+        long remainingBytes =
+                files.stream().mapToLong(SnapshotFile::getLengthBytes).sum();
         int count = 0;
         while (remainingBytes > localBytes) {
             remainingBytes -= files.get(count++).getLengthBytes();

@@ -40,7 +40,7 @@ final class Segment implements Closeable {
      * but its pages may have reached the disk in any order.
      */
     synchronized void loadRecords(boolean isLastSegment, RecordVisitor visitor) throws IOException {
-        byte[] bytes = Files.readAllBytes(file);
+        byte[] bytes = LogFiles.readAllBytes(file);
         FileFormat.decodeBlock(file, bytes);
         ByteBuffer content = ByteBuffer.wrap(bytes);
         while (getSizeBytes() < bytes.length) {
@@ -68,7 +68,12 @@ final class Segment implements Closeable {
 
     /** Returns the position in the last intact record header of a file that may be damaged, or {@link LogPosition#EMPTY}. */
     static LogPosition findLastPosition(Path file) throws IOException {
-        ByteBuffer content = ByteBuffer.wrap(Files.readAllBytes(file));
+        ByteBuffer content;
+        try {
+            content = ByteBuffer.wrap(LogFiles.readAllBytes(file));
+        } catch (CorruptDataException unreadable) {
+            return LogPosition.EMPTY;
+        }
         for (int offset = content.limit() - RecordHeader.BYTES; offset >= 0; offset--) {
             RecordHeader header = RecordHeader.decode(content, offset);
             if (header != null) {

@@ -3,7 +3,6 @@ package org.gridmarket.replication.storage;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -50,7 +49,9 @@ public final class SnapshotArchiver {
     }
 
     private void storeFiles(StoredSnapshot snapshot) throws IOException {
-        List<SnapshotFile> files = snapshot.listImmutableFiles().stream().filter(file -> !snapshot.isExternal(file)).toList();
+        List<SnapshotFile> files = snapshot.listImmutableFiles().stream()
+                .filter(file -> !snapshot.isExternal(file))
+                .toList();
         Set<SnapshotFile> excessFiles = archive.selectExcessFiles(files);
         copiedFiles.retainAll(snapshot.listSharedPaths());
         for (SnapshotFile file : files) {
@@ -69,9 +70,14 @@ public final class SnapshotArchiver {
     }
 
     private static void verifyLinks(StoredSnapshot snapshot) throws IOException {
-        List<Path> danglingLinks = snapshot.listSharedPaths().stream().filter(Files::isSymbolicLink).filter(link -> !Files.exists(link)).sorted().toList();
+        List<Path> danglingLinks = snapshot.listSharedPaths().stream()
+                .filter(Files::isSymbolicLink)
+                .filter(link -> !Files.exists(link))
+                .sorted()
+                .toList();
         if (!danglingLinks.isEmpty()) {
-            throw new IOException("the archive lacks " + danglingLinks.size() + " linked files, such as " + Files.readSymbolicLink(danglingLinks.get(0)));
+            throw new IOException("the archive lacks " + danglingLinks.size() + " linked files, such as "
+                    + Files.readSymbolicLink(danglingLinks.get(0)));
         }
     }
 

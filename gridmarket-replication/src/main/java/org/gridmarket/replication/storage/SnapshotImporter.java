@@ -1,6 +1,5 @@
 package org.gridmarket.replication.storage;
 
-import java.util.stream.Collectors;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
@@ -9,6 +8,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.gridmarket.files.DurableFiles;
 import org.gridmarket.replication.proto.SnapshotFile;
@@ -47,7 +47,9 @@ public final class SnapshotImporter {
         Set<SnapshotFile> neededFiles = Set.copyOf(manifest.getFilesList());
         Set<Path> excessPaths = archive == null
                 ? Set.of()
-                : archive.selectExcessFiles(staged.listImmutableFiles()).stream().map(staged::getSharedPath).collect(Collectors.toSet());
+                : archive.selectExcessFiles(staged.listImmutableFiles()).stream()
+                        .map(staged::getSharedPath)
+                        .collect(Collectors.toSet());
         for (int fileIndex = 0; fileIndex < remoteManifest.getFilesCount(); fileIndex++) {
             SnapshotFile file = remoteManifest.getFiles(fileIndex);
             if (!neededFiles.contains(file)) {
@@ -99,7 +101,8 @@ public final class SnapshotImporter {
             return;
         }
         Path partialFile = downloadPath.resolveSibling("partial");
-        Path archivedCopy = archive != null && archive.hasIntactCopy(downloadPath, file) ? archive.getPath(downloadPath) : null;
+        Path archivedCopy =
+                archive != null && archive.hasIntactCopy(downloadPath, file) ? archive.getPath(downloadPath) : null;
         if (archivedCopy != null && isExcess) {
             ExternalArchive.replaceByLink(downloadPath, archivedCopy, partialFile);
             return;

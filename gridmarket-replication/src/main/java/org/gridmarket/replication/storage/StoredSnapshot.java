@@ -1,12 +1,12 @@
 package org.gridmarket.replication.storage;
 
-import java.util.Comparator;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -31,7 +31,7 @@ public record StoredSnapshot(Path directory, SnapshotManifest manifest) {
         Path manifestFile = directory.resolve(MANIFEST_FILE_NAME);
         requireLength(manifestFile, 0);
         SnapshotManifest manifest =
-                SnapshotManifest.parseFrom(FileFormat.decodeBlock(manifestFile, Files.readAllBytes(manifestFile)));
+                SnapshotManifest.parseFrom(FileFormat.decodeBlock(manifestFile, LogFiles.readAllBytes(manifestFile)));
         StoredSnapshot snapshot = new StoredSnapshot(directory, manifest);
         for (SnapshotFile file : manifest.getFilesList()) {
             if (!snapshot.isExternal(file)) {

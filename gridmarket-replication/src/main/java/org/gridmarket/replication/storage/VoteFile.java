@@ -22,7 +22,7 @@ public final class VoteFile {
 
     VoteFile(Path file) throws IOException {
         this.file = file;
-        this.state = VoteState.parseFrom(FileFormat.decodeBlock(file, Files.readAllBytes(file)));
+        this.state = VoteState.parseFrom(FileFormat.decodeBlock(file, LogFiles.readAllBytes(file)));
     }
 
     static void create(Path file, String nodeId) throws IOException {

@@ -3,6 +3,7 @@ package org.gridmarket.replication.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchIOException;
+
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -110,11 +111,13 @@ class ArchiveSafetyTest {
         StoredSnapshot snapshot = saveSnapshot(0);
         archiveFiles(Long.MAX_VALUE);
 
-        try (ReplicaStorage target = ReplicaStorage.open(directory.resolve("b"), "b", ReplicaStorage.MAX_SEGMENT_BYTES)) {
+        try (ReplicaStorage target =
+                ReplicaStorage.open(directory.resolve("b"), "b", ReplicaStorage.MAX_SEGMENT_BYTES)) {
             StoredSnapshot imported = new SnapshotImporter(
                             target.snapshots(),
                             new ExternalArchive(mount.resolve("group"), FILE_BYTES * 5 / 2),
-                            (fileIndex, output) -> Files.copy(snapshot.getPath(snapshot.manifest().getFiles(fileIndex)), output))
+                            (fileIndex, output) -> Files.copy(
+                                    snapshot.getPath(snapshot.manifest().getFiles(fileIndex)), output))
                     .importSnapshot(snapshot.manifest());
 
             assertThat(imported.listFiles(SnapshotFile.Kind.APPEND_ONLY, 3))
@@ -125,7 +128,11 @@ class ArchiveSafetyTest {
 
     /** Uses a new archiver, as a restart does. */
     private void archiveFiles(long localBytes) throws IOException {
-        new SnapshotArchiver(storage.snapshots(), new ExternalArchive(mount.resolve("group"), localBytes), directory.resolve("a")).archiveFiles();
+        new SnapshotArchiver(
+                        storage.snapshots(),
+                        new ExternalArchive(mount.resolve("group"), localBytes),
+                        directory.resolve("a"))
+                .archiveFiles();
     }
 
     private void unmountArchive() throws IOException {

@@ -180,8 +180,8 @@ class SnapshotStoreTest {
     void absentExternalArchiveCostsNoLocalFileAndStopsNoReplica() throws IOException {
         Path mount = Files.createDirectory(directory.resolve("mount"));
         try (ReplicaStorage storage = openStorage("a")) {
-            SnapshotArchiver archiver =
-                    new SnapshotArchiver(storage.snapshots(), new ExternalArchive(mount.resolve("group"), 1500), directory.resolve("a"));
+            SnapshotArchiver archiver = new SnapshotArchiver(
+                    storage.snapshots(), new ExternalArchive(mount.resolve("group"), 1500), directory.resolve("a"));
             saveTwoImmutableFiles(storage);
             archiver.archiveFiles();
             Files.move(mount, directory.resolve("unmounted"));

@@ -26,7 +26,12 @@ public final class ClockExchange {
     private volatile long lastResponseMillis;
 
     /** Starts to answer the peers' requests. */
-    public ClockExchange(MarketClock clock, TimeSource time, NodeTransport transport, ClockTopology topology, BooleanSupplier isSoleReplica) {
+    public ClockExchange(
+            MarketClock clock,
+            TimeSource time,
+            NodeTransport transport,
+            ClockTopology topology,
+            BooleanSupplier isSoleReplica) {
         this.clock = clock;
         this.time = time;
         this.transport = transport;

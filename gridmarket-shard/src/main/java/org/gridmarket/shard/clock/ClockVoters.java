@@ -1,13 +1,13 @@
 package org.gridmarket.shard.clock;
 
 import java.util.HashMap;
-import java.util.stream.Stream;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * The wall clocks that decide one node's market time. They are those of its cell, because at most one replica of a shard has a wrong
@@ -26,14 +26,24 @@ public record ClockVoters(String ownId, Map<String, String> votesByNodeId) {
             nodeIds.addAll(ClockExchange.selectPeers(topology.getNodeIds(), ownId));
         }
         // A site that holds a majority of the replicas must be able to confirm the time alone.
-        boolean votesBySite = !isSoleReplica && nodeIds.stream().limit(MIN_VOTE_COUNT).map(topology::getSite).distinct().count() == MIN_VOTE_COUNT;
+        boolean votesBySite = !isSoleReplica
+                && nodeIds.stream()
+                                .limit(MIN_VOTE_COUNT)
+                                .map(topology::getSite)
+                                .distinct()
+                                .count()
+                        == MIN_VOTE_COUNT;
         return new ClockVoters(
-                ownId, nodeIds.stream().collect(Collectors.toUnmodifiableMap(Function.identity(), id -> votesBySite ? topology.getSite(id) : id)));
+                ownId,
+                nodeIds.stream()
+                        .collect(Collectors.toUnmodifiableMap(
+                                Function.identity(), id -> votesBySite ? topology.getSite(id) : id)));
     }
 
     /** Returns the nodes to poll. The only node of a cluster is its own peer. */
     List<String> listPeerIds() {
-        List<String> peerIds = votesByNodeId.keySet().stream().filter(id -> !id.equals(ownId)).toList();
+        List<String> peerIds =
+                votesByNodeId.keySet().stream().filter(id -> !id.equals(ownId)).toList();
         return peerIds.isEmpty() ? List.of(ownId) : peerIds;
     }
 
@@ -51,6 +61,8 @@ public record ClockVoters(String ownId, Map<String, String> votesByNodeId) {
             }
         });
         return Stream.concat(offsetsByVote.values().stream(), Stream.ofNullable(offsetsByPeerId.get(ownId)))
-                .mapToLong(Long::longValue).sorted().toArray();
+                .mapToLong(Long::longValue)
+                .sorted()
+                .toArray();
     }
 }

@@ -1,8 +1,8 @@
 package org.gridmarket.shard.clock;
 
 import java.util.List;
-import java.util.function.BooleanSupplier;
 import java.util.OptionalLong;
+import java.util.function.BooleanSupplier;
 import org.gridmarket.protocol.v1.log.ClockReading;
 
 /** A node's estimate of market time. It never goes back, and is thread-safe. */

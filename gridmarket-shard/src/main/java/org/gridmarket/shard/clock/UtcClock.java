@@ -1,12 +1,11 @@
 package org.gridmarket.shard.clock;
 
-import java.util.List;
-import java.util.function.BooleanSupplier;
 import com.google.common.collect.Maps;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
-import java.util.stream.LongStream;
+import java.util.function.BooleanSupplier;
 import org.gridmarket.protocol.v1.log.ClockReading;
 
 /**
@@ -88,7 +87,8 @@ final class UtcClock implements MarketClock {
         samplesByPeerId.values().removeIf(sample -> nowMillis - sample.monotonicMillis() > MAX_SAMPLE_AGE_MILLIS);
         // The wall clock is read first, so that a pause between the two readings also errs toward the past.
         long ownOffsetMillis = time.getWallMillis() - time.getMonotonicMillis();
-        long[] offsets = voters.collectVotes(ownOffsetMillis, Maps.transformValues(samplesByPeerId, Sample::offsetMillis));
+        long[] offsets =
+                voters.collectVotes(ownOffsetMillis, Maps.transformValues(samplesByPeerId, Sample::offsetMillis));
         if (offsets.length > 2 || (offsets.length == 2 && offsets[1] - offsets[0] <= MAX_DISAGREEMENT_MILLIS)) {
             adoptOffset(offsets[(offsets.length - 1) / 2], nowMillis);
         }
@@ -96,7 +96,8 @@ final class UtcClock implements MarketClock {
 
     /** A forward step cannot be undone, so it needs new samples. Older ones may be of clocks that were wrong at different times. */
     private void adoptOffset(long medianMillis, long nowMillis) {
-        if (medianMillis - offsetMillis.orElse(medianMillis) > MAX_DISAGREEMENT_MILLIS && nowMillis > stepDeadlineMillis) {
+        if (medianMillis - offsetMillis.orElse(medianMillis) > MAX_DISAGREEMENT_MILLIS
+                && nowMillis > stepDeadlineMillis) {
             samplesByPeerId.clear();
             stepDeadlineMillis = nowMillis + STEP_CONFIRMATION_MILLIS;
         } else {

@@ -298,8 +298,7 @@ public final class ShardHandoff {
         if (delivery.hasToPartialFile()) {
             next.setPartialFile(delivery.getToPartialFile());
         }
-        progress = next
-                .setHasExpiredEvents(hasExpiredEvents)
+        progress = next.setHasExpiredEvents(hasExpiredEvents)
                 .setCopiedPosition(delivery.getToPosition())
                 .setBlockCursor(delivery.getToBlockCursor())
                 .setPackageLength(packageBytes.size())

@@ -54,8 +54,8 @@ record BlockFile(Path path, BlockIndex index) {
     static BlockFile open(Path path) throws IOException {
         return readChannel(path, channel -> {
             long trailerOffset = channel.size() - TRAILER_BYTES;
-            ByteBuffer trailer = ByteBuffer.wrap(readRange(path, channel, trailerOffset, channel.size()));
-            byte[] index = readRange(path, channel, trailerOffset - trailer.getInt(), trailerOffset);
+            ByteBuffer trailer = ByteBuffer.wrap(HistoryFiles.readRange(path, channel, trailerOffset, channel.size()));
+            byte[] index = HistoryFiles.readRange(path, channel, trailerOffset - trailer.getInt(), trailerOffset);
             return new BlockFile(path, BlockIndex.parseFrom(verifyChecksum(path, index, ~trailer.getInt())));
         });
     }
@@ -63,7 +63,7 @@ record BlockFile(Path path, BlockIndex index) {
     byte[] readBlock(int blockIndex) throws IOException {
         return readChannel(path, channel -> {
             long startOffset = blockIndex == 0 ? 0 : index.getEndOffsets(blockIndex - 1);
-            byte[] block = readRange(path, channel, startOffset, index.getEndOffsets(blockIndex));
+            byte[] block = HistoryFiles.readRange(path, channel, startOffset, index.getEndOffsets(blockIndex));
             return verifyChecksum(path, block, index.getChecksums(blockIndex));
         });
     }
@@ -95,19 +95,5 @@ record BlockFile(Path path, BlockIndex index) {
             throw new InvalidRecordException(path, "has a block or an index with a wrong checksum");
         }
         return bytes;
-    }
-
-    private static byte[] readRange(Path path, FileChannel channel, long startOffset, long endOffset)
-            throws IOException {
-        if (startOffset < 0 || endOffset < startOffset) {
-            throw new InvalidRecordException(path, "has no valid index");
-        }
-        ByteBuffer buffer = ByteBuffer.allocate((int) (endOffset - startOffset));
-        while (buffer.hasRemaining()) {
-            if (channel.read(buffer, startOffset + buffer.position()) < 0) {
-                throw new InvalidRecordException(path, "is shorter than " + endOffset + " bytes");
-            }
-        }
-        return buffer.array();
     }
 }

@@ -45,7 +45,8 @@ public final class ChargeReader {
         InputBounds.checkRange("history_offset", offset, 0, request.getEndOffset());
         InputBounds.checkRange("block_index", blockIndex, 0, Integer.MAX_VALUE);
         segmentEndOffset = request.getPosition().getSegmentEndOffset();
-        InputBounds.checkRange("segment_end_offset", segmentEndOffset, blockIndex == 0 ? 0 : offset + 1, Long.MAX_VALUE);
+        InputBounds.checkRange(
+                "segment_end_offset", segmentEndOffset, blockIndex == 0 ? 0 : offset + 1, Long.MAX_VALUE);
     }
 
     /** The caller must check afterwards that the period's statements are still retained. */
@@ -64,7 +65,10 @@ public final class ChargeReader {
             }
         }
         if (offset < request.getEndOffset()) {
-            response.getNextBuilder().setHistoryOffset(offset).setBlockIndex(blockIndex).setSegmentEndOffset(segmentEndOffset);
+            response.getNextBuilder()
+                    .setHistoryOffset(offset)
+                    .setBlockIndex(blockIndex)
+                    .setSegmentEndOffset(segmentEndOffset);
         }
         return response.build();
     }

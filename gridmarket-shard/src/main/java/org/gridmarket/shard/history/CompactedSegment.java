@@ -1,11 +1,12 @@
 package org.gridmarket.shard.history;
 
 import java.io.ByteArrayOutputStream;
-import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.FileOutputStream;
 import java.io.IOException;
-import java.nio.file.Files;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.Collections;
 import java.util.Map;
@@ -73,14 +74,17 @@ record CompactedSegment(History.Segment segment, CompactedSegmentIndex index) {
     }
 
     static CompactedSegment read(History.Segment segment) throws IOException {
-        try (DataInputStream input = new DataInputStream(Files.newInputStream(segment.file()))) {
-            int indexLength = input.readInt();
-            int checksum = input.readInt();
-            byte[] index = input.readNBytes(Math.max(0, indexLength));
+        try (FileChannel channel = FileChannel.open(segment.file())) {
+            ByteBuffer header = ByteBuffer.wrap(HistoryFiles.readRange(segment.file(), channel, 0, HEADER_BYTES));
+            byte[] index = HistoryFiles.readRange(
+                    segment.file(), channel, HEADER_BYTES, (long) HEADER_BYTES + header.getInt());
+            int checksum = header.getInt();
             if (index.length == 0 || checksum != BlockFile.computeChecksum(index)) {
                 throw new InvalidRecordException(segment.file(), segment.startPosition());
             }
             return new CompactedSegment(segment, CompactedSegmentIndex.parseFrom(index));
+        } catch (NoSuchFileException exception) {
+            throw new InvalidRecordException(segment.file(), "is missing");
         }
     }
 

@@ -217,11 +217,11 @@ public final class HistoryReader implements Closeable {
                 : window.clear().limit(length);
         windowPosition = position;
         windowIsBlock = false;
-        while (window.hasRemaining()) {
-            if (channel.read(window, fileOffset + window.position()) < 0) {
-                window.limit(0);
-                throw new InvalidRecordException(file, position);
-            }
+        try {
+            HistoryFiles.readFully(file, channel, fileOffset, window);
+        } catch (IOException exception) {
+            window.limit(0);
+            throw exception;
         }
     }
 

@@ -2,6 +2,7 @@ package org.gridmarket.shard.history;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
 
 /** No intact record starts at a position: either the file is damaged, or the position is not a record's. */
 public final class InvalidRecordException extends IOException {
@@ -12,6 +13,11 @@ public final class InvalidRecordException extends IOException {
     }
 
     InvalidRecordException(Path segment, String problem) {
-        super("history segment " + segment + " " + problem);
+        this(segment, problem, null);
+    }
+
+    /** @param readFailure the failure of a read from the open file, or null if the data was read and is wrong */
+    InvalidRecordException(Path segment, String problem, @Nullable IOException readFailure) {
+        super("history segment " + segment + " " + problem, readFailure);
     }
 }

@@ -1,6 +1,7 @@
 package org.gridmarket.shard.history;
 
 import java.io.IOException;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.List;
 import org.gridmarket.protocol.v1.log.BlockIndex;
@@ -17,8 +18,18 @@ public final class StatementFile {
     /** Opens the blocks of {@code segment}, of which there are none once they have expired. */
     public static StatementFile open(History history, History.Segment segment) throws IOException {
         Path path = history.findStatementFile(segment);
-        return new StatementFile(
-                path == null ? new BlockFile(segment.file(), BlockIndex.getDefaultInstance()) : BlockFile.open(path));
+        if (path == null) {
+            return new StatementFile(new BlockFile(segment.file(), BlockIndex.getDefaultInstance()));
+        }
+        try {
+            return new StatementFile(BlockFile.open(path));
+        } catch (NoSuchFileException exception) {
+            if (history.findStatementFile(segment) != null) {
+                throw new InvalidRecordException(path, "is missing");
+            }
+            // It has expired since the lookup.
+            return open(history, segment);
+        }
     }
 
     /**

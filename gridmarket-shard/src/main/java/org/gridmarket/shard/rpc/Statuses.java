@@ -11,7 +11,6 @@ import org.gridmarket.core.InvalidInputException;
 import org.gridmarket.replication.ReplicationException;
 import org.gridmarket.shard.ShardLeader;
 import org.gridmarket.shard.history.ExpiredEventsException;
-import org.gridmarket.shard.history.InvalidRecordException;
 import org.gridmarket.shard.history.UnreadableArchiveException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -77,9 +76,7 @@ public final class Statuses {
         if (!leader.getState().getHistory().isClosed()) {
             LOGGER.error(
                     "Cannot read the history of shard {}", leader.getReplica().getShardId(), failure);
-            if (failure instanceof InvalidRecordException) {
-                leader.getReplica().getLog().reportCorruption(String.valueOf(failure.getMessage()));
-            }
+            leader.getReplica().reportHistoryFailure(leader.getState().getHistory(), failure);
         }
         return Status.UNAVAILABLE
                 .withDescription(

@@ -1,9 +1,10 @@
 package org.gridmarket.shard.clock;
 
-import org.junit.jupiter.api.BeforeEach;
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
 import org.gridmarket.protocol.v1.log.ClockReading;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 class ClockStepTest {
@@ -45,6 +46,7 @@ class ClockStepTest {
     }
 
     private void receiveWallTime(String peerId, long wallMillis) {
-        clock.observeResponse(peerId, ClockReading.newBuilder().setWallMillis(wallMillis).build(), 1);
+        clock.observeResponse(
+                peerId, ClockReading.newBuilder().setWallMillis(wallMillis).build(), 1);
     }
 }
