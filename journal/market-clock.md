@@ -33,5 +33,5 @@ peers.
 ## Limits
 
 Quote age trusts the leader's monotonic clock. A suspended virtual machine may stop that clock. A suspension longer than
-the election timeout ends the term and voids the quotes; a shorter one is noticed only if the wall clock steps forward
-when the machine resumes. See [bug 40](bugs/bug-40-suspended-leader.md).
+the election timeout ends the term and voids the quotes; a shorter one is noticed by a step of the wall clock
+or of a peer's monotonic clock. See [bug 40](bugs/bug-40-suspended-leader.md).

@@ -1,6 +1,5 @@
 package org.gridmarket.control;
 
-import com.google.common.collect.Iterables;
 import java.util.List;
 import org.gridmarket.protocol.control.Load;
 import org.gridmarket.protocol.control.MarketAssignment;
@@ -42,7 +41,7 @@ public record CachedRouting(ControlCache cache) implements ShardRouting {
         ControlView view = cache.getView();
         List<ShardAssignment> shards = view.listShardsOfNode(nodeId);
         if (!shards.isEmpty()) {
-            return Iterables.getLast(shards).getReplicaNodeIdsList();
+            return shards.get(shards.size() - 1).getReplicaNodeIdsList();
         }
         List<Integer> shardIds = view.getMarketShardIds();
         return shardIds.isEmpty()

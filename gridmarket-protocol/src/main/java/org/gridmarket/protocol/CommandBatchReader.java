@@ -65,6 +65,20 @@ public final class CommandBatchReader {
         return count;
     }
 
+    /** Returns whether a command that has not been read yet may name a quote. It decodes no values. */
+    public boolean hasQuoteVersion() {
+        for (WireReader scan = batch.duplicate(); scan.seekField(OrderProto.CommandBatch.COMMANDS_FIELD_NUMBER); ) {
+            try {
+                if (scan.readNestedField().seekField(QUOTE_VERSION_FIELD_NUMBER)) {
+                    return true;
+                }
+            } catch (InvalidInputException malformed) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     /**
      * Returns the next command. Call it {@link #getCount} times.
      *

@@ -82,7 +82,7 @@ public interface ReplicatedLog<C> extends AutoCloseable {
         reportCorruption(reason, null);
     }
 
-    /** @param readFailure if not null, the data could not be read, and the replica loads it again unless its peers replace it soon */
+    /** As {@link #reportCorruption(String)}. With a {@code readFailure}, the replica loads its data again unless its peers replace it soon. */
     void reportCorruption(String reason, @Nullable Throwable readFailure);
 
     /** Stops the replica and waits for its threads. Must not be called from a {@link StateMachine} callback. */

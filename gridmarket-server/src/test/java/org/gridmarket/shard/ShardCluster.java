@@ -51,7 +51,7 @@ public final class ShardCluster implements AutoCloseable {
     public static final List<String> NODE_IDS = TestGrid.NODE_IDS;
 
     private final Path directory;
-    private final TimeSource time;
+    private final Function<String, TimeSource> times;
     private final ReplicationOptions options;
     private final Function<String, ShardObserver> observers;
     private final EventLoopGroup eventLoop = new MultiThreadIoEventLoopGroup(1, NioIoHandler.newFactory());
@@ -69,18 +69,21 @@ public final class ShardCluster implements AutoCloseable {
 
     public ShardCluster(Path directory, ReplicationOptions options, Function<String, ShardObserver> observers)
             throws IOException {
-        this(directory, options, observers, TimeSource.SYSTEM);
+        this(directory, options, observers, nodeId -> TimeSource.SYSTEM);
     }
 
-    public ShardCluster(Path directory, TimeSource time) throws IOException {
-        this(directory, ReplicationOptions.DEFAULTS, nodeId -> ShardObserver.NONE, time);
+    public ShardCluster(Path directory, Function<String, TimeSource> times) throws IOException {
+        this(directory, ReplicationOptions.DEFAULTS, nodeId -> ShardObserver.NONE, times);
     }
 
     private ShardCluster(
-            Path directory, ReplicationOptions options, Function<String, ShardObserver> observers, TimeSource time)
+            Path directory,
+            ReplicationOptions options,
+            Function<String, ShardObserver> observers,
+            Function<String, TimeSource> times)
             throws IOException {
         this.directory = directory;
-        this.time = time;
+        this.times = times;
         this.options = options;
         this.observers = observers;
         for (String nodeId : NODE_IDS) {
@@ -111,7 +114,7 @@ public final class ShardCluster implements AutoCloseable {
                 replication,
                 new TestRouting(),
                 new ClockDefinition(true, TestGrid.START_MILLIS, 1),
-                time,
+                times.apply(nodeId),
                 () -> new DiskSpace(freePercentByNodeId.getOrDefault(nodeId, 100), 100),
                 observers.apply(nodeId),
                 rulesVersion);

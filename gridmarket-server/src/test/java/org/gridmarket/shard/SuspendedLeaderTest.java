@@ -16,28 +16,31 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
-/** One clock of the shards stops, but not those of replication, as in a suspension that causes no election. */
+/** Clocks of the shards stop, but not those of replication, as in a suspension that causes no election. */
 class SuspendedLeaderTest {
     /** An election on a busy machine voids a quote too, so one attempt could pass by accident. */
     private static final int ATTEMPT_COUNT = 3;
 
     enum Clock {
         MONOTONIC,
-        WALL
+        WALL,
+        BOTH
     }
 
     @TempDir
     Path directory;
 
-    /** If both clocks stop, nothing on the leader's machine shows the suspension. */
+    /** Either one clock of every node stops, or both clocks of the leader, which only its peers can show. */
     @ParameterizedTest
     @EnumSource
-    void quoteExpiresWhileEitherClockRuns(Clock stoppedClock) throws IOException, InterruptedException {
+    void quoteExpiresDuringASuspension(Clock stoppedClock) throws IOException, InterruptedException {
         SuspendableTime time = new SuspendableTime(stoppedClock);
-        try (ShardCluster cluster = new ShardCluster(directory, time)) {
+        try (ShardCluster cluster = new ShardCluster(
+                directory, nodeId -> stoppedClock != Clock.BOTH || nodeId.equals("a") ? time : TimeSource.SYSTEM)) {
             TestClient client = TestClient.loadGrid(cluster);
             for (int attempt = 1; attempt <= ATTEMPT_COUNT; attempt++) {
                 String deviceId = "far-" + attempt;
+                ShardRecoveryTest.moveLeader(cluster, "a");
                 long version = client.getQuoteVersion("far");
                 time.suspendFor(ShardClock.MAX_QUOTE_AGE_MILLIS + 1);
 
@@ -75,12 +78,12 @@ class SuspendedLeaderTest {
         @Override
         public synchronized long getWallMillis() {
             return SYSTEM.getWallMillis()
-                    - (stoppedClock == Clock.WALL ? TimeUnit.NANOSECONDS.toMillis(suspendedNanos) : 0);
+                    - (stoppedClock != Clock.MONOTONIC ? TimeUnit.NANOSECONDS.toMillis(suspendedNanos) : 0);
         }
 
         @Override
         public synchronized long getMonotonicNanos() {
-            return SYSTEM.getMonotonicNanos() - (stoppedClock == Clock.MONOTONIC ? suspendedNanos : 0);
+            return SYSTEM.getMonotonicNanos() - (stoppedClock != Clock.WALL ? suspendedNanos : 0);
         }
     }
 }

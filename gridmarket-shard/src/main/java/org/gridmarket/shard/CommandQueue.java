@@ -33,6 +33,7 @@ final class CommandQueue {
             new PriorityQueue<>(Comparator.comparingLong(client -> client.servedCount));
     private final Map<String, Integer> inFlightCountsByName = new HashMap<>();
     private long lastServedCount;
+    private long clockCheckCount;
     private long queuedBytes;
     private long commandCount;
 
@@ -45,12 +46,14 @@ final class CommandQueue {
     /** The time until which the queue counts as shared, or null if only one client has sent. */
     private @Nullable Long sharedUntilNanos;
 
+    /** @param clockCheckNumber the check of the leader's clock that must precede the batch, or 0 */
     record Submission(
             String clientName,
             BooleanSupplier tokenValidity,
             ScopedCommandBatch batch,
             int commandCount,
             long arrivalNanos,
+            long clockCheckNumber,
             CompletableFuture<BatchOutcome> outcome) {
         int getBytes() {
             return Math.max(batch.getSerializedSize(), commandCount * MIN_COMMAND_BYTES) + BATCH_OVERHEAD_BYTES;
@@ -103,7 +106,9 @@ final class CommandQueue {
     }
 
     private void scheduleIfBelowLimit(Client client) {
-        if (!client.isReady && inFlightCountsByName.getOrDefault(client.name, 0) < clientInFlightLimit) {
+        if (!client.isReady
+                && client.submissions.getFirst().clockCheckNumber() <= clockCheckCount
+                && inFlightCountsByName.getOrDefault(client.name, 0) < clientInFlightLimit) {
             client.isReady = true;
             readyCommandCount += client.commandCount;
             clientsByTurn.add(client);
@@ -113,6 +118,16 @@ final class CommandQueue {
     private boolean isOverloading(Client client, long nowNanos) {
         return nowNanos - client.submissions.getFirst().arrivalNanos() > MAX_WAIT_NANOS
                 || (queuedBytes >= CAPACITY_BYTES && client.queuedBytes >= CAPACITY_BYTES / clientsByName.size());
+    }
+
+    long getClockCheckCount() {
+        return clockCheckCount;
+    }
+
+    /** Releases the batches that wait for one of the first {@code count} checks, and their clients' later batches. */
+    void setClockCheckCount(long count) {
+        clockCheckCount = count;
+        clientsByName.values().forEach(this::scheduleIfBelowLimit);
     }
 
     /** Sets the number of commands that fill one entry. */
@@ -166,7 +181,7 @@ final class CommandQueue {
     /** Removes every waiting batch. */
     List<Submission> takeAll() {
         clientInFlightLimit = Long.MAX_VALUE;
-        clientsByName.values().forEach(this::scheduleIfBelowLimit);
+        setClockCheckCount(Long.MAX_VALUE);
         return take(Integer.MAX_VALUE, Integer.MAX_VALUE);
     }
 

@@ -12,6 +12,7 @@ import java.util.stream.Stream;
 import org.gridmarket.core.InvalidInputException;
 import org.gridmarket.core.market.MarketShard;
 import org.gridmarket.core.order.Action;
+import org.gridmarket.core.time.ShardClock;
 import org.gridmarket.protocol.BatchSchedule;
 import org.gridmarket.protocol.CommandBatchReader;
 import org.gridmarket.protocol.control.DiskState;
@@ -24,7 +25,6 @@ import org.gridmarket.protocol.v1.log.RecoveryPlan;
 import org.gridmarket.protocol.v1.log.ScopedCommandBatch;
 import org.gridmarket.protocol.v1.log.StateHash;
 import org.gridmarket.shard.CommandQueue.Submission;
-import org.gridmarket.shard.clock.SuspensionDetector;
 import org.gridmarket.shard.clock.TimeSource;
 import org.gridmarket.shard.handoff.ShardHandoff;
 import org.jspecify.annotations.Nullable;
@@ -52,7 +52,6 @@ final class Sequencer {
 
     private final Environment environment;
     private final TimeSource time;
-    private final SuspensionDetector suspensions;
     private final ScheduledExecutorService scheduler;
     private final BatchingPolicy policy = new BatchingPolicy();
     private final MessageQueue messages = new MessageQueue(QUEUE_BYTES);
@@ -69,6 +68,9 @@ final class Sequencer {
     private long nextTickNanos;
     private long lastBatchNanos;
     private long retryNanos;
+    private long firstStampMillis = Long.MAX_VALUE;
+    private long startedClockCheckCount;
+    private long requiredClockCheckCount;
     private int inFlightEntryCount;
     private int inFlightCommandCount;
     private int inFlightOperationBatchCount;
@@ -110,6 +112,16 @@ final class Sequencer {
             return null;
         }
 
+        /** Returns the time that the monotonic clock is known to have missed. */
+        default long getSuspendedMillis() {
+            return 0;
+        }
+
+        /** Completes once {@link #getSuspendedMillis} includes every suspension between {@code sinceStampMillis} and the call. */
+        default CompletableFuture<?> measureSuspensions(long sinceStampMillis) {
+            return CompletableFuture.completedFuture(true);
+        }
+
         /** Appends the entry. The proposal is later either completed or failed. */
         void append(Proposal proposal);
     }
@@ -121,7 +133,6 @@ final class Sequencer {
         this.environment = environment;
         this.time = time;
         this.scheduler = scheduler;
-        suspensions = new SuspensionDetector(time);
     }
 
     /** Returns the real time since an entry of this sequencer got {@code stampMillis} as its monotonic stamp. */
@@ -130,7 +141,7 @@ final class Sequencer {
     }
 
     private long toStampMillis(long monotonicNanos) {
-        return monotonicNanos / TimeSource.NANOS_PER_MILLI + suspensions.getSuspendedMillis();
+        return monotonicNanos / TimeSource.NANOS_PER_MILLI + environment.getSuspendedMillis();
     }
 
     /** Proposes the term's first entry, which is a tick. */
@@ -151,10 +162,50 @@ final class Sequencer {
             BooleanSupplier tokenValidity,
             ScopedCommandBatch batch,
             int commandCount,
+            boolean namesQuote,
             CompletableFuture<BatchOutcome> outcome) {
         lastBatchNanos = time.getMonotonicNanos();
-        Submission submission = new Submission(clientName, tokenValidity, batch, commandCount, lastBatchNanos, outcome);
-        return recordOffer(!stopped && hasDiskSpace(batch) && commands.offer(submission));
+        long clockCheckNumber = namesQuote ? startedClockCheckCount + 1 : 0;
+        Submission submission = new Submission(
+                clientName, tokenValidity, batch, commandCount, lastBatchNanos, clockCheckNumber, outcome);
+        boolean admitted = !stopped && hasDiskSpace(batch) && commands.offer(submission);
+        if (admitted && clockCheckNumber > requiredClockCheckCount) {
+            if (requiredClockCheckCount == commands.getClockCheckCount()) {
+                scheduler.execute(this::startClockCheck);
+            }
+            requiredClockCheckCount = clockCheckNumber;
+        }
+        return recordOffer(admitted);
+    }
+
+    /** A suspension can stop all clocks of this machine, so only a peer can confirm a quote's age. One check runs at a time. */
+    @SuppressWarnings("FutureReturnValueIgnored") // The callback handles a failure.
+    private void startClockCheck() {
+        long sinceStampMillis;
+        synchronized (this) {
+            if (stopped) {
+                return;
+            }
+            startedClockCheckCount++;
+            long nowMillis = toStampMillis(time.getMonotonicNanos());
+            sinceStampMillis =
+                    Math.max(Math.min(firstStampMillis, nowMillis), nowMillis - ShardClock.MAX_QUOTE_AGE_MILLIS);
+        }
+        environment
+                .measureSuspensions(sinceStampMillis)
+                .whenComplete((result, failure) -> finishClockCheck(failure == null));
+    }
+
+    @SuppressWarnings("FutureReturnValueIgnored") // The task throws nothing.
+    private synchronized void finishClockCheck(boolean hasSucceeded) {
+        if (hasSucceeded) {
+            commands.setClockCheckCount(startedClockCheckCount);
+            requiredClockCheckCount = Math.max(requiredClockCheckCount, startedClockCheckCount);
+            scheduleNextEntry();
+        }
+        if (requiredClockCheckCount > commands.getClockCheckCount()) {
+            scheduler.schedule(this::startClockCheck, hasSucceeded ? 0 : RETRY_NANOS, TimeUnit.NANOSECONDS);
+        }
     }
 
     /** A refused order is a stored decision too, so the last of the disk is kept for cancels. */
@@ -230,7 +281,7 @@ final class Sequencer {
 
     synchronized void onApplied(Proposal proposal, EntryOutcome outcome) {
         long latencyNanos = time.getMonotonicNanos()
-                - (proposal.entry.getMonotonicMillis() - suspensions.getSuspendedMillis()) * TimeSource.NANOS_PER_MILLI
+                - (proposal.entry.getMonotonicMillis() - environment.getSuspendedMillis()) * TimeSource.NANOS_PER_MILLI
                 - outcome.commandNanos();
         policy.recordLatency(latencyNanos, latencyNanos - outcome.tickNanos() - outcome.priceRoundNanos());
         policy.recordPriceRoundCost(outcome.priceRoundNanos());
@@ -366,6 +417,7 @@ final class Sequencer {
                 .setMarketMillis(marketMillis)
                 .setMonotonicMillis(toStampMillis(nowNanos))
                 .addAllMessageBatches(messages.takeBatches(getMessageByteLimit()));
+        firstStampMillis = Math.min(firstStampMillis, entry.getMonotonicMillis());
         if (hasTick) {
             entry.setTick(true);
             nextTickNanos = nowNanos + policy.getTickIntervalNanos();

@@ -150,14 +150,17 @@ public final class ShardLeader {
      * Queues a batch, or returns false under overload. {@code outcome} completes on the apply thread, in the order of a
      * client's submissions, or fails if it is not known whether the batch will commit. It also fails
      * if {@code tokenValidity} is false when the batch leaves the queue.
+     *
+     * @param namesQuote whether the batch must wait until a peer's clock has shown that this machine was not suspended
      */
     public boolean offerCommands(
             String clientName,
             BooleanSupplier tokenValidity,
             ScopedCommandBatch batch,
             int commandCount,
+            boolean namesQuote,
             CompletableFuture<BatchOutcome> outcome) {
-        return sequencer.offerCommands(clientName, tokenValidity, batch, commandCount, outcome)
+        return sequencer.offerCommands(clientName, tokenValidity, batch, commandCount, namesQuote, outcome)
                 || failIfStopped(outcome);
     }
 
@@ -296,6 +299,20 @@ public final class ShardLeader {
                 node.clockExchange().pollPeers();
             }
             return node.clock().findMarketMillis();
+        }
+
+        @Override
+        public long getSuspendedMillis() {
+            return node.clockExchange().getSuspendedMillis();
+        }
+
+        @Override
+        public CompletableFuture<?> measureSuspensions(long sinceStampMillis) {
+            List<String> memberIds = replica.getResources().getMemberIds();
+            return node.clockExchange()
+                    .measureSuspensions(
+                            memberIds.isEmpty() ? node.routing().getReplicaNodeIds(replica.getShardId()) : memberIds,
+                            sinceStampMillis);
         }
 
         @Override

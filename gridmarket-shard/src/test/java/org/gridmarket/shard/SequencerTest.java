@@ -214,7 +214,7 @@ class SequencerTest {
         offerBatch("single", 1);
         offerBatch("herd", 2000);
         CompletableFuture<BatchOutcome> outcome = new CompletableFuture<>();
-        sequencer.offerCommands("herd", () -> true, ScopedCommandBatch.getDefaultInstance(), 1, outcome);
+        sequencer.offerCommands("herd", () -> true, ScopedCommandBatch.getDefaultInstance(), 1, false, outcome);
         runLoad(100, 0);
 
         sequencer.stop(new IllegalStateException("not the leader"));
@@ -369,7 +369,7 @@ class SequencerTest {
     @Test
     void failsQueuedBatchesWhenStopped() {
         CompletableFuture<BatchOutcome> outcome = new CompletableFuture<>();
-        sequencer.offerCommands("single", () -> true, ScopedCommandBatch.getDefaultInstance(), 1, outcome);
+        sequencer.offerCommands("single", () -> true, ScopedCommandBatch.getDefaultInstance(), 1, false, outcome);
 
         sequencer.stop(new IllegalStateException("not the leader"));
         runLoad(1000, 0);
@@ -410,7 +410,7 @@ class SequencerTest {
         CompletableFuture<BatchOutcome> outcome = new CompletableFuture<>();
         var unused = outcome.thenRun(
                 () -> maxLatencyMillis.merge(clientName, time.getMonotonicMillis() - sentMillis, Math::max));
-        if (!sequencer.offerCommands(clientName, () -> true, batch, commandCount, outcome)) {
+        if (!sequencer.offerCommands(clientName, () -> true, batch, commandCount, false, outcome)) {
             refusalCounts.merge(clientName, 1, Integer::sum);
         }
     }

@@ -123,7 +123,8 @@ final class TradeReceiver implements StreamObserver<TradeRequest>, TradeStream {
     private void submitBatch(ShardLeader shardLeader, SubmitBatch batch) {
         ScopedCommandBatch.Builder scopedBatch = getEmptyBatch().toBuilder().setCommands(batch.getCommands());
         batchListener.run();
-        int commandCount = new CommandBatchReader(batch.getCommands()).getCount();
+        CommandBatchReader reader = new CommandBatchReader(batch.getCommands());
+        int commandCount = reader.getCount();
         long batchId = batch.getBatchId();
         long idealSendNanos = shardLeader.getRounds().getLeaderArrivals().computeIdealSendNanos(batch.getSendNanos());
         long arrivalNanos = System.nanoTime();
@@ -141,7 +142,12 @@ final class TradeReceiver implements StreamObserver<TradeRequest>, TradeStream {
         if (!meter.admitBatch(commandCount)
                 || sender.isMemoryExhausted()
                 || !shardLeader.offerCommands(
-                        caller.name(), tokenValidity, scopedBatch.build(), commandCount, future)) {
+                        caller.name(),
+                        tokenValidity,
+                        scopedBatch.build(),
+                        commandCount,
+                        reader.hasQuoteVersion(),
+                        future)) {
             shardLeader.countRefusal(commandCount);
             meter.recordRefusals(commandCount);
             sender.addReply(new Reply(batchId, idealSendNanos, null));

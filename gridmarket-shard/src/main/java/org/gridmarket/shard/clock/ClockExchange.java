@@ -2,11 +2,15 @@ package org.gridmarket.shard.clock;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.gridmarket.protocol.v1.log.ClockReading;
 import org.gridmarket.replication.transport.ChannelType;
 import org.gridmarket.replication.transport.NodeTransport;
@@ -17,12 +21,15 @@ import org.slf4j.LoggerFactory;
 public final class ClockExchange {
     private static final Logger LOGGER = LoggerFactory.getLogger(ClockExchange.class);
     private static final Duration TIMEOUT = Duration.ofSeconds(5);
+    private static final Duration MEASUREMENT_TIMEOUT = Duration.ofSeconds(1);
 
     private final MarketClock clock;
     private final TimeSource time;
     private final NodeTransport transport;
     private final ClockTopology topology;
     private final BooleanSupplier isSoleReplica;
+    private final SuspensionDetector suspensions;
+    private final long processId = new SecureRandom().nextLong();
     private volatile long lastResponseMillis;
 
     /** Starts to answer the peers' requests. */
@@ -37,16 +44,22 @@ public final class ClockExchange {
         this.transport = transport;
         this.topology = topology;
         this.isSoleReplica = isSoleReplica;
+        suspensions = new SuspensionDetector(time);
         lastResponseMillis = time.getMonotonicMillis();
         transport.setRequestHandler(ChannelType.SHARD, (senderId, payload) -> {
             clock.observeRequest(ClockReading.parseFrom(payload));
-            return CompletableFuture.completedFuture(clock.createReading().toByteString());
+            return CompletableFuture.completedFuture(createReading());
         });
     }
 
-    /** Sends one request to each peer, without blocking. */
+    /** Sends one request to each of the clock's peers and to the other nodes of the cell, without blocking. */
     public void pollPeers() {
-        pollNodes(clock.selectPeers(topology, transport.getNodeId(), isSoleReplica));
+        String ownId = transport.getNodeId();
+        pollNodes(Stream.concat(
+                        clock.selectPeers(topology, ownId, isSoleReplica).stream(),
+                        topology.getCellNodeIds(ownId).stream().filter(id -> !id.equals(ownId)))
+                .distinct()
+                .toList());
     }
 
     /** Sends one request to each of {@code peerIds}, without blocking. */
@@ -54,15 +67,68 @@ public final class ClockExchange {
     public void pollNodes(List<String> peerIds) {
         for (String peerId : peerIds) {
             long sentMillis = time.getMonotonicMillis();
-            ByteString request = clock.createReading().toByteString();
             if (peerId.equals(transport.getNodeId())) {
-                receiveResponse(peerId, request, sentMillis);
+                receiveReading(peerId, clock.createReading(), sentMillis);
             } else {
-                transport
-                        .sendRequest(peerId, ChannelType.SHARD, request, TIMEOUT)
-                        .thenAccept(response -> receiveResponse(peerId, response, sentMillis));
+                requestReading(peerId, TIMEOUT)
+                        .thenAccept(response -> receiveReading(peerId, response.reading(), sentMillis));
             }
         }
+    }
+
+    /** Returns the time that this machine's monotonic clock is known to have missed. */
+    public long getSuspendedMillis() {
+        return suspensions.getSuspendedMillis();
+    }
+
+    /**
+     * Completes once {@link #getSuspendedMillis} includes every suspension between {@code sinceStampMillis} and the call. One of the
+     * {@code memberIds} suffices: if this machine was suspended while a majority ran, both others ran.
+     */
+    @SuppressWarnings("FutureReturnValueIgnored") // The result has the outcome.
+    public CompletableFuture<?> measureSuspensions(List<String> memberIds, long sinceStampMillis) {
+        CompletableFuture<Boolean> result = new CompletableFuture<>();
+        CompletableFuture<?>[] requests = memberIds.stream()
+                .filter(id -> !id.equals(transport.getNodeId()))
+                .map(id -> requestReading(id, MEASUREMENT_TIMEOUT)
+                        .thenApply(response ->
+                                response.comparedSinceMillis() <= sinceStampMillis && result.complete(true)))
+                .toArray(CompletableFuture<?>[]::new);
+        if (requests.length == 0) {
+            result.complete(true);
+        }
+        CompletableFuture.allOf(requests).whenComplete((ignored, failure) -> {
+            if (!result.isDone()) {
+                result.completeExceptionally(
+                        new IOException("none of " + memberIds + " has confirmed the monotonic clock", failure));
+            }
+        });
+        return result;
+    }
+
+    private record Response(ClockReading reading, long comparedSinceMillis) {}
+
+    private CompletableFuture<Response> requestReading(String peerId, Duration timeout) {
+        long sentStampMillis = suspensions.getStampMillis();
+        return transport
+                .sendRequest(peerId, ChannelType.SHARD, createReading(), timeout)
+                .thenApply(payload -> {
+                    try {
+                        ClockReading reading = ClockReading.parseFrom(payload);
+                        return new Response(reading, suspensions.observePeer(peerId, reading, sentStampMillis));
+                    } catch (InvalidProtocolBufferException exception) {
+                        LOGGER.warn("Node {} sent a malformed clock reading", peerId, exception);
+                        throw new UncheckedIOException(exception);
+                    }
+                });
+    }
+
+    private ByteString createReading() {
+        return clock.createReading().toBuilder()
+                .setMonotonicMillis(time.getMonotonicMillis())
+                .setProcessId(processId)
+                .build()
+                .toByteString();
     }
 
     /** Lets the node confirm its own clock, unless a peer has responded within {@link #TIMEOUT}, or still may. */
@@ -72,13 +138,9 @@ public final class ClockExchange {
         }
     }
 
-    private void receiveResponse(String peerId, ByteString response, long sentMillis) {
+    private void receiveReading(String peerId, ClockReading reading, long sentMillis) {
         lastResponseMillis = time.getMonotonicMillis();
-        try {
-            clock.observeResponse(peerId, ClockReading.parseFrom(response), time.getMonotonicMillis() - sentMillis);
-        } catch (InvalidProtocolBufferException exception) {
-            LOGGER.warn("Node {} sent a malformed clock reading", peerId, exception);
-        }
+        clock.observeResponse(peerId, reading, time.getMonotonicMillis() - sentMillis);
     }
 
     /**

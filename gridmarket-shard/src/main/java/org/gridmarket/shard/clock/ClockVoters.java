@@ -18,7 +18,7 @@ import java.util.stream.Stream;
 public record ClockVoters(String ownId, Map<String, String> votesByNodeId) {
     private static final int MIN_VOTE_COUNT = 3;
 
-    /** @param isSoleReplica whether a forced recovery has left the node without its cell, so that it compares with other cells */
+    /** Selects the voters of {@code ownId}. If a forced recovery has made it a sole replica, it also compares with other cells. */
     public static ClockVoters select(ClockTopology topology, String ownId, boolean isSoleReplica) {
         Set<String> nodeIds = new LinkedHashSet<>(topology.getCellNodeIds(ownId));
         if (isSoleReplica || nodeIds.size() < MIN_VOTE_COUNT) {

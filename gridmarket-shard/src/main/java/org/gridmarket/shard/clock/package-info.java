@@ -7,7 +7,7 @@
  *       slots
  *   <tr><td>Market time, simulated <td>{@code --clock-start}, plus {@code --clock-speed} times monotonic time, moved
  *       up to any peer that is ahead <td>The same
- *   <tr><td>Monotonic time <td>The leader's machine, plus up to 2 s for each forward step of its wall clock, which may
+ *   <tr><td>Monotonic time <td>The leader's machine, plus up to 2 s for each forward step of its wall clock or of a peer's monotonic clock, which may
  *       be a suspension <td>Ages quotes and summaries
  * </table>
  *
