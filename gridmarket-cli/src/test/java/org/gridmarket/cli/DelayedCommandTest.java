@@ -84,6 +84,37 @@ class DelayedCommandTest {
         assertThat(runDelayed(2, earlier, later)).contains("the change did not execute");
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            margin south-1 1 | margin south-1 3
+            limit south-1 --import-kw 0 --export-kw 0 | limit south-1 --import-kw 50
+            """)
+    void advisedRepeatOfALostCommandDoesNotFollowALaterOne(String earlier, String later) throws Exception {
+        HttpClient client = cluster.getClusterFile().createHttpClientBuilder().build();
+        HttpServer proxy = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+        proxy.createContext("/", exchange -> {
+            if (exchange.getRequestMethod().equals("GET")) {
+                forwardRequest(client, exchange);
+            }
+            exchange.close();
+        });
+        proxy.start();
+        String advice;
+        try {
+            advice = runCommand(
+                    writeClusterFile("http://127.0.0.1:" + proxy.getAddress().getPort()), 1, earlier);
+        } finally {
+            proxy.stop(0);
+        }
+        runCommand(clusterPath, 0, later);
+        Thread.sleep(ORDERING_INTERVAL_MILLIS);
+
+        String repeat = earlier + " "
+                + advice.substring(advice.indexOf("--idempotency-key")).strip();
+
+        assertThat(runCommand(clusterPath, 2, repeat)).contains("the change did not execute");
+    }
+
     @Test
     void delayedConfirmationDoesNotEndALaterSwitch() throws Exception {
         runCommand(clusterPath, 0, "add-market switched --parent north --import-kw 5 --export-kw 5");

@@ -13,10 +13,10 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.gridmarket.core.InputBounds;
 import org.gridmarket.core.InvalidInputException;
 import org.gridmarket.core.market.Operation;
 import org.gridmarket.core.network.Device;
-import org.gridmarket.protocol.OperationCodec;
 import org.gridmarket.protocol.v1.ApplyOperationsRequest;
 import org.gridmarket.protocol.v1.OperationServiceGrpc;
 
@@ -36,7 +36,9 @@ final class BulkEnrolment {
     /** One request of a dry run at a time writes these. */
     private long newCount;
 
+    private long executedCount;
     private long remainingQuota;
+    private final Map<String, Integer> newCountsByFeederId = new HashMap<>();
 
     private record Batch(int shardId, List<Integer> indexes) {}
 
@@ -56,9 +58,28 @@ final class BulkEnrolment {
             }
             devicesByFeederId.computeIfAbsent(feederId, id -> new ArrayList<>()).add(device);
         }
-        devicesByFeederId.forEach((feederId, ofFeeder) -> Lists.partition(ofFeeder, DEVICES_PER_REQUEST)
-                .forEach(part -> enrolments.add(new Operation.EnrolDevices(feederId, part))));
+        devicesByFeederId.forEach(this::addEnrolments);
         call = new OperationCall(routing, token, options, enrolments);
+    }
+
+    /** The dry run checks each enrolment alone, so a home must not span two. */
+    private void addEnrolments(String feederId, List<Device> devices) {
+        List<Device> part = new ArrayList<>();
+        for (List<Device> ofHome : devices.stream()
+                .collect(Collectors.groupingBy(Device::homeId, LinkedHashMap::new, Collectors.toList()))
+                .values()) {
+            InputBounds.checkRange(
+                    "device count of home '" + ofHome.get(0).homeId() + "'",
+                    ofHome.size(),
+                    1,
+                    InputBounds.MAX_DEVICES_PER_HOME);
+            if (part.size() + ofHome.size() > DEVICES_PER_REQUEST) {
+                enrolments.add(new Operation.EnrolDevices(feederId, part));
+                part = new ArrayList<>();
+            }
+            part.addAll(ofHome);
+        }
+        enrolments.add(new Operation.EnrolDevices(feederId, part));
     }
 
     /** Returns the number of devices whose ids are new. */
@@ -67,12 +88,14 @@ final class BulkEnrolment {
                 .thenCompose(resolved -> routing.callWithTable(token, this::checkDevices))
                 .thenCompose(batches ->
                         runInTurn(isDryRun ? List.of() : batches, batch -> call.applyByRoutingTable(batch.indexes())))
-                .thenApply(done -> newCount);
+                .thenApply(done -> executedCount + newCount);
     }
 
     private CompletableFuture<List<Batch>> checkDevices(RoutingTable table) {
         List<Batch> batches = splitIntoBatches(table);
         newCount = 0;
+        executedCount = 0;
+        newCountsByFeederId.clear();
         remainingQuota = Long.MAX_VALUE;
         return runInTurn(batches, this::checkBatch).thenApply(done -> {
             if (newCount > remainingQuota) {
@@ -88,8 +111,7 @@ final class BulkEnrolment {
         ApplyOperationsRequest request = ApplyOperationsRequest.newBuilder()
                 .setShardId(batch.shardId())
                 .setDryRun(true)
-                .addAllOperations(
-                        Lists.transform(batch.indexes(), index -> OperationCodec.encode(enrolments.get(index))))
+                .addAllOperations(Lists.transform(batch.indexes(), call::encodeOperation))
                 .build();
         return routing.callLeader(
                         batch.shardId(),
@@ -98,7 +120,14 @@ final class BulkEnrolment {
                     if (response.getMarketMoved()) {
                         throw new MarketMovedException("a feeder is moving from shard " + batch.shardId());
                     }
+                    response.getNewDeviceCountsMap()
+                            .forEach((feederId, count) -> InputBounds.checkRange(
+                                    "count of new devices on feeder '" + feederId + "'",
+                                    newCountsByFeederId.merge(feederId, count, Integer::sum),
+                                    0,
+                                    response.getRemainingDeviceCountsOrThrow(feederId)));
                     newCount += response.getNewDeviceCount();
+                    executedCount += response.getExecutedDeviceCount();
                     remainingQuota =
                             response.hasRemainingDeviceQuota() ? response.getRemainingDeviceQuota() : remainingQuota;
                 });

@@ -45,6 +45,7 @@ final class OperationCall {
     private final ChangeOrigin origin;
     private final ChangeHeader header;
     private final List<Operation> operations;
+    private boolean isLoad;
 
     /** Each operation's position among those of its market. With other content, a reused key then fails and skips nothing. */
     private final int[] marketPositions;
@@ -73,6 +74,11 @@ final class OperationCall {
 
     CompletableFuture<List<Operation.Publication>> applyByRoutingTable() {
         return applyByRoutingTable(listIndexes());
+    }
+
+    CompletableFuture<List<Operation.Publication>> applyAsLoad() {
+        isLoad = true;
+        return applyByRoutingTable();
     }
 
     /** Applies the operations at {@code indexes}. The parts of a call must keep the order of each market's operations. */
@@ -248,7 +254,7 @@ final class OperationCall {
         return batches;
     }
 
-    private OperationProto.Operation encodeOperation(int index) {
+    OperationProto.Operation encodeOperation(int index) {
         Operation operation = operations.get(index);
         OperationProto.Operation message = OperationCodec.encode(operation);
         ChangeHeader.Builder operationHeader = header.toBuilder().setIndex(marketPositions[index]);
@@ -273,6 +279,7 @@ final class OperationCall {
     private CompletableFuture<Integer> sendBatch(int shardId, Batch batch) {
         ApplyOperationsRequest request = ApplyOperationsRequest.newBuilder()
                 .setShardId(shardId)
+                .setIsLoad(isLoad)
                 .addAllOperations(batch.messages())
                 .build();
         InputBounds.checkRange(

@@ -35,6 +35,13 @@ public final class Operations {
         return publish(operations).thenAccept(outdated -> {});
     }
 
+    /** As {@link #applyAll}, for the markets and devices of a cluster's first load. It skips the markets that have opened. */
+    public CompletableFuture<Void> applyLoad(List<? extends Operation> operations) {
+        return new OperationCall(routing, token, options, operations)
+                .applyAsLoad()
+                .thenAccept(outdated -> {});
+    }
+
     /** As {@link #applyAll}, and returns the parts of base load and supply that a later issue has kept from being applied. */
     public CompletableFuture<List<Operation.Publication>> publish(List<? extends Operation> operations) {
         return new OperationCall(routing, token, options, operations).applyByRoutingTable();

@@ -46,10 +46,10 @@ public final class OperatorChanges {
         ChangeHeader header = completeHeader(ChangeHeaders.getCurrent());
         Change change = createChange(write, header);
         ControlView latest = proposer.commitChanges(view -> planChange(view, write, header, change, planner));
-        return new Execution(
-                latest,
-                Objects.requireNonNull(latest.readChangeLog().findExecution(change))
-                        .getVersion());
+        ChangeLog log = latest.readChangeLog();
+        ChangeLog.Entry execution = Objects.requireNonNullElseGet(
+                log.findExecution(change), () -> log.findEqualChange(change, header.getSeenVersion()));
+        return new Execution(latest, execution.getVersion());
     }
 
     /** Returns whether an earlier call with the present idempotency key has committed {@code write}. */
@@ -62,7 +62,8 @@ public final class OperatorChanges {
         long fingerprint =
                 Hashing.hashText(write.action() + TextFormat.printer().printToString(write.request()));
         long callId = ChangeHeaders.computeCallId(header.getCaller(), header.getIdempotencyKey());
-        return new Change(write.kind(), write.subjects(), callId, 0, fingerprint);
+        return new Change(write.kind(), write.subjects(), callId, 0, fingerprint)
+                .withOrigin("", ChangeHeaders.hasInternalKey(header));
     }
 
     /** Adds what the call lacks, so that this node's own retries neither repeat the change nor reverse a later one. */
@@ -105,6 +106,9 @@ public final class OperatorChanges {
                     .withDescription(
                             ChangeHeaders.describeConflict(header, write.describeSubjects(), view.getVersion()))
                     .asRuntimeException();
+        }
+        if (log.findEqualChange(change, header.getSeenVersion()) != null) {
+            return ControlChanges.NONE;
         }
         ControlChange.Builder planned = planner.apply(view).toBuilder().setBaseVersion(view.getVersion());
         ChangeRecord record = write.startRecord()

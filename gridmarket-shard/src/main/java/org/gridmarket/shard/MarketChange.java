@@ -10,6 +10,7 @@ import java.util.stream.Stream;
 import org.gridmarket.core.Units;
 import org.gridmarket.core.change.Change;
 import org.gridmarket.core.change.ChangeKind;
+import org.gridmarket.core.change.ChangeLog;
 import org.gridmarket.core.market.MarketShard;
 import org.gridmarket.core.market.Operation;
 import org.gridmarket.core.market.SettingQueries;
@@ -24,7 +25,7 @@ import org.gridmarket.protocol.v1.OperationProto.ChangeHeader;
 import org.jspecify.annotations.Nullable;
 
 /** An operation that overwrites a setting of a market, with the header of its call. */
-final class MarketChange {
+public final class MarketChange {
     private static final int MAX_PERIOD_SUBJECT_COUNT = 16;
 
     private final Operation.OnMarket operation;
@@ -37,7 +38,7 @@ final class MarketChange {
     private MarketChange(
             Operation.OnMarket operation,
             ChangeRecord.Action action,
-            long fingerprint,
+            ByteString bytes,
             ChangeHeader header,
             SettingQueries settings) {
         this.operation = applyHeader(operation, header, settings);
@@ -46,7 +47,9 @@ final class MarketChange {
         this.action = action;
         kind = getKind(action);
         long callId = ChangeHeaders.computeCallId(header.getCaller(), header.getIdempotencyKey());
-        change = new Change(kind, listSubjects(operation, settings), callId, header.getIndex(), fingerprint);
+        long fingerprint = OutputCollector.hashBytes(bytes.asReadOnlyByteBuffer());
+        change = new Change(kind, listSubjects(operation, settings), callId, header.getIndex(), fingerprint)
+                .withOrigin(header.getRequiredOwner(), ChangeHeaders.hasInternalKey(header));
     }
 
     /** Returns {@code operation} with the values of its header that the market and its history need. */
@@ -88,12 +91,16 @@ final class MarketChange {
         return settings.isOpen() ? SettingQueries.listDeviceIds(operation) : List.of();
     }
 
-    /** Returns null for an operation that only adds to the network or sets the parameters. */
-    static @Nullable MarketChange find(
-            Operation operation, long fingerprint, ChangeHeader header, ShardQueries queries) {
+    /**
+     * Returns null for an operation that only adds to the network or sets the parameters.
+     *
+     * @param bytes the encoding of {@code operation}, without a header
+     */
+    public static @Nullable MarketChange find(
+            Operation operation, ByteString bytes, ChangeHeader header, ShardQueries queries) {
         ChangeRecord.Action action = findAction(operation);
         return action != null && operation instanceof Operation.OnMarket onMarket
-                ? new MarketChange(onMarket, action, fingerprint, header, queries.getSettings(onMarket.marketId()))
+                ? new MarketChange(onMarket, action, bytes, header, queries.getSettings(onMarket.marketId()))
                 : null;
     }
 
@@ -126,8 +133,10 @@ final class MarketChange {
         return operation instanceof Operation.RemoveDevices ? ChangeRecord.Action.REMOVE_DEVICES : null;
     }
 
-    boolean isRepeat() {
-        return settings.getChangeLog().findExecution(change) != null;
+    /** Returns the result that {@link #execute} gave an earlier attempt of the call, or null if none has executed. */
+    public @Nullable List<Long> findFirstResult() {
+        ChangeLog.Entry execution = settings.getChangeLog().findExecution(change);
+        return execution == null ? null : execution.getResult(change);
     }
 
     /** Returns whether the change must not execute, and then sets the reason in {@code result}. */
@@ -139,11 +148,16 @@ final class MarketChange {
         Optional<ChangeKind> outdatedKind = findOutdatedKind();
         if (denial.isPresent()) {
             result.setForbidden(true).setError("token '" + header.getCaller() + "' " + denial.get());
+        } else if (!settings.isOpen() && changesLoadedValue()) {
+            result.setError("market '" + operation.marketId()
+                    + "' has not opened; first repeat the interrupted 'cluster load' or 'add-market'");
         } else if (outdatedKind.isPresent()) {
             String subject =
                     "the " + outdatedKind.get().name().toLowerCase(Locale.ROOT).replace('_', ' ')
                             + " settings of market '" + operation.marketId() + "'";
             result.setSuperseded(true).setError(ChangeHeaders.describeConflict(header, subject, settings.getVersion()));
+        } else if (hasEqualChange()) {
+            return false;
         } else if (operation instanceof Operation.RemoveLimit removal && !settings.hasLimit(removal.limitId())) {
             result.setNotFound(true).setError(removal.describeUnknownId());
         } else if (operation instanceof Operation.AddLimit limit && limit.replace() && !hasSeenVersion) {
@@ -166,6 +180,18 @@ final class MarketChange {
                             + ", or name the new parent with --to"));
         }
         return !result.getError().isEmpty();
+    }
+
+    /** Until a market opens, a repeated load writes its node and its devices again. */
+    private boolean changesLoadedValue() {
+        return operation instanceof Operation.ChangeDevice
+                || operation instanceof Operation.RemoveDevices
+                || operation instanceof Operation.NetworkChange;
+    }
+
+    private boolean hasEqualChange() {
+        return header.hasSeenVersion()
+                && settings.getChangeLog().findEqualChange(change, header.getSeenVersion()) != null;
     }
 
     /** Returns a kind of setting that the change overrides, and that has changed since the caller's version. */
@@ -194,24 +220,40 @@ final class MarketChange {
     private Optional<String> findOpenSwitchCaller() {
         return Lists.reverse(settings.getChangeLog().listEntries()).stream()
                 .map(ChangeRecords::decodeEntry)
-                .filter(record -> getKind(record.getAction()) == ChangeKind.SWITCH)
+                .filter(record -> getKind(record.getAction()) == ChangeKind.SWITCH
+                        && !record.getOldValue().equals(record.getNewValue()))
                 .findFirst()
                 .filter(record -> record.getAction() == ChangeRecord.Action.BEGIN_SWITCH)
                 .map(ChangeRecord::getCaller);
     }
 
-    List<Long> listOutdatedStarts() {
-        return operation instanceof Operation.Publication publication
-                ? settings.listOutdatedStarts(publication)
-                : List.of();
+    /**
+     * Applies and records the part of the change that has anything to write.
+     *
+     * @return for a publication the starts of its outdated periods, and for an enrolment the number of its new devices
+     */
+    List<Long> execute(MarketShard markets, OutputCollector output) {
+        settings.getChangeLog().checkKeyCount(change, markets.getQueries().getMarketMillis());
+        List<Long> result = List.of();
+        if (operation instanceof Operation.Publication publication) {
+            result = settings.listOutdatedStarts(publication);
+        } else if (operation instanceof Operation.EnrolDevices) {
+            result = List.of(settings.countNewDevices(operation));
+        }
+        // Without a subject, the record would conflict with every change of a device.
+        boolean hasNoDevice = kind == ChangeKind.DEVICE
+                && SettingQueries.listDeviceIds(operation).isEmpty();
+        Operation.OnMarket current = hasNoDevice || hasEqualChange() ? null : settings.removeOutdatedValues(operation);
+        if (current == null) {
+            markets.recordKey(operation.marketId(), change, result);
+        } else {
+            applyAndRecord(current, markets, result);
+            output.onOperation(current, encodeForHistory(current));
+        }
+        return result;
     }
 
-    Operation.@Nullable OnMarket removeOutdatedValues() {
-        return settings.removeOutdatedValues(operation);
-    }
-
-    /** Applies {@code current}, a result of {@link #removeOutdatedValues}. */
-    void applyAndRecord(Operation.OnMarket current, MarketShard markets) {
+    private void applyAndRecord(Operation.OnMarket current, MarketShard markets, List<Long> result) {
         Supplier<SettingValues> reader = settings.createValueReader(current);
         SettingValues oldValues = reader.get();
         long previousVersion = settings.getVersion();
@@ -232,10 +274,10 @@ final class MarketChange {
             record.setIssuedMillis(Math.min(publication.issuedMillis(), settings.getUploadMillis()));
         }
         markets.recordChange(
-                current.marketId(), change, previousVersion, record.build().toByteArray());
+                current.marketId(), change, previousVersion, record.build().toByteArray(), result);
     }
 
-    ByteString encodeForHistory(Operation.OnMarket current) {
+    private ByteString encodeForHistory(Operation.OnMarket current) {
         return OperationCodec.encode(current).toBuilder()
                 .setHeader(
                         ChangeHeader.newBuilder().setCaller(header.getCaller()).setReason(header.getReason()))

@@ -47,7 +47,9 @@ final class OperationExecutor {
                 Operation operation = OperationCodec.decode(OperationProto.Operation.parseFrom(bytes));
                 ChangeHeader header =
                         index < batch.getHeadersCount() ? batch.getHeaders(index) : ChangeHeader.getDefaultInstance();
-                executeOperation(operation, bytes, header, result);
+                if (!batch.getIsLoad() || !hasOpenMarket(operation)) {
+                    executeOperation(operation, bytes, header, result);
+                }
             } catch (InvalidInputException | InvalidProtocolBufferException exception) {
                 result.setError(String.valueOf(exception.getMessage()));
             }
@@ -59,37 +61,36 @@ final class OperationExecutor {
         return result.build();
     }
 
+    /** An open market has all that the load gives it, and operators may since have changed that. */
+    private boolean hasOpenMarket(Operation operation) {
+        return operation instanceof Operation.OnMarket onMarket
+                && markets.getQueries().hasMarket(onMarket.marketId())
+                && markets.getQueries().getSettings(onMarket.marketId()).isOpen();
+    }
+
     private void executeOperation(
             Operation operation, ByteString bytes, ChangeHeader header, ApplyOperationsResponse.Builder result) {
         if (operation instanceof Operation.OnMarket onMarket && handoff.hasDeparted(onMarket.marketId())) {
             result.setMarketMoved(true).setError("market '" + onMarket.marketId() + "' has left this shard");
             return;
         }
-        long fingerprint = OutputCollector.hashBytes(bytes.asReadOnlyByteBuffer());
-        MarketChange change = MarketChange.find(operation, fingerprint, header, markets.getQueries());
+        MarketChange change = MarketChange.find(operation, bytes, header, markets.getQueries());
         if (change == null) {
             markets.apply(operation);
             output.onOperation(operation, bytes);
-        } else {
-            executeChange(change, result);
-        }
-    }
-
-    private void executeChange(MarketChange change, ApplyOperationsResponse.Builder result) {
-        boolean isRepeat = change.isRepeat();
-        if (!isRepeat && change.reportRefusal(result)) {
             return;
         }
-        List<Long> outdatedStartsMillis = change.listOutdatedStarts();
-        Operation.OnMarket current = isRepeat ? null : change.removeOutdatedValues();
-        if (current != null) {
-            change.applyAndRecord(current, markets);
-            output.onOperation(current, change.encodeForHistory(current));
+        List<Long> numbers = change.findFirstResult();
+        if (numbers == null) {
+            if (change.reportRefusal(result)) {
+                return;
+            }
+            numbers = change.execute(markets, output);
         }
-        if (!outdatedStartsMillis.isEmpty()) {
+        if (operation instanceof Operation.Publication && !numbers.isEmpty()) {
             result.addOutdatedBuilder()
                     .setOperationIndex(result.getAppliedCount())
-                    .addAllStartsMillis(outdatedStartsMillis);
+                    .addAllStartsMillis(numbers);
         }
     }
 
@@ -118,7 +119,8 @@ final class OperationExecutor {
                     marketId,
                     new Change(ChangeKind.RECOVERY, List.of(), Change.NO_CALL_ID, 0, 0),
                     markets.getQueries().getSettings(marketId).getVersion(),
-                    record.toByteArray());
+                    record.toByteArray(),
+                    List.of());
         }
     }
 }

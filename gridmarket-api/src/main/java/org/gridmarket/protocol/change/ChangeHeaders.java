@@ -11,6 +11,7 @@ import java.util.OptionalLong;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import java.util.regex.Pattern;
 import org.gridmarket.core.Hashing;
 import org.gridmarket.core.InputBounds;
 import org.gridmarket.core.InvalidInputException;
@@ -28,6 +29,8 @@ public final class ChangeHeaders implements ServerInterceptor {
             "the change did not execute: the node stalled, and cannot tell whether another"
                     + " change of the same value came later; read the present value, and repeat the call if it is still needed";
 
+    private static final String INTERNAL_KEY_PREFIX = "gridmarket-retry-";
+    private static final Pattern INTERNAL_KEY = Pattern.compile(INTERNAL_KEY_PREFIX + "[0-9a-f-]{36}");
     private static final int MAX_REASON_BYTES = 512;
     private static final Context.Key<byte[]> CONTEXT_KEY = Context.key("gridmarket-change-header");
 
@@ -83,8 +86,14 @@ public final class ChangeHeaders implements ServerInterceptor {
                 .build();
     }
 
+    /** Returns a key for a program's own retries of one call, which no later call repeats. */
     public static String generateKey() {
-        return UUID.randomUUID().toString();
+        return INTERNAL_KEY_PREFIX + UUID.randomUUID();
+    }
+
+    /** Returns whether {@link #generateKey} made the key of {@code header}. */
+    public static boolean hasInternalKey(ChangeHeader header) {
+        return INTERNAL_KEY.matcher(header.getIdempotencyKey()).matches();
     }
 
     /** Returns the hash that identifies a call, or 0 if {@code idempotencyKey} is empty. The keys of different tokens are independent. */

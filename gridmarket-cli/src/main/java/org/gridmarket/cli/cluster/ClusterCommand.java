@@ -18,6 +18,7 @@ import org.gridmarket.core.InvalidInputException;
 import org.gridmarket.core.view.MarketOverview;
 import org.gridmarket.protocol.control.ClusterStatus;
 import org.gridmarket.protocol.control.DiskState;
+import org.gridmarket.protocol.control.Load.Phase;
 import org.gridmarket.protocol.control.MemoryState;
 import org.gridmarket.scenario.Scenario;
 import org.gridmarket.server.launcher.ClusterDirectory;
@@ -198,6 +199,7 @@ public final class ClusterCommand {
                 ClusterStatus status = Futures.await(ClusterMonitor.requestStatus(client));
                 StatusTable.printStatus(output, status);
                 return ClusterMonitor.listProblems(status).isEmpty()
+                        && status.getLoad().getPhase() != Phase.LOADING
                         && status.getNodesList().stream()
                                 .allMatch(node -> node.getDiskState() == DiskState.DISK_OK
                                         && node.getMemoryState() == MemoryState.MEMORY_OK);

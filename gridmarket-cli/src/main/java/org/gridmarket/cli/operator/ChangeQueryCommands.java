@@ -38,8 +38,8 @@ public final class ChangeQueryCommands {
             footer = """
 
             The record keeps at least the last 16 changes of each kind, and about 250 of a market's limits, 80 of \
-            its margin and 500 of tokens. Idempotency keys and versions are recognized for as long as the record \
-            reaches back to them. Measurements are not recorded.""")
+            its margin and 500 of tokens. A version is accepted for as long as the record reaches back to it, \
+            and an idempotency key is recognized for at least 24 hours. Measurements are not recorded.""")
     public static final class ListChanges extends ApiCommand {
         /** Enough for both directions of a limit. */
         private static final int MAX_ELEMENT_COUNT = 2;

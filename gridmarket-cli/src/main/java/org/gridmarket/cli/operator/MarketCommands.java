@@ -69,9 +69,12 @@ public final class MarketCommands {
                 return printResponse(api.get(path));
             }
             // A limit within the rating lifts nothing, and --replace needs a version that the operator has seen.
-            Long version = aboveRating != null && replace == null
-                    ? Long.valueOf(readMarketVersion(api, marketId))
-                    : seenVersion;
+            Long version = seenVersion;
+            if (replace == null) {
+                version = aboveRating != null
+                        ? Long.valueOf(readMarketVersion(api, marketId))
+                        : readVersionForRepeat(api, marketId);
+            }
             JsonNode response = sendChange(api, "POST", path, body, version);
             if (!response.path("lowerLimitIds").isEmpty()) {
                 printWarning("the lower limits " + response.path("lowerLimitIds")

@@ -198,8 +198,14 @@ public final class MarketShard {
      * @param previousVersion the market's version before the operation
      * @param description see {@link ChangeLog.Entry}
      */
-    public void recordChange(String marketId, Change change, long previousVersion, byte[] description) {
-        operationHandler.recordChange(marketId, change, previousVersion, description);
+    public void recordChange(
+            String marketId, Change change, long previousVersion, byte[] description, List<Long> result) {
+        operationHandler.recordChange(marketId, change, previousVersion, description, result);
+    }
+
+    /** See {@link ChangeLog#addKey}. */
+    public void recordKey(String marketId, Change change, List<Long> result) {
+        operationHandler.recordKey(marketId, change, result);
     }
 
     /** Receives messages from other shards and passes signals down. A message for an absent market is dropped. */

@@ -4,6 +4,7 @@ import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
+import java.util.function.BiConsumer;
 import org.gridmarket.core.InvalidInputException;
 import org.gridmarket.core.Units;
 import org.gridmarket.core.allowance.Capacity;
@@ -140,15 +141,27 @@ final class OperationHandler {
     }
 
     /** See {@link MarketShard#recordChange}. */
-    void recordChange(String marketId, Change change, long previousVersion, byte[] description) {
+    void recordChange(String marketId, Change change, long previousVersion, byte[] description, List<Long> result) {
+        updateChangeLog(marketId, (log, capacity) -> {
+            capacity.raiseVersion(previousVersion + 1);
+            log.addEntry(new ChangeLog.Entry(
+                    change, capacity.getRequestedVersion(), context.clock.getMarketMillis(), description, result));
+        });
+    }
+
+    void recordKey(String marketId, Change change, List<Long> result) {
+        updateChangeLog(
+                marketId,
+                (log, capacity) ->
+                        log.addKey(change, capacity.getRequestedVersion(), context.clock.getMarketMillis(), result));
+    }
+
+    private void updateChangeLog(String marketId, BiConsumer<ChangeLog, Capacity> update) {
         Market market = markets.get(marketId);
         market.saveForSnapshot();
-        Capacity capacity = market.getAllowanceState().getCapacity();
-        capacity.raiseVersion(previousVersion + 1);
         ChangeLog log = market.getOperatorState().getChangeLog();
         long oldBytes = log.getAllocatedBytes();
-        log.addEntry(new ChangeLog.Entry(
-                change, capacity.getRequestedVersion(), context.clock.getMarketMillis(), description));
+        update.accept(log, market.getAllowanceState().getCapacity());
         context.admittedForecastBytes += Math.max(0, log.getAllocatedBytes() - oldBytes);
     }
 

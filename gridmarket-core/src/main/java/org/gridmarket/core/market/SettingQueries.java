@@ -11,7 +11,9 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
+import org.gridmarket.core.InputBounds;
 import org.gridmarket.core.allowance.Capacity;
+import org.gridmarket.core.book.Feeder;
 import org.gridmarket.core.change.ChangeLog;
 import org.gridmarket.core.network.BaseLoad;
 import org.gridmarket.core.network.Device;
@@ -183,6 +185,19 @@ public final class SettingQueries {
             return List.of(change.deviceId());
         }
         return operation instanceof Operation.RemoveDevices removal ? removal.deviceIds() : List.of();
+    }
+
+    public long countNewDevices(Operation operation) {
+        return listDeviceIds(operation).stream()
+                .filter(deviceId -> deviceIndex.find(deviceId) == DeviceIndex.ABSENT)
+                .count();
+    }
+
+    /** Returns how many more devices the market can hold. Removed devices count too. */
+    public int getRemainingDeviceCount() {
+        return market.getAllocator() instanceof Feeder feeder
+                ? InputBounds.MAX_DEVICES_PER_FEEDER - feeder.getDevices().getDeviceCount()
+                : 0;
     }
 
     /** Returns a known device of {@code operation} whose owner, once no transfer is pending, is not {@code aggregatorId}. */

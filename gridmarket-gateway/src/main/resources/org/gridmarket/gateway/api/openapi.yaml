@@ -840,7 +840,7 @@ components:
     IdempotencyKey:
       name: Idempotency-Key
       in: header
-      description: A repeat of the same token's call with this key does not execute again while the key is retained, which is for at least the last 16 changes of its kind.
+      description: A repeat of the same token's call with this key gets the first result, and does not execute again, for at least 24 hours.
       schema: {type: string, maxLength: 128}
     IfMatch:
       name: If-Match

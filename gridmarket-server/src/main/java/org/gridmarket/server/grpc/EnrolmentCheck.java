@@ -2,6 +2,7 @@ package org.gridmarket.server.grpc;
 
 import io.grpc.Status;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.gridmarket.core.InvalidInputException;
@@ -10,10 +11,13 @@ import org.gridmarket.core.market.ShardQueries;
 import org.gridmarket.core.view.DeviceDetail;
 import org.gridmarket.protocol.OperationCodec;
 import org.gridmarket.protocol.access.Caller;
+import org.gridmarket.protocol.change.ChangeHeaders;
 import org.gridmarket.protocol.control.DeviceSearch;
 import org.gridmarket.protocol.v1.ApplyOperationsResponse;
 import org.gridmarket.protocol.v1.OperationProto;
+import org.gridmarket.shard.MarketChange;
 import org.gridmarket.shard.ShardLeader;
+import org.jspecify.annotations.Nullable;
 
 /** Checks the enrolments of one request against the other shards and against the caller's quota, before they enter the log. */
 record EnrolmentCheck(ShardLeader leader, Caller caller, List<OperationProto.Operation> operations) {
@@ -72,16 +76,40 @@ record EnrolmentCheck(ShardLeader leader, Caller caller, List<OperationProto.Ope
             if (leader.getState().query(view -> view.handoff().hasDeparted(enrolment.marketId()))) {
                 return response.setMarketMoved(true).build();
             }
+            List<Long> firstResult =
+                    leader.getState().query(view -> findFirstResult(view.queries(), enrolment, message));
+            if (firstResult != null) {
+                firstResult.forEach(
+                        count -> response.setExecutedDeviceCount(response.getExecutedDeviceCount() + count));
+                continue;
+            }
             findDuplicate(message, locations).ifPresent(error -> {
                 throw new InvalidInputException(error);
             });
             int newCount = leader.getState().query(view -> countNewDevices(view.queries(), enrolment));
-            response.setNewDeviceCount(response.getNewDeviceCount() + newCount);
+            String feederId = enrolment.marketId();
+            response.setNewDeviceCount(response.getNewDeviceCount() + newCount)
+                    .putNewDeviceCounts(feederId, response.getNewDeviceCountsOrDefault(feederId, 0) + newCount)
+                    .putRemainingDeviceCounts(
+                            feederId,
+                            leader.getState()
+                                    .query(view ->
+                                            view.queries().getSettings(feederId).getRemainingDeviceCount()));
         }
         if (!getAggregatorId().isEmpty()) {
             response.setRemainingDeviceQuota(computeRemainingQuota(locations));
         }
         return response.build();
+    }
+
+    private @Nullable List<Long> findFirstResult(
+            ShardQueries queries, Operation.EnrolDevices enrolment, OperationProto.Operation message) {
+        return Objects.requireNonNull(MarketChange.find(
+                        enrolment,
+                        message.toBuilder().clearHeader().build().toByteString(),
+                        ChangeHeaders.addCaller(message.getHeader(), caller),
+                        queries))
+                .findFirstResult();
     }
 
     private int countNewDevices(ShardQueries queries, Operation.EnrolDevices enrolment) {

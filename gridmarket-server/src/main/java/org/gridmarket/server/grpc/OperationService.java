@@ -67,12 +67,13 @@ final class OperationService extends OperationServiceGrpc.OperationServiceImplBa
                     .thenComposeAsync(operations -> liftGuard.checkOperations(leader, operations), liftExecutor)
                     .thenCompose(confirmed -> guard.runExclusively(
                             enrolments.createSearch(),
+                            request.getIsLoad(),
                             locations -> CompletableFuture.completedFuture(request.getOperationsList())
                                     .thenComposeAsync(
                                             operations -> request.getDryRun()
                                                     ? CompletableFuture.completedFuture(enrolments.runDry(locations))
                                                     : applyUpToDuplicate(
-                                                            leader, caller, operations, enrolments, locations),
+                                                            leader, caller, request, enrolments, locations),
                                             executor)));
         });
     }
@@ -80,11 +81,12 @@ final class OperationService extends OperationServiceGrpc.OperationServiceImplBa
     private CompletableFuture<ApplyOperationsResponse> applyUpToDuplicate(
             ShardLeader leader,
             Caller caller,
-            List<OperationProto.Operation> operations,
+            ApplyOperationsRequest request,
             EnrolmentCheck enrolments,
             EnrolmentGuard.Locations locations) {
+        List<OperationProto.Operation> operations = request.getOperationsList();
         enrolments.checkQuota(locations);
-        OperationBatch.Builder batch = OperationBatch.newBuilder();
+        OperationBatch.Builder batch = OperationBatch.newBuilder().setIsLoad(request.getIsLoad());
         MemoryAdmission admission = new MemoryAdmission(leader, host, operations);
         OperationBudget budget = new OperationBudget(leader.getState().getParameters());
         for (OperationProto.Operation operation : operations) {

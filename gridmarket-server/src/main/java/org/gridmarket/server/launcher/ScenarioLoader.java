@@ -308,7 +308,7 @@ public final class ScenarioLoader {
 
         private void sendBatch() {
             Futures.await(previousBatch);
-            previousBatch = operations.applyAll(batch);
+            previousBatch = operations.applyLoad(batch);
             batch.clear();
             rowCount = 0;
         }

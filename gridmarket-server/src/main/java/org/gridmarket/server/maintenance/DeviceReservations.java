@@ -12,6 +12,7 @@ import java.util.concurrent.Executor;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.gridmarket.control.ControlView;
+import org.gridmarket.core.InvalidInputException;
 import org.gridmarket.core.view.DeviceDetail;
 import org.gridmarket.protocol.control.DeviceSearch;
 import org.gridmarket.protocol.control.Load;
@@ -50,12 +51,19 @@ final class DeviceReservations implements EnrolmentGuard {
 
     @Override
     public CompletableFuture<ApplyOperationsResponse> runExclusively(
-            DeviceSearch search, Function<Locations, CompletableFuture<ApplyOperationsResponse>> enrolment) {
+            DeviceSearch search,
+            boolean isLoad,
+            Function<Locations, CompletableFuture<ApplyOperationsResponse>> enrolment) {
         ControlView view = views.get();
-        // A load has checked its whole device list, and would cost a lookup for each device on each shard.
-        if (search.getDeviceIdsCount() == 0
-                || (view.getState().getLoad().getPhase() != Load.Phase.LOADED
-                        && search.getAggregatorId().isEmpty())) {
+        if (search.getDeviceIdsCount() == 0) {
+            return enrolment.apply(Locations.NONE);
+        }
+        if (view.getState().getLoad().getPhase() != Load.Phase.LOADED) {
+            if (!isLoad || !search.getAggregatorId().isEmpty()) {
+                throw new InvalidInputException(
+                        "no device can be enrolled before the cluster's load has finished; repeat 'cluster load'");
+            }
+            // A load has checked its whole device list, and would cost a lookup for each device on each shard.
             return enrolment.apply(Locations.NONE);
         }
         List<Reservation> reserved = listReservations(search);

@@ -2,6 +2,7 @@ package org.gridmarket.server.launcher;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.gridmarket.shard.ShardCluster.awaitCondition;
 
 import io.grpc.CallOptions;
 import io.grpc.Channel;
@@ -305,6 +306,18 @@ class ChangeOrderTest {
             // Each creation occupies the node's executor until its announcement to the silent peer times out.
             List<CompletableFuture<?>> creations =
                     List.of(createToken(client, "node-1", "first"), createToken(client, "node-1", "second"));
+            // Calls can reach the executor in any order, so the read starts once a creation has committed.
+            ListChangesRequest changes =
+                    ListChangesRequest.newBuilder().setMaxCount(10).build();
+            awaitCondition()
+                    .pollInterval(Duration.ofMillis(10))
+                    .until(
+                            () -> client
+                                    .callNode("node-2", ControlGrpc.getListChangesMethod(), changes)
+                                    .join()
+                                    .getChangesList()
+                                    .stream()
+                                    .anyMatch(change -> change.getAction() == ChangeRecord.Action.CREATE_TOKEN));
             CompletableFuture<ChangeResponse> read =
                     client.callNode("node-1", ControlGrpc.getGetVersionMethod(), request);
             Thread.sleep(2 * ORDERING_INTERVAL.toMillis());
@@ -312,8 +325,6 @@ class ChangeOrderTest {
             createToken(client, "node-2", "later").join();
             creations.forEach(CompletableFuture::join);
 
-            ListChangesRequest changes =
-                    ListChangesRequest.newBuilder().setMaxCount(10).build();
             assertThat(client.callNode("node-2", ControlGrpc.getListChangesMethod(), changes)
                             .join()
                             .getChangesList())
