@@ -197,7 +197,10 @@ public final class AllowanceState {
 
     /** Returns whether base load may overload this market, at {@code exposure}, or an ancestor. Then no fill may rise. */
     public boolean isOverloaded(int row, long exposure) {
-        return isAncestorOverloaded(row) || !capacity.isKnown(row) || capacity.getWatts(row) < Math.min(0, exposure);
+        return isAncestorOverloaded(row)
+                || !capacity.isKnown(row)
+                || capacity.getWatts(row) < Math.min(0, exposure)
+                || (capacity.getWatts(row) < 0 && capacity.getWatts(Horizon.toOppositeRow(row)) < 0);
     }
 
     /** Tells an overloaded ancestor whether {@code row} is {@linkplain Allocator#isDrained drained}. */
@@ -275,6 +278,21 @@ public final class AllowanceState {
      */
     public long getUnwindLimit(int row, boolean drained) {
         return capByAllowance(row, drained ? Math.max(0, capacity.getWatts(row)) : capacity.getWatts(row));
+    }
+
+    /** Returns the limit that grants for a waiting curtailment can give {@link #getUnwindLimit}. */
+    public long getGrantableLimit(int row, boolean drained) {
+        long watts = capacity.getWatts(row);
+        if (isTargetMandatory(row)) {
+            watts = Math.min(watts, mustCurtailBelowZero(row) ? getTarget(row) : Math.max(0, getTarget(row)));
+        }
+        watts = drained ? Math.max(0, watts) : watts;
+        return canGetGrant(row) ? watts : Math.min(watts, getAllowance(row));
+    }
+
+    /** Returns false if a floor above the allowance of {@code row} depends on an unreachable market. */
+    public boolean canGetGrant(int row) {
+        return isRoot() || (link.isFresh() && (rows.get(row, Row.TERMS) & Signal.GRANT_STALLED) == 0);
     }
 
     private long capByAllowance(int row, long watts) {

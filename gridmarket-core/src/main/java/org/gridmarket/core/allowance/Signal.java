@@ -52,6 +52,9 @@ public final class Signal {
     /** The flag in {@link #TERMS} that says the same of the {@link Summary#UNSTARTED} demand. */
     public static final int UNSTARTED_ONLY = 1 << 15;
 
+    /** The flag in {@link #TERMS} that says that only an unreachable market could free the grant for which the child's floor waits. */
+    public static final int GRANT_STALLED = 1 << 7;
+
     private static final int OPEN = 1;
 
     private Signal() {}
@@ -73,7 +76,7 @@ public final class Signal {
     }
 
     static int getRentLevel(int terms) {
-        return (terms >> 4) & 0xF;
+        return (terms >> 4) & 7;
     }
 
     static int getOpenLevelCount(int terms) {

@@ -233,7 +233,8 @@ final class Book {
     /** Returns whether base load overloads this feeder or an ancestor, so that no fill may rise even against an opposite one. */
     boolean isOverloaded(int row) {
         return allowanceState.isOverloaded(row, positions.getWatts(row))
-                || partSlotLimits.getCapacityWatts(row) < Math.min(0, positions.getWatts(row));
+                || partSlotLimits.getCapacityWatts(row) < Math.min(0, positions.getWatts(row))
+                || partSlotLimits.isOffsetInfeasible(row, horizon.getTradingSecond(), Long.MAX_VALUE);
     }
 
     long computeLowestFloor(int row) {

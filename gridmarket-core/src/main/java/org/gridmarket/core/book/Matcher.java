@@ -478,7 +478,11 @@ final class Matcher {
             return unusedWatts;
         }
         long start = segments.getStart(segment);
-        long capacityWatts = book.partSlotLimits.getCapacityWatts(row, start, start + segments.getSeconds(segment));
+        long end = start + segments.getSeconds(segment);
+        if (book.partSlotLimits.isOffsetInfeasible(row, start, end)) {
+            return 0;
+        }
+        long capacityWatts = book.partSlotLimits.getCapacityWatts(row, start, end);
         long headroom = capacityWatts - book.positions.getFloor(row) + getSharedWatts(segment);
         return (int) Math.min(unusedWatts, Math.max(0, headroom));
     }

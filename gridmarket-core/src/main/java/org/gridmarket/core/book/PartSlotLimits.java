@@ -3,6 +3,7 @@ package org.gridmarket.core.book;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.List;
+import org.gridmarket.core.allowance.Capacity;
 import org.gridmarket.core.allowance.PartSlotLimit;
 import org.gridmarket.core.order.Schedule;
 import org.gridmarket.core.time.Horizon;
@@ -40,6 +41,16 @@ final class PartSlotLimits {
     /** Does the same for the rest of the slot. */
     long getCapacityWatts(int row) {
         return getCapacityWatts(row, book.horizon.getTradingSecond(), Long.MAX_VALUE);
+    }
+
+    /** Applies {@link Positions#isOffsetInfeasible} to the lowest capacities in {@code [startSecond, endSecond)}. */
+    boolean isOffsetInfeasible(int row, long startSecond, long endSecond) {
+        int oppositeRow = Horizon.toOppositeRow(row);
+        Capacity capacity = book.allowanceState.getCapacity();
+        return book.positions.isOffsetInfeasible(
+                row,
+                Math.min(capacity.getWatts(row), getCapacityWatts(row, startSecond, endSecond)),
+                Math.min(capacity.getWatts(oppositeRow), getCapacityWatts(oppositeRow, startSecond, endSecond)));
     }
 
     /** Returns the most by which the flow of {@code row} exceeds a limit, or 0. */

@@ -47,6 +47,11 @@ final class Positions {
         return sumSoldWatts(oppositeRow) - getWatts(oppositeRow);
     }
 
+    /** Returns whether opposite fills offset {@code row}, but must all go because the slot's two capacities exclude each other. */
+    boolean isOffsetInfeasible(int row, long capacityWatts, long oppositeCapacityWatts) {
+        return capacityWatts + oppositeCapacityWatts < 0 && getReliefWatts(Horizon.toOppositeRow(row)) > 0;
+    }
+
     boolean isEmpty(int row) {
         return sumSoldWatts(row) == 0;
     }

@@ -7,6 +7,7 @@ import java.util.Collections;
 import java.util.List;
 import org.gridmarket.core.IntegerMath;
 import org.gridmarket.core.allowance.AllowanceState;
+import org.gridmarket.core.allowance.Capacity;
 import org.gridmarket.core.allowance.Row;
 import org.gridmarket.core.network.Direction;
 import org.gridmarket.core.order.OrderTable;
@@ -358,6 +359,10 @@ final class SlotAvailability {
     private int countOpenLevels(int row, long tradingLimit, long floor) {
         int minWatts = getMinOpenWatts(Horizon.toSlot(row));
         if (tradingLimit - floor < minWatts || !allowanceState.isOpen(row) || allowanceState.isHeld()) {
+            return 0;
+        }
+        Capacity capacity = allowanceState.getCapacity();
+        if (positions.isOffsetInfeasible(row, capacity.getWatts(row), capacity.getWatts(Horizon.toOppositeRow(row)))) {
             return 0;
         }
         int count = allowanceState.getOpenLevelCount(row);

@@ -25,6 +25,10 @@ final class WorkBudget {
         return remainingUnits < 0;
     }
 
+    long getRemainingUnits() {
+        return remainingUnits;
+    }
+
     void consume(int units) {
         remainingUnits -= units;
     }

@@ -13,8 +13,8 @@
  *       round, down to 1 Wh.
  *   <li>A pending release precedes every queued order. Opposite orders and releases on one feeder execute together.
  *   <li>A fill that is offset on its own feeder is curtailed at its level as far as that feeder holds opposite
- *       headroom. While a lower level's curtailment waits for pledged headroom, a part-slot fill is curtailed in its
- *       place only if the feeder is cut off, or after 3 s.
+ *       headroom. While a lower level's curtailment waits for headroom, a part-slot fill is curtailed in its place
+ *       only if a limit or an unreachable market withholds that headroom.
  *   <li>A feeder's own limit curtails only the fills that overlap it, and what they lose outside its period is booked
  *       again.
  * </ul>

@@ -216,6 +216,23 @@ final class Child {
         return getSummary(row, Summary.FLOOR) > getAllowance(row);
     }
 
+    /** Returns whether a reachable child's floor lacks a grant that no mandatory target has denied. */
+    boolean awaitsGrant(int row) {
+        return link.isFresh() && getGrantableFloor(row) > getAllowance(row);
+    }
+
+    /** Returns whether a release in {@code row} may have to wait for an unreachable market. */
+    boolean dependsOnUnreachableMarket(int row) {
+        return !link.isFresh()
+                || link.getSupplyReport().cutOffShare() > 0
+                || (link.getOutgoing(Horizon.toOppositeRow(row), Signal.TERMS) & Signal.GRANT_STALLED) != 0;
+    }
+
+    /** The next {@link #setTerms} clears it. */
+    void signalStalledGrant(int row) {
+        link.setOutgoing(row, Signal.TERMS, link.getOutgoing(row, Signal.TERMS) | Signal.GRANT_STALLED);
+    }
+
     void addQueueTo(RankHistogram histogram, int row) {
         if (hasQueue(row)) {
             for (int band = 0; band < Summary.BAND_COUNT; band++) {

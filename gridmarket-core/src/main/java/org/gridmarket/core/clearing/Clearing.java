@@ -467,6 +467,10 @@ public final class Clearing implements Allocator {
         } else if (!relief.hasOpenRound(Horizon.toOppositeRow(row)) && !schedule.needsClearing(row)) {
             pledges.updateSelection(row, allowanceState.getBudget(Horizon.toOppositeRow(row)));
         }
+        // No row's input shows when a market that a grant depends on is cut off.
+        if (allowanceState.isOpen(row) && !schedule.needsClearing(row) && escrow.signalStalledGrants(row)) {
+            invalidate(row);
+        }
     }
 
     @Override

@@ -78,6 +78,35 @@ final class Escrow {
         grantUpTo(row, true, safeLimit, safeLimit);
     }
 
+    /** Tells the children whose curtailments wait for a grant if none will come. It must follow the grants, and returns whether any waits. */
+    boolean signalStalledGrants(int row) {
+        if (sums.get(row, Summary.REQUIRED) == 0
+                || Arrays.stream(children).noneMatch(child -> child.awaitsGrant(row))) {
+            return false;
+        }
+        // With pledges in both rows, the curtailments of two reachable children can wait for each other.
+        if (rebuild.canSelectRow(row) || (dependsOnUnreachableMarket(row) && !expectsHeadroom(row))) {
+            Arrays.stream(children)
+                    .filter(child -> child.awaitsGrant(row))
+                    .forEach(child -> child.signalStalledGrant(row));
+        }
+        return true;
+    }
+
+    private boolean dependsOnUnreachableMarket(int row) {
+        return !allowanceState.canGetGrant(row)
+                || Arrays.stream(children).anyMatch(child -> child.dependsOnUnreachableMarket(row));
+    }
+
+    /** Returns whether the parent's grant or a reachable child's release is still to come. */
+    private boolean expectsHeadroom(int row) {
+        long grantableWatts = allowanceState.getGrantableLimit(row, isDrained(row));
+        return Math.min(sums.get(row, Summary.FLOOR), grantableWatts) > allowanceState.getAllowance(row)
+                || Arrays.stream(children)
+                        .anyMatch(child -> child.getAllowance(row) > child.getTarget(row)
+                                && !child.dependsOnUnreachableMarket(row));
+    }
+
     /** Returns the sum of allowances that floors may reach. */
     long getUnwindLimit(int row) {
         long limit = allowanceState.getUnwindLimit(row, isDrained(row));

@@ -15,6 +15,13 @@ public final class DiscardedTurns {
         }
     }
 
+    /** Skips the time from which format version 4 waited for a pledge. */
+    public static void skipPledgeTimer(Codec codec) {
+        if (codec.getVersion() == 4) {
+            codec.readOrWriteField(0L);
+        }
+    }
+
     public static void skipRecentCurtailments(Codec codec) {
         if (codec.getVersion() == 3) {
             codec.readOrWriteField(new long[0]);

@@ -80,7 +80,11 @@ class MassEventTest {
 
         grid.setLimits("feeder", 0, 0);
 
-        assertEventsOccurInSteps(grid, 100, SLOT_COUNT * ORDER_COUNT);
+        int oldEventCount = grid.getEvents().size();
+        for (int tick = 0; tick < 100; tick++) {
+            assertThat(countEventsOfTick(grid)).isLessThan(MAX_EVENTS_PER_TICK);
+        }
+        assertThat(countChangesSince(grid, oldEventCount)).isEqualTo(SLOT_COUNT * ORDER_COUNT);
     }
 
     @ParameterizedTest
@@ -117,7 +121,7 @@ class MassEventTest {
         for (int tick = 0; tick < 100; tick++) {
             assertThat(countEventsOfTick(grid)).isLessThan(MAX_EVENTS_PER_TICK);
         }
-        assertThat(grid.getEvents().size() - oldEventCount)
+        assertThat(countChangesSince(grid, oldEventCount))
                 .isBetween(SLOT_COUNT * sellerCount, SLOT_COUNT * (sellerCount + 50));
     }
 
@@ -226,6 +230,13 @@ class MassEventTest {
     private static void placeFirstOrder(TestGrid grid, int device, TestOrder order) {
         grid.execute(new Command(
                 Integer.toString(device), 1, Action.PLACE, TestGrid.ORDER_ID, order.toTerms(), Command.NO_QUOTE));
+    }
+
+    private static int countChangesSince(TestGrid grid, int oldEventCount) {
+        return grid.getEvents().stream()
+                .skip(oldEventCount)
+                .mapToInt(event -> event.changes().size())
+                .sum();
     }
 
     private static int countEventsOfTick(TestGrid grid) {

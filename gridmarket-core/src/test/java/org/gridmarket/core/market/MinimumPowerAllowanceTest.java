@@ -481,7 +481,7 @@ class MinimumPowerAllowanceTest {
         grid.finishAudit();
     }
 
-    /** The feeder's import limit stops the cut at 1 kW, and the derating ends before the rest is cut. */
+    /** The feeder's import limit stops the cut at 1 kW, and the same input cuts the rest. */
     @Test
     void remainderIsCurtailedWithTheLocalBuyThatReliesOnIt() {
         TestGrid grid = GridBuilder.describeFeeder(20_000).build();
@@ -493,7 +493,7 @@ class MinimumPowerAllowanceTest {
 
         setCapacities(grid, "feeder", 0, 0);
         grid.runTicks(4);
-        assertThat(grid.sumEnergyWh("ev")).isEqualTo(-500);
+        assertThat(List.of(grid.sumEnergyWh("ev"), grid.sumEnergyWh("a"))).containsExactly(0L, 2000L);
         grid.cancel("ev");
         setCapacities(grid, "feeder", 0, 20_000);
         grid.runTicks(60);

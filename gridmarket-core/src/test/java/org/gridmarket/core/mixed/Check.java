@@ -67,6 +67,8 @@ enum Check {
     LEVEL_ORDER,
     /** A derating curtails bronze, then silver, then gold. */
     CURTAILMENT_ORDER,
+    /** In no input does a level lose power while a lower one on its feeder and side could, at once or after a grant. */
+    FEEDER_CURTAILMENT_ORDER,
     /** A derating curtails only below its node and in its slots, and at a feeder only fills in its period. */
     CURTAILMENT_SCOPE
 }

@@ -229,6 +229,7 @@ final class CheckedGrid {
         }
         if (!events.isEmpty()) {
             trades.checkTrades(events, getNowMillis());
+            new CurtailmentChecker(ledger, findings).checkLevels(events, getNowMillis());
             if (areAllMarketsHosted()) {
                 money.checkSettlement(grid.listSettlement(), /* isIdle= */ false);
             }

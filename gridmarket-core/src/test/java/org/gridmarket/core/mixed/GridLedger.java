@@ -20,6 +20,10 @@ final class GridLedger {
     final Map<String, OrderLedger> ordersById = new LinkedHashMap<>();
     final List<SlotAccounts> slots = new ArrayList<>();
     boolean hasRecovery;
+
+    /** Whether a market may count as cut off, because messages between shards are being lost or delayed. */
+    boolean hasMessageFaults;
+
     long realMillis;
 
     NodeLedger getRoot() {

@@ -189,6 +189,7 @@ final class MixedSimulation {
         List<Fault> faults = listFaults();
         if (features.contains(Feature.MESSAGE_FAULTS)) {
             grid.getNetwork().setPolicy(injector);
+            ledger.hasMessageFaults = grid.getShards().size() > 1;
         }
         readEventCount = grid.getEvents().size();
         int oldMoveCount = grid.getMoveCount();
@@ -240,6 +241,7 @@ final class MixedSimulation {
         // Market time now stands still. Inside a second, a trimmed fill would keep its headroom for ever.
         grid.advanceClocks(checkedGrid.getNowMillis() - grid.getMarketMillis(), 0);
         awaitIdleNetwork();
+        ledger.hasMessageFaults = false;
     }
 
     private List<Fault> listFaults() {

@@ -210,9 +210,13 @@ class MixedSimulationTest {
     }
 
     @Test
-    @ExpectedFailure("a feeder curtails silver with a minimum power before bronze; the cause is not traced")
     void bronzeIsCurtailedBeforeASilverMinimumPower() {
         assertAllChecksHold(3_014_891);
+    }
+
+    @Test
+    void curtailmentDoesNotAwaitAPledgeThatATargetBelowZeroKeeps() {
+        assertAllChecksHold(1508);
     }
 
     private static void assertAllChecksHold(long... seeds) {

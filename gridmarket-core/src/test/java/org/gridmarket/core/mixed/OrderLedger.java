@@ -35,6 +35,12 @@ final class OrderLedger {
     /** The releases of fills that may have freed no opposite headroom. */
     final Set<RecordedEvent.Change> partSlotReleases = new HashSet<>();
 
+    /** Likewise, their curtailments. */
+    final Set<RecordedEvent.Change> partSlotCurtailments = new HashSet<>();
+
+    /** The curtailments of power that was already below the minimum, which goes whatever its level. */
+    final Set<RecordedEvent.Change> remainderCurtailments = new HashSet<>();
+
     OrderTerms terms;
     long filledWh;
     long pendingReleaseWh;
@@ -64,6 +70,13 @@ final class OrderLedger {
         int sign = getDirection().getSign();
         for (RecordedEvent.Change change : event.changes()) {
             int slot = Slots.toSlot(change.startMillis());
+            if (change.kind() == FillKind.CURTAILMENT && hasPartSlotChange[slot]) {
+                partSlotCurtailments.add(change);
+            }
+            if (change.kind() == FillKind.CURTAILMENT
+                    && summarizePeriod(change.startMillis(), change.endMillis()).getMin() < getMinWatts()) {
+                remainderCurtailments.add(change);
+            }
             power.add(change.startMillis(), change.endMillis(), sign * change.watts());
             filledWh += sign * change.energyWh();
             amounts[slot] += change.amount();

@@ -1,0 +1,160 @@
+package org.gridmarket.core.book;
+
+import java.util.BitSet;
+import java.util.function.IntPredicate;
+import org.gridmarket.core.InputBounds;
+import org.gridmarket.core.order.Schedule;
+import org.gridmarket.core.time.Horizon;
+
+/**
+ * One step that curtails opposite whole-slot fills together, so that no flow changes. On one side are the <i>forced</i> fills, which must
+ * go whatever that does to the position: remainders, and all of a row that must be emptied. On the other side are the fills that
+ * rely on them and exceed their limit without them, lowest level first. A step covers all slots, and outlives no input.
+ */
+final class CrossedCurtailment {
+    /** One side goes first, and the position between the two must fit an int. */
+    private static final long MAX_STEP_WATTS = (long) Integer.MAX_VALUE - InputBounds.MAX_FLEXIBLE_WATTS;
+
+    /** Ranking this many orders costs as much as curtailing one fill. */
+    private static final int RANKED_ORDERS_PER_UNIT = 8;
+
+    private final Book book;
+    private final Curtailer curtailer;
+    private final Schedule schedule;
+    private final RankedOrders holders;
+    private final BitSet crossedSlots = new BitSet();
+    private final BitSet emptiedRows = new BitSet();
+
+    /** By row of relying fills, the forced power in the opposite row. */
+    private final long[] forcedWatts;
+
+    /** By row of relying fills, the power that it must lose. */
+    private final long[] excessWatts;
+
+    /** @param remainderWatts the power of the remainders by row */
+    CrossedCurtailment(Book book, Curtailer curtailer, CurtailmentLimits limits, long[] remainderWatts) {
+        this.book = book;
+        this.curtailer = curtailer;
+        schedule = book.scratch.schedule;
+        holders = book.scratch.rankedOrders;
+        forcedWatts = new long[remainderWatts.length];
+        excessWatts = new long[remainderWatts.length];
+        for (int row = book.horizon.getFirstTradingRow(); row < remainderWatts.length; row++) {
+            if (!crossedSlots.get(Horizon.toSlot(row))) {
+                planRow(row, limits, remainderWatts[row]);
+            }
+        }
+    }
+
+    private void planRow(int row, CurtailmentLimits limits, long remainderWatts) {
+        int oppositeRow = Horizon.toOppositeRow(row);
+        long reliefWatts = book.positions.getReliefWatts(row);
+        long oppositeReliefWatts = book.positions.getReliefWatts(oppositeRow);
+        if (reliefWatts == 0 || oppositeReliefWatts == 0) {
+            return;
+        }
+        emptiedRows.set(row, limits.mustEmpty(row));
+        long watts = emptiedRows.get(row) ? reliefWatts : remainderWatts;
+        long limitWatts = emptiedRows.get(row)
+                ? Math.max(0, limits.getReliefLimitWatts(oppositeRow))
+                : Math.min(
+                        book.allowanceState.getCapacity().getWatts(oppositeRow),
+                        limits.getReliefLimitWatts(oppositeRow));
+        long flowWatts = countsPartSlotFills(oppositeRow)
+                ? book.positions.getWatts(oppositeRow)
+                : oppositeReliefWatts - reliefWatts;
+        if (watts > 0 && flowWatts + watts > limitWatts) {
+            crossedSlots.set(Horizon.toSlot(row));
+            forcedWatts[oppositeRow] = Math.min(watts, MAX_STEP_WATTS);
+            excessWatts[oppositeRow] = flowWatts + watts - limitWatts;
+        }
+    }
+
+    /** Below a limit inside the slot, a part-slot fill may lie outside the period that binds. */
+    private boolean countsPartSlotFills(int row) {
+        return book.partSlotLimits.getLimits(row).isEmpty();
+    }
+
+    boolean isEmpty() {
+        return crossedSlots.isEmpty();
+    }
+
+    /** Curtails about {@code maxUnits} of the budget on each side, or all that there is. */
+    void curtail(long maxUnits) {
+        holders.selectByLevel(
+                book,
+                order -> book.orders.isLive(order)
+                        && hasFill(order, fill -> crossedSlots.get(Horizon.toSlot(curtailer.getRow(order, fill)))));
+        book.scratch.curtailmentBudget.consume(book.orders.getRowCount() / RANKED_ORDERS_PER_UNIT);
+        long[] cutWatts = curtailFills(measureRelyingWatts(maxUnits), true, maxUnits);
+        curtailFills(cutWatts, false, Long.MAX_VALUE);
+    }
+
+    /** Returns by row the whole-slot power among the lowest fills that cover the excess. The part-slot ones need no crossing. */
+    private long[] measureRelyingWatts(long maxUnits) {
+        long[] watts = new long[excessWatts.length];
+        long units = 0;
+        for (int index = holders.size() - 1; index >= 0 && units < maxUnits; index--) {
+            int order = holders.get(index);
+            book.readSchedule(order);
+            boolean isCut = false;
+            for (int fill = schedule.size() - 1, previousRow = -1; fill >= 0; fill--) {
+                int row = curtailer.getRow(order, fill);
+                int slot = Horizon.toSlot(row);
+                if (schedule.givesRelief(fill)) {
+                    long cutWatts = Math.min(
+                            schedule.getWatts(fill), Math.min(excessWatts[row], forcedWatts[row] - watts[row]));
+                    watts[row] += cutWatts;
+                    excessWatts[row] -= cutWatts;
+                    isCut |= cutWatts > 0;
+                } else if (row != previousRow && excessWatts[row] > 0 && countsPartSlotFills(row)) {
+                    excessWatts[row] -= Math.min(
+                            excessWatts[row],
+                            schedule.getPartSlotPeakWatts(
+                                    book.horizon.getStartSecond(slot), book.horizon.getEndSecond(slot)));
+                }
+                previousRow = row;
+            }
+            units += isCut ? Curtailer.countUnits(schedule) : 0;
+        }
+        return watts;
+    }
+
+    /** Curtails whole-slot fills up to the power that {@code oppositeWatts} has in their opposite row, and returns the cuts by row. */
+    private long[] curtailFills(long[] oppositeWatts, boolean forcedOnly, long maxUnits) {
+        long[] cutWatts = new long[oppositeWatts.length];
+        long units = 0;
+        for (int index = holders.size() - 1; index >= 0 && units < maxUnits; index--) {
+            int order = holders.get(index);
+            IntPredicate isCut = fill -> {
+                int row = curtailer.getRow(order, fill);
+                return schedule.givesRelief(fill)
+                        && cutWatts[row] < oppositeWatts[Horizon.toOppositeRow(row)]
+                        && (!forcedOnly || emptiedRows.get(row) || curtailer.isRemainder(order, fill));
+            };
+            if (hasFill(order, isCut)) {
+                units += Curtailer.countUnits(schedule);
+                curtailer.curtailCrossed(order, fill -> {
+                    int row = curtailer.getRow(order, fill);
+                    long watts = isCut.test(fill)
+                            ? Math.min(
+                                    schedule.getWatts(fill), oppositeWatts[Horizon.toOppositeRow(row)] - cutWatts[row])
+                            : 0;
+                    cutWatts[row] += watts;
+                    return watts;
+                });
+            }
+        }
+        return cutWatts;
+    }
+
+    private boolean hasFill(int order, IntPredicate filter) {
+        book.readSchedule(order);
+        for (int fill = 0; fill < schedule.size(); fill++) {
+            if (filter.test(fill)) {
+                return true;
+            }
+        }
+        return false;
+    }
+}

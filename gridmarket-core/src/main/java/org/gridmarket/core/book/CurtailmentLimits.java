@@ -1,0 +1,71 @@
+package org.gridmarket.core.book;
+
+import org.gridmarket.core.allowance.RecoveryPhase;
+import org.gridmarket.core.time.Horizon;
+
+/** The limits to which a feeder must curtail now, and its excess over them. A negative limit applies only while its row has fills. */
+final class CurtailmentLimits {
+    /** A limit that no position reaches, in either direction, and whose sum with another one cannot overflow. */
+    private static final long UNREACHABLE_WATTS = 1L << 40;
+
+    private final Book book;
+
+    CurtailmentLimits(Book book) {
+        this.book = book;
+    }
+
+    /** Returns the power that {@code row} must lose. It counts the limits inside the slot only during a curtailment. */
+    long getExcessWatts(int row) {
+        return getExcessWatts(row, book.horizon.getTradingSecond(), Long.MAX_VALUE, book.positions.getWatts(row), 0);
+    }
+
+    /** Returns the excess in {@code [startSecond, endSecond)} at {@code positionWatts}, with {@code addedWatts} more flow. */
+    long getExcessWatts(int row, long startSecond, long endSecond, long positionWatts, long addedWatts) {
+        long excessWatts = positionWatts + addedWatts - getLimitWatts(row);
+        return Math.max(
+                excessWatts <= 0 ? 0 : Math.min(excessWatts, book.positions.sumSoldWatts(row)),
+                arePartSlotLimitsDue()
+                        ? book.partSlotLimits.getExcessWatts(row, startSecond, endSecond, addedWatts)
+                        : 0);
+    }
+
+    /** Measures the limits inside the slot, so it needs no running curtailment. */
+    boolean hasExcess(int row) {
+        return getExcessWatts(row) > 0 || (arePartSlotLimitsDue() && book.partSlotLimits.measureExcessWatts(row) > 0);
+    }
+
+    /** Returns the limit of the fills that give relief, which cover every part of their slot. */
+    long getReliefLimitWatts(int row) {
+        return arePartSlotLimitsDue() && !book.partSlotLimits.getLimits(row).isEmpty()
+                ? Math.min(getLimitWatts(row), book.partSlotLimits.getCapacityWatts(row))
+                : getLimitWatts(row);
+    }
+
+    /** Returns whether {@code row} has the slot's lower limit, and the opposite fills cannot or may not offset enough for it. */
+    boolean mustEmpty(int row) {
+        int oppositeRow = Horizon.toOppositeRow(row);
+        long limitWatts = getReliefLimitWatts(row);
+        long oppositeLimitWatts = getReliefLimitWatts(oppositeRow);
+        return limitWatts <= oppositeLimitWatts
+                && limitWatts + Math.min(oppositeLimitWatts, book.positions.getReliefWatts(oppositeRow)) < 0;
+    }
+
+    /** Returns whether the next pass or a grant can give a whole-slot cut in {@code row} more opposite headroom. */
+    boolean canAwaitHeadroom(int row) {
+        int oppositeRow = Horizon.toOppositeRow(row);
+        return book.positions.getWatts(oppositeRow)
+                        < book.allowanceState.getGrantableLimit(oppositeRow, book.positions.isEmpty(oppositeRow))
+                && book.partSlotLimits.getUnwindWatts(oppositeRow) > 0;
+    }
+
+    private boolean arePartSlotLimitsDue() {
+        return book.allowanceState.getCapacity().isCurtailmentDue()
+                && book.allowanceState.getRecoveryPhase() != RecoveryPhase.SYNCHRONIZING;
+    }
+
+    private long getLimitWatts(int row) {
+        return book.allowanceState.mustCurtailAll(row)
+                ? -UNREACHABLE_WATTS
+                : Math.min(book.getCurtailmentLimit(row), UNREACHABLE_WATTS / 2);
+    }
+}

@@ -1,0 +1,180 @@
+package org.gridmarket.core.book;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.gridmarket.core.fixture.TestGrid.MINUTE_MILLIS;
+import static org.gridmarket.core.fixture.TestGrid.toSlotMillis;
+import static org.gridmarket.core.fixture.TestOrder.buy;
+import static org.gridmarket.core.fixture.TestOrder.sell;
+import static org.gridmarket.core.order.ServiceLevel.BRONZE;
+import static org.gridmarket.core.order.ServiceLevel.GOLD;
+import static org.gridmarket.core.order.ServiceLevel.SILVER;
+
+import java.util.List;
+import org.gridmarket.core.fixture.GridBuilder;
+import org.gridmarket.core.fixture.TestGrid;
+import org.gridmarket.core.fixture.TestOrder;
+import org.gridmarket.core.market.Operation;
+import org.gridmarket.core.network.BaseLoad;
+import org.gridmarket.core.order.EventType;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The order of levels on one feeder, where the cut of a whole-slot fill needs opposite headroom. */
+class CurtailmentOrderTest {
+    @ParameterizedTest
+    @ValueSource(ints = {1, 4})
+    void partSlotGoldWaitsForTheGrantThatBronzeNeeds(int shardCount) {
+        TestGrid grid = createOffsetFeeder(shardCount);
+
+        grid.setLimits("left", 10_000, 100_000);
+        grid.runPriceRounds();
+
+        assertThat(grid.getChangeStatus("left").isPending()).isFalse();
+        assertNeverCurtailed(grid, "gold");
+        assertThat(grid.sumEnergyWh("a")).isEqualTo(3500);
+    }
+
+    @Test
+    void wholeSlotGoldLeavesBronzeTheHeadroomOfACurtailedOffset() {
+        TestGrid grid = describeFeeder(3000).build();
+        grid.place("a", buy(5000).withLevel(BRONZE));
+        grid.place("gold", buy(5000).withLevel(GOLD));
+        grid.place("b", sell(5000).withLevel(GOLD));
+        grid.place("c", toHalfSlot(sell(2250).withLevel(SILVER), 9000));
+        grid.runPriceRounds();
+
+        grid.setLimits("feeder", 2000, 3000);
+        grid.runPriceRounds();
+
+        assertNeverCurtailed(grid, "gold");
+        assertThat(grid.sumEnergyWh("a")).isEqualTo(1000);
+    }
+
+    /** A part-slot fill must fit between the two limits, whatever the whole-slot fills are. */
+    @Test
+    void partSlotGoldLosesOnlyWhatBronzeCannot() {
+        TestGrid grid = describeFeeder(1000).build();
+        grid.place("a", buy(5000).withLevel(BRONZE));
+        grid.place("b", sell(5000));
+        grid.place("gold", toHalfSlot(buy(1250).withLevel(GOLD), 5000));
+        grid.runPriceRounds();
+
+        grid.setLimits("feeder", 2000, 1000);
+        grid.runPriceRounds();
+
+        assertThat(grid.getChangeStatus("feeder").isPending()).isFalse();
+        assertThat(List.of("a", "b", "gold")).map(grid::sumEnergyWh).containsExactly(4500L, -5000L, 750L);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void bronzeThatReliesOnAnEmptiedSideGoesBeforePartSlotGold(boolean isDeviceRemoved) {
+        TestGrid grid = describeFeeder(4000).build();
+        grid.place("a", buy(5000));
+        grid.place("b", sell(3000).withLevel(BRONZE));
+        grid.place("gold", toHalfSlot(sell(750).withLevel(GOLD), 3000));
+        grid.runPriceRounds();
+
+        if (isDeviceRemoved) {
+            grid.apply(new Operation.RemoveDevices("feeder", List.of("a")));
+        } else {
+            grid.apply(new Operation.SetMargin("feeder", 6000));
+            grid.setLimits("feeder", 1, 10_000);
+        }
+        grid.runPriceRounds();
+
+        assertNeverCurtailed(grid, "gold");
+        assertThat(List.of("a", "b")).map(grid::sumEnergyWh).containsExactly(0L, -500L);
+    }
+
+    /** Every link is fresh, but the request and the grant cross eight links, which takes over 3 s. */
+    @Test
+    void goldWaitsForASlowGrant() {
+        TestGrid grid = createPledgedFeeder();
+        grid.getNetwork().setPolicy(message -> List.of(250));
+
+        grid.setLimits("left", 10_000, 100_000);
+        grid.runTicks(60);
+
+        assertThat(grid.getChangeStatus("left").isPending()).isFalse();
+        assertNeverCurtailed(grid, "gold");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"left", "substation", "other", "far"})
+    void goldDoesNotWaitForAMarketThatIsCutOff(String marketId) {
+        TestGrid grid = createPledgedFeeder();
+        grid.getNetwork().isolateMarket(marketId);
+
+        grid.setLimits("left", 10_000, 100_000);
+        grid.runTicks(24);
+
+        assertThat(grid.getChangeStatus("left").isPending()).isFalse();
+        assertThat(List.of("a", "gold")).map(grid::sumEnergyWh).containsExactly(5000L, 0L);
+    }
+
+    @Test
+    void goldWaitsIfTheMarketThatIsCutOffHoldsNothingThatBronzeNeeds() {
+        TestGrid grid = createPledgedFeeder();
+        grid.getNetwork().isolateMarket("right");
+        grid.runPriceRounds();
+
+        grid.setLimits("left", 10_000, 100_000);
+        grid.runTicks(60);
+
+        assertThat(grid.getChangeStatus("left").isPending()).isFalse();
+        assertNeverCurtailed(grid, "gold");
+    }
+
+    private static GridBuilder describeFeeder(long exportWatts) {
+        return new GridBuilder()
+                .addNode("feeder", null, 200_000, exportWatts)
+                .addDevices("feeder", "a", "b", "c", "gold");
+    }
+
+    /** Returns a feeder with 20 kW each of base load, bronze and sells, and 3 kW of gold. Its sibling holds part of the export headroom. */
+    private static TestGrid createOffsetFeeder(int shardCount) {
+        TestGrid grid = GridBuilder.describeTree(1_000_000, 1_000_000, 100_000)
+                .addDevices("left", "gold")
+                .assignShards(shardCount)
+                .build();
+        grid.setLimits("substation", 1_000_000, 1);
+        grid.apply(new Operation.SetBaseLoad(
+                "left", List.of(new BaseLoad(toSlotMillis(0), 20_000), new BaseLoad(toSlotMillis(1), 20_000))));
+        grid.runPriceRounds();
+        grid.place("a", buy(10_000).withPower(20_000).withLevel(BRONZE));
+        grid.place("gold", toHalfSlot(buy(750).withLevel(GOLD), 3000));
+        grid.place("b", sell(10_000).withPower(20_000).withLevel(GOLD));
+        grid.runPriceRounds();
+        return grid;
+    }
+
+    /** Returns a tree that may export nothing, in which the sell on "far" relies on 10 kW of bronze on "left", beside 3 kW of gold. */
+    private static TestGrid createPledgedFeeder() {
+        TestGrid grid = GridBuilder.describeTree(1_000_000, 1_000_000, 100_000)
+                .addNode("other", "gsp", 1_000_000)
+                .addNode("far", "other", 100_000)
+                .addDevices("left", "gold")
+                .addDevices("far", "seller")
+                .assignShards(6)
+                .build();
+        grid.setLimits("gsp", 1_000_000, 0);
+        grid.runPriceRounds();
+        grid.place("a", buy(5000).withLevel(BRONZE));
+        grid.place("gold", toHalfSlot(buy(750).withLevel(GOLD), 3000));
+        grid.place("seller", sell(5000));
+        grid.runTicks(200);
+        assertThat(List.of("a", "gold", "seller")).map(grid::sumEnergyWh).containsExactly(5000L, 750L, -5000L);
+        return grid;
+    }
+
+    private static TestOrder toHalfSlot(TestOrder order, long watts) {
+        return order.withPower(watts).withWindow(toSlotMillis(1), toSlotMillis(1) + 15 * MINUTE_MILLIS);
+    }
+
+    private static void assertNeverCurtailed(TestGrid grid, String deviceId) {
+        assertThat(grid.sumEnergyWh(deviceId)).isNotZero();
+        assertThat(grid.listEvents(deviceId)).noneMatch(event -> event.type() == EventType.CURTAILED);
+    }
+}

@@ -1,0 +1,41 @@
+# Curtailing in order
+
+## Problem
+
+The cut of a whole-slot fill raises the opposite position, so it needs headroom there. The cut of a part-slot fill needs none. A pass that went on after a blocked cut therefore
+took gold while bronze waited half a second for a grant. Recorded runs had that in nearly 1% of the curtailments of silver and gold.
+
+## Why the simulation missed it
+
+`CURTAILMENT_ORDER` ran only after a single derating of an idle network, and only in slots in which no sell had ever filled. That left 41 comparisons in 1,000 seeds, and excluded the cause: a cut lacks headroom
+mostly because a sell relies on it. `FEEDER_CURTAILMENT_ORDER` checks every curtailment of every input, which gave 5,378 comparisons in 2,000 seeds, and 13 failing seeds.
+
+## The rule
+
+A blocked cut makes its row wait, and later fills keep their power. The feeder then tries three things in order.
+
+1. **A grant.** It requests only the whole-slot part of the cuts that it would have made. Requesting the whole excess would take back pledges, and siblings' fills, that the part-slot cuts make unnecessary.
+2. **The opposite part-slot fills** that rely on the cut, once its own limit or a mandatory target rules out a grant.
+3. **A higher level's part-slot fills**, if there are no more of those.
+
+Step 3 is unavoidable. With limits `I` and `E`, part-slot fills must fit `I + E` whatever the whole-slot fills are, since the flow with them is at most `I` and the flow without them at least `−E`.
+Curtailing bronze together with the sells that it offsets would free nothing, and the two would cross again at once.
+
+## When to stop waiting
+
+| Option | Result |
+|---|---|
+| A timeout of 3 s, as in 0.3.0 | A pledge that crosses eight links with a delay of 250 ms each is not back in time, and gold is cut on a healthy network |
+| Wait while the feeder can reach the root | Not built. A cut-off sibling would keep an overload that the feeder could end by itself |
+| Stop whenever any market of the tree is cut off | Not built. One dead feeder would end the order of levels everywhere |
+| The parent says so | Chosen |
+
+A parent sets `GRANT_STALLED` for a child whose floor still lacks its grant, if a market above or below is unreachable and no reachable one has anything left to release or grant. The flag passes down
+by the same rule. The cut-off share of the supply report already tells a parent of an unreachable descendant, so no message has a new field. A child with such a descendant counts as unable
+to release, although its other feeders may.
+
+## Wrong guesses
+
+| Guess | What happened | Repair |
+|---|---|---|
+| A pledge is always returned, so waiting for it is safe | A parent with a negative capacity keeps it, and counts on the child to cut its part-slot fill: 1 of 2,000 seeds kept a derating pending | A mandatory target below zero bounds the grant that a child expects |
