@@ -68,7 +68,7 @@ final class BenchCluster {
     @Option(names = "--base-port", paramLabel = "P", description = "The nodes' first port; 0 for a free range.")
     private int basePort;
 
-    @Option(names = "--tls", description = "Encrypts all local connections, as between machines.")
+    @Option(names = "--tls", description = "Encrypts the clients' connections too, as between machines.")
     private boolean tls;
 
     @Option(

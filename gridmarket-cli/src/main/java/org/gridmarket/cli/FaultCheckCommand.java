@@ -99,7 +99,7 @@ final class FaultCheckCommand implements Callable<Integer> {
             description = "The speed of market time. With 1 it is UTC, from the nodes' wall clocks.")
     private double clockSpeed = 60;
 
-    @Option(names = "--tls", description = "Encrypts all local connections, as between machines.")
+    @Option(names = "--tls", description = "Encrypts the clients' connections too, as between machines.")
     private boolean tls;
 
     @Option(names = "--standby", description = "Makes each shard's third replica defer execution, as on a busy node.")

@@ -63,6 +63,19 @@ class ClusterCommandTest {
         }
     }
 
+    private static void assertSignsInOnce(String address, String token) throws Exception {
+        assertThat(address).contains("/#code=").doesNotContain(token);
+        HttpRequest request = HttpRequest.newBuilder(URI.create(address).resolve("/dashboard/sign-in"))
+                .POST(HttpRequest.BodyPublishers.ofString(
+                        "{\"code\": \"" + address.replaceFirst(".*#code=", "") + "\"}"))
+                .build();
+        HttpClient http = HttpClient.newHttpClient();
+        assertThat(http.send(request, HttpResponse.BodyHandlers.ofString()).body())
+                .contains(token);
+        assertThat(http.send(request, HttpResponse.BodyHandlers.ofString()).statusCode())
+                .isEqualTo(401);
+    }
+
     @Test
     void aDecisionSurvivesAKilledLeaderAnEmptiedDiskAndARestart() throws Exception {
         String startOutput = startCluster(0, 3);
@@ -70,7 +83,7 @@ class ClusterCommandTest {
         assertThat(startOutput + runCommand(0, "cluster", "load", "--scenario", scenario, "--cluster", data))
                 .contains("5 of 5 markets quote")
                 .doesNotContain(cluster.operatorToken());
-        assertThat(runCommand(0, "dashboard", "--cluster", data)).contains("#token=" + cluster.operatorToken());
+        assertSignsInOnce(runCommand(0, "dashboard", "--cluster", data).strip(), cluster.operatorToken());
         JsonNode decision = placeOrder(cluster, 0, "ev-1", DEADLINE);
         assertThat(decision.path("status").asText()).isEqualTo("filled");
 

@@ -27,7 +27,6 @@ import org.gridmarket.core.order.OrderTerms;
 import org.gridmarket.core.order.ServiceLevel;
 import org.gridmarket.core.order.Side;
 import org.gridmarket.core.view.MarketOverview;
-import org.gridmarket.gateway.dashboard.Dashboard;
 import org.gridmarket.protocol.control.ControlGrpc;
 import org.gridmarket.protocol.control.RevokeTokenRequest;
 import org.gridmarket.protocol.control.TokenScope;
@@ -381,7 +380,7 @@ class DashboardTest {
     @Test
     void readOnlyTokenSignsInWithoutControlsUntilRevoked() {
         String token = createReadOnlyToken("wall");
-        browser.openUrl(Dashboard.formatSignInUrl(getNodeUrl(), "wrong"));
+        browser.openUrl(getNodeUrl() + "/#token=wrong");
         browser.waitForText("#sign-in-error", "unknown or revoked");
         browser.enterText("#token", token, Keys.ENTER);
         browser.waitForText("#dashboard", "wall (read-only)", "Import by slot");
@@ -405,12 +404,13 @@ class DashboardTest {
             assertThat(post(server.getSignInUrl(), "/demo/herd", "unknown")).isEqualTo(401);
             String readOnlyToken = createReadOnlyToken("visitor");
             assertThat(post(server.getSignInUrl(), "/demo/herd", readOnlyToken)).isEqualTo(403);
-            browser.openUrl(
-                    server.getSignInUrl().replace(cluster.getClusterFile().operatorToken(), readOnlyToken));
+            browser.openUrl(server.getSignInUrl().replaceFirst("code=.*", "token=" + readOnlyToken));
             browser.waitForText("#dashboard", "visitor (read-only)", "Import by slot");
             assertThat(browser.listTexts("button")).containsExactly("Sign out");
             browser.openUrl("about:blank");
-            browser.openUrl(server.getSignInUrl());
+            String signInUrl = server.getSignInUrl();
+            assertThat(signInUrl).doesNotContain(cluster.getClusterFile().operatorToken());
+            browser.openUrl(signInUrl);
 
             browser.clickElement("button[value=herd]");
             Browser.retryUntilPassing(() -> assertThat(
@@ -515,8 +515,7 @@ class DashboardTest {
     }
 
     private static void openAsOperator() {
-        browser.openUrl(
-                Dashboard.formatSignInUrl(getNodeUrl(), cluster.getClusterFile().operatorToken()));
+        browser.openUrl(getNodeUrl() + "/#token=" + cluster.getClusterFile().operatorToken());
     }
 
     private static void placeOrder(String deviceId, String orderId, int limitPrice) {

@@ -10,7 +10,6 @@ import org.gridmarket.core.InputBounds;
 import org.gridmarket.core.market.Operation;
 import org.gridmarket.core.network.NetworkNode;
 import org.gridmarket.core.network.ScheduledLimit;
-import org.gridmarket.gateway.dashboard.Dashboard;
 import org.gridmarket.protocol.v1.ChangeRecord;
 import org.gridmarket.protocol.v1.ListChangesRequest;
 import org.gridmarket.scenario.Scenario;
@@ -59,9 +58,8 @@ class LimitDialogTest {
                         .distinct()
                         .toList())
                 .join();
-        browser.openUrl(Dashboard.formatSignInUrl(
-                cluster.getClusterFile().nodes().get(0).httpUrl(),
-                cluster.getClusterFile().operatorToken()));
+        browser.openUrl(cluster.getClusterFile().nodes().get(0).httpUrl() + "/#token="
+                + cluster.getClusterFile().operatorToken());
         browser.followLink("#congestion", "#market=" + MARKET_ID);
         browser.clickElement("#set-limit[data-market-id=" + MARKET_ID + "]");
     }

@@ -2,8 +2,9 @@ package org.gridmarket.client;
 
 import io.grpc.Status;
 import java.util.Objects;
+import org.gridmarket.core.InvalidInputException;
 
-/** The failure of a call, after any retries. Bad input is reported as {@link org.gridmarket.core.InvalidInputException} instead. */
+/** The failure of a call, after any retries. Bad input is reported as {@link InvalidInputException} instead. */
 public final class ClientException extends RuntimeException {
     private static final long serialVersionUID = 1L;
     private static final int DEFAULT_RETRY_AFTER_MILLIS = 1000;
@@ -51,6 +52,14 @@ public final class ClientException extends RuntimeException {
             default -> isUnavailable(status) ? Kind.UNAVAILABLE : Kind.INTERNAL;
         };
         return new ClientException(kind, describe(status));
+    }
+
+    /** As {@link #of}, but returns an {@link InvalidInputException} for bad input. */
+    static RuntimeException toException(Status status) {
+        return switch (status.getCode()) {
+            case INVALID_ARGUMENT, ALREADY_EXISTS -> new InvalidInputException(describe(status));
+            default -> of(status);
+        };
     }
 
     /** Returns the status with which a gateway passes this failure on. */

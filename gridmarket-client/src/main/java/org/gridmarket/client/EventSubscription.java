@@ -300,17 +300,16 @@ public final class EventSubscription extends Subscription {
         }
     }
 
-    /** Returns false, with the position at the first undelivered event, if the subscription ends on the way. */
+    /** Keeps the position at the first event that the listener has not finished. Returns false if the subscription ends on the way. */
     private boolean deliverEach(EventListener receiver, int shardId, List<DecodedEvent> events) {
         for (DecodedEvent event : events) {
+            positionsByShardId.put(shardId, event.getPosition());
             if (getCompletion().isDone()) {
-                positionsByShardId.put(shardId, event.getPosition());
                 return false;
             }
             try {
                 receiver.onEvent(shardId, event);
             } catch (RuntimeException | Error exception) {
-                positionsByShardId.put(shardId, event.getPosition());
                 fail(exception);
                 return false;
             }

@@ -6,7 +6,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
-import org.gridmarket.core.InvalidInputException;
 
 /** A unary call that follows its {@link Target} through failures until it succeeds or the client's timeout passes. */
 final class RetryingCall<Q, R> {
@@ -98,10 +97,7 @@ final class RetryingCall<Q, R> {
     }
 
     private void fail(Status status) {
-        RuntimeException exception = switch (status.getCode()) {
-            case INVALID_ARGUMENT, ALREADY_EXISTS -> new InvalidInputException(ClientException.describe(status));
-            default -> ClientException.of(status);
-        };
+        RuntimeException exception = ClientException.toException(status);
         connections.runCallback(() -> result.completeExceptionally(exception));
     }
 }

@@ -270,7 +270,7 @@ final class ShardStream {
         } else if (subscription != null && !overloaded && status.getCode() != Status.Code.UNAUTHENTICATED) {
             // The commands go on in the next call. If they caused the status, that call gets it too.
             Subscription refused = subscription;
-            connections.runCallback(() -> refused.fail(ClientException.of(status)));
+            connections.runCallback(() -> refused.fail(ClientException.toException(status)));
             disconnect();
         } else {
             fail(ClientException.of(status));
@@ -314,7 +314,7 @@ final class ShardStream {
         Status status = Status.fromCodeValue(item.getFeedFailure().getCode())
                 .withDescription(item.getFeedFailure().getDescription());
         if (!ClientException.isUnavailable(status)) {
-            feed.fail(ClientException.of(status));
+            feed.fail(ClientException.toException(status));
         }
         synchronized (this) {
             if (isCurrent(source)) {

@@ -134,7 +134,9 @@ final class ControlChanges {
         if (existing != null) {
             throw new InvalidInputException("token '" + token.getScope().getName() + "' already exists");
         }
-        if (new Caller(token.getScope()).describeExpiry().isPresent()) {
+        if (new Caller(token.getScope())
+                .describeExpiry(System::currentTimeMillis)
+                .isPresent()) {
             throw new InvalidInputException(
                     "expiresAt " + Instant.ofEpochMilli(token.getScope().getExpiresMillis())
                             + " is not after the real time " + Instant.now());

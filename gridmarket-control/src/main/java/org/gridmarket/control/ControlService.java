@@ -205,8 +205,10 @@ public final class ControlService extends ControlGrpc.ControlImplBase implements
             String key = ChangeHeaders.getCurrent().getIdempotencyKey();
             String context = scope.getName() + "\n" + (key.isEmpty() ? ChangeHeaders.generateKey() : key) + "\n";
             // A repeat must return the same secret, and a later token with the same key must not.
-            LongFunction<String> secrets =
-                    version -> Tokens.deriveSecret(TokenInterceptor.SECRET_KEY.get(), context + version);
+            LongFunction<String> secrets = version -> TokenVersions.appendVersion(
+                    Tokens.deriveSecret(TokenInterceptor.SECRET_KEY.get(), context + version),
+                    control.getView().getState().getClusterId(),
+                    version);
             OperatorChanges.Execution execution = changes.commitWithoutAnnouncement(
                     ControlWrite.of(scope),
                     view -> ControlChanges.createToken(

@@ -211,9 +211,10 @@ public final class ControlView {
         return !unconfirmedSecretHashes.isEmpty() && unconfirmedSecretHashes.contains(Tokens.hashSecret(secret));
     }
 
-    /** Returns whether the token is from a forced recovery that this version precedes. */
+    /** Returns whether the token is from a later version, or from a later forced recovery. */
     public boolean precedesToken(String secret) {
-        return TokenRecovery.parseEpoch(secret) > state.getRecoveryEpoch();
+        return TokenRecovery.parseEpoch(secret) > state.getRecoveryEpoch()
+                || TokenVersions.parseVersion(secret, state.getClusterId()) > getVersion();
     }
 
     /** Omits the unconfirmed tokens. */

@@ -63,10 +63,30 @@ final class UpgradeGate {
                 : ControlChanges.NONE;
     }
 
-    /** Throws {@code UNAVAILABLE} during an upgrade if {@code change} needs the market shards or the new parameters. */
+    /** Throws {@code UNAVAILABLE} during an upgrade, unless {@code change} means the same to every earlier release. */
     static void checkChange(ControlView view, ControlChange change) {
-        if (view.isUpgradePending() && (change.hasParameters() || change.hasLoad() || change.getMarketsCount() > 0)) {
+        if (view.isUpgradePending() && !isUnderstoodByEarlierReleases(view, change)) {
             throw Status.UNAVAILABLE.withDescription(PENDING_UPGRADE).asRuntimeException();
         }
+    }
+
+    /** An earlier release would ignore the restrictions of a new token. */
+    private static boolean isUnderstoodByEarlierReleases(ControlView view, ControlChange change) {
+        ControlChange remainder = change.toBuilder()
+                .clearBaseVersion()
+                .clearMembers()
+                .clearRemovedMemberIds()
+                .clearShards()
+                .clearTokens()
+                .clearRemovedTokenNames()
+                .clearReplacementDelay()
+                .clearChangeLogEntry()
+                .clearResumeCount()
+                .clearRulesVersion()
+                .clearRecoveredMembershipVersion()
+                .build();
+        return remainder.equals(ControlChange.getDefaultInstance())
+                && change.getTokensList().stream()
+                        .allMatch(token -> view.findToken(token.getScope().getName()) != null);
     }
 }

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.LongSupplier;
 import org.gridmarket.core.InvalidInputException;
 import org.gridmarket.core.network.Device;
 import org.gridmarket.protocol.control.TokenScope;
@@ -59,9 +60,9 @@ public record Caller(TokenScope token) {
         };
     }
 
-    /** Returns the refusal of a token that has expired by this node's wall clock. */
-    public Optional<String> describeExpiry() {
-        return token.hasExpiresMillis() && System.currentTimeMillis() >= token.getExpiresMillis()
+    /** Returns the refusal of a token that has expired by {@code realClock}, in epoch milliseconds. */
+    public Optional<String> describeExpiry(LongSupplier realClock) {
+        return token.hasExpiresMillis() && realClock.getAsLong() >= token.getExpiresMillis()
                 ? Optional.of("token '" + name() + "' expired at " + Instant.ofEpochMilli(token.getExpiresMillis()))
                 : Optional.empty();
     }

@@ -71,7 +71,9 @@ public final class ClusterCommand {
                 description = "The first port; each node on a host takes three (default: ${DEFAULT-VALUE}).")
         int basePort = ClusterSpecification.DEFAULT_BASE_PORT;
 
-        @Option(names = "--tls", description = "Uses TLS on loopback too. Elsewhere it is always on.")
+        @Option(
+                names = "--tls",
+                description = "Makes clients use TLS on loopback too. Elsewhere, and between nodes, it is always on.")
         boolean tls;
     }
 

@@ -14,6 +14,7 @@ import org.gridmarket.client.ClusterFile;
 import org.gridmarket.client.GridClient;
 import org.gridmarket.gateway.api.HttpApi;
 import org.gridmarket.gateway.dashboard.Dashboard;
+import org.gridmarket.gateway.dashboard.SignInCodes;
 import org.gridmarket.gateway.http.Gateway;
 import org.gridmarket.gateway.http.HttpException;
 import org.gridmarket.gateway.http.HttpLimits;
@@ -35,6 +36,7 @@ import org.gridmarket.simulation.fleet.LiveFleet;
 public final class DemoServer implements AutoCloseable {
     private final ClusterFile clusterFile;
     private final NodeFailure nodeFailure;
+    private final SignInCodes signInCodes;
     private final int port;
     private final HttpServer server;
 
@@ -46,7 +48,7 @@ public final class DemoServer implements AutoCloseable {
         Router router = new Router();
         Gateway gateway = new Gateway(router, client);
         HttpApi.addGatewayRoutes(gateway);
-        Dashboard.addRoutes(router, /* demo= */ true);
+        signInCodes = Dashboard.addRoutes(router, /* demo= */ true);
         addTrigger(gateway, "wind-drop", () -> {
             fleet.triggerWindDrop();
             return "90% of the cheapest supply is gone for six market hours.";
@@ -63,7 +65,7 @@ public final class DemoServer implements AutoCloseable {
     }
 
     public String getSignInUrl() {
-        return Dashboard.formatSignInUrl("http://" + LoopbackPorts.HOST + ":" + port, clusterFile.operatorToken());
+        return "http://" + LoopbackPorts.HOST + ":" + port + signInCodes.issuePath(clusterFile.operatorToken());
     }
 
     @Override

@@ -37,17 +37,16 @@ public final class Dashboard {
     private Dashboard() {}
 
     /** Adds the routes. {@code demo} makes the page show triggers, whose routes under /demo the caller adds. */
-    public static void addRoutes(Router router, boolean demo) {
+    public static SignInCodes addRoutes(Router router, boolean demo) {
         addRoute(router, "/", readFile("index.html", "text/html"));
         addRoute(router, "/dashboard/settings.json", Response.json(Map.of("demo", demo)));
         addFile(router, "icon.svg", "image/svg+xml");
         STYLE_SHEET_NAMES.forEach(name -> addFile(router, name + ".css", "text/css"));
         MODULE_NAMES.forEach(name -> addFile(router, name + ".js", "text/javascript"));
-    }
-
-    /** Returns the address that opens the dashboard signed in. A browser does not send the fragment to a server. */
-    public static String formatSignInUrl(String httpUrl, String token) {
-        return httpUrl + "/#token=" + token;
+        SignInCodes codes = new SignInCodes();
+        router.add(HttpMethod.POST, SignInCodes.ISSUE_PATH, codes::issueCode);
+        router.add(HttpMethod.POST, "/dashboard/sign-in", codes::redeemCode);
+        return codes;
     }
 
     private static void addFile(Router router, String fileName, String mediaType) {

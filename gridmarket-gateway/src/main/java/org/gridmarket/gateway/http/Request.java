@@ -131,7 +131,7 @@ public final class Request {
         return origin;
     }
 
-    String getBearerToken() {
+    public String getBearerToken() {
         return findBearerToken(headers).orElseThrow();
     }
 

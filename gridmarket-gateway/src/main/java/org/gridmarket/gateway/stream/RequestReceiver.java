@@ -1,6 +1,5 @@
 package org.gridmarket.gateway.stream;
 
-import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import io.grpc.stub.StreamObserver;
 import java.util.function.Consumer;
@@ -58,12 +57,8 @@ final class RequestReceiver implements StreamObserver<GatewayRequest> {
                 submitBatch(request);
             }
             sender.requestNextMessage();
-        } catch (InvalidInputException exception) {
-            sender.fail(Status.INVALID_ARGUMENT.withDescription(exception.getMessage()));
-        } catch (ClientException exception) {
-            sender.fail(exception.toStatus());
-        } catch (StatusRuntimeException exception) {
-            sender.fail(exception.getStatus());
+        } catch (InvalidInputException | ClientException | StatusRuntimeException exception) {
+            sender.fail(exception);
         }
     }
 

@@ -2,6 +2,7 @@ package org.gridmarket.gateway.stream;
 
 import com.google.common.primitives.Ints;
 import io.grpc.Status;
+import io.grpc.StatusRuntimeException;
 import io.grpc.stub.ServerCallStreamObserver;
 import java.util.HashSet;
 import java.util.List;
@@ -209,6 +210,18 @@ final class ResponseSender {
         return ended;
     }
 
+    void fail(Throwable failure) {
+        if (failure instanceof InvalidInputException) {
+            fail(Status.INVALID_ARGUMENT.withDescription(failure.getMessage()));
+        } else if (failure instanceof ClientException exception) {
+            fail(exception.toStatus());
+        } else if (failure instanceof StatusRuntimeException exception) {
+            fail(exception.getStatus());
+        } else {
+            fail(Status.INTERNAL.withDescription(failure.toString()));
+        }
+    }
+
     synchronized void fail(Status status) {
         if (!ended) {
             release();
@@ -288,10 +301,7 @@ final class ResponseSender {
         completion.whenCompleteAsync(
                 (closed, failure) -> {
                     if (failure != null) {
-                        fail(
-                                Futures.unwrap(failure) instanceof ClientException exception
-                                        ? exception.toStatus()
-                                        : Status.INTERNAL.withDescription(failure.toString()));
+                        fail(Futures.unwrap(failure));
                     }
                 },
                 executor);

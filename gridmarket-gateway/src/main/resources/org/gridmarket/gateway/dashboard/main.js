@@ -1,7 +1,16 @@
 // Signs in, and connects each panel to its data.
 
 import { loadAlerts } from "./alerts.js";
-import { deleteToken, describeError, getJson, hasStatus, hasToken, searchMarkets, storeToken } from "./api.js";
+import {
+  deleteToken,
+  describeError,
+  getJson,
+  hasStatus,
+  hasToken,
+  postJson,
+  searchMarkets,
+  storeToken,
+} from "./api.js";
 import { initializeDemo } from "./demo.js";
 import { getElement, getInput } from "./dom.js";
 import { loadHome } from "./home.js";
@@ -9,7 +18,7 @@ import { initializeLimitDialog } from "./limit-dialog.js";
 import { loadMarket, loadMembers } from "./market.js";
 import { loadClock, loadCluster, loadCongestion, loadSupplyPoints, loadTotals } from "./overview.js";
 import { startPolling, waitForNextPoll } from "./polling.js";
-import { extractToken, formatLink, readRoute } from "./route.js";
+import { extractSecret, formatLink, readRoute } from "./route.js";
 import { initializeSearch, listAllMarkets, loadTree } from "./tree.js";
 
 /** @param {string} token */
@@ -110,18 +119,31 @@ function showRoute(caller) {
   startPolling("members", async () => (route.market && !route.home ? loadMembers(route) : []));
 }
 
-const initialToken = extractToken();
-if (initialToken) {
-  storeToken(initialToken);
-}
-addEventListener("hashchange", () => {
-  const token = extractToken();
+/** Stores the token that the address has or stands for, and returns whether there is one. */
+async function adoptAddressToken() {
+  const code = extractSecret("code");
+  const token = code ? (await postJson("/dashboard/sign-in", { code })).token : extractSecret("token");
   if (token) {
-    signIn(token);
+    storeToken(token);
   }
-});
-if (hasToken()) {
-  showDashboard().catch((error) => showSignIn(`Cannot sign in: ${describeError(error)}`));
-} else {
-  showSignIn("");
+  return Boolean(token);
 }
+
+async function openPage() {
+  // A tab that is signed in stays so if its address is opened again.
+  await adoptAddressToken().catch((error) => hasToken() || Promise.reject(error));
+  return hasToken() ? showDashboard() : showSignIn("");
+}
+
+/** @param {unknown} error */
+function showSignInFailure(error) {
+  showSignIn(`Cannot sign in: ${describeError(error)}`);
+}
+
+addEventListener("hashchange", () =>
+  adoptAddressToken().then(
+    (isAdopted) => isAdopted && location.reload(),
+    (error) => hasToken() || showSignInFailure(error),
+  ),
+);
+openPage().catch(showSignInFailure);

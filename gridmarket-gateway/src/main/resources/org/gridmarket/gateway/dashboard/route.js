@@ -37,15 +37,18 @@ export function formatMarketLink(marketId, changes = {}) {
   return formatLink({ market: marketId, home: "", search: "", treeOffset: "", deviceOffset: "", ...changes });
 }
 
-/** Removes the token, if there is one, from the address bar and the tab's history entry, and returns it. */
-export function extractToken() {
+/**
+ * Removes a secret, if there is one, from the address bar and the tab's history entry, and returns it.
+ * @param {"code" | "token"} name
+ */
+export function extractSecret(name) {
   const parameters = parseFragment();
-  const token = parameters.get("token");
-  if (token !== null) {
-    parameters.delete("token");
+  const secret = parameters.get(name);
+  if (secret !== null) {
+    parameters.delete(name);
     history.replaceState(null, "", `#${parameters}`);
   }
-  return token;
+  return secret;
 }
 
 function parseFragment() {

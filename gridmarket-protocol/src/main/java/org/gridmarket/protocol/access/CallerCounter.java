@@ -1,5 +1,7 @@
 package org.gridmarket.protocol.access;
 
+import com.google.common.math.LongMath;
+import java.math.RoundingMode;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
@@ -8,8 +10,13 @@ import java.util.concurrent.atomic.AtomicLongArray;
 /**
  * Counts the use of one of the node's resources against a limit for each token and another for each role, so that
  * aggregators together cannot use the operators' part. It is thread-safe.
+ *
+ * <p>Beyond its limit a role has a reserve of the same size, of which a token may hold only a fraction of what the others leave. A few
+ * tokens at their own limits therefore lock no other out.
  */
 public final class CallerCounter {
+    private static final int RESERVE_SHARE_DIVISOR = 9;
+
     private final long tokenLimit;
     private final long roleLimit;
     private final Map<String, Long> countsByName = new ConcurrentHashMap<>();
@@ -53,8 +60,14 @@ public final class CallerCounter {
     }
 
     private long getRemaining(Caller caller) {
-        return Math.min(
-                tokenLimit - countsByName.getOrDefault(caller.name(), 0L),
-                roleLimit - countsByRole.get(caller.role().ordinal()));
+        long tokenCount = countsByName.getOrDefault(caller.name(), 0L);
+        long roleCount = countsByRole.get(caller.role().ordinal());
+        long tokenRemaining = tokenLimit - tokenCount;
+        if (tokenRemaining <= roleLimit - roleCount) {
+            return tokenRemaining;
+        }
+        long reserveShare =
+                LongMath.divide(2 * roleLimit - (roleCount - tokenCount), RESERVE_SHARE_DIVISOR, RoundingMode.CEILING);
+        return Math.min(tokenRemaining, Math.max(roleLimit - roleCount, reserveShare - tokenCount));
     }
 }

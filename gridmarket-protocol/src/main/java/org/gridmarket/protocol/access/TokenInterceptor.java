@@ -14,6 +14,7 @@ import io.grpc.Status;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import org.gridmarket.protocol.control.ControlGrpc;
 import org.jspecify.annotations.Nullable;
 
@@ -40,9 +41,10 @@ public final class TokenInterceptor implements ServerInterceptor {
     private final Function<ByteString, @Nullable Caller> callersBySecretHash;
     private final Function<String, Optional<String>> findRetryReason;
     private final BooleanSupplier isConfirmed;
+    private final LongSupplier realClock;
 
     public TokenInterceptor(Function<ByteString, @Nullable Caller> callersBySecretHash) {
-        this(callersBySecretHash, secret -> Optional.empty(), () -> true);
+        this(callersBySecretHash, secret -> Optional.empty(), () -> true, System::currentTimeMillis);
     }
 
     /**
@@ -52,7 +54,9 @@ public final class TokenInterceptor implements ServerInterceptor {
     public TokenInterceptor(
             Function<ByteString, @Nullable Caller> callersBySecretHash,
             Function<String, Optional<String>> findRetryReason,
-            BooleanSupplier isConfirmed) {
+            BooleanSupplier isConfirmed,
+            LongSupplier realClock) {
+        this.realClock = realClock;
         this.findRetryReason = findRetryReason;
         this.isConfirmed = isConfirmed;
         this.callersBySecretHash = callersBySecretHash;
@@ -87,7 +91,7 @@ public final class TokenInterceptor implements ServerInterceptor {
 
     private @Nullable Caller findValidCaller(ByteString secretHash) {
         Caller caller = callersBySecretHash.apply(secretHash);
-        return caller == null || caller.describeExpiry().isPresent() ? null : caller;
+        return caller == null || caller.describeExpiry(realClock).isPresent() ? null : caller;
     }
 
     private Status getRefusal(String secret) {
@@ -95,7 +99,7 @@ public final class TokenInterceptor implements ServerInterceptor {
                 .apply(secret)
                 .map(Status.UNAVAILABLE::withDescription)
                 .or(() -> Optional.ofNullable(callersBySecretHash.apply(Tokens.hashSecret(secret)))
-                        .flatMap(Caller::describeExpiry)
+                        .flatMap(caller -> caller.describeExpiry(realClock))
                         .map(Status.UNAUTHENTICATED::withDescription))
                 .orElse(INVALID_TOKEN);
     }

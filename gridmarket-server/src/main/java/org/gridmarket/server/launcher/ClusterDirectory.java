@@ -70,8 +70,8 @@ public record ClusterDirectory(Path path) {
         List<ClusterFile.Node> nodes = state.getMembersList().stream()
                 .map(member -> describeNode(member, tls, null, List.of()))
                 .toList();
-        writeClusterFile(new ClusterFile(
-                operatorSecret, tls ? new ClusterCertificates(path).createAuthority(bundles) : null, nodes));
+        String certificatePem = new ClusterCertificates(path).createAuthority(bundles);
+        writeClusterFile(new ClusterFile(operatorSecret, tls ? certificatePem : null, nodes));
         getEpochFile().writeEpoch(epoch);
         DurableFiles.moveAtomically(stagingDirectory, getBundlesDirectory());
     }
@@ -118,7 +118,7 @@ public record ClusterDirectory(Path path) {
             bundle.writeMembership(state.toBuilder().addAllMembers(members).build());
             bundles.add(bundle);
         }
-        if (specification.usesTls()) {
+        if (template.findPeerTls() != null) {
             new ClusterCertificates(path).certifyNodes(bundles);
         }
         return members;
@@ -142,14 +142,26 @@ public record ClusterDirectory(Path path) {
     /** Gives every bundle a new key and certificate. A new authority also invalidates all earlier certificates. */
     public void renewCertificates(boolean replacesAuthority) throws IOException {
         ClusterFile file = ClusterFile.read(getClusterFilePath());
-        if (file.caCertificate() == null) {
-            throw new InvalidInputException("the cluster in " + path + " does not use TLS");
+        if (!hasCertificates()) {
+            throw new InvalidInputException("the cluster in " + path + " has no certificates");
         }
         ClusterCertificates certificates = new ClusterCertificates(path);
         String certificatePem = replacesAuthority
                 ? certificates.createAuthority(readBundles())
                 : certificates.renewAuthority(readBundles());
-        writeClusterFile(new ClusterFile(file.operatorToken(), certificatePem, file.nodes()));
+        writeClusterFile(new ClusterFile(
+                file.operatorToken(), file.caCertificate() == null ? null : certificatePem, file.nodes()));
+    }
+
+    /** Certifies the bundles that an earlier release wrote without TLS. No node may run, since it would not reach the others. */
+    void addMissingCertificates() throws IOException {
+        if (!hasCertificates()) {
+            new ClusterCertificates(path).createAuthority(readBundles());
+        }
+    }
+
+    private boolean hasCertificates() {
+        return readBundles().stream().allMatch(bundle -> bundle.findPeerTls() != null);
     }
 
     /** Returns an epoch for a forced recovery, above {@code knownEpoch} and above every epoch that this directory has issued. */

@@ -18,6 +18,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import org.gridmarket.client.ClientOptions;
@@ -42,7 +43,6 @@ import org.gridmarket.gateway.http.HttpServer;
 import org.gridmarket.gateway.http.Router;
 import org.gridmarket.gateway.openadr.OpenAdrApi;
 import org.gridmarket.gateway.stream.GatewayService;
-import org.gridmarket.protocol.access.TokenInterceptor;
 import org.gridmarket.protocol.control.Member;
 import org.gridmarket.replication.ReplicationHost;
 import org.gridmarket.replication.ReplicationOptions;
@@ -84,6 +84,7 @@ public final class Node {
     private final Member member;
     private final InetAddress bindAddress;
     private final @Nullable NodeTls tls;
+    private final @Nullable NodeTls peerTls;
     private final EventLoopGroup eventLoops;
     private final PrometheusMeterRegistry registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
     private final Deque<AutoCloseable> components = new ArrayDeque<>();
@@ -93,6 +94,7 @@ public final class Node {
         member = bundle.getMember();
         bindAddress = bundle.resolveBindAddress();
         tls = bundle.findTls();
+        peerTls = bundle.findPeerTls();
         int threadCount = Math.min(MAX_EVENT_LOOP_COUNT, Runtime.getRuntime().availableProcessors());
         eventLoops = new MultiThreadIoEventLoopGroup(
                 threadCount, new DefaultThreadFactory("event-loop", true), NioIoHandler.newFactory());
@@ -156,9 +158,16 @@ public final class Node {
         addComponent(new MoveSupervisor(cache, control, transport, shards));
 
         GridClient client = addComponent(createClient());
-        startGrpcServer(transport, cache, control, nodeRequests, shards, client);
+        NodeTokens tokens = new NodeTokens(
+                cache,
+                new ExpiryClock(
+                        System::currentTimeMillis,
+                        cache.getView().getClock().simulated()
+                                ? OptionalLong::empty
+                                : shards.getClock()::findMarketMillis));
+        startGrpcServer(transport, cache, tokens, control, nodeRequests, shards, client);
         NodeMetrics metrics = createMetrics(control, shards);
-        startHttpServer(cache, client, metrics);
+        startHttpServer(tokens, client, metrics);
         while (!cache.isConfirmed()) {
             Thread.sleep(CONFIRMATION_POLL_MILLIS);
         }
@@ -169,13 +178,17 @@ public final class Node {
     }
 
     private NodeTransport startTransport(ControlCache cache) throws IOException {
+        if (peerTls == null) {
+            LOGGER.warn(
+                    "The bundle has no certificate, so any local process can use the peer port; stop all nodes and run 'gridmarket cluster start'");
+        }
         return NodeTransport.start(new TransportConfig(
                 bundle.initialState().getClusterId(),
                 member.getId(),
                 new InetSocketAddress(bindAddress, member.getPeerPort()),
                 new MemberResolver(cache, member.getId()),
                 eventLoops,
-                tls == null ? null : tls.createPeerContexts()));
+                peerTls == null ? null : peerTls.createPeerContexts()));
     }
 
     /** Creates the client through which the node acts for its callers. It has no token of its own. */
@@ -196,6 +209,7 @@ public final class Node {
     private void startGrpcServer(
             NodeTransport transport,
             ControlCache cache,
+            NodeTokens tokens,
             ControlPlane control,
             NodeRequests nodeRequests,
             ShardHost shards,
@@ -207,7 +221,7 @@ public final class Node {
         List<ServerServiceDefinition> services = new ArrayList<>(shardServices.bindServices(
                 nodeRequests.getEnrolmentGuard(),
                 new LiftGuard(addComponent(new CallerConfirmer(control.createProposer()))::confirmCaller)));
-        services.add(new NodeRelayHost(transport, shards, cache, shardServices.getTradeStreams(), gatewayLoop)
+        services.add(new NodeRelayHost(transport, shards, tokens, shardServices.getTradeStreams(), gatewayLoop)
                 .getService()
                 .bindService());
         services.add(addComponent(new MaintenanceService(control, nodeRequests)).bindService());
@@ -230,17 +244,14 @@ public final class Node {
                 new InetSocketAddress(bindAddress, member.getGrpcPort()),
                 eventLoops,
                 tls,
-                new TokenInterceptor(
-                        hash -> cache.getView().getCallersBySecretHash().get(hash),
-                        new NodeTokens(cache)::findRetryReason,
-                        cache::isConfirmed),
+                tokens.createInterceptor(),
                 rates,
                 services));
     }
 
     private NodeMetrics createMetrics(ControlPlane control, ShardHost shards) {
-        if (tls != null) {
-            new CertificateMetrics(tls).bindTo(registry);
+        if (peerTls != null) {
+            new CertificateMetrics(peerTls).bindTo(registry);
         }
         return new NodeMetrics(
                 shards,
@@ -249,11 +260,11 @@ public final class Node {
                 List.of(new ReplicaMetrics(control, shards), new MarketMetrics(shards)));
     }
 
-    private void startHttpServer(ControlCache cache, GridClient client, NodeMetrics metrics) throws IOException {
+    /** The node's own copy of the tokens answers even when no shard has a leader. */
+    private void startHttpServer(Authenticator authenticator, GridClient client, NodeMetrics metrics)
+            throws IOException {
         Router router = new Router();
         Gateway gateway = new Gateway(router, client);
-        // The node's own copy of the tokens answers even when no shard has a leader.
-        Authenticator authenticator = new NodeTokens(cache);
         HttpApi.addRoutes(router, gateway, metrics);
         OpenAdrApi.addRoutes(router, gateway, authenticator, MemberAddresses.formatHttpUrl(member, tls != null));
         Dashboard.addRoutes(router, /* demo= */ false);

@@ -52,7 +52,7 @@ public record NodeBundle(Path directory, Settings settings, ControlState initial
             "-XX:-UsePerfData",
             "-XX:+ExitOnOutOfMemoryError",
             "--enable-native-access=ALL-UNNAMED",
-            // SOFAJRaft has old generated code. docs/reference/security.md describes the exposure.
+            // SOFAJRaft has old generated code. Only certified peers reach it.
             "-Dcom.google.protobuf.use_unsafe_pre22_gencode",
             // One pool of small chunks for all sockets, and no large buffers kept by each thread.
             "-Dio.grpc.netty.useCustomAllocator=false",
@@ -198,5 +198,11 @@ public record NodeBundle(Path directory, Settings settings, ControlState initial
 
     public @Nullable NodeTls findTls() {
         return settings.tls() ? new NodeTls(directory) : null;
+    }
+
+    /** Peers use mutual TLS on loopback too. Returns null only for a bundle that a release before 0.4.0 wrote without TLS. */
+    public @Nullable NodeTls findPeerTls() {
+        NodeTls tls = new NodeTls(directory);
+        return settings.tls() || tls.hasFiles() ? tls : null;
     }
 }

@@ -4,7 +4,6 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.netty.util.concurrent.EventExecutor;
 import java.io.UncheckedIOException;
-import org.gridmarket.control.ControlCache;
 import org.gridmarket.protocol.BatchSchedule;
 import org.gridmarket.protocol.access.Caller;
 import org.gridmarket.protocol.v1.RelayFrame;
@@ -23,15 +22,15 @@ import org.jspecify.annotations.Nullable;
 final class NodeRelayHost implements RelayHost {
     private final NodeTransport transport;
     private final ShardHost shards;
-    private final ControlCache cache;
+    private final NodeTokens tokens;
     private final TradeStreams streams;
     private final RelayService service;
 
     NodeRelayHost(
-            NodeTransport transport, ShardHost shards, ControlCache cache, TradeStreams streams, EventExecutor loop) {
+            NodeTransport transport, ShardHost shards, NodeTokens tokens, TradeStreams streams, EventExecutor loop) {
         this.transport = transport;
         this.shards = shards;
-        this.cache = cache;
+        this.tokens = tokens;
         this.streams = streams;
         service = new RelayService(this, loop);
         transport.setMessageHandler(ChannelType.RELAY, this::receiveFrame);
@@ -77,7 +76,7 @@ final class NodeRelayHost implements RelayHost {
 
     @Override
     public TokenCheck createTokenCheck(ByteString secretHash) {
-        return new TokenCheck(secretHash, () -> cache.getView().getCallersBySecretHash(), cache::isConfirmed);
+        return tokens.createCheck(secretHash);
     }
 
     @Override

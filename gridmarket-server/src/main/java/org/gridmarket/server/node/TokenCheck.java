@@ -3,6 +3,7 @@ package org.gridmarket.server.node;
 import com.google.protobuf.ByteString;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.gridmarket.protocol.access.Caller;
 import org.jspecify.annotations.Nullable;
@@ -13,6 +14,7 @@ final class TokenCheck implements BooleanSupplier {
     private final ByteString secretHash;
     private final Supplier<Map<ByteString, Caller>> callers;
     private final BooleanSupplier isConfirmed;
+    private final LongSupplier realClock;
     private @Nullable Map<ByteString, Caller> checkedCallers;
     private @Nullable Caller caller;
     private boolean canExpire;
@@ -21,7 +23,12 @@ final class TokenCheck implements BooleanSupplier {
      * @param callers returns an immutable map of the present tokens, by the hash of their secret
      * @param isConfirmed false while the tokens may be outdated
      */
-    TokenCheck(ByteString secretHash, Supplier<Map<ByteString, Caller>> callers, BooleanSupplier isConfirmed) {
+    TokenCheck(
+            ByteString secretHash,
+            Supplier<Map<ByteString, Caller>> callers,
+            BooleanSupplier isConfirmed,
+            LongSupplier realClock) {
+        this.realClock = realClock;
         this.secretHash = secretHash;
         this.callers = callers;
         this.isConfirmed = isConfirmed;
@@ -43,7 +50,7 @@ final class TokenCheck implements BooleanSupplier {
             canExpire = caller != null && caller.token().hasExpiresMillis();
         }
         boolean isExpired =
-                canExpire && caller != null && caller.describeExpiry().isPresent();
+                canExpire && caller != null && caller.describeExpiry(realClock).isPresent();
         return !isExpired && isConfirmed.getAsBoolean() ? caller : null;
     }
 }

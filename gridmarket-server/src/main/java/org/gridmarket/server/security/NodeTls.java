@@ -41,6 +41,10 @@ public final class NodeTls {
         DurableFiles.writePrivateFile(privateKeyFile, credentials.privateKeyPem());
     }
 
+    public boolean hasFiles() {
+        return Files.exists(certificateFile) && Files.exists(privateKeyFile);
+    }
+
     public Path getAuthorityCertificateFile() {
         return authorityCertificateFile;
     }

@@ -17,7 +17,7 @@ class TokenCheckTest {
 
     private Map<ByteString, Caller> callers = Map.of(HASH, CALLER);
     private boolean isConfirmed = true;
-    private final TokenCheck check = new TokenCheck(HASH, () -> callers, () -> isConfirmed);
+    private final TokenCheck check = new TokenCheck(HASH, () -> callers, () -> isConfirmed, System::currentTimeMillis);
 
     @Test
     void seesARevocationAndUnconfirmedTokensAtOnce() {
