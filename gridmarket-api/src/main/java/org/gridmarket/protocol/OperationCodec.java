@@ -33,9 +33,14 @@ public final class OperationCodec {
         } else if (operation instanceof Operation.OpenMarket opening) {
             message.getOpenMarketBuilder()
                     .setNeedsForecast(opening.needsForecast())
-                    .setUnconfirmedEpoch(opening.unconfirmedEpoch());
+                    .setUnconfirmedEpoch(opening.unconfirmedEpoch())
+                    .setRecoveryEpoch(opening.recoveryEpoch());
         } else if (operation instanceof Operation.AddChild add) {
-            message.getAddChildBuilder().setChildId(add.childId());
+            message.getAddChildBuilder().setChildId(add.childId()).setChildRetired(add.isChildRetired());
+        } else if (operation instanceof Operation.ConfirmChildren confirmation) {
+            message.getConfirmChildrenBuilder().addAllChildIds(confirmation.childIds());
+        } else if (operation instanceof Operation.EndReservation end) {
+            message.getEndReservationBuilder().setFeederId(end.feederId());
         } else if (operation instanceof Operation.EnrolDevices enrol) {
             message.getEnrolDevicesBuilder().addAllDevices(Lists.map(enrol.devices(), NetworkCodec::encode));
         } else if (operation instanceof Operation.RemoveDevices remove) {
@@ -97,9 +102,19 @@ public final class OperationCodec {
                 new Operation.OpenMarket(
                         marketId,
                         message.getOpenMarket().getNeedsForecast(),
-                        message.getOpenMarket().getUnconfirmedEpoch());
+                        message.getOpenMarket().getUnconfirmedEpoch(),
+                        message.getOpenMarket().getRecoveryEpoch());
             case ADD_CHILD ->
-                new Operation.AddChild(marketId, message.getAddChild().getChildId());
+                new Operation.AddChild(
+                        marketId,
+                        message.getAddChild().getChildId(),
+                        message.getAddChild().getChildRetired());
+            case CONFIRM_CHILDREN ->
+                new Operation.ConfirmChildren(
+                        marketId, message.getConfirmChildren().getChildIdsList());
+            case END_RESERVATION ->
+                new Operation.EndReservation(
+                        marketId, message.getEndReservation().getFeederId());
             case ENROL_DEVICES ->
                 new Operation.EnrolDevices(
                         marketId, Lists.map(message.getEnrolDevices().getDevicesList(), NetworkCodec::decode));

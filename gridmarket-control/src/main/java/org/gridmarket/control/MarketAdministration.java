@@ -15,7 +15,6 @@ import org.gridmarket.core.InvalidInputException;
 import org.gridmarket.core.market.MemoryModel;
 import org.gridmarket.core.market.Operation;
 import org.gridmarket.core.network.BaseLoad;
-import org.gridmarket.core.network.Network;
 import org.gridmarket.core.network.NetworkNode;
 import org.gridmarket.core.network.NodeKind;
 import org.gridmarket.core.view.MarketDetail;
@@ -24,6 +23,7 @@ import org.gridmarket.protocol.control.AddFeederRequest;
 import org.gridmarket.protocol.control.ControlChange;
 import org.gridmarket.protocol.control.Load;
 import org.gridmarket.protocol.control.MarketAssignment;
+import org.gridmarket.protocol.control.MarketDefinition;
 import org.gridmarket.protocol.control.Parameters;
 import org.jspecify.annotations.Nullable;
 
@@ -78,7 +78,10 @@ final class MarketAdministration {
         long marketMillis = Futures.await(client.getQueries().getClock()).readingMillis();
         baseLoads.forEach(load -> load.checkLeadTime(marketMillis));
         MarketOverview added = findMarketOfRepeat(request);
-        if (added != null && (added.retired() || !Objects.equals(added.node().parentId(), feeder.parentId()))) {
+        if (added != null
+                && (added.retired()
+                        || added.openSwitch() != null
+                        || !Objects.equals(added.node().parentId(), feeder.parentId()))) {
             return proposer.getCachedView();
         }
         List<String> ancestorIds = findAncestorIds(feeder);
@@ -89,12 +92,13 @@ final class MarketAdministration {
         boolean isNew = proposer.getCachedView().findMarket(feeder.id()) == null;
         ControlView placed = isNew
                 ? control.createOperatorChanges().commitChange(ControlWrite.of(request), placement)
-                : proposer.updateState(placement);
+                : proposer.updateState(added == null ? placement : view -> ControlChanges.NONE);
         List<Operation.SetBaseLoad> forecast = baseLoads.isEmpty()
                 ? List.of()
                 : List.of(new Operation.SetBaseLoad(feeder.id(), baseLoads, Operation.Publication.INITIAL_TIME));
         boolean mayHaveChanged = isNew;
         boolean hasOtherForecast;
+        boolean hasActiveParent = true;
         try {
             if (added == null) {
                 Futures.await(client.getOperations().apply(addition));
@@ -108,7 +112,8 @@ final class MarketAdministration {
             if (!hasOtherForecast) {
                 hasOtherForecast =
                         !Futures.await(client.getOperations().publish(forecast)).isEmpty();
-                openMarket(feeder, ancestorIds, !baseLoads.isEmpty());
+                openMarket(feeder, ancestorIds, !baseLoads.isEmpty(), placed);
+                hasActiveParent = attachMarket(feeder);
             }
         } catch (InvalidInputException | ClientException exception) {
             if (exception instanceof InvalidInputException && !mayHaveChanged) {
@@ -120,6 +125,10 @@ final class MarketAdministration {
                             + "' is placed but may not be attached, so repeat the call: " + exception.getMessage())
                     .withCause(exception)
                     .asRuntimeException();
+        }
+        if (!hasActiveParent) {
+            throw new InvalidInputException("parent '" + feeder.parentId()
+                    + "' was retired during the call, so market '" + feeder.id() + "' is retired too");
         }
         if (hasOtherForecast && added == null) {
             throw new InvalidInputException("market '" + feeder.id()
@@ -144,10 +153,11 @@ final class MarketAdministration {
         }
     }
 
-    private void openMarket(NetworkNode node, List<String> ancestorIds, boolean hasForecast) {
+    private void openMarket(NetworkNode node, List<String> ancestorIds, boolean hasForecast, ControlView view) {
+        int recoveryEpoch = view.getState().getRecoveryEpoch();
         String parentId = node.parentId();
         if (parentId == null) {
-            Futures.await(client.getOperations().apply(new Operation.OpenMarket(node.id())));
+            Futures.await(client.getOperations().apply(new Operation.OpenMarket(node.id(), false, 0, recoveryEpoch)));
             return;
         }
         MarketDetail parent = Futures.await(client.getQueries().getMarket(parentId));
@@ -158,8 +168,31 @@ final class MarketAdministration {
                         || Futures.await(client.getQueries().getMarket(ancestorIds.get(0)))
                                 .hasForecastBelow());
         Futures.await(client.getOperations()
-                .apply(new Operation.OpenMarket(node.id(), needsForecast, parent.unconfirmedEpoch())));
-        Futures.await(client.getOperations().apply(new Operation.AddChild(parentId, node.id())));
+                .apply(new Operation.OpenMarket(node.id(), needsForecast, parent.unconfirmedEpoch(), recoveryEpoch)));
+    }
+
+    /** Returns false if a retirement of the parent has overtaken the call. The market then joins it as retired, with no base load. */
+    private boolean attachMarket(NetworkNode node) {
+        String parentId = node.parentId();
+        if (parentId == null) {
+            return true;
+        }
+        try {
+            Futures.await(client.getOperations().apply(new Operation.AddChild(parentId, node.id())));
+            return true;
+        } catch (InvalidInputException exception) {
+            if (!isRetired(parentId)) {
+                throw exception;
+            }
+        }
+        Futures.await(client.getOperations().apply(new Operation.RetireMarket(node.id(), /* cancelOrders= */ true)));
+        Futures.await(
+                client.getOperations().apply(new Operation.AddChild(parentId, node.id(), /* isChildRetired= */ true)));
+        return false;
+    }
+
+    private boolean isRetired(String marketId) {
+        return Futures.await(client.getQueries().getMarket(marketId)).overview().retired();
     }
 
     private ControlChange placeFeeder(ControlView view, NetworkNode feeder, long forecastBytes) {
@@ -187,17 +220,21 @@ final class MarketAdministration {
         if (parentId == null) {
             return List.of();
         }
-        Network network = MarketDefinitions.toNetwork(view.getState().getMarketsList().stream()
-                .map(MarketAssignment::getMarket)
-                .toList());
-        if (network.getNode(parentId).kind() == NodeKind.FEEDER) {
-            throw new InvalidInputException("parent '" + parentId + "' is a feeder, not a substation or a gsp");
+        List<String> path = new ArrayList<>();
+        for (String id = parentId; !id.isEmpty(); ) {
+            MarketAssignment ancestor = view.findMarket(id);
+            if (ancestor == null) {
+                throw new InvalidInputException("node '" + id + "' is not in the network");
+            }
+            if (ancestor.getMarket().getKind() == MarketDefinition.Kind.FEEDER) {
+                throw new InvalidInputException("parent '" + id + "' is a feeder, not a substation or a gsp");
+            }
+            path.add(0, id);
+            id = ancestor.getMarket().getParentId();
         }
-        if (Futures.await(client.getQueries().getMarket(parentId)).overview().retired()) {
+        if (isRetired(parentId)) {
             throw new InvalidInputException("parent '" + parentId + "' is retired");
         }
-        List<String> path = new ArrayList<>(network.getAncestorIds(parentId));
-        path.add(parentId);
         return path;
     }
 }

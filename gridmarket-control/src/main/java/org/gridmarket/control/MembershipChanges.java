@@ -1,6 +1,7 @@
 package org.gridmarket.control;
 
 import com.google.common.net.InternetDomainName;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -11,6 +12,7 @@ import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.gridmarket.control.placement.CellLayout;
+import org.gridmarket.control.placement.MarketPlacer;
 import org.gridmarket.core.InputBounds;
 import org.gridmarket.core.InvalidInputException;
 import org.gridmarket.core.config.MarketParameters;
@@ -20,6 +22,7 @@ import org.gridmarket.protocol.control.ControlChange;
 import org.gridmarket.protocol.control.ControlState;
 import org.gridmarket.protocol.control.DiskState;
 import org.gridmarket.protocol.control.MarketAssignment;
+import org.gridmarket.protocol.control.MarketDefinition;
 import org.gridmarket.protocol.control.Member;
 import org.gridmarket.protocol.control.NodeStatus;
 import org.gridmarket.protocol.control.PauseReference;
@@ -130,6 +133,17 @@ public final class MembershipChanges {
         return lost.isEmpty()
                 ? ControlChanges.NONE
                 : ControlChanges.startChange(view).addAllMarkets(lost).build();
+    }
+
+    /** Places the ancestors that a recovery has lost on every shard, so that the tree is whole and only the same markets can replace them. */
+    public static ControlChange placeLostParents(ControlView view, List<MarketDefinition> parents) {
+        List<MarketAssignment> markets = new ArrayList<>(view.getState().getMarketsList());
+        for (MarketDefinition parent : parents) {
+            if (view.findMarket(parent.getId()) == null) {
+                markets.add(MarketPlacer.placeMarket(parent, markets, view.getMarketShardIds()));
+            }
+        }
+        return restoreMarkets(view, markets);
     }
 
     /**

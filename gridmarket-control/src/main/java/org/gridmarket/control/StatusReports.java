@@ -145,13 +145,16 @@ public final class StatusReports {
         for (MarketAssignment market : view.getState().getMarketsList()) {
             String marketId = market.getMarket().getId();
             boolean held = heldIds.contains(marketId);
-            if (held != (market.getShardId() == leader.getReplica().getShardId())
-                    && !market.getMove().getRunning()
-                    && (held
-                            || hasRecovered
-                            || leader.getState().query(shard -> shard.handoff().hasDeparted(marketId)))) {
+            if (held == (market.getShardId() == leader.getReplica().getShardId())
+                    || market.getMove().getRunning()) {
+                continue;
+            }
+            if (held || leader.getState().query(shard -> shard.handoff().hasDeparted(marketId))) {
                 return "market '" + marketId + "' is " + (held ? "assigned to another shard" : "missing")
                         + "; if that persists, restore a backup";
+            }
+            if (hasRecovered || hasChild(view, marketId)) {
+                return "market '" + marketId + "' is missing; if that persists, repeat its add-market";
             }
         }
         int count = leader.getState().query(shard -> shard.queries().countRecoveringMarkets());
@@ -162,6 +165,11 @@ public final class StatusReports {
                 .query(shard -> shard.handoff().getSettlementGaps().describeGap(0, Long.MAX_VALUE))
                 .map(gap -> gap + LOST_TRADES)
                 .orElse("");
+    }
+
+    private static boolean hasChild(ControlView view, String marketId) {
+        return view.getState().getMarketsList().stream()
+                .anyMatch(market -> market.getMarket().getParentId().equals(marketId));
     }
 
     private static ReplicaReport.Builder describeReplica(int shardId, ReplicaStatus status) {

@@ -74,7 +74,10 @@ class MessageCodecTest {
         List<Operation> onMarkets = List.of(
                 new Operation.AddMarket(FEEDER, List.of("g"), List.of()),
                 new Operation.AddMarket(new NetworkNode("g", null, NodeKind.GSP, 1, 2), List.of(), List.of("f")),
-                new Operation.OpenMarket("f"),
+                new Operation.OpenMarket("f", true, 1, 2),
+                new Operation.AddChild("s", "f", true),
+                new Operation.ConfirmChildren("s", List.of("f")),
+                new Operation.EndReservation("s", "f"),
                 new Operation.AddChild("g", "f"),
                 new Operation.EnrolDevices("f", List.of(DEVICE)),
                 new Operation.ChangeDevice("f", "d", 0L, null, 3L, ""),

@@ -68,10 +68,18 @@ public sealed interface Operation {
      *
      * @param needsForecast whether a market that has had no forecast gets no headroom until its first one
      * @param unconfirmedEpoch that of its parent, or 0. A new market joins the recovery hold of its parent or of its shard
+     * @param recoveryEpoch that of the control shard's last recovery, or 0. After that or one of its own shard, a new market may replace a
+     *     lost one, so it first reconciles with its peers
      */
-    record OpenMarket(String marketId, boolean needsForecast, int unconfirmedEpoch) implements OnMarket {
+    record OpenMarket(String marketId, boolean needsForecast, int unconfirmedEpoch, int recoveryEpoch)
+            implements OnMarket {
         public OpenMarket {
             InputBounds.checkRange("unconfirmed epoch", unconfirmedEpoch, 0, Integer.MAX_VALUE);
+            InputBounds.checkRange("recovery epoch", recoveryEpoch, 0, Integer.MAX_VALUE);
+        }
+
+        public OpenMarket(String marketId, boolean needsForecast, int unconfirmedEpoch) {
+            this(marketId, needsForecast, unconfirmedEpoch, 0);
         }
 
         public OpenMarket(String marketId) {
@@ -79,10 +87,38 @@ public sealed interface Operation {
         }
     }
 
-    /** Attaches an open market to its running parent, which grants nothing more until that child has reported. */
-    record AddChild(String marketId, String childId) implements OnMarket {
+    /**
+     * Attaches an open market to its running parent, which grants nothing more until that child has reported. It has no effect on a
+     * parent from which the child has been switched.
+     *
+     * @param isChildRetired a retired parent refuses any other child
+     */
+    record AddChild(String marketId, String childId, boolean isChildRetired) implements OnMarket {
         public AddChild {
             InputBounds.checkId("child id", childId);
+        }
+
+        public AddChild(String marketId, String childId) {
+            this(marketId, childId, false);
+        }
+    }
+
+    /** Tells a recovering parent that it has no other children than its own and {@code childIds}. The shard's leader sends it. */
+    record ConfirmChildren(String marketId, List<String> childIds) implements OnMarket {
+        public ConfirmChildren {
+            childIds = List.copyOf(childIds);
+            childIds.forEach(childId -> InputBounds.checkId("child id", childId));
+        }
+
+        public ConfirmChildren(String marketId) {
+            this(marketId, List.of());
+        }
+    }
+
+    /** Ends a parent's part in a switch that {@code feederId} does not have, after lost entries. The shard's leader sends it. */
+    record EndReservation(String marketId, String feederId) implements OnMarket {
+        public EndReservation {
+            InputBounds.checkId("feeder id", feederId);
         }
     }
 

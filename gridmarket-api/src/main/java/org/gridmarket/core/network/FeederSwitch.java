@@ -15,6 +15,9 @@ import org.gridmarket.core.InvalidInputException;
  */
 public record FeederSwitch(
         Phase phase, List<String> oldAncestorIds, List<String> newAncestorIds, Map<String, Long> versionsByMarketId) {
+    /** Ends the error of a step that a move has overtaken. The step can be repeated once the markets are on one shard again. */
+    public static final String NOT_ON_ONE_SHARD = " is not on the feeder's shard";
+
     public enum Phase {
         /** The feeder trades below its old parent, which stops relying on its opposite flow. */
         PREPARING,
@@ -69,7 +72,7 @@ public record FeederSwitch(
         return depth;
     }
 
-    /** Returns the ancestors that must be on the feeder's shard for each step: both paths from the lowest common ancestor down. */
+    /** Returns the ancestors that stay on the feeder's shard until the switch ends: both paths from the lowest common ancestor down. */
     public List<String> listInvolvedIds() {
         return Stream.of(oldAncestorIds, newAncestorIds)
                 .flatMap(ids -> ids.stream().skip(findCommonDepth()))

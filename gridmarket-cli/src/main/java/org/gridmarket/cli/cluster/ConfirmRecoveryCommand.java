@@ -58,6 +58,10 @@ final class ConfirmRecoveryCommand extends ClusterAction {
             printMarkets(output, client, report.getItems().getEpochsByMarketIdMap());
             printTokens(output, report.getTokensList());
             report.getProblemsList().forEach(problem -> output.println("The list is incomplete: " + problem));
+            printIds(
+                    output,
+                    "Lost markets, above which no recovered market trades or curtails until you repeat their add-market:",
+                    report.getLostParentIdsList());
             if (marketCount + report.getTokensCount() == 0) {
                 output.println("No market or token awaits a confirmation.");
             } else if (confirmed) {
@@ -65,10 +69,10 @@ final class ConfirmRecoveryCommand extends ClusterAction {
                 output.println("Confirmed " + marketCount + " markets and " + report.getTokensCount() + " tokens.");
             } else {
                 output.println(
-                        "Send the missing limits, ratings, margins, base load, switches, retirements and changes of devices again,"
+                        "Send the missing markets, limits, ratings, margins, base load, switches, retirements and changes of devices again,"
                                 + " and revoke the tokens that had been revoked. Then repeat this command with --yes.");
             }
-            return report.getProblemsCount() == 0;
+            return report.getProblemsCount() + report.getLostParentIdsCount() == 0;
         }
     }
 

@@ -68,7 +68,7 @@ final class MoveCommands {
             undoes one made at the peak.
 
             CPU is the utilization of a shard's busiest machine. LOAD, TARGET and PLANNED are shares of the mean \
-            load. The plan ignores memory, so a move to a nearly full cell fails.
+            load. The plan ignores memory, so a move to a nearly full cell fails. The markets of an open switch stay where they are.
 
             After an interruption, the cluster completes the moves that have started. Run the command again for the \
             rest.""")
@@ -108,8 +108,9 @@ final class MoveCommands {
                     load = new ClusterLoad(load.shardIds(), load.markets(), List.of());
                 }
                 Map<Integer, Double> capacitiesByShardId = load.estimateCapacities();
-                List<PlannedMove> moves =
-                        RebalancePlanner.planMoves(load.markets(), capacitiesByShardId, tolerancePercent / 100.0);
+                MarketMover mover = new MarketMover(client);
+                List<PlannedMove> moves = mover.removeSwitchingMarkets(
+                        RebalancePlanner.planMoves(load.markets(), capacitiesByShardId, tolerancePercent / 100.0));
                 printLoads(output, load, capacitiesByShardId, moves);
                 if (load.machines().stream().anyMatch(machine -> machine.utilization() > SATURATED_UTILIZATION)) {
                     output.println(
@@ -121,7 +122,7 @@ final class MoveCommands {
                 if (dryRun) {
                     moves.forEach(move -> output.println("Would move " + describeMove(move)));
                 }
-                return dryRun || runMoves(output, new MarketMover(client), moves);
+                return dryRun || runMoves(output, mover, moves);
             }
         }
     }

@@ -112,8 +112,8 @@ public final class NetworkCommands {
             While a switch is open, the feeder's net flow cannot rise, so a cancel that would raise it waits. Fills \
             that rely on the feeder's opposite flow are curtailed.
 
-            Without --to or --if-match, only the token that began a switch can end it. Each call moves both parents \
-            and their common ancestor to the feeder's shard; repeat it if a move separates them.""")
+            Without --to or --if-match, only the token that began a switch can end it. A switch moves the feeder, \
+            both parents and their common ancestor to one shard, and they move only together until it ends.""")
     public static final class SwitchFeeder extends CapacityCommand {
         @Parameters(paramLabel = "FEEDER", description = "The feeder's id.")
         private String feederId;

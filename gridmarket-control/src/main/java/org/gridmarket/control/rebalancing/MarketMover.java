@@ -3,6 +3,7 @@ package org.gridmarket.control.rebalancing;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -13,6 +14,8 @@ import org.gridmarket.client.Futures;
 import org.gridmarket.client.GridClient;
 import org.gridmarket.client.RoutingTable;
 import org.gridmarket.core.InvalidInputException;
+import org.gridmarket.core.network.FeederSwitch;
+import org.gridmarket.core.view.MarketOverview;
 import org.gridmarket.protocol.control.GetMoveRequest;
 import org.gridmarket.protocol.control.ListRunningMovesRequest;
 import org.gridmarket.protocol.control.MoveStatus;
@@ -50,6 +53,27 @@ public final class MarketMover {
                         ids.contains(market.marketId()) || (includesFeeders && ids.contains(market.groupId())))
                 .toList();
         return PlannedMove.createMoves(markets, market -> destinationShardId);
+    }
+
+    /** Returns {@code moves} without the markets of open switches, which stay on their shard. */
+    public List<PlannedMove> removeSwitchingMarkets(List<PlannedMove> moves) {
+        Set<String> switchingIds = new HashSet<>();
+        for (MarketOverview market : Futures.await(client.getQueries().listMarkets())) {
+            FeederSwitch open = market.openSwitch();
+            if (open != null) {
+                switchingIds.add(market.node().id());
+                switchingIds.addAll(open.listInvolvedIds());
+            }
+        }
+        return moves.stream()
+                .map(move -> new PlannedMove(
+                        move.sourceShardId(),
+                        move.destinationShardId(),
+                        move.markets().stream()
+                                .filter(market -> !switchingIds.contains(market.marketId()))
+                                .toList()))
+                .filter(move -> !move.markets().isEmpty())
+                .toList();
     }
 
     /**

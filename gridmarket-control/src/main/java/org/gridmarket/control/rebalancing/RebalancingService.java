@@ -145,7 +145,7 @@ public final class RebalancingService extends RebalancingGrpc.RebalancingImplBas
     }
 
     /** Returns a planner for one start of {@code request}. */
-    static Function<ControlView, ControlChange> createStartPlanner(StartMoveRequest request) {
+    public static Function<ControlView, ControlChange> createStartPlanner(StartMoveRequest request) {
         AtomicLong previousMoveId = new AtomicLong(NOT_PLANNED);
         return view -> planStart(view, request, previousMoveId);
     }

@@ -117,7 +117,9 @@ public final class AllowanceState {
 
     /** Returns whether the market must neither fill nor grant for new fills. Releases and curtailments continue. */
     public boolean isHeld() {
-        return unconfirmedEpoch != 0 || capacity.getSwitches().isTransferred();
+        return unconfirmedEpoch != 0
+                || recoveryPhase != RecoveryPhase.NONE
+                || capacity.getSwitches().isTransferred();
     }
 
     public boolean isOpen(int row) {
@@ -247,11 +249,7 @@ public final class AllowanceState {
     private boolean isSlotTradable(int row) {
         int oppositeRow = Horizon.toOppositeRow(row);
         int terms = rows.get(row, Row.TERMS) | rows.get(oppositeRow, Row.TERMS);
-        return !isHeld()
-                && isOpen(row)
-                && isOpen(oppositeRow)
-                && (terms & Signal.MANDATORY) == 0
-                && recoveryPhase == RecoveryPhase.NONE;
+        return !isHeld() && isOpen(row) && isOpen(oppositeRow) && (terms & Signal.MANDATORY) == 0;
     }
 
     /** Returns by how much the promises in {@code row} exceed its capacity. An overload by base load alone is no excess. */
@@ -403,7 +401,13 @@ public final class AllowanceState {
     /** Receives a signal, and returns the rows that it changes. */
     public BitSet receive(Update signal) {
         BitSet changedRows = new BitSet();
+        SupplyCurves oldCurves = link.getCurves();
         link.receive(signal, changedRows::set);
+        for (int row = 0; link.getCurves() != oldCurves && row < rows.getRowCount(); row++) {
+            if (!isOpen(row) && link.getIncoming(row, Signal.TERMS) != 0) {
+                changedRows.set(row);
+            }
+        }
         for (int row = changedRows.nextSetBit(0); row >= 0; row = changedRows.nextSetBit(row + 1)) {
             copyFromLink(row);
         }
@@ -429,6 +433,11 @@ public final class AllowanceState {
         return changed;
     }
 
+    /** A row opens only with a curve. It keeps its last price if the root closes the slot first. */
+    private boolean hasPrice(int row) {
+        return isRoot() || link.getCurves().countTranches(horizon.toEpochSlot(Horizon.toSlot(row))) > 0;
+    }
+
     private void copyAllFromLink() {
         for (int row = 0; row < rows.getRowCount(); row++) {
             copyFromLink(row);
@@ -442,7 +451,7 @@ public final class AllowanceState {
                 link.getIncomingLong(row, Signal.GRANTED) - link.getOutgoingLong(row, Summary.RELEASED));
         rows.set(row, Row.TARGET, link.getIncoming(row, Signal.TARGET));
 
-        rows.set(row, Row.TERMS, link.getIncoming(row, Signal.TERMS));
+        rows.set(row, Row.TERMS, isOpen(row) || hasPrice(row) ? link.getIncoming(row, Signal.TERMS) : 0);
         boolean suspended = recoveryPhase != RecoveryPhase.NONE || isAncestorOverloaded(row);
         rows.set(
                 row,

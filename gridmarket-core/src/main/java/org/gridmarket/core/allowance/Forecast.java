@@ -32,6 +32,10 @@ public final class Forecast {
         return new Forecast(range.spanWith(requested));
     }
 
+    Forecast widenTo(Forecast other) {
+        return widenTo(other.range);
+    }
+
     long getAllocatedBytes() {
         return range.getAllocatedBytes();
     }

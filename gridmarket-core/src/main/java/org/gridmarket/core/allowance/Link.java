@@ -488,7 +488,12 @@ public final class Link {
         System.arraycopy(update.header, 0, incomingHeader, 0, Math.min(update.header.length, incomingHeader.length));
         acknowledgementDue |= update.needsAcknowledgement;
         heartbeatMillis = toParent ? Math.max(HEARTBEAT_MILLIS, update.heartbeatMillis) : heartbeatMillis;
-        incomingForecast = Objects.requireNonNullElse(update.forecast, incomingForecast);
+        if (update.forecast != null) {
+            // A child that has lost entries may lack a forecast, or a child of its own, for which this end has made
+            // room.
+            boolean mayBeIncomplete = update.recoveryPhase != RecoveryPhase.NONE && !isRecovering();
+            incomingForecast = mayBeIncomplete ? incomingForecast.widenTo(update.forecast) : update.forecast;
+        }
         curves = Objects.requireNonNullElse(update.curves, curves);
         supplySignal = Objects.requireNonNullElse(update.supplySignal, supplySignal);
         supplyReport = Objects.requireNonNullElse(update.supplyReport, supplyReport);
@@ -567,6 +572,11 @@ public final class Link {
         return recovery.phase != RecoveryPhase.SYNCHRONIZING && recovery.peerPhase != RecoveryPhase.SYNCHRONIZING;
     }
 
+    /** Returns whether the peer has acknowledged an update that this end has not sent, which only a recovery may leave. */
+    public boolean hasForeignAcknowledgement() {
+        return acknowledgedVersion > sentVersion;
+    }
+
     public boolean isRecovering() {
         return recovery.phase != RecoveryPhase.NONE;
     }
@@ -577,7 +587,7 @@ public final class Link {
 
     public void finishRecovery() {
         recovery.phase = RecoveryPhase.NONE;
-        markChanged();
+        setOutgoingForecast(outgoingForecast);
     }
 
     public void closeSlot() {

@@ -14,7 +14,8 @@ public enum Check {
     DEVICE_PAYMENTS("devices pay at least the merit-order cost of their net flow"),
     REPLICA_LOGS("the replicas' logs and state hashes agree"),
     HISTORY("each stored history equals the replayed events"),
-    MOVES("a moved market has one owner and keeps its events");
+    MOVES("a moved market has one owner and keeps its events"),
+    TREE("parents, children and open switches agree on the tree");
 
     private final String promise;
 

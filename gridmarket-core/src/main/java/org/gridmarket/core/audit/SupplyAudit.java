@@ -127,6 +127,8 @@ public final class SupplyAudit {
             unopenedMarketIds.remove(market.marketId());
         } else if (operation instanceof Operation.AddChild child) {
             getBaseLoads(child.childId()).markJoined();
+        } else if (operation instanceof Operation.ConfirmChildren confirmation) {
+            confirmation.childIds().forEach(childId -> getBaseLoads(childId).markJoined());
         } else if (operation instanceof Operation.PublishSupply supply) {
             Tree tree = getTree(supply.marketId());
             supply.slots()

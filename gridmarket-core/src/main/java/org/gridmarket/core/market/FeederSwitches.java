@@ -68,7 +68,7 @@ final class FeederSwitches {
     private static void requireHosted(MarketRegistry markets, FeederSwitch open) {
         for (String marketId : open.listInvolvedIds()) {
             if (markets.find(marketId) == null) {
-                throw new InvalidInputException("market '" + marketId + "' is not on the feeder's shard");
+                throw new InvalidInputException("market '" + marketId + "'" + FeederSwitch.NOT_ON_ONE_SHARD);
             }
         }
     }
@@ -136,18 +136,46 @@ final class FeederSwitches {
     }
 
     private static void endSwitch(MarketRegistry markets, Market feeder, FeederSwitch open) {
-        for (String marketId : open.listInvolvedIds()) {
-            Market market = markets.get(marketId);
-            market.prepareForChange();
-            if (market.getAllowanceState()
-                    .getCapacity()
-                    .endReservation(feeder.getNode().id())) {
-                market.applyMeasuredExcess();
-            }
-            market.recordExpectedFlow();
-            market.review();
-        }
+        open.listInvolvedIds()
+                .forEach(id -> endReservation(markets.get(id), feeder.getNode().id()));
         setSwitch(markets, feeder, null);
+    }
+
+    private static void endReservation(Market ancestor, String feederId) {
+        ancestor.prepareForChange();
+        if (ancestor.getAllowanceState().getCapacity().endReservation(feederId)) {
+            ancestor.applyMeasuredExcess();
+        }
+        ancestor.recordExpectedFlow();
+        ancestor.review();
+    }
+
+    static List<Operation.EndReservation> listUnmatchedReservations(MarketRegistry markets) {
+        return Arrays.stream(markets.listParentsFirst(), 0, markets.getParentCount())
+                .flatMap(ancestor -> ancestor.getSwitches().listReservedFeederIds().stream()
+                        .filter(feederId -> !hasLocalSwitch(markets, ancestor, feederId))
+                        .map(feederId ->
+                                new Operation.EndReservation(ancestor.getNode().id(), feederId)))
+                .toList();
+    }
+
+    private static boolean hasLocalSwitch(MarketRegistry markets, Market ancestor, String feederId) {
+        Market feeder = markets.find(feederId);
+        FeederSwitch open = feeder == null ? null : feeder.getSwitches().getOwnSwitch();
+        return open != null
+                && open.listInvolvedIds().contains(ancestor.getNode().id());
+    }
+
+    /** Has no effect if the feeder has begun another switch with {@code ancestor}, for which it must be on this shard. */
+    static void endLostSwitch(MarketRegistry markets, Market ancestor, String feederId) {
+        if (!ancestor.getSwitches().listReservedFeederIds().contains(feederId)
+                || hasLocalSwitch(markets, ancestor, feederId)) {
+            return;
+        }
+        endReservation(ancestor, feederId);
+        if (ancestor.listChildIds().contains(feederId)) {
+            ((Clearing) ancestor.getAllocator()).getChildTransfer().setSwitching(feederId, false);
+        }
     }
 
     /** Tells the feeder and its present parent. */

@@ -3,8 +3,10 @@ package org.gridmarket.core.market;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.gridmarket.core.InvalidInputException;
 import org.gridmarket.core.allowance.Allocator;
 import org.gridmarket.core.allowance.AllowanceState;
@@ -315,7 +317,6 @@ final class Market {
 
     void open() {
         open = true;
-        mayLackChildren = false;
         applyForecastChange(CauseKind.BASE_LOAD);
         allocator.recomputeAllSlots();
     }
@@ -423,6 +424,12 @@ final class Market {
             return allowanceState.getLink();
         }
         return allocator instanceof Clearing clearing ? clearing.findLink(peerId) : null;
+    }
+
+    List<Link> listLinks() {
+        return Stream.concat(Stream.ofNullable(getNode().parentId()), listChildIds().stream())
+                .map(peerId -> Objects.requireNonNull(findLink(peerId)))
+                .toList();
     }
 
     List<String> listChildIds() {

@@ -11,6 +11,7 @@ import org.gridmarket.core.allowance.Summary;
 import org.gridmarket.core.book.Feeder;
 import org.gridmarket.core.clearing.Clearing;
 import org.gridmarket.core.network.Direction;
+import org.gridmarket.core.network.FeederSwitch;
 import org.gridmarket.core.order.ServiceLevel;
 import org.gridmarket.core.settlement.Ledger;
 import org.gridmarket.core.time.Horizon;
@@ -49,6 +50,23 @@ final class MarketDescriber {
                 clock.getQuoteAgeMillis(),
                 getBoundaryAgeMillis(),
                 market.getQuotes().listLatestPrices());
+    }
+
+    TreeNode describeTreeNode() {
+        FeederSwitch open = market.getSwitches().getOwnSwitch();
+        return new TreeNode(
+                market.getNode().id(),
+                market.getNode().parentId(),
+                market.listChildIds(),
+                link.hasReceived(),
+                allowanceState.isRetired(),
+                market.isRecovering(),
+                market.getSwitches().listReservedFeederIds(),
+                open == null ? List.of() : open.listInvolvedIds(),
+                market.listLinks().stream()
+                        .filter(Link::hasForeignAcknowledgement)
+                        .map(Link::getPeerId)
+                        .toList());
     }
 
     private long getBoundaryAgeMillis() {

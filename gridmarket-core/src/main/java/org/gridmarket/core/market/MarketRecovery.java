@@ -1,13 +1,12 @@
 package org.gridmarket.core.market;
 
 import java.util.List;
-import java.util.Objects;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.gridmarket.core.allowance.AllowanceState;
 import org.gridmarket.core.allowance.Capacity;
 import org.gridmarket.core.allowance.Link;
 import org.gridmarket.core.allowance.RecoveryPhase;
+import org.gridmarket.core.clearing.Clearing;
 import org.gridmarket.core.time.Horizon;
 
 /**
@@ -16,7 +15,7 @@ import org.gridmarket.core.time.Horizon;
  * <p>A parent first waits to be told of every child, because the lost entries may have added one. The market then learns the granted
  * and released totals from its parent and every child. Its summaries report its committed flow, which its parent reserves or
  * curtails as in any derating. It resumes only after its parent has: if both lost the same release, only an ancestor can see that
- * the headroom is now held twice.
+ * the headroom is now held twice. It also waits until every descendant has reported, whose grants it may have lost.
  */
 final class MarketRecovery {
     private MarketRecovery() {}
@@ -24,7 +23,7 @@ final class MarketRecovery {
     static void beginRecovery(Market market) {
         market.prepareForChange();
         market.mayLackChildren = market.isOpen() && !market.isFeeder();
-        listLinks(market).forEach(Link::beginRecovery);
+        market.listLinks().forEach(Link::beginRecovery);
         market.getAllowanceState().getCapacity().skipForecastVersions();
         market.getOperatorState().skipVersions(market.getAllowanceState().getCapacity());
         if (!market.isFeeder()) {
@@ -36,7 +35,7 @@ final class MarketRecovery {
     /** Runs on each tick of a recovering market, just before it sends its summary. */
     static void continueRecovery(Market market) {
         AllowanceState allowanceState = market.getAllowanceState();
-        List<Link> links = listLinks(market);
+        List<Link> links = market.listLinks();
         for (Link link : links) {
             if (!link.isRecovering()) {
                 // The child has joined during the recovery, and may already hold an allowance.
@@ -51,7 +50,9 @@ final class MarketRecovery {
             // The children's totals can exceed a capacity that has not fallen, if the lost entries had raised it.
             allowanceState.getCapacity().requestCheck();
             enterPhase(market, RecoveryPhase.RECONCILING);
-        } else if (!allowanceState.getLink().isPeerRecovering() && isWithinSafeLimits(market)) {
+        } else if (!allowanceState.getLink().isPeerRecovering()
+                && !(market.getAllocator() instanceof Clearing clearing && clearing.hasUnreportedFlow())
+                && isWithinSafeLimits(market)) {
             links.forEach(Link::finishRecovery);
             enterPhase(market, RecoveryPhase.NONE);
         }
@@ -68,12 +69,6 @@ final class MarketRecovery {
                 .allMatch(row -> market.getAllocator().getExposure(row)
                                 <= market.getAllowanceState().getAllowance(row)
                         && (market.computeExcessWatts(row) <= 0 || awaitsSwitch(market, row)));
-    }
-
-    private static List<Link> listLinks(Market market) {
-        return Stream.concat(Stream.ofNullable(market.getNode().parentId()), market.listChildIds().stream())
-                .map(peerId -> Objects.requireNonNull(market.findLink(peerId)))
-                .toList();
     }
 
     /** Such an excess ends only with the switch, and an abandoned switch ends only after the recovery. */

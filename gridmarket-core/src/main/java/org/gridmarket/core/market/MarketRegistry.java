@@ -14,6 +14,8 @@ import org.gridmarket.core.InvalidInputException;
 import org.gridmarket.core.allowance.Link;
 import org.gridmarket.core.book.Feeder;
 import org.gridmarket.core.clearing.Clearing;
+import org.gridmarket.core.network.FeederSwitch;
+import org.gridmarket.core.network.SwitchPlacement;
 import org.gridmarket.core.supply.FeederSupply;
 import org.gridmarket.core.supply.SupplyBalancer;
 import org.gridmarket.core.supply.SupplyPosition;
@@ -104,6 +106,34 @@ final class MarketRegistry {
             parentCount--;
         }
         updateLinks(market);
+    }
+
+    Map<String, List<String>> listOpenSwitches() {
+        Map<String, List<String>> involvedIdsByFeederId = new TreeMap<>();
+        marketsById.forEach((marketId, market) -> {
+            FeederSwitch open = market.getSwitches().getOwnSwitch();
+            if (open != null) {
+                involvedIdsByFeederId.put(marketId, open.listInvolvedIds());
+            }
+        });
+        return involvedIdsByFeederId;
+    }
+
+    /** Returns a placement in which all other shards count as one. */
+    SwitchPlacement getSwitchPlacement() {
+        return new SwitchPlacement(listOpenSwitches(), marketId -> marketsById.containsKey(marketId) ? 1 : 0);
+    }
+
+    /** Throws if the departure of {@code marketIds} would separate the markets of an open switch. */
+    void checkDeparture(List<String> marketIds) {
+        SwitchPlacement placement = getSwitchPlacement();
+        for (String marketId : marketIds) {
+            List<String> groupIds = placement.listGroupIds(marketId);
+            if (!marketIds.containsAll(groupIds)) {
+                throw new InvalidInputException("market '" + marketId + "' takes part in an open switch, so " + groupIds
+                        + " move only together until that is confirmed or abandoned");
+            }
+        }
     }
 
     /** See {@link FeederSupply#equalizeLoads} and {@link FeederSupply#canDepart}. */

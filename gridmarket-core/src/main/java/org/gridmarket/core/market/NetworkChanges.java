@@ -12,11 +12,12 @@ import org.gridmarket.core.order.CauseKind;
 final class NetworkChanges {
     private NetworkChanges() {}
 
-    static void applyChange(Market market, Operation.NetworkChange change) {
+    static void applyChange(MarketRegistry markets, Market market, Operation.NetworkChange change) {
         if (change instanceof Operation.SetRating rating) {
             requireActive(market);
             setRating(market, rating);
         } else if (!market.getAllowanceState().isRetired()) {
+            checkRetirement(markets, market, (Operation.RetireMarket) change);
             retireMarket(market, (Operation.RetireMarket) change);
         }
     }
@@ -38,7 +39,6 @@ final class NetworkChanges {
 
     /** The market stays in its tree, in an outage without an end, because it holds its ledger and its devices' histories. */
     private static void retireMarket(Market market, Operation.RetireMarket retirement) {
-        checkRetirement(market, retirement);
         market.prepareForChange();
         setRating(market, retirement.toRating());
         if (market.getAllocator() instanceof Feeder feeder) {
@@ -51,9 +51,9 @@ final class NetworkChanges {
         market.applyForecastChange(CauseKind.BASE_LOAD);
     }
 
-    private static void checkRetirement(Market market, Operation.RetireMarket retirement) {
-        if (market.getSwitches().getOwnSwitch() != null
-                || !market.getSwitches().listReservedFeederIds().isEmpty()) {
+    private static void checkRetirement(MarketRegistry markets, Market market, Operation.RetireMarket retirement) {
+        if (market.getSwitches().hasReservations()
+                || markets.getSwitchPlacement().isInSwitch(retirement.marketId())) {
             throw new InvalidInputException(
                     "market '" + retirement.marketId() + "' takes part in a switch; confirm or abandon that first");
         }

@@ -53,18 +53,20 @@ final class OperationHandler {
     private void applyToMarket(Market market, Operation operation) {
         if (operation instanceof Operation.OpenMarket opening) {
             if (!market.isOpen()) {
-                restrictNewMarket(market, opening);
+                openMarket(market, opening);
             }
-            market.open();
         } else if (operation instanceof Operation.AddChild addChild) {
-            addChildren(market, List.of(addChild.childId()));
-            markets.updateLinks(market);
+            attachChild(market, addChild);
+        } else if (operation instanceof Operation.ConfirmChildren confirmation) {
+            confirmChildren(market, confirmation.childIds());
+        } else if (operation instanceof Operation.EndReservation end) {
+            FeederSwitches.endLostSwitch(markets, market, end.feederId());
         } else if (operation instanceof Operation.SwitchStep step) {
             FeederSwitches.applyStep(markets, market, step);
             // A trade in this input would post to a path that the history does not have yet.
             context.deferScheduledRelief();
         } else if (operation instanceof Operation.NetworkChange change) {
-            NetworkChanges.applyChange(market, change);
+            NetworkChanges.applyChange(markets, market, change);
         } else if (operation instanceof Operation.EnrolDevices enrol) {
             devices.enrolDevices(market, enrol.devices());
         } else if (operation instanceof Operation.RemoveDevices remove) {
@@ -85,7 +87,7 @@ final class OperationHandler {
         }
     }
 
-    private void restrictNewMarket(Market market, Operation.OpenMarket opening) {
+    private void openMarket(Market market, Operation.OpenMarket opening) {
         if (opening.needsForecast()) {
             market.getAllowanceState().getCapacity().requireForecast();
         }
@@ -94,6 +96,33 @@ final class OperationHandler {
                 .setUnconfirmedEpoch(Arrays.stream(markets.listParentsFirst())
                         .mapToInt(other -> other.getAllowanceState().getUnconfirmedEpoch())
                         .reduce(opening.unconfirmedEpoch(), Math::max));
+        market.open();
+        context.clock.raiseRecoveryEpoch(opening.recoveryEpoch());
+        if (context.clock.hasRecoveryEpoch()) {
+            // Its peers may still have the totals and versions of a lost market with this id.
+            MarketRecovery.beginRecovery(market);
+        }
+    }
+
+    private void attachChild(Market parent, Operation.AddChild addition) {
+        String childId = addition.childId();
+        if (parent.listChildIds().contains(childId) || parent.getSwitches().isFormerChild(childId)) {
+            return;
+        }
+        if (!addition.isChildRetired()) {
+            NetworkChanges.requireActive(parent);
+        }
+        addChildren(parent, List.of(childId));
+        markets.updateLinks(parent);
+    }
+
+    private void confirmChildren(Market parent, List<String> childIds) {
+        if (parent.mayLackChildren) {
+            addChildren(parent, childIds);
+            markets.updateLinks(parent);
+            parent.mayLackChildren = false;
+            parent.getAllocator().recomputeAllSlots();
+        }
     }
 
     private static void publish(Market market, Operation.Publication publication) {

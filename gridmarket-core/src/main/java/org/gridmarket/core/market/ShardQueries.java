@@ -6,6 +6,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.function.Predicate;
@@ -16,6 +17,7 @@ import org.gridmarket.core.allowance.LimitProjection;
 import org.gridmarket.core.book.Feeder;
 import org.gridmarket.core.config.MarketParameters;
 import org.gridmarket.core.network.Device;
+import org.gridmarket.core.network.FeederSwitch;
 import org.gridmarket.core.network.NetworkNode;
 import org.gridmarket.core.order.DeviceTable;
 import org.gridmarket.core.settlement.SettlementCopy;
@@ -62,7 +64,7 @@ public final class ShardQueries {
                         market -> market.getAllowanceState().getUnconfirmedEpoch()));
     }
 
-    /** Returns the recovering parents that wait for an {@link Operation.OpenMarket} to declare their children complete. */
+    /** Returns the recovering parents that wait for an {@link Operation.ConfirmChildren}. */
     public List<String> listUnconfirmedParentIds() {
         return Arrays.stream(markets.listParentsFirst(), 0, markets.getParentCount())
                 .filter(market -> market.mayLackChildren)
@@ -324,6 +326,32 @@ public final class ShardQueries {
         return IntStream.range(0, feeder.getDevices().getDeviceCount())
                 .mapToLong(feeder.getDevices()::getLastEventSequence)
                 .summaryStatistics();
+    }
+
+    /** Returns the {@linkplain FeederSwitch#listInvolvedIds ancestors} of each open switch, by its feeder's id. */
+    public Map<String, List<String>> listOpenSwitches() {
+        return markets.listOpenSwitches();
+    }
+
+    /** Returns the end of each reservation that no switch on this shard needs. Its feeder may still have that switch on another. */
+    public List<Operation.EndReservation> listUnmatchedReservations() {
+        return FeederSwitches.listUnmatchedReservations(markets);
+    }
+
+    /** Returns the distinct paths from a root to the parent of an open market. */
+    public Set<List<String>> listAncestorPaths() {
+        return Arrays.stream(markets.listParentsFirst())
+                .filter(Market::isOpen)
+                .map(Market::getAncestorIds)
+                .collect(Collectors.toSet());
+    }
+
+    /** Returns this shard's part of the tree. */
+    public List<TreeNode> listTreeNodes() {
+        return Arrays.stream(markets.listParentsFirst())
+                .filter(Market::isOpen)
+                .map(market -> new MarketDescriber(market).describeTreeNode())
+                .toList();
     }
 
     /** Returns the next step of each switch that has begun or is abandoned, if the shard can apply it now. */

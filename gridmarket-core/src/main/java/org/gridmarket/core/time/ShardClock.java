@@ -65,10 +65,19 @@ public final class ShardClock {
 
     /** Skips the versions that lost log entries may have issued. The term must be new, so that no quote is valid. */
     public void beginRecovery(int epoch) {
-        recoveryEpoch = Math.max(recoveryEpoch, epoch);
+        raiseRecoveryEpoch(epoch);
         // Market time exceeds any count of lost quotes, and differs between two restores of one backup, which share an
         // epoch.
         quoteVersion += marketMillis;
+    }
+
+    public void raiseRecoveryEpoch(int epoch) {
+        recoveryEpoch = Math.max(recoveryEpoch, epoch);
+    }
+
+    /** Returns whether the shard knows of a recovery, its own or another shard's. */
+    public boolean hasRecoveryEpoch() {
+        return recoveryEpoch > 0;
     }
 
     /**

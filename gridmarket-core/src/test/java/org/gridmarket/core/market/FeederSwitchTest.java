@@ -343,7 +343,7 @@ class FeederSwitchTest {
             grid.getShards().stream()
                     .flatMap(other -> other.getEngine().getQueries().listUnconfirmedParentIds().stream())
                     .toList()
-                    .forEach(id -> grid.apply(new Operation.OpenMarket(id)));
+                    .forEach(id -> grid.apply(new Operation.ConfirmChildren(id)));
         }
         grid.applyInput(
                 shard, engine -> engine.confirmRecovery(engine.getQueries().getUnconfirmedEpochs()));

@@ -84,7 +84,7 @@ class OneSidedNettingTest {
 
         grid.getShard("substation").changeLeader(0);
         grid.applyInput(grid.getShard("substation"), Recoveries::beginConfirmedRecovery);
-        grid.apply(new Operation.OpenMarket("substation"));
+        grid.apply(new Operation.ConfirmChildren("substation"));
         grid.setLimits("substation", limitWatts, limitWatts);
         grid.getNetwork().clearFaults();
         grid.runTicks(60);

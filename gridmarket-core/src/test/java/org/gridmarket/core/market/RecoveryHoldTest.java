@@ -161,7 +161,7 @@ class RecoveryHoldTest {
 
         assertThat(tree.getFlowWatts("substation", 1)).isEqualTo(9000);
         assertThat(tree.getChangeStatus("substation").isPending()).isTrue();
-        tree.apply(new Operation.OpenMarket("substation"));
+        tree.apply(new Operation.ConfirmChildren("substation"));
         for (int tick = 0; tick < 200 && tree.getChangeStatus("substation").isPending(); tick++) {
             tree.runTicks(1);
         }
@@ -251,7 +251,9 @@ class RecoveryHoldTest {
     private void recoverShard(String marketId) {
         grid.setChecksEnabled(false);
         grid.applyInput(grid.getShard(marketId), shard -> shard.beginRecovery(EPOCH));
-        grid.getQueries(marketId).listUnconfirmedParentIds().forEach(id -> grid.apply(new Operation.OpenMarket(id)));
+        grid.getQueries(marketId)
+                .listUnconfirmedParentIds()
+                .forEach(id -> grid.apply(new Operation.ConfirmChildren(id)));
         grid.runTicks(40);
     }
 

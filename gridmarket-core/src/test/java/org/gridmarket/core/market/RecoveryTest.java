@@ -60,8 +60,8 @@ class RecoveryTest {
         assertThat(sumWatts(1, "a")).isZero();
 
         grid.apply(new Operation.AddChild("substation", "added"));
-        grid.apply(new Operation.OpenMarket("gsp"));
-        grid.apply(new Operation.OpenMarket("substation"));
+        grid.apply(new Operation.ConfirmChildren("gsp"));
+        grid.apply(new Operation.ConfirmChildren("substation"));
         grid.getNetwork().clearFaults();
         grid.runTicks(80);
 
@@ -469,7 +469,7 @@ class RecoveryTest {
                 shard.getEngine()
                         .getQueries()
                         .listUnconfirmedParentIds()
-                        .forEach(parentId -> grid.apply(new Operation.OpenMarket(parentId)));
+                        .forEach(parentId -> grid.apply(new Operation.ConfirmChildren(parentId)));
             }
         };
     }

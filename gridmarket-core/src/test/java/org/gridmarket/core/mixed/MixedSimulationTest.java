@@ -204,7 +204,6 @@ class MixedSimulationTest {
     }
 
     @Test
-    @ExpectedFailure("a slot has paid the supplier less than the merit-order cost; the cause is not traced")
     void supplierGetsTheMeritOrderCost() {
         assertAllChecksHold(3_012_913);
     }

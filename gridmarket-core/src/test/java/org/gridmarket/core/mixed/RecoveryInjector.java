@@ -77,7 +77,7 @@ final class RecoveryInjector {
         shard.getEngine()
                 .getQueries()
                 .listUnconfirmedParentIds()
-                .forEach(id -> grid.apply(new Operation.OpenMarket(id)));
+                .forEach(id -> grid.apply(new Operation.ConfirmChildren(id)));
         Map<String, Integer> epochsByMarketId = shard.getEngine().getQueries().getUnconfirmedEpochs();
         if (!epochsByMarketId.isEmpty()) {
             findings.trace(() -> "CONFIRM " + epochsByMarketId);

@@ -144,7 +144,7 @@ class ClosingCorrectionsTest {
     private void restoreRoot(List<ByteBuffer> snapshot) {
         grid.getShard("gsp").rollBack(snapshot);
         grid.applyInput(grid.getShard("gsp"), Recoveries::beginConfirmedRecovery);
-        grid.apply(new Operation.OpenMarket("gsp"));
+        grid.apply(new Operation.ConfirmChildren("gsp"));
         grid.runTicks(80);
     }
 
@@ -191,7 +191,7 @@ class ClosingCorrectionsTest {
         publishSupply(2000);
         grid.runPriceRounds();
         grid.applyInput(grid.getShard("gsp"), Recoveries::beginConfirmedRecovery);
-        grid.apply(new Operation.OpenMarket("gsp"));
+        grid.apply(new Operation.ConfirmChildren("gsp"));
         List<ByteBuffer> snapshot = Snapshots.takeSnapshot(grid.getShard("gsp").getEngine());
         grid.runTicks(80);
         crossEdge();

@@ -65,7 +65,7 @@ class SupplyRecoveryTest {
             for (String marketId : marketIds) {
                 grid.getShard(marketId).rollBack(snapshotsByMarketId.get(marketId));
                 grid.applyInput(grid.getShard(marketId), Recoveries::beginConfirmedRecovery);
-                grid.apply(new Operation.OpenMarket(marketId));
+                grid.apply(new Operation.ConfirmChildren(marketId));
             }
             grid.getNetwork().clearFaults();
             grid.runTicks(60);

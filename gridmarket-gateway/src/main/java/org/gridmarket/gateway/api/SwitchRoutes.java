@@ -8,7 +8,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import org.eclipse.jetty.http.HttpMethod;
-import org.eclipse.jetty.http.HttpStatus;
 import org.gridmarket.client.ChangeOptions;
 import org.gridmarket.client.GridClient;
 import org.gridmarket.client.RoutingTable;
@@ -21,15 +20,11 @@ import org.gridmarket.core.view.MarketOverview;
 import org.gridmarket.gateway.http.ChangeConditions;
 import org.gridmarket.gateway.http.Field;
 import org.gridmarket.gateway.http.Gateway;
-import org.gridmarket.gateway.http.HttpException;
 import org.gridmarket.gateway.http.Request;
 import org.gridmarket.gateway.http.Response;
-import org.gridmarket.protocol.control.GetMoveRequest;
-import org.gridmarket.protocol.control.RebalancingGrpc;
-import org.gridmarket.protocol.control.StartMoveRequest;
 import org.jspecify.annotations.Nullable;
 
-/** Switches a feeder to another parent. Each step first moves the ancestors that it involves to the feeder's shard. */
+/** Switches a feeder to another parent. Each step first moves the markets that it involves to one shard. */
 final class SwitchRoutes {
     private static final String PATH = "/v1/markets/{marketId}/switch";
     private static final Executor POLL_EXECUTOR = CompletableFuture.delayedExecutor(50, TimeUnit.MILLISECONDS);
@@ -133,52 +128,9 @@ final class SwitchRoutes {
 
     private static CompletableFuture<Void> applyStep(
             GridClient client, @Nullable FeederSwitch open, Operation.SwitchStep step) {
-        CompletableFuture<Void> moves = open == null
-                ? CompletableFuture.allOf()
-                : moveToFeeder(client, step.marketId(), open.listInvolvedIds());
-        return moves.thenCompose(moved -> client.getOperations().apply(step));
-    }
-
-    private static CompletableFuture<Void> moveToFeeder(GridClient client, String feederId, List<String> marketIds) {
-        return client.getQueries().getRoutingTable().thenCompose(table -> {
-            int shardId = table.getShardId(feederId);
-            CompletableFuture<Void> moves = CompletableFuture.allOf();
-            for (String marketId : marketIds) {
-                if (table.getShardId(marketId) != shardId) {
-                    moves = moves.thenCompose(moved -> moveMarket(client, marketId, shardId));
-                }
-            }
-            return moves;
-        });
-    }
-
-    private static CompletableFuture<Void> moveMarket(GridClient client, String marketId, int shardId) {
-        StartMoveRequest move = StartMoveRequest.newBuilder()
-                .addMarketIds(marketId)
-                .setDestinationShardId(shardId)
-                .build();
-        return client.callAnyNode(RebalancingGrpc.getStartMoveMethod(), move)
-                .thenCompose(started -> awaitMove(client, marketId, started.getId()));
-    }
-
-    private static CompletableFuture<Void> awaitMove(GridClient client, String marketId, long moveId) {
-        GetMoveRequest query = GetMoveRequest.newBuilder().setMarketId(marketId).build();
-        return client.callAnyNode(RebalancingGrpc.getGetMoveMethod(), query)
-                .thenComposeAsync(
-                        move -> {
-                            if (move.getId() < moveId || move.getRunning()) {
-                                return awaitMove(client, marketId, moveId);
-                            }
-                            if (!move.getError().isEmpty()) {
-                                throw new HttpException(
-                                        HttpStatus.SERVICE_UNAVAILABLE_503,
-                                        "unavailable",
-                                        "market '" + marketId + "' did not move to the feeder's shard: "
-                                                + move.getError());
-                            }
-                            return CompletableFuture.allOf();
-                        },
-                        POLL_EXECUTOR);
+        return open == null
+                ? client.getOperations().apply(step)
+                : new SwitchMover(client, step, open.listInvolvedIds()).applyStep();
     }
 
     private static CompletableFuture<Response> describeSwitch(Request request, GridClient client) {

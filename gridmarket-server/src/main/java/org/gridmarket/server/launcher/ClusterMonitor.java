@@ -15,7 +15,6 @@ import org.gridmarket.client.ClientException;
 import org.gridmarket.client.Futures;
 import org.gridmarket.client.GridClient;
 import org.gridmarket.control.StatusReports;
-import org.gridmarket.core.network.Network;
 import org.gridmarket.core.network.NetworkNode;
 import org.gridmarket.core.view.MarketDetail;
 import org.gridmarket.core.view.MarketOverview;
@@ -129,8 +128,8 @@ public final class ClusterMonitor {
     public List<MarketOverview> awaitQuotes(Set<String> suppliedRootIds) throws InterruptedException {
         Set<String> unattachedIds = new TreeSet<>();
         List<MarketOverview> overviews = pollUntilNoProblems(client.getQueries()::listMarkets, markets -> {
-            Network network =
-                    new Network(markets.stream().map(MarketOverview::node).toList());
+            Map<String, NetworkNode> nodesById =
+                    markets.stream().map(MarketOverview::node).collect(Collectors.toMap(NetworkNode::id, node -> node));
             Set<String> quotingIds = markets.stream()
                     .filter(MarketOverview::quoting)
                     .map(market -> market.node().id())
@@ -139,7 +138,7 @@ public final class ClusterMonitor {
             unattachedIds.addAll(listUnattachedIds(markets, quotingIds));
             List<String> problems = new ArrayList<>();
             for (MarketOverview market : markets) {
-                String rootId = network.getRootId(market.node().id());
+                String rootId = findRootId(market.node(), nodesById);
                 if (!market.quoting()
                         && !unattachedIds.contains(market.node().id())
                         && (quotingIds.contains(rootId) || suppliedRootIds.contains(rootId))) {
@@ -150,6 +149,12 @@ public final class ClusterMonitor {
         });
         unattachedIds.forEach(id -> LOGGER.warn("Feeder '{}' is not attached to its parent; repeat add-feeder", id));
         return overviews;
+    }
+
+    /** Returns the id of the highest ancestor that exists, which is not a root if a recovery has lost its parent. */
+    private static String findRootId(NetworkNode node, Map<String, NetworkNode> nodesById) {
+        NetworkNode parent = nodesById.get(node.parentId());
+        return parent == null ? node.id() : findRootId(parent, nodesById);
     }
 
     /** Returns the markets without quotes that their quoting parent does not have as a child. */

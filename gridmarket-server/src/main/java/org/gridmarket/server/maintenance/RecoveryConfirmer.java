@@ -71,6 +71,8 @@ final class RecoveryConfirmer {
                 report.addProblems("a market whose move was lost has not returned to its source");
             } else if (inventory.hasRunningMove()) {
                 report.addProblems("a market is moving");
+            } else {
+                report.addAllLostParentIds(inventory.listAbsentParentIds());
             }
         }
         return report.build();

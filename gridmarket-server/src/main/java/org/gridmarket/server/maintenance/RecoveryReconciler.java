@@ -1,7 +1,8 @@
 package org.gridmarket.server.maintenance;
 
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
 import io.netty.util.concurrent.DefaultThreadFactory;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -22,15 +23,19 @@ import org.gridmarket.control.ControlProposer;
 import org.gridmarket.control.ControlView;
 import org.gridmarket.control.MarketDefinitions;
 import org.gridmarket.control.MembershipChanges;
+import org.gridmarket.control.rebalancing.RebalancingService;
 import org.gridmarket.core.Hashing;
 import org.gridmarket.core.market.Operation;
 import org.gridmarket.core.network.NetworkNode;
+import org.gridmarket.core.network.SwitchPlacement;
 import org.gridmarket.protocol.OperationCodec;
 import org.gridmarket.protocol.control.MarketAssignment;
 import org.gridmarket.protocol.control.MarketCopy;
 import org.gridmarket.protocol.control.MarketDefinition;
+import org.gridmarket.protocol.control.MarketIds;
 import org.gridmarket.protocol.control.NodeRequest;
 import org.gridmarket.protocol.control.NodeResponse;
+import org.gridmarket.protocol.control.StartMoveRequest;
 import org.gridmarket.protocol.control.StaySelection;
 import org.gridmarket.protocol.v1.ApplyOperationsResponse;
 import org.gridmarket.protocol.v1.log.HandoffProgress;
@@ -49,7 +54,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Tells recovered parents which children they have. The lost entries may have added a feeder, both to its parent and to the
  * control state, so only that feeder's own shard is sure to know of it. A parent grants nothing until every shard has answered.
- * It also repairs the placement and the moves that a forced recovery has lost.
+ * It also repairs the placement, the moves and the switches that a forced recovery has lost.
  */
 public final class RecoveryReconciler implements AutoCloseable {
 
@@ -84,6 +89,14 @@ public final class RecoveryReconciler implements AutoCloseable {
                         .setMarket(MarketDefinitions.fromNode(node, 0))
                         .setShardId(leader.getReplica().getShardId());
             }
+            view.queries()
+                    .listAncestorPaths()
+                    .forEach(path -> response.addAncestorPathsBuilder().addAllIds(path));
+            view.queries()
+                    .listOpenSwitches()
+                    .forEach((feederId, ancestorIds) -> response.putOpenSwitches(
+                            feederId,
+                            MarketIds.newBuilder().addAllIds(ancestorIds).build()));
             return response.putAllUnconfirmedEpochs(view.queries().getUnconfirmedEpochs())
                     .addAllLostStays(view.handoff().selectStays(selection))
                     .addAllMarketCopies(view.handoff().listCopies())
@@ -106,6 +119,7 @@ public final class RecoveryReconciler implements AutoCloseable {
                 leader.setHasUnconfirmedDeparture(change.getReinstatedCount() > 0);
                 if (!replica.isPaused()) {
                     resolveRetainedCopies(leader, change);
+                    repairSwitches(leader);
                     repairPlacement(leader);
                     repairSettlement(leader);
                 }
@@ -235,11 +249,42 @@ public final class RecoveryReconciler implements AutoCloseable {
         if (!parentIds.isEmpty()) {
             MarketInventory inventory = collectMarkets();
             if (!inventory.hasLostMarket()) {
-                confirmChildren(leader, parentIds, inventory.listMarkets());
+                Set<String> waitingIds = inventory.listAncestorsOfLostParents();
+                confirmChildren(
+                        leader,
+                        parentIds.stream()
+                                .filter(id -> !waitingIds.contains(id))
+                                .toList(),
+                        inventory.listMarkets());
             }
         } else if (holdsUnassignedMarket(leader, proposer.getCachedView())
                 || holdsSwitchedFeeder(leader, proposer.getCachedView())) {
             collectMarkets();
+        }
+    }
+
+    /** Ends the reservations that no switch needs, and reunites the markets of a switch that a recovery or an earlier release separated. */
+    private void repairSwitches(ShardLeader leader) throws InterruptedException, ExecutionException, TimeoutException {
+        List<Operation.EndReservation> ends =
+                leader.getState().query(view -> view.queries().listUnmatchedReservations());
+        Optional<String> separatedFeederId = leader.getState()
+                .query(view -> view.queries().listOpenSwitches().entrySet().stream()
+                        .filter(entry -> !entry.getValue().stream().allMatch(view.queries()::hasMarket))
+                        .map(Map.Entry::getKey)
+                        .findFirst());
+        if (ends.isEmpty() && separatedFeederId.isEmpty()) {
+            return;
+        }
+        MarketInventory inventory = collectMarkets();
+        if (!inventory.hasLostMarket()) {
+            commitOperations(leader, ends.stream().filter(inventory::isUnneeded).toList());
+            Optional<SwitchPlacement.Move> move = separatedFeederId.flatMap(inventory::planSwitchMove);
+            if (move.isPresent()) {
+                proposer.updateState(RebalancingService.createStartPlanner(StartMoveRequest.newBuilder()
+                        .addAllMarketIds(move.get().marketIds())
+                        .setDestinationShardId(move.get().destinationShardId())
+                        .build()));
+            }
         }
     }
 
@@ -289,6 +334,8 @@ public final class RecoveryReconciler implements AutoCloseable {
         List<MarketAssignment> markets = inventory.listMarkets();
         proposer.updateState(latest -> MembershipChanges.restoreMarkets(latest, markets));
         proposer.updateState(latest -> MembershipChanges.reassignMarkets(latest, inventory.getView(), markets));
+        List<MarketDefinition> lostParents = inventory.listLostParents();
+        proposer.updateState(latest -> MembershipChanges.placeLostParents(latest, lostParents));
         return inventory;
     }
 
@@ -318,19 +365,29 @@ public final class RecoveryReconciler implements AutoCloseable {
                 .query(view -> parentIds.stream()
                         .collect(Collectors.toMap(
                                 id -> id, id -> Set.copyOf(view.queries().listChildIds(id)))));
-        List<Operation> operations = new ArrayList<>();
+        ListMultimap<String, String> newChildIds = ArrayListMultimap.create();
         for (MarketAssignment assignment : markets) {
             MarketDefinition market = assignment.getMarket();
             Set<String> childIds = childIdsByParentId.get(market.getParentId());
             if (childIds != null && !childIds.contains(market.getId())) {
-                operations.add(new Operation.AddChild(market.getParentId(), market.getId()));
+                newChildIds.put(market.getParentId(), market.getId());
             }
         }
-        parentIds.forEach(parentId -> operations.add(new Operation.OpenMarket(parentId)));
+        commitOperations(
+                leader,
+                parentIds.stream()
+                        .map(parentId -> new Operation.ConfirmChildren(parentId, newChildIds.get(parentId)))
+                        .toList());
+    }
+
+    private static void commitOperations(ShardLeader leader, List<? extends Operation> operations)
+            throws InterruptedException, ExecutionException, TimeoutException {
         OperationBatch.Builder batch = OperationBatch.newBuilder();
         operations.forEach(operation ->
                 batch.addOperations(OperationCodec.encode(operation).toByteString()));
-        commitBatch(leader, batch);
+        if (!operations.isEmpty()) {
+            commitBatch(leader, batch);
+        }
     }
 
     private static void commitChange(ShardLeader leader, RetainedCopyChange change)

@@ -12,10 +12,8 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.stream.Collectors;
 import org.gridmarket.client.ChargeStream;
 import org.gridmarket.client.ClientException;
 import org.gridmarket.client.ClientOptions;
@@ -24,7 +22,6 @@ import org.gridmarket.client.Futures;
 import org.gridmarket.client.GridClient;
 import org.gridmarket.client.RoutingTable;
 import org.gridmarket.control.ControlView;
-import org.gridmarket.control.rebalancing.MarketMover;
 import org.gridmarket.core.config.Parameter;
 import org.gridmarket.core.order.DeviceEvent;
 import org.gridmarket.core.settlement.Money;
@@ -35,7 +32,6 @@ import org.gridmarket.protocol.control.MarketCopy;
 import org.gridmarket.protocol.control.NodeRequest;
 import org.gridmarket.protocol.control.NodeResponse;
 import org.gridmarket.protocol.control.Parameters;
-import org.gridmarket.protocol.control.ReplicaReport;
 import org.gridmarket.shard.audit.Audit;
 import org.gridmarket.shard.audit.Replay;
 import org.gridmarket.shard.clock.ClockDefinition;
@@ -401,33 +397,16 @@ class LostMoveTest {
         recoverCell();
     }
 
-    /** Stops node-1 once it has every entry so far. */
     private void stopSurvivor() throws Exception {
-        Map<Integer, Long> lastIndexesByShardId = cluster.awaitHealthy().getNodesList().stream()
-                .flatMap(node -> node.getReplicasList().stream())
-                .collect(Collectors.toMap(ReplicaReport::getShardId, ReplicaReport::getLastLogIndex, Math::max));
-        awaitCondition()
-                .until(() -> cluster.awaitHealthy().getNodes(0).getReplicasList().stream()
-                        .allMatch(replica ->
-                                replica.getLastLogIndex() >= lastIndexesByShardId.get(replica.getShardId())));
-        cluster.stopNode("node-1");
+        TestClusters.stopCurrentSurvivor(cluster);
     }
 
     private void recoverCell() throws Exception {
-        cluster.stopNode("node-2");
-        cluster.stopNode("node-3");
-
-        TestClusters.forceRecovery(directory);
-        for (String nodeId : List.of("node-1", "node-2", "node-3")) {
-            cluster.startNode(nodeId);
-        }
-        TestClusters.confirmTokens(cluster);
+        TestClusters.recoverFirstCell(cluster, directory);
     }
 
     private void moveMarkets(List<String> marketIds, int shardId) throws InterruptedException {
-        MarketMover mover = new MarketMover(client);
-        assertThat(mover.runMoves(mover.planMoves(marketIds, false, shardId), result -> {}))
-                .isTrue();
+        TestClusters.moveMarkets(client, marketIds, shardId);
     }
 
     /** Also waits for the fill, which shows that the market sells. */

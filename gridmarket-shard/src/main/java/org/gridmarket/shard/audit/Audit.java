@@ -11,6 +11,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.stream.Collectors;
 import org.gridmarket.core.InvalidInputException;
 import org.gridmarket.core.audit.SupplyAudit;
+import org.gridmarket.core.audit.TreeAudit;
 import org.gridmarket.core.audit.Violations;
 
 /** Checks the market's promises on a stopped cluster's logs. */
@@ -25,6 +26,7 @@ public final class Audit {
                 new FlowMerger(shards.stream().map(StoredShard::shardId).toList(), violations);
         Map<Integer, SupplyAudit> supplyAudits =
                 shards.stream().collect(Collectors.toMap(StoredShard::shardId, shard -> new SupplyAudit()));
+        TreeAudit tree = new TreeAudit();
         Queue<InvalidInputException> readFailures = new ConcurrentLinkedQueue<>();
         try (var tasks = new ShardTasks<>(
                 shards,
@@ -34,6 +36,7 @@ public final class Audit {
                         violations,
                         merger.getInput(shard.shardId()),
                         requireNonNull(supplyAudits.get(shard.shardId())),
+                        tree,
                         readFailures))) {
             long checkedFromMillis;
             try {
@@ -48,6 +51,10 @@ public final class Audit {
             SupplyAudit supply = new SupplyAudit();
             supplyAudits.values().forEach(supply::addAll);
             supply.check(checkedFromMillis, violations);
+            // The shards of a backup end at different times.
+            if (!merger.hasBackup()) {
+                tree.check(violations);
+            }
             return new AuditReport(shards.size(), totals, checkedFromMillis, supply.sumUnfundedPremium(), violations);
         }
     }
@@ -57,10 +64,11 @@ public final class Audit {
             Violations violations,
             FlowMerger.Input flowInput,
             SupplyAudit supply,
+            TreeAudit tree,
             Queue<InvalidInputException> readFailures)
             throws IOException {
         try {
-            return new ShardAudit(shard, violations, flowInput, supply).run();
+            return new ShardAudit(shard, violations, flowInput, supply, tree).run();
         } catch (IOException exception) {
             readFailures.add(ShardTasks.createReadFailure(shard, exception));
             throw exception;

@@ -93,6 +93,10 @@ final class FlowMerger {
         return Objects.requireNonNull(inputsByShardId.get(shardId));
     }
 
+    boolean hasBackup() {
+        return inputsByShardId.values().stream().anyMatch(input -> input.backup);
+    }
+
     /** Consumes every input to its end. Returns the market time from which all logs are retained, or 0 if all are whole. */
     long mergeAll() {
         inputsByShardId.values().forEach(this::takeNextStep);

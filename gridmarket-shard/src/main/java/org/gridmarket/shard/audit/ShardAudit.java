@@ -13,6 +13,7 @@ import org.gridmarket.core.audit.EventAudit;
 import org.gridmarket.core.audit.MoneyAudit;
 import org.gridmarket.core.audit.ReductionLog;
 import org.gridmarket.core.audit.SupplyAudit;
+import org.gridmarket.core.audit.TreeAudit;
 import org.gridmarket.core.audit.Violations;
 import org.gridmarket.core.config.MarketParameters;
 import org.gridmarket.core.config.Parameter;
@@ -24,6 +25,7 @@ import org.gridmarket.core.settlement.Posting;
 import org.gridmarket.core.settlement.SettlementRow;
 import org.gridmarket.core.view.MarketOverview;
 import org.gridmarket.protocol.DecodedEvent;
+import org.gridmarket.protocol.control.MarketCopy;
 import org.gridmarket.protocol.v1.MarketMove;
 import org.gridmarket.protocol.v1.log.LogEntry;
 import org.gridmarket.protocol.v1.log.MoveRecord;
@@ -45,6 +47,7 @@ final class ShardAudit implements StoredShard.Visitor {
     private final EventAudit events;
     private final MoneyAudit money;
     private final SupplyAudit supply;
+    private final TreeAudit tree;
     private final StampAudit stamps;
     private final ReductionLog reductions = new ReductionLog();
     private final List<HistoryComparison> histories;
@@ -60,8 +63,9 @@ final class ShardAudit implements StoredShard.Visitor {
     private long quoteVersion;
     private long expectedDecisionCount;
 
-    ShardAudit(StoredShard shard, Violations violations, FlowMerger.Input flowInput, SupplyAudit supply)
+    ShardAudit(StoredShard shard, Violations violations, FlowMerger.Input flowInput, SupplyAudit supply, TreeAudit tree)
             throws IOException {
+        this.tree = tree;
         this.supply = supply;
         this.shard = shard;
         this.violations = violations;
@@ -89,6 +93,13 @@ final class ShardAudit implements StoredShard.Visitor {
                     .ifPresent(gap -> violations.add(Check.MONEY, gap));
             openRows.forEach(supply::accept);
             supply.acceptLastState(finalView.queries());
+            tree.addShard(
+                    shard.shardId(),
+                    finalView.queries().listTreeNodes(),
+                    finalView.handoff().listCopies().stream()
+                            .filter(MarketCopy::getRetained)
+                            .map(MarketCopy::getMarketId)
+                            .toList());
             histories.forEach(history -> history.checkEnd(finalView.historyPosition()));
         } finally {
             for (HistoryComparison history : histories) {

@@ -270,8 +270,13 @@ public final class ShardHandoff {
             endMove(Phase.FAILED, "the source does not have all of the markets " + move.getMarketIdsList());
             return;
         }
-        if (!markets.prepareDeparture(move.getMarketIdsList())) {
-            // The move stays open, and its driver repeats the step.
+        try {
+            if (!markets.prepareDeparture(move.getMarketIdsList())) {
+                // The move stays open, and its driver repeats the step.
+                return;
+            }
+        } catch (InvalidInputException exception) {
+            endMove(Phase.FAILED, String.valueOf(exception.getMessage()));
             return;
         }
         packageBytes = transfers.exportMarkets(move).toByteString();

@@ -11,11 +11,13 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import org.gridmarket.client.ClusterFile;
 import org.gridmarket.client.Futures;
 import org.gridmarket.client.GridClient;
 import org.gridmarket.control.rebalancing.MarketMover;
+import org.gridmarket.control.rebalancing.PlannedMove;
 import org.gridmarket.core.market.Operation;
 import org.gridmarket.server.launcher.InProcessCluster;
 import org.gridmarket.server.launcher.LocalCluster;
@@ -100,6 +102,57 @@ class SwitchApiTest {
             api.withHeader("If-Match", api.getEntityTag(SWITCH)).post(SWITCH + "/confirm", "");
             assertThat(api.call(400, "POST", SWITCH, "{'parentId': 'small'}").toString())
                     .contains("already its parent");
+        }
+    }
+
+    @Test
+    void secondSwitchJoinsTheShardOfAnOpenOne(@TempDir Path directory) throws Exception {
+        try (LocalCluster started = InProcessCluster.start(directory, 3, TestClusters.SCENARIO, TestClusters.CLOCK);
+                GridClient operator = GridClient.create(started.getClusterFile())) {
+            cluster = started;
+            client = operator;
+            setUpNetwork();
+            MarketMover mover = new MarketMover(client);
+            int otherShardId = getShardId() % 3 + 1;
+            mover.runMoves(mover.planMoves(List.of("north"), true, getShardId()), result -> {});
+            mover.runMoves(mover.planMoves(List.of("south"), true, otherShardId), result -> {});
+            api.post(SWITCH, "{'parentId': 'small'}");
+
+            api.post("/v1/markets/south-1/switch", "{'parentId': 'small'}");
+
+            assertThat(client.getQueries().getShard(getShardId()).join().marketIds())
+                    .contains("gsp", "north", "small", "south", "south-1");
+            List<String> errors = new ArrayList<>();
+            mover.runMoves(mover.planMoves(List.of("gsp"), false, otherShardId), result -> errors.add(result.error()));
+            assertThat(errors).singleElement().asString().contains("takes part in an open switch");
+            assertThat(mover.removeSwitchingMarkets(mover.planMoves(List.of("north"), true, otherShardId)))
+                    .flatMap(PlannedMove::listMarketIds)
+                    .containsExactly("north-1");
+            awaitStatus("reserved");
+        }
+        assertThat(Audit.checkCluster(directory).violations().listExamples()).isEmpty();
+    }
+
+    @Test
+    void repeatedAdditionOfASwitchingFeederHasNoEffect(@TempDir Path directory) throws Exception {
+        try (LocalCluster started = InProcessCluster.start(directory, 3, TestClusters.SCENARIO, TestClusters.CLOCK);
+                GridClient operator = GridClient.create(started.getClusterFile())) {
+            cluster = started;
+            client = operator;
+            setUpNetwork();
+            ApiCaller withKey = api.withHeader("Idempotency-Key", "addition");
+            String addition = "{'marketId': 'added', 'parentId': 'north', 'importLimitKw': 10, 'exportLimitKw': 10}";
+            withKey.post("/v1/markets", addition);
+            api.post("/v1/markets/added/switch", "{'parentId': 'south'}");
+            await().until(() -> client.getQueries()
+                    .getRoutingTable()
+                    .join()
+                    .listPathIds("added")
+                    .contains("south"));
+
+            withKey.post("/v1/markets", addition);
+
+            assertThat(client.getQueries().getMarket("north").join().childIds()).doesNotContain("added");
         }
     }
 
