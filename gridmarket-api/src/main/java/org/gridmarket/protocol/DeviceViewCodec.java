@@ -1,5 +1,6 @@
 package org.gridmarket.protocol;
 
+import org.gridmarket.core.network.EnrolmentHistory;
 import java.util.Optional;
 import org.gridmarket.core.network.Ownership;
 import org.gridmarket.core.order.OrderTerms;
@@ -19,7 +20,11 @@ public final class DeviceViewCodec {
                         .setFromAggregatorId(transfer.fromAggregatorId())
                         .setLastEventSequence(transfer.lastEventSequence())
                         .setTimeMillis(transfer.timeMillis()));
+        detail.enrolmentHistory()
+                .absences()
+                .forEach(absence -> message.addAbsencesBuilder().setStartMillis(absence.startMillis()).setEndMillis(absence.endMillis()));
         return message.setDevice(NetworkCodec.encode(detail.device()))
+                .setFormerRatingWatts(detail.enrolmentHistory().formerRatingWatts())
                 .setRemoved(detail.removed())
                 .setNextSequence(detail.nextSequence())
                 .setLastEventSequence(detail.lastEventSequence())
@@ -58,7 +63,14 @@ public final class DeviceViewCodec {
                                 transfer.getFromAggregatorId(),
                                 transfer.getLastEventSequence(),
                                 transfer.getTimeMillis())),
-                detail.hasPendingAggregatorId() ? detail.getPendingAggregatorId() : null);
+                detail.hasPendingAggregatorId() ? detail.getPendingAggregatorId() : null,
+                detail.getAbsencesCount() == 0 && detail.getFormerRatingWatts() == 0
+                        ? EnrolmentHistory.EMPTY
+                        : new EnrolmentHistory(
+                                Lists.map(
+                                        detail.getAbsencesList(),
+                                        absence -> new EnrolmentHistory.Absence(absence.getStartMillis(), absence.getEndMillis())),
+                                detail.getFormerRatingWatts()));
     }
 
     public static Explanation decode(ViewProto.Explanation explanation) {

@@ -1,5 +1,6 @@
 package org.gridmarket.cli;
 
+import java.time.temporal.ChronoUnit;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -68,7 +69,7 @@ class InvoiceCommandTest {
         Files.writeString(
                 scenario.resolve("devices.csv"),
                 Files.readString(example.resolve("devices.csv"))
-                        + "acme-ev,h1,north-1,ev,7,0\ntwin-ev,h2,south-1,ev,7,0\nsold-ev,h3,north-1,ev,7,0\n");
+                        + "acme-ev,h1,north-1,ev,7,0\ntwin-ev,h2,south-1,ev,7,0\nsold-ev,h3,north-1,ev,7,0\n" + "removed-ev,h4,north-1,ev,7,0\nderated-ev,h5,north-1,ev,7,0\n");
         Files.write(
                 scenario.resolve("supply.csv"),
                 Files.readAllLines(example.resolve("supply.csv")).subList(0, LEAD_SLOT_COUNT));
@@ -83,12 +84,16 @@ class InvoiceCommandTest {
             long slotIndex = Futures.await(client.getQueries().getClock()).getMarketMillis() / SLOT.toMillis();
             start = Instant.EPOCH.plus(SLOT.multipliedBy(slotIndex + LEAD_SLOT_COUNT));
             trade(client);
+            Futures.await(client.getOperations().apply(new Operation.RemoveDevices("north-1", List.of("removed-ev"))));
             int shardId = Futures.await(client.getQueries().getRoutingTable()).getShardId("north-1");
             runCommand(0, "cluster move north-1 --to-shard " + (shardId % 3 + 1));
             await().atMost(Duration.ofSeconds(60))
                     .until(() -> Futures.await(client.getQueries().listShards()).values().stream()
                             .allMatch(shard ->
                                     shard.marketMillis() >= getSlotStart(3).toEpochMilli()));
+            runCommand(0, "device enrol late-ev --feeder north-1 --home h6 --kind ev --max-import-kw 7");
+            runCommand(0, "device enrol removed-ev --feeder north-1 --home h4 --kind ev --max-import-kw 7");
+            runCommand(0, "device change derated-ev --max-import-kw 1.5");
         }
     }
 
@@ -148,14 +153,24 @@ class InvoiceCommandTest {
                 .contains("(unassigned),3.5,0.35000000,-0.15000000,0,1,1\n", "acme,7,1.05000000,-0.15000000,-1,1,0\n");
     }
 
+    @Test
+    void billsNoReadingOfASlotInWhichTheDeviceWasNotEnrolled() throws IOException {
+        String readings = writeReadings("removed-ev,A,3", "late-ev,A,3", "derated-ev,A,3", "ev-9,2020-01-01T00:15Z,1");
+
+        assertThat(runInvoice(0, readings)).contains("2 readings are not billed", "row 2, field device_id");
+
+        assertThat(readRows("lines.csv")).contains("derated-ev,A,0,0.00000000,0,3,3").doesNotContain("removed-ev", "late-ev");
+    }
+
     @ParameterizedTest
     @CsvSource(
             delimiter = '|',
             quoteCharacter = '"',
             value = {
                 "ev-9,A,1 | row 3, field device_id, value 'ev-9'",
+                "ev-1,A,3500 | row 3, field energy_kwh, value '3500': over 2 times",
                 "ev-1,A,lots | row 3, field energy_kwh, value 'lots'",
-                "ev-1,2030-01-15T20:10:00Z,1 | row 3, field start, value '2030-01-15T20:10:00Z'",
+                "ev-1,A+10,1 | :10:00Z': expected the start of a 30-minute period",
                 "acme-ev,A,2 | row 2 already has a reading of device 'acme-ev'"
             })
     void refusesABadReadingAndKeepsTheEarlierInvoices(String row, String expectedMessage) throws IOException {
@@ -308,6 +323,8 @@ class InvoiceCommandTest {
     /** Returns the option that names the file. */
     private String writeReadings(String... rows) throws IOException {
         String text = "device_id,start,energy_kwh\n" + String.join("\n", rows);
+        // A slot starts on the hour or the half hour.
+        text = text.replace(",A+10,", "," + start.truncatedTo(ChronoUnit.HOURS).plus(Duration.ofMinutes(70)) + ",");
         for (int slotIndex = 0; slotIndex < 4; slotIndex++) {
             text = text.replace("," + (char) ('A' + slotIndex) + ",", "," + getSlotStart(slotIndex) + ",");
         }

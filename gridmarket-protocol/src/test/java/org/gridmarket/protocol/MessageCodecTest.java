@@ -1,5 +1,6 @@
 package org.gridmarket.protocol;
 
+import org.gridmarket.core.network.EnrolmentHistory;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -183,7 +184,7 @@ class MessageCodecTest {
                     List.of(order),
                     List.of(new DeviceDetail.Fill(5, 6, -7, -8)),
                     List.of(new Ownership.Transfer("acme", 1, 9)),
-                    "");
+                    "", new EnrolmentHistory(List.of(new EnrolmentHistory.Absence(3, 4)), 5));
             Explanation explanation = new Explanation(
                     "f",
                     order,

@@ -1,5 +1,6 @@
 package org.gridmarket.core.view;
 
+import org.gridmarket.core.network.EnrolmentHistory;
 import java.util.List;
 import org.gridmarket.core.network.Device;
 import org.gridmarket.core.network.Ownership;
@@ -26,7 +27,7 @@ public record DeviceDetail(
         List<Order> orders,
         List<Fill> trimmedFills,
         List<Ownership.Transfer> transfers,
-        @Nullable String pendingAggregatorId) {
+        @Nullable String pendingAggregatorId, EnrolmentHistory enrolmentHistory) {
     public Ownership ownership() {
         return new Ownership(transfers, device.aggregatorId());
     }

@@ -19,9 +19,9 @@ final class Invoice {
 
     final String id;
     final byte[] encodedId;
+    final AmountSum amount = new AmountSum();
+    final AmountSum imbalanceAmount = new AmountSum();
     long energyWh;
-    long amount;
-    long imbalanceAmount;
     long imbalanceWh;
     long missingReadingCount;
 
@@ -37,8 +37,8 @@ final class Invoice {
         try (CsvOutput output = new CsvOutput(directory.resolve(FILE), COLUMNS)) {
             invoices.forEach(invoice -> output.addEncoded(invoice.encodedId)
                     .addKilo(invoice.energyWh)
-                    .addPounds(invoice.amount)
-                    .addPounds(invoice.imbalanceAmount)
+                    .addPounds(invoice.amount.getTotal())
+                    .addPounds(invoice.imbalanceAmount.getTotal())
                     .addKilo(invoice.imbalanceWh)
                     .addInteger(invoice.missingReadingCount)
                     .addInteger(invoice.unpricedCount)

@@ -1,5 +1,6 @@
 package org.gridmarket.cli.invoice;
 
+import java.math.BigInteger;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -63,7 +64,7 @@ public final class InvoiceRun {
         OrderSnapshot snapshot = Futures.await(client.getQueries().listOrders());
         RoutingTable table = Futures.await(client.getQueries().getRoutingTable());
         Metering metering = new Metering(file, period, snapshot.getDevices(), table, charges.getOwners());
-        if (metering.addReadings(accounts, slots) == 0) {
+        if (metering.addReadings(accounts, slots, warnings) == 0) {
             throw new InvalidInputException(file + ": no row has a reading from "
                     + Instant.ofEpochMilli(period.fromMillis()) + " to " + Instant.ofEpochMilli(period.toMillis()));
         }
@@ -93,7 +94,7 @@ public final class InvoiceRun {
         SettlementTotals settlement = new SettlementTotals(client.getQueries(), period, marketCount);
         try (LineWriter writer = new LineWriter(directory, accounts, metering)) {
             for (int slotIndex = 0; slotIndex < period.countSlots(); slotIndex++) {
-                long amount = writer.writeSlot(slots, slotIndex, period.getStartMillis(slotIndex));
+                BigInteger amount = writer.writeSlot(slots, slotIndex, period.getStartMillis(slotIndex));
                 if (charges.getOwners().coversAllDevices()) {
                     settlement.checkSlot(period.getStartMillis(slotIndex), amount);
                 }

@@ -1,5 +1,6 @@
 package org.gridmarket.cli.invoice;
 
+import java.math.BigInteger;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.BitSet;
@@ -99,13 +100,13 @@ final class LineWriter implements AutoCloseable {
     }
 
     /** Returns the sum of the slot's amounts. */
-    long writeSlot(SlotFiles slots, int slotIndex, long startMillis) throws IOException {
+    BigInteger writeSlot(SlotFiles slots, int slotIndex, long startMillis) throws IOException {
         slotStartMillis = startMillis;
         slots.drainSlot(slotIndex, this::addEntry);
-        long slotAmount = 0;
+        AmountSum slotAmount = new AmountSum();
         for (int index = usedLines.nextSetBit(0); index >= 0; index = usedLines.nextSetBit(index + 1)) {
             Line line = sortedLines[index];
-            slotAmount = Math.addExact(slotAmount, line.amount);
+            slotAmount.addAmount(line.amount);
             writeLine(line);
             line.energyWh = 0;
             line.amount = 0;
@@ -113,7 +114,7 @@ final class LineWriter implements AutoCloseable {
             line.hasReading = false;
         }
         usedLines.clear();
-        return slotAmount;
+        return slotAmount.getTotal();
     }
 
     List<Invoice> listInvoices() {
@@ -151,14 +152,14 @@ final class LineWriter implements AutoCloseable {
         }
         Invoice invoice = line.invoice;
         invoice.energyWh += line.energyWh;
-        invoice.amount = Math.addExact(invoice.amount, line.amount);
+        invoice.amount.addAmount(line.amount);
         startRow(lineOutput, line).addPounds(line.amount).addKilo(line.curtailedWh);
         if (line.hasReading) {
             invoice.imbalanceWh += imbalanceWh;
             lineOutput.addKilo(line.meteredWh).addKilo(imbalanceWh);
             Integer price = line.device.pricesByStart.get(slotStartMillis);
             if (price != null) {
-                invoice.imbalanceAmount = Math.addExact(invoice.imbalanceAmount, imbalanceWh * price);
+                invoice.imbalanceAmount.addAmount(imbalanceWh * price);
                 lineOutput.addPrice(price).addPounds(imbalanceWh * price);
             } else if (imbalanceWh != 0) {
                 invoice.unpricedCount++;

@@ -27,7 +27,7 @@ final class SettlementTotals {
     }
 
     /** Throws unless {@code amount} is the slot's settlement. The slots must be in ascending order. */
-    void checkSlot(long startMillis, long amount) throws IOException {
+    void checkSlot(long startMillis, BigInteger amount) throws IOException {
         if (startMillis >= windowEndMillis) {
             windowEndMillis = Math.min(startMillis + windowMillis, period.toMillis());
             amountsByStart.clear();
@@ -40,7 +40,7 @@ final class SettlementTotals {
             }
         }
         BigInteger expected = amountsByStart.getOrDefault(startMillis, BigInteger.ZERO);
-        if (!expected.equals(BigInteger.valueOf(amount))) {
+        if (!expected.equals(amount)) {
             throw new IOException("the lines of slot " + Instant.ofEpochMilli(startMillis) + " sum to "
                     + Units.toPounds(amount).toPlainString() + " GBP, but its settlement to "
                     + Units.toPounds(expected).toPlainString() + " GBP; no invoice was written");

@@ -26,8 +26,9 @@ import picocli.CommandLine.Option;
         writes only that invoice, without readings and without the comparison with settlement.
 
         Readings may be in any order. Rows outside the period are ignored, an empty energy is a missing reading, and \
-        an unknown device or a repeated row is an error. An imbalance belongs to the device's owner at the start of \
-        the slot.
+        an unknown device, a repeated row or over twice the device's highest rating is an error. An imbalance belongs \
+        to the device's owner at the start of the slot. A slot in which the device was not enrolled is skipped, with a \
+        warning.
 
         The output directory temporarily holds 17 bytes for each schedule change and reading.""")
 @SuppressWarnings("NullAway.Init") // picocli sets the fields.

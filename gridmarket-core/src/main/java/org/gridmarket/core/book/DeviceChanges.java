@@ -31,6 +31,7 @@ public final class DeviceChanges {
     private final Curtailer curtailer;
     private final NavigableMap<Long, String> pendingOwnersByDevice = new TreeMap<>();
     private final NavigableMap<Long, List<Ownership.Transfer>> transfersByDevice = new TreeMap<>();
+    private final EnrolmentHistories histories;
 
     DeviceChanges(
             Book book,
@@ -45,6 +46,11 @@ public final class DeviceChanges {
         this.curtailer = curtailer;
         devices = book.devices;
         orders = book.orders;
+        histories = new EnrolmentHistories(book);
+    }
+
+    public EnrolmentHistories getHistories() {
+        return histories;
     }
 
     /** Returns the device's attributes as they will be once no change is pending. */
@@ -73,6 +79,7 @@ public final class DeviceChanges {
         if (!attributes.withAggregatorId(previous.aggregatorId()).equals(previous)) {
             int deviceCount = devices.isRemoved(device) ? 0 : 1;
             book.policy.countDevice(device, -deviceCount);
+            histories.recordFormerRating(device, previous);
             devices.setEquipment(device, attributes);
             book.policy.countDevice(device, deviceCount);
             for (int sideKey : reapplyTerms(device, previous)) {
@@ -200,6 +207,7 @@ public final class DeviceChanges {
     }
 
     void readOrWriteFields(Codec codec) {
+        histories.readOrWriteFields(codec);
         if (codec.hasFieldsOf(4)) {
             book.ratingChanges.readOrWriteFields(codec);
             codec.readOrWriteMap(pendingOwnersByDevice, "", codec::readOrWriteField);

@@ -75,6 +75,11 @@ public final class Enrolment {
         if (devices.isRemoved(device) != removed) {
             devices.setRemoved(device, removed);
             countDevice(device, removed ? -1 : 1);
+            if (removed) {
+                changes.getHistories().recordRemoval(device);
+            } else {
+                changes.getHistories().recordRestoration(device);
+            }
         } else if (!removed) {
             return;
         }

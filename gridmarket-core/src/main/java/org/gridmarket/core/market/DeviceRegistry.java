@@ -55,6 +55,9 @@ final class DeviceRegistry {
         int firstHome = feeder.getDevices().getHomeCount();
         int firstRow = feeder.getDevices().getDeviceCount();
         feeder.getEnrolment().enrol(newDevices);
+        if (market.isOpen()) {
+            feeder.getDeviceChanges().getHistories().recordEnrolment(firstRow);
+        }
         deviceIndex.addDevices(market, feeder.getDevices(), firstRow);
         markets.getHomeIndex().addHomes(market, firstHome);
         for (Device device : newDevices.size() < devices.size() ? devices : List.<Device>of()) {

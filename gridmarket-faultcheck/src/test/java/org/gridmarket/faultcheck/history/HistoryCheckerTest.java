@@ -1,5 +1,6 @@
 package org.gridmarket.faultcheck.history;
 
+import org.gridmarket.core.network.EnrolmentHistory;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -83,7 +84,7 @@ class HistoryCheckerTest {
         List<DeviceDetail> devices = lastEventSequence < 0
                 ? List.of()
                 : List.of(new DeviceDetail(
-                        device, false, 1, lastEventSequence, 0, List.of(), List.of(), List.of(), null));
+                        device, false, 1, lastEventSequence, 0, List.of(), List.of(), List.of(), null, EnrolmentHistory.EMPTY));
 
         assertThat(checkHistory(
                         new Observation.OrdersRequested(),

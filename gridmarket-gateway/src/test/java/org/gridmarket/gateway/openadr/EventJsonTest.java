@@ -1,5 +1,6 @@
 package org.gridmarket.gateway.openadr;
 
+import org.gridmarket.core.network.EnrolmentHistory;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.math.BigDecimal;
@@ -27,7 +28,7 @@ class EventJsonTest {
         Device battery = new Device("battery", "home", "feeder", DeviceKind.BATTERY, 5000, 5000);
 
         EventJson event = EventJson.ofSchedule(
-                new DeviceDetail(battery, false, 3, 2, 0, List.of(buy, sell), List.of(), List.of(), null),
+                new DeviceDetail(battery, false, 3, 2, 0, List.of(buy, sell), List.of(), List.of(), null, EnrolmentHistory.EMPTY),
                 new Quote("feeder", 1, 0, 0, List.of()),
                 MarketParameters.DEFAULTS,
                 20 * MINUTE_MILLIS);
@@ -77,7 +78,7 @@ class EventJsonTest {
         Device device = new Device("ev", "home", "feeder", DeviceKind.EV, 5000, 0);
         return describeInterval(EventJson.ofSchedule(
                         new DeviceDetail(
-                                device, false, 3, 2, 0, List.of(order), List.of(trimmedFills), List.of(), null),
+                                device, false, 3, 2, 0, List.of(order), List.of(trimmedFills), List.of(), null, EnrolmentHistory.EMPTY),
                         new Quote("feeder", 1, 0, 0, List.of()),
                         MarketParameters.DEFAULTS,
                         20 * MINUTE_MILLIS + 300)

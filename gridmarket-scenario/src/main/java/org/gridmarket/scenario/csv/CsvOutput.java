@@ -1,5 +1,7 @@
 package org.gridmarket.scenario.csv;
 
+import java.math.BigInteger;
+import org.gridmarket.core.Units;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
@@ -114,6 +116,10 @@ public final class CsvOutput implements AutoCloseable {
     public CsvOutput addPounds(long amount) {
         putDecimal(amount, 100_000_000, 8);
         return endField();
+    }
+
+    public CsvOutput addPounds(BigInteger amount) {
+        return addEncoded(Units.toPounds(amount).setScale(8).toPlainString().getBytes(StandardCharsets.US_ASCII));
     }
 
     /** Adds a UTC instant, with milliseconds only if they are not zero. */

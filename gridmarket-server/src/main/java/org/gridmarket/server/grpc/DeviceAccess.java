@@ -35,7 +35,7 @@ final class DeviceAccess {
         return caller.canReadAllDevices()
                 ? message
                 : message.toBuilder()
-                        .clearTransfers()
+                        .clearTransfers().clearAbsences().clearFormerRatingWatts()
                         .clearPendingAggregatorId()
                         .build();
     }
