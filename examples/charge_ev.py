@@ -5,6 +5,7 @@ Usage: charge_ev.py CLUSTER_JSON DEVICE_ID
 """
 
 import json
+import os
 import ssl
 import sys
 import time
@@ -24,7 +25,8 @@ Json = dict[str, Any]
 
 def open_request(cluster: Json, path: str, body: Json | None = None, accept: str = "application/json") -> HTTPResponse:
     """Stays with a node until it fails. Resending a command is safe, because its sequence makes it execute once."""
-    headers = {"Authorization": f"Bearer {cluster['operatorToken']}", "Accept": accept}
+    token = os.environ.get("GRIDMARKET_TOKEN") or cluster.get("operatorToken", "")
+    headers = {"Authorization": f"Bearer {token}", "Accept": accept}
     data = None if body is None else json.dumps(body).encode()
     context = ssl.create_default_context(cadata=cluster.get("caCertificate"))
     for _ in range(MAX_ATTEMPTS):

@@ -7,6 +7,7 @@ When its node fails, it continues on the next without losing or repeating an ord
 import argparse
 import itertools
 import json
+import os
 import sys
 import time
 from collections import deque
@@ -156,7 +157,8 @@ def main() -> None:
     parser.add_argument("--event-count", type=int, help="exit after this many events")
     options = parser.parse_args()
     cluster = json.loads(options.cluster_json.read_text(encoding="utf-8"))
-    client = FleetClient(cluster["operatorToken"], options.device_ids, options.cursor)
+    token = os.environ.get("GRIDMARKET_TOKEN") or cluster.get("operatorToken", "")
+    client = FleetClient(token, options.device_ids, options.cursor)
     for event in itertools.islice(follow_events(cluster, client), options.event_count):
         event_type = order_pb2.EventType.Name(event.type).removeprefix("EVENT_TYPE_").lower()
         print(f"{event.device_id} {event.sequence} {event_type}: {event.filled_wh / 1000} kWh firm", flush=True)

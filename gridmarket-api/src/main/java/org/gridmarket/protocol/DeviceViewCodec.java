@@ -1,7 +1,7 @@
 package org.gridmarket.protocol;
 
-import org.gridmarket.core.network.EnrolmentHistory;
 import java.util.Optional;
+import org.gridmarket.core.network.EnrolmentHistory;
 import org.gridmarket.core.network.Ownership;
 import org.gridmarket.core.order.OrderTerms;
 import org.gridmarket.core.view.DeviceDetail;
@@ -22,7 +22,9 @@ public final class DeviceViewCodec {
                         .setTimeMillis(transfer.timeMillis()));
         detail.enrolmentHistory()
                 .absences()
-                .forEach(absence -> message.addAbsencesBuilder().setStartMillis(absence.startMillis()).setEndMillis(absence.endMillis()));
+                .forEach(absence -> message.addAbsencesBuilder()
+                        .setStartMillis(absence.startMillis())
+                        .setEndMillis(absence.endMillis()));
         return message.setDevice(NetworkCodec.encode(detail.device()))
                 .setFormerRatingWatts(detail.enrolmentHistory().formerRatingWatts())
                 .setRemoved(detail.removed())
@@ -69,7 +71,8 @@ public final class DeviceViewCodec {
                         : new EnrolmentHistory(
                                 Lists.map(
                                         detail.getAbsencesList(),
-                                        absence -> new EnrolmentHistory.Absence(absence.getStartMillis(), absence.getEndMillis())),
+                                        absence -> new EnrolmentHistory.Absence(
+                                                absence.getStartMillis(), absence.getEndMillis())),
                                 detail.getFormerRatingWatts()));
     }
 

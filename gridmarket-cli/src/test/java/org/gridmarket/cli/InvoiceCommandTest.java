@@ -1,6 +1,5 @@
 package org.gridmarket.cli;
 
-import java.time.temporal.ChronoUnit;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -15,6 +14,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -69,7 +69,8 @@ class InvoiceCommandTest {
         Files.writeString(
                 scenario.resolve("devices.csv"),
                 Files.readString(example.resolve("devices.csv"))
-                        + "acme-ev,h1,north-1,ev,7,0\ntwin-ev,h2,south-1,ev,7,0\nsold-ev,h3,north-1,ev,7,0\n" + "removed-ev,h4,north-1,ev,7,0\nderated-ev,h5,north-1,ev,7,0\n");
+                        + "acme-ev,h1,north-1,ev,7,0\ntwin-ev,h2,south-1,ev,7,0\nsold-ev,h3,north-1,ev,7,0\n"
+                        + "removed-ev,h4,north-1,ev,7,0\nderated-ev,h5,north-1,ev,7,0\n");
         Files.write(
                 scenario.resolve("supply.csv"),
                 Files.readAllLines(example.resolve("supply.csv")).subList(0, LEAD_SLOT_COUNT));
@@ -159,7 +160,9 @@ class InvoiceCommandTest {
 
         assertThat(runInvoice(0, readings)).contains("2 readings are not billed", "row 2, field device_id");
 
-        assertThat(readRows("lines.csv")).contains("derated-ev,A,0,0.00000000,0,3,3").doesNotContain("removed-ev", "late-ev");
+        assertThat(readRows("lines.csv"))
+                .contains("derated-ev,A,0,0.00000000,0,3,3")
+                .doesNotContain("removed-ev", "late-ev");
     }
 
     @ParameterizedTest

@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The contents of {@code cluster.json}: how to reach a cluster, and how to restart its local nodes.
  *
+ * @param operatorToken empty in a copy for a caller that has its own token
  * @param caCertificate the PEM text of the certificate that signed the nodes' certificates; null for plain connections
  */
 @JsonInclude(JsonInclude.Include.NON_NULL)
@@ -61,7 +62,7 @@ public record ClusterFile(String operatorToken, @Nullable String caCertificate, 
     }
 
     public ClusterFile {
-        checkPresent("operatorToken", operatorToken);
+        operatorToken = Objects.requireNonNullElse(operatorToken, "");
         checkPresent("nodes", nodes);
         nodes = List.copyOf(nodes);
     }

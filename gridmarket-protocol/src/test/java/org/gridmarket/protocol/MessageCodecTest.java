@@ -1,6 +1,5 @@
 package org.gridmarket.protocol;
 
-import org.gridmarket.core.network.EnrolmentHistory;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -18,6 +17,7 @@ import org.gridmarket.core.network.BaseLoad;
 import org.gridmarket.core.network.Device;
 import org.gridmarket.core.network.DeviceKind;
 import org.gridmarket.core.network.Direction;
+import org.gridmarket.core.network.EnrolmentHistory;
 import org.gridmarket.core.network.FeederSwitch;
 import org.gridmarket.core.network.FileRow;
 import org.gridmarket.core.network.MeasuredFlow;
@@ -184,7 +184,8 @@ class MessageCodecTest {
                     List.of(order),
                     List.of(new DeviceDetail.Fill(5, 6, -7, -8)),
                     List.of(new Ownership.Transfer("acme", 1, 9)),
-                    "", new EnrolmentHistory(List.of(new EnrolmentHistory.Absence(3, 4)), 5));
+                    "",
+                    new EnrolmentHistory(List.of(new EnrolmentHistory.Absence(3, 4)), 5));
             Explanation explanation = new Explanation(
                     "f",
                     order,

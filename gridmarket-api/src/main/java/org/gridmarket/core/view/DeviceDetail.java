@@ -1,8 +1,8 @@
 package org.gridmarket.core.view;
 
-import org.gridmarket.core.network.EnrolmentHistory;
 import java.util.List;
 import org.gridmarket.core.network.Device;
+import org.gridmarket.core.network.EnrolmentHistory;
 import org.gridmarket.core.network.Ownership;
 import org.gridmarket.core.order.DeviceEvent;
 import org.gridmarket.core.order.OrderStatus;
@@ -27,7 +27,8 @@ public record DeviceDetail(
         List<Order> orders,
         List<Fill> trimmedFills,
         List<Ownership.Transfer> transfers,
-        @Nullable String pendingAggregatorId, EnrolmentHistory enrolmentHistory) {
+        @Nullable String pendingAggregatorId,
+        EnrolmentHistory enrolmentHistory) {
     public Ownership ownership() {
         return new Ownership(transfers, device.aggregatorId());
     }

@@ -1,8 +1,5 @@
 package org.gridmarket.cli.invoice;
 
-import org.gridmarket.core.network.EnrolmentHistory;
-import java.util.function.Consumer;
-import org.gridmarket.core.Units;
 import com.google.common.collect.Iterables;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -11,10 +8,13 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Consumer;
 import org.gridmarket.client.InvoiceOwners;
 import org.gridmarket.client.RoutingTable;
 import org.gridmarket.core.InputBounds;
 import org.gridmarket.core.InvalidInputException;
+import org.gridmarket.core.Units;
+import org.gridmarket.core.network.EnrolmentHistory;
 import org.gridmarket.core.network.Ownership;
 import org.gridmarket.core.view.DeviceDetail;
 import org.gridmarket.protocol.v1.FinalPrice;
@@ -55,7 +55,13 @@ final class Metering {
                     Math.max(detail.device().maxImportWatts(), detail.device().maxExportWatts()));
             devicesById.put(
                     deviceId,
-                    new MeteredDevice(deviceId, detail.ownership(), detail.enrolmentHistory(), highestRatingWatts, owners.findPrefixInvoiceId(deviceId), rootId));
+                    new MeteredDevice(
+                            deviceId,
+                            detail.ownership(),
+                            detail.enrolmentHistory(),
+                            highestRatingWatts,
+                            owners.findPrefixInvoiceId(deviceId),
+                            rootId));
         }
     }
 
@@ -92,7 +98,8 @@ final class Metering {
             }
         }
         if (skippedCount > 0) {
-            warnings.accept(skippedCount + " readings are not billed, because their device was not enrolled in their slot; the first is "
+            warnings.accept(skippedCount
+                    + " readings are not billed, because their device was not enrolled in their slot; the first is "
                     + firstSkippedField);
         }
         return readingCount;
@@ -100,10 +107,12 @@ final class Metering {
 
     private int readEnergyWh(CsvTable row, MeteredDevice device) {
         long energyWh = row.getKilo("energy_kwh", -InputBounds.MAX_ORDER_WH, InputBounds.MAX_ORDER_WH);
-        if (Math.abs(energyWh) * HOUR_MILLIS > MAX_RATING_MULTIPLE * device.highestRatingWatts() * period.slotMillis()) {
+        if (Math.abs(energyWh) * HOUR_MILLIS
+                > MAX_RATING_MULTIPLE * device.highestRatingWatts() * period.slotMillis()) {
             throw row.createError(
                     "energy_kwh",
-                    "over " + MAX_RATING_MULTIPLE + " times what device '" + device.deviceId() + "' can transfer in a slot at its rating of "
+                    "over " + MAX_RATING_MULTIPLE + " times what device '" + device.deviceId()
+                            + "' can transfer in a slot at its rating of "
                             + Units.toKilo(device.highestRatingWatts()).toPlainString()
                             + " kW; expected the kWh of one slot, not Wh or a cumulative register");
         }

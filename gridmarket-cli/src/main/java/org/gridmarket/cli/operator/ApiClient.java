@@ -107,7 +107,21 @@ final class ApiClient {
         }
         try (InputStream error = response.body()) {
             String message = Json.parse(error.readAllBytes()).path("message").asText();
-            throw status == 429 || status >= 500 ? new ApiException(message) : new InvalidInputException(message);
+            throw status == 429 || status >= 500
+                    ? new ApiException(message)
+                    : new InvalidInputException(message, new RefusalException(status));
+        }
+    }
+
+    /** The cause of an {@link InvalidInputException} that the server reported. */
+    static final class RefusalException extends Exception {
+        private static final long serialVersionUID = 1;
+
+        final int statusCode;
+
+        RefusalException(int statusCode) {
+            super("status " + statusCode);
+            this.statusCode = statusCode;
         }
     }
 

@@ -9,7 +9,6 @@ import java.io.Reader;
 import java.nio.charset.StandardCharsets;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import org.gridmarket.cli.cluster.ClusterOption;
@@ -20,7 +19,6 @@ import org.gridmarket.client.ClusterFile;
 import org.gridmarket.client.GridClient;
 import org.gridmarket.core.InvalidInputException;
 import org.gridmarket.gateway.http.Json;
-import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.ArgSpec;
@@ -37,13 +35,6 @@ abstract class ApiCommand implements Callable<Integer> {
     @Mixin
     private ClusterOption clusterOption;
 
-    @Option(
-            names = "--token",
-            defaultValue = "${env:GRIDMARKET_TOKEN}",
-            paramLabel = "TOKEN",
-            description = "The bearer token (default: the variable GRIDMARKET_TOKEN, then the file's operator token).")
-    private @Nullable String token;
-
     @Option(names = "--json", description = "Prints the API's JSON response.")
     boolean printsJson;
 
@@ -58,7 +49,7 @@ abstract class ApiCommand implements Callable<Integer> {
         commandStart = new CommandStart(ChangeOrigin.ofAge(startupMillis));
         spec.args().forEach(ApiCommand::checkUniqueKeys);
         ClusterFile cluster = clusterOption.readClusterFile();
-        ApiClient api = new ApiClient(cluster, selectToken(cluster));
+        ApiClient api = new ApiClient(cluster, cluster.operatorToken());
         try {
             return execute(api) ? ExitCode.OK : ExitCode.SOFTWARE;
         } catch (ApiException | ClientException exception) {
@@ -81,15 +72,11 @@ abstract class ApiCommand implements Callable<Integer> {
         }
     }
 
-    private String selectToken(ClusterFile cluster) {
-        return Objects.requireNonNullElse(token, cluster.operatorToken()).strip();
-    }
-
     /** Passes a Java client with the caller's token to {@code action}, for a command that spans many markets. */
     final boolean runWithGridClient(GridAction action) throws InterruptedException {
         ClusterFile cluster = clusterOption.readClusterFile();
         try (GridClient client = GridClient.create(cluster)) {
-            return action.run(client.withToken(selectToken(cluster)));
+            return action.run(client);
         } catch (ClientException exception) {
             throw switch (exception.getKind()) {
                 case UNAUTHENTICATED, PERMISSION_DENIED, NOT_FOUND ->

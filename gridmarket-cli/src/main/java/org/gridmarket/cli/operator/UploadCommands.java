@@ -1,6 +1,7 @@
 package org.gridmarket.cli.operator;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import java.net.HttpURLConnection;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -101,12 +102,17 @@ public final class UploadCommands {
         final JsonNode sendValues(ApiClient api, String market, String resource, String field, Object values) {
             Object body = ApiClient.collectFields(
                     field, values, "issuedAt", issueTime == null ? null : issueTime.toInstant());
-            return sendChange(
-                    api,
-                    "POST",
-                    ApiClient.formatPath("markets", market, resource),
-                    body,
-                    readMarketVersion(api, market));
+            String path = ApiClient.formatPath("markets", market, resource);
+            try {
+                return sendChange(api, "POST", path, body, readMarketVersion(api, market));
+            } catch (InvalidInputException exception) {
+                // With If-Match, only values with a later issue time give this status. The input is then valid.
+                if (exception.getCause() instanceof ApiClient.RefusalException refusal
+                        && refusal.statusCode == HttpURLConnection.HTTP_CONFLICT) {
+                    throw new ApiException(String.valueOf(exception.getMessage()));
+                }
+                throw exception;
+            }
         }
 
         private boolean uploadFile(GridClient client, Path path) throws InterruptedException {

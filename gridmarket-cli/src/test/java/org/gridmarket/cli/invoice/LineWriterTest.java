@@ -13,7 +13,8 @@ class LineWriterTest {
         Accounts accounts = new Accounts();
         SlotFiles slots = new SlotFiles(directory, 1);
         for (String deviceId : new String[] {"a", "b", "c"}) {
-            slots.addEntry(0, SlotFiles.Kind.TRADE, accounts.getIndex(deviceId, "acme"), 1000, 4_000_000_000_000_000_001L);
+            slots.addEntry(
+                    0, SlotFiles.Kind.TRADE, accounts.getIndex(deviceId, "acme"), 1000, 4_000_000_000_000_000_001L);
         }
 
         try (LineWriter writer = new LineWriter(directory, accounts, null)) {

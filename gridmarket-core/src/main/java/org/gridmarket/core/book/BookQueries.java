@@ -59,7 +59,8 @@ public final class BookQueries {
                 liveOrders,
                 book.trimmedFills.listFills(device, book.horizon.getClock().getMarketMillis()),
                 deviceChanges.listTransfers(device),
-                deviceChanges.findPendingOwner(device), deviceChanges.getHistories().getHistory(device));
+                deviceChanges.findPendingOwner(device),
+                deviceChanges.getHistories().getHistory(device));
     }
 
     private DeviceDetail.Order describeOrder(int order) {

@@ -60,7 +60,8 @@ public final class EnrolmentHistories {
     private void raiseFormerRating(int device, long ratingWatts) {
         EnrolmentHistory history = getStoredHistory(device);
         historiesByDevice.put(
-                (long) device, new EnrolmentHistory(history.absences(), Math.max(history.formerRatingWatts(), ratingWatts)));
+                (long) device,
+                new EnrolmentHistory(history.absences(), Math.max(history.formerRatingWatts(), ratingWatts)));
     }
 
     EnrolmentHistory getHistory(int device) {
@@ -80,7 +81,9 @@ public final class EnrolmentHistories {
     }
 
     private void setAbsences(int device, List<Absence> absences) {
-        historiesByDevice.put((long) device, new EnrolmentHistory(absences, getStoredHistory(device).formerRatingWatts()));
+        historiesByDevice.put(
+                (long) device,
+                new EnrolmentHistory(absences, getStoredHistory(device).formerRatingWatts()));
     }
 
     private boolean isInRunningSlot(long millis) {

@@ -1,6 +1,5 @@
 package org.gridmarket.faultcheck.history;
 
-import org.gridmarket.core.network.EnrolmentHistory;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -19,6 +18,7 @@ import org.gridmarket.client.EventPage;
 import org.gridmarket.client.MarketClock;
 import org.gridmarket.core.network.Device;
 import org.gridmarket.core.network.DeviceKind;
+import org.gridmarket.core.network.EnrolmentHistory;
 import org.gridmarket.core.network.Network;
 import org.gridmarket.core.network.NetworkNode;
 import org.gridmarket.core.network.NodeKind;
@@ -84,7 +84,16 @@ class HistoryCheckerTest {
         List<DeviceDetail> devices = lastEventSequence < 0
                 ? List.of()
                 : List.of(new DeviceDetail(
-                        device, false, 1, lastEventSequence, 0, List.of(), List.of(), List.of(), null, EnrolmentHistory.EMPTY));
+                        device,
+                        false,
+                        1,
+                        lastEventSequence,
+                        0,
+                        List.of(),
+                        List.of(),
+                        List.of(),
+                        null,
+                        EnrolmentHistory.EMPTY));
 
         assertThat(checkHistory(
                         new Observation.OrdersRequested(),

@@ -1,6 +1,5 @@
 package org.gridmarket.gateway.openadr;
 
-import org.gridmarket.core.network.EnrolmentHistory;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.math.BigDecimal;
@@ -9,6 +8,7 @@ import java.util.Locale;
 import org.gridmarket.core.config.MarketParameters;
 import org.gridmarket.core.network.Device;
 import org.gridmarket.core.network.DeviceKind;
+import org.gridmarket.core.network.EnrolmentHistory;
 import org.gridmarket.core.order.OrderStatus;
 import org.gridmarket.core.order.OrderTerms;
 import org.gridmarket.core.order.ServiceLevel;
@@ -28,7 +28,17 @@ class EventJsonTest {
         Device battery = new Device("battery", "home", "feeder", DeviceKind.BATTERY, 5000, 5000);
 
         EventJson event = EventJson.ofSchedule(
-                new DeviceDetail(battery, false, 3, 2, 0, List.of(buy, sell), List.of(), List.of(), null, EnrolmentHistory.EMPTY),
+                new DeviceDetail(
+                        battery,
+                        false,
+                        3,
+                        2,
+                        0,
+                        List.of(buy, sell),
+                        List.of(),
+                        List.of(),
+                        null,
+                        EnrolmentHistory.EMPTY),
                 new Quote("feeder", 1, 0, 0, List.of()),
                 MarketParameters.DEFAULTS,
                 20 * MINUTE_MILLIS);
@@ -78,7 +88,16 @@ class EventJsonTest {
         Device device = new Device("ev", "home", "feeder", DeviceKind.EV, 5000, 0);
         return describeInterval(EventJson.ofSchedule(
                         new DeviceDetail(
-                                device, false, 3, 2, 0, List.of(order), List.of(trimmedFills), List.of(), null, EnrolmentHistory.EMPTY),
+                                device,
+                                false,
+                                3,
+                                2,
+                                0,
+                                List.of(order),
+                                List.of(trimmedFills),
+                                List.of(),
+                                null,
+                                EnrolmentHistory.EMPTY),
                         new Quote("feeder", 1, 0, 0, List.of()),
                         MarketParameters.DEFAULTS,
                         20 * MINUTE_MILLIS + 300)

@@ -1,10 +1,9 @@
 package org.gridmarket.scenario.csv;
 
-import java.math.BigInteger;
-import org.gridmarket.core.Units;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
+import java.math.BigInteger;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -15,6 +14,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import org.gridmarket.core.InputBounds;
+import org.gridmarket.core.Units;
 
 /**
  * Writes a UTF-8 CSV file. Integers in the markets' units and times are formatted straight into a byte buffer, because

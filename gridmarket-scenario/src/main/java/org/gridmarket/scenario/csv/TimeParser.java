@@ -106,8 +106,12 @@ final class TimeParser {
         if (first.length() == 4 && isNumeric(first)) {
             return LocalDate.of(Integer.parseInt(first), parseMonth(second), Integer.parseInt(third));
         }
-        if (third.length() != 4) {
-            throw new InvalidInputException("the date is ambiguous without a four-digit year; " + EXPECTED_FORMAT);
+        // Without the option, the year could also be the first field.
+        boolean hasShortYear = third.length() == 2 && dateOrder != DateOrder.AUTO;
+        if (third.length() != 4 && !hasShortYear) {
+            throw new InvalidInputException(
+                    "the date is ambiguous without a four-digit year; if it ends with a two-digit"
+                            + " year, pass --date-order dmy or --date-order mdy");
         }
         boolean startsWithDay = isNumeric(first)
                 && (!isNumeric(second)
@@ -115,7 +119,7 @@ final class TimeParser {
                         || match.group("separator").equals(".")
                         || resolveDayFirst());
         return LocalDate.of(
-                Integer.parseInt(third),
+                Integer.parseInt(third) + (hasShortYear ? 2000 : 0),
                 parseMonth(startsWithDay ? second : first),
                 Integer.parseInt(startsWithDay ? first : second));
     }

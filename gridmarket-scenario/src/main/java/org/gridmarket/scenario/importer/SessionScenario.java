@@ -55,6 +55,7 @@ public final class SessionScenario implements Scenario {
     private final List<OrderRow> orders = new ArrayList<>();
     private final long firstPeriod;
     private final long lastPeriod;
+    private final boolean keepsBaseDays;
 
     private SessionScenario(
             Scenario base, List<ChargingSession> sessions, Options options, UnaryOperator<String> feederSelector) {
@@ -74,6 +75,9 @@ public final class SessionScenario implements Scenario {
         firstPeriod = orders.get(0).timeMillis() / BaseLoad.PERIOD_MILLIS;
         lastPeriod = Collections.max(busyUntilMillis.values()) / BaseLoad.PERIOD_MILLIS;
         base.forEachDevice(this::checkIdsAreFree);
+        try (Cursor<OrderRow> baseOrders = base.openOrders(refusal -> {})) {
+            keepsBaseDays = !base.getTimedOperations().isEmpty() || baseOrders.readNext() != null;
+        }
     }
 
     /** Puts the sessions on a new network in which each limit is {@code capacityPercent} of the unmanaged peak. */
@@ -105,7 +109,7 @@ public final class SessionScenario implements Scenario {
         return base.getNetwork();
     }
 
-    /** Returns the base scenario's load, repeated daily to cover the sessions. */
+    /** Returns the base scenario's load, repeated daily to cover the sessions. Its own days stay only if anything happens on them. */
     @Override
     public List<BaseLoad> getBaseLoad(String nodeId) {
         List<BaseLoad> loads = base.getBaseLoad(nodeId);
@@ -113,7 +117,9 @@ public final class SessionScenario implements Scenario {
                 LongStream.rangeClosed(firstPeriod, lastPeriod).map(period -> period * BaseLoad.PERIOD_MILLIS);
         return LoadShapes.repeatDaily(
                 loads,
-                LongStream.concat(loads.stream().mapToLong(BaseLoad::startMillis), sessionStarts)
+                LongStream.concat(
+                                keepsBaseDays ? loads.stream().mapToLong(BaseLoad::startMillis) : LongStream.empty(),
+                                sessionStarts)
                         .sorted()
                         .distinct());
     }

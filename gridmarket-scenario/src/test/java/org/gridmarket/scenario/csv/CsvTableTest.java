@@ -55,6 +55,20 @@ class CsvTableTest {
         }
     }
 
+    @ParameterizedTest
+    @CsvSource({"1/15/30 18:00, MDY", "15/01/30 18:00, DMY", "15-Jan-30 18:00, DMY"})
+    void twoDigitYearNeedsTheDateOrder(String text, CsvConventions.DateOrder order) {
+        try (CsvTable row = openFirstRow("node_id,value\nf1," + text)) {
+            assertThatThrownBy(() -> row.getTime("value")).hasMessageContaining("--date-order");
+        }
+        CsvConventions.setDateOrder(order);
+        try (CsvTable row = openFirstRow("node_id,value\nf1," + text)) {
+            assertThat(row.getTime("value")).isEqualTo(toMillis("2030-01-15T18:00:00Z"));
+        } finally {
+            CsvConventions.setDateOrder(CsvConventions.DateOrder.AUTO);
+        }
+    }
+
     @Test
     void onlyColumnsWithAUnitResolveAnotherColumnsNumber() {
         try (CsvTable row = openFirstRow("node_id;value\n1.1;7,500")) {

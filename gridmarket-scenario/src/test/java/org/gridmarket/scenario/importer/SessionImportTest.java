@@ -141,6 +141,20 @@ class SessionImportTest {
     }
 
     @Test
+    void networkWithoutSupplyOrOrdersGetsOnlyTheDaysOfTheSessions() {
+        List<ChargingSession> sessions = readSample(Map.of(SessionColumn.DEVICE, "socket"));
+        Scenario generated = new GeneratedScenario(GeneratorOptions.of(ScenarioKind.AMPLE, 0.00001, 1));
+        Scenario base = new NetworkScenario(
+                generated.getNetwork(), Map.of(), Map.of("f1", generated.getBaseLoad("f1")), List.of());
+
+        Scenario scenario = SessionScenario.addToScenario(sessions, OPTIONS, base);
+
+        assertThat(scenario.getBaseLoad("f1"))
+                .isNotEmpty()
+                .allMatch(load -> load.startMillis() < TestFiles.toMillis("2020-01-01T00:00:00Z"));
+    }
+
+    @Test
     void readsThePublicLogs() {
         List<ChargingSession> domestic = SessionLog.readSessions(
                 TestFiles.getPublicData("sessions/dft-domestic-2017-sample.csv"),

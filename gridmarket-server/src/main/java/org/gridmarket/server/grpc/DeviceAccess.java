@@ -35,7 +35,9 @@ final class DeviceAccess {
         return caller.canReadAllDevices()
                 ? message
                 : message.toBuilder()
-                        .clearTransfers().clearAbsences().clearFormerRatingWatts()
+                        .clearTransfers()
+                        .clearAbsences()
+                        .clearFormerRatingWatts()
                         .clearPendingAggregatorId()
                         .build();
     }

@@ -1,7 +1,9 @@
 package org.gridmarket.server.node;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.Closeable;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
 import java.nio.charset.StandardCharsets;
@@ -10,12 +12,14 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.gridmarket.control.ControlDirectory;
 import org.gridmarket.control.ControlView;
 import org.gridmarket.control.TokenRecovery;
@@ -159,12 +163,42 @@ public final class DataDirectory {
      */
     public Optional<ProcessHandle> findProcess() throws IOException {
         try (FileChannel channel = FileChannel.open(lockFile, StandardOpenOption.WRITE)) {
-            String processId = Files.readString(lockFile).strip();
-            return processId.isEmpty() || tryLock(channel)
-                    ? Optional.empty()
-                    : ProcessHandle.of(Long.parseLong(processId));
+            String processId = "";
+            for (int attempt = 0; attempt < LOCK_ATTEMPT_COUNT; attempt++) {
+                processId = Files.readString(lockFile).strip();
+                if (processId.isEmpty() || tryLock(channel)) {
+                    return Optional.empty();
+                }
+                Optional<ProcessHandle> process =
+                        ProcessHandle.of(Long.parseLong(processId)).filter(this::mayHoldLock);
+                if (process.isPresent()) {
+                    return process;
+                }
+                // The process may be exiting, or a new one may not have written its id yet.
+                Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(LOCK_RETRY_MILLIS));
+            }
+            throw new IOException("data directory " + path + " is in use by process " + processId
+                    + " of another container or host; run the command there");
         } catch (NoSuchFileException exception) {
             return Optional.empty();
+        }
+    }
+
+    /** Returns false if Linux shows that {@code process} has not opened the lock file, and so only shares the id of the node's. */
+    private boolean mayHoldLock(ProcessHandle process) {
+        try (Stream<Path> descriptors = Files.list(Path.of("/proc", String.valueOf(process.pid()), "fd"))) {
+            return descriptors.anyMatch(this::isLockFile);
+        } catch (IOException | UncheckedIOException exception) {
+            return true;
+        }
+    }
+
+    private boolean isLockFile(Path descriptor) {
+        try {
+            return Files.isSameFile(descriptor, lockFile);
+        } catch (IOException exception) {
+            // The process has closed that descriptor.
+            return false;
         }
     }
 

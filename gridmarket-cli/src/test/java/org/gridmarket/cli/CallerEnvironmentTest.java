@@ -1,0 +1,117 @@
+package org.gridmarket.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.gridmarket.cli.TestCommandLine.runCommand;
+
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.channels.FileLock;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.concurrent.TimeUnit;
+import org.gridmarket.scenario.Scenario;
+import org.gridmarket.server.launcher.InProcessCluster;
+import org.gridmarket.server.launcher.LocalCluster;
+import org.gridmarket.shard.clock.ClockDefinition;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Runs commands as a script, an aggregator or another container would. */
+@Timeout(120)
+class CallerEnvironmentTest {
+    private static final Path PROJECT_DIRECTORY = Path.of(System.getProperty("gridmarket.projectDirectory"));
+    private static final Scenario SCENARIO = Scenario.open(PROJECT_DIRECTORY.resolve("examples/small-network"));
+
+    @AutoClose
+    private static LocalCluster cluster;
+
+    @TempDir
+    private static Path clusterDirectory;
+
+    @TempDir
+    Path directory;
+
+    @BeforeAll
+    static void startCluster() throws Exception {
+        cluster = InProcessCluster.start(
+                clusterDirectory, 3, SCENARIO, new ClockDefinition(true, SCENARIO.getStartMillis(), 1));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"quote north-1", "cluster wait-ready"})
+    void commandNeedsNoTokenInTheClusterFile(String command) throws IOException {
+        ObjectNode json = (ObjectNode)
+                new ObjectMapper().readTree(cluster.getClusterFile().toJson());
+        String token = json.remove("operatorToken").asText();
+        String arguments =
+                command + " --cluster=" + Files.writeString(directory.resolve("public.json"), json.toString());
+
+        runCommand(0, (Object[]) (arguments + " --token=" + token).split(" ", -1));
+
+        assertThat(runCommand(2, (Object[]) arguments.split(" ", -1))).contains("GRIDMARKET_TOKEN");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"base-load north-1 20:00=%d", "supply gsp 20:00 %d@80"})
+    void outdatedValueIsNoBadInput(String command) {
+        String option = " --cluster=" + cluster.getClusterFilePath();
+        runCommand(0, (Object[]) (command.formatted(7) + option).split(" ", -1));
+
+        String outdated = command.formatted(5) + option + " --issued-at=2030-01-01T00:00Z";
+
+        assertThat(runCommand(1, (Object[]) outdated.split(" ", -1))).contains("later issue time");
+    }
+
+    @Test
+    @EnabledOnOs(OS.LINUX)
+    void launcherGivesJavaAUnicodeLocaleInPlaceOfNone() throws IOException {
+        Path java = Files.createDirectory(directory.resolve("bin")).resolve("java");
+        Files.writeString(java, "#!/bin/sh\nlocale charmap\n");
+        assertThat(java.toFile().setExecutable(true)).isTrue();
+        ProcessBuilder launcher = new ProcessBuilder(
+                PROJECT_DIRECTORY.resolve("distribution/bin/gridmarket").toString());
+        launcher.environment().keySet().removeIf(name -> !name.equals("PATH"));
+        launcher.environment().put("JAVA_HOME", directory.toString());
+
+        assertThat(launcher.start().getInputStream())
+                .asString(StandardCharsets.UTF_8)
+                .isEqualTo("UTF-8\n");
+    }
+
+    /** This process holds the lock, and the file names an unrelated one, as the id of a node in another container can. */
+    @Test
+    @EnabledOnOs(OS.LINUX)
+    void stopSignalsNoProcessThatOnlySharesTheIdOfANode() throws Exception {
+        Path stopped = directory.resolve("cluster");
+        InProcessCluster.start(stopped, 3, SCENARIO, new ClockDefinition(true, SCENARIO.getStartMillis(), 1))
+                .close();
+        Process unrelated = new ProcessBuilder("sleep", "100").start();
+        Path lockFile = Files.writeString(stopped.resolve("nodes/node-1/data/node.lock"), unrelated.pid() + "\n");
+        try (FileChannel channel = FileChannel.open(lockFile, StandardOpenOption.WRITE);
+                FileLock lock = channel.lock()) {
+            assertThat(runCommand(1, "cluster", "stop", "--data-directory=" + stopped))
+                    .contains("another container");
+            assertThat(unrelated.waitFor(0, TimeUnit.SECONDS)).isFalse();
+        } finally {
+            unrelated.destroy();
+        }
+    }
+
+    @Test
+    void serviceCanWriteToAnArchiveOnAnotherMount() {
+        assertThat(PROJECT_DIRECTORY.resolve("distribution/systemd/gridmarket.service"))
+                .content()
+                .contains("\nProtectSystem=full\n");
+    }
+}
