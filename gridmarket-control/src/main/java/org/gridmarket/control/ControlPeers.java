@@ -11,6 +11,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Supplier;
 import org.gridmarket.protocol.control.ControlChange;
+import org.gridmarket.protocol.control.ControlState;
 import org.gridmarket.protocol.control.ControlUpdate;
 import org.gridmarket.protocol.control.NodeGroup;
 import org.gridmarket.protocol.control.NodeStatus;
@@ -107,7 +108,32 @@ final class ControlPeers {
     /** Requests a node's status once it has {@code minimumVersion}, or after {@code wait}. */
     CompletableFuture<NodeStatus> requestStatus(String nodeId, long minimumVersion, Duration wait) {
         PeerRequest.Builder request = startRequest(minimumVersion - 1, wait).setGetStatus(true);
-        return sendRequest(nodeId, request.build(), STATUS_TIMEOUT.plus(wait), NodeStatus.parser());
+        return sendRequest(nodeId, request.build(), STATUS_TIMEOUT.plus(wait), NodeStatus.parser())
+                .thenApply(status -> {
+                    offerStateIfNeeded(nodeId, status);
+                    return status.toBuilder().clearLacksRequester().build();
+                });
+    }
+
+    /** A node with an old or empty disk may know only nodes that have been removed. */
+    @SuppressWarnings("FutureReturnValueIgnored") // The next status request repeats a failed offer.
+    private void offerStateIfNeeded(String nodeId, NodeStatus status) {
+        ControlView view = cache.getView();
+        if (status.getLacksRequester() && cache.isPopulated() && status.getControlVersion() < view.getVersion()) {
+            sendRequest(
+                    nodeId,
+                    PeerRequest.newBuilder().setOfferedState(view.getState()).build(),
+                    UPDATE_TIMEOUT,
+                    ControlUpdate.parser());
+        }
+    }
+
+    /** The state may be outdated, so it confirms no tokens. */
+    private ByteString acceptState(ControlState state) {
+        if (state.getVersion() > cache.getView().getVersion()) {
+            cache.applyUpdate(ControlUpdate.newBuilder().setState(state).build());
+        }
+        return ByteString.EMPTY;
     }
 
     /** Has {@code delegateId} run a {@link StatusCollector} for {@code nodeIds}. */
@@ -142,7 +168,10 @@ final class ControlPeers {
             case GET_STATUS -> {
                 detectMissedVersion(senderId, request.getKnownVersion());
                 yield awaitNewerVersion(request)
-                        .thenApply(ignored -> localStatus.get().toByteString());
+                        .thenApply(ignored -> localStatus.get().toBuilder()
+                                .setLacksRequester(cache.findMember(senderId) == null)
+                                .build()
+                                .toByteString());
             }
             case GET_STATUSES -> {
                 detectMissedVersion(senderId, request.getKnownVersion());
@@ -163,6 +192,7 @@ final class ControlPeers {
                         ? failRequest("has no replica of the control shard")
                         : respondWithUpdate(request, replica.proposeChange(request.getProposal()));
             }
+            case OFFERED_STATE -> CompletableFuture.supplyAsync(() -> acceptState(request.getOfferedState()));
             case KIND_NOT_SET -> failRequest("does not know this kind of request");
         };
     }
