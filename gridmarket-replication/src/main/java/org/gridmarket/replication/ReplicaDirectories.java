@@ -11,6 +11,7 @@ import java.util.OptionalInt;
 import java.util.Set;
 import java.util.TreeSet;
 import org.gridmarket.replication.proto.GroupMembership;
+import org.gridmarket.replication.proto.SnapshotFile;
 import org.gridmarket.replication.proto.SnapshotManifest;
 import org.gridmarket.replication.storage.CorruptDataException;
 import org.gridmarket.replication.storage.DirectoryLock;
@@ -113,6 +114,24 @@ public final class ReplicaDirectories {
 
     public static boolean isBackup(Path directory) throws IOException {
         return hasReplica(directory) && ReplicaStorage.readNodeId(directory).equals(BACKUP_OWNER_ID);
+    }
+
+    /** Returns a description of each file of a backup that a restore would refuse. */
+    public static List<String> listDamagedFiles(Path backupDirectory) throws IOException {
+        List<String> descriptions = new ArrayList<>();
+        try (ReplicaStorage storage = ReplicaStorage.openReadOnly(backupDirectory)) {
+            StoredSnapshot snapshot = storage.snapshots().getLatest();
+            if (snapshot != null) {
+                for (SnapshotFile file : snapshot.manifest().getFilesList()) {
+                    try {
+                        snapshot.verifyFile(file);
+                    } catch (CorruptDataException exception) {
+                        descriptions.add(String.valueOf(exception.getMessage()));
+                    }
+                }
+            }
+        }
+        return descriptions.stream().distinct().toList();
     }
 
     public static boolean hasReplica(Path directory) {

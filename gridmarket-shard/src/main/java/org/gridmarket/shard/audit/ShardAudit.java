@@ -81,6 +81,10 @@ final class ShardAudit implements StoredShard.Visitor {
     AuditReport.Totals run() throws IOException {
         LogComparison.listDisagreements(shard.listLogDirectories())
                 .forEach(description -> violations.add(Check.REPLICA_LOGS, description));
+        if (shard.isBackup()) {
+            ReplicaDirectories.listDamagedFiles(shard.listLogDirectories().get(0))
+                    .forEach(description -> violations.add(Check.HISTORY, description));
+        }
 
         try {
             ShardView finalView = shard.replay(this);
@@ -133,8 +137,7 @@ final class ShardAudit implements StoredShard.Visitor {
                     TimeUnit.HOURS.toMillis(parameters.get(Parameter.HORIZON_HOURS)) + parameters.getSlotMillis();
             startMillis = Math.max(startMillis, expiredBeforeMillis + leadMillis);
         }
-        flowInput.setBackup(shard.replicas().size() == 1
-                && ReplicaDirectories.isBackup(shard.listLogDirectories().get(0)));
+        flowInput.setBackup(shard.isBackup());
         flowInput.setLogStartMillis(startMillis);
         flowInput.setRecoveryMillis(shard.findLastRecoveryMillis());
         // An arrival in the prefix waits for entries of its source, which may hold messages from before the retained

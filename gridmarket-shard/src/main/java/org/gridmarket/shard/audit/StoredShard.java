@@ -71,6 +71,11 @@ record StoredShard(int shardId, List<ShardDirectory> replicas) {
                 && path.getFileName().toString().matches("\\d{1,9}");
     }
 
+    boolean isBackup() throws IOException {
+        return replicas.size() == 1
+                && ReplicaDirectories.isBackup(replicas.get(0).getLogDirectory());
+    }
+
     List<Path> listLogDirectories() {
         return replicas.stream().map(ShardDirectory::getLogDirectory).toList();
     }
