@@ -21,6 +21,7 @@ final class RetryingCall<Q, R> {
     // Attempts run one after another, and an executor orders each after the last.
     private long attemptTimeoutNanos;
     private long backoffNanos = MIN_BACKOFF_NANOS;
+    private String lastFailure = "";
 
     private RetryingCall(Connections connections, Target target, UnaryRequest<Q, R> request, Duration attemptTimeout) {
         this.connections = connections;
@@ -46,7 +47,7 @@ final class RetryingCall<Q, R> {
         String address = target.findAddress();
         if (address == null) {
             target.search(request.token(), this::fail);
-            retry(Status.UNAVAILABLE.withDescription(target + " is unknown"));
+            retry(Status.UNAVAILABLE.withDescription(target + " is unknown" + lastFailure));
             return;
         }
         AtomicBoolean failed = new AtomicBoolean();
@@ -77,6 +78,7 @@ final class RetryingCall<Q, R> {
             attemptTimeoutNanos *= 2;
         }
         if (ClientException.isUnavailable(status)) {
+            lastFailure = "; the last attempt failed: " + ClientException.describe(status);
             target.reportFailure(address);
             retry(status);
         } else if (status.getCode() == Status.Code.RESOURCE_EXHAUSTED && connections.getOptions().retriesOverload) {
