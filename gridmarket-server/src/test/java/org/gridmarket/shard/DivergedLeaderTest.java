@@ -12,6 +12,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.gridmarket.core.audit.Check;
+import org.gridmarket.core.fixture.ExpectedFailure;
 import org.gridmarket.core.market.Operation;
 import org.gridmarket.core.network.Device;
 import org.gridmarket.core.network.DeviceKind;
@@ -59,6 +60,27 @@ class DivergedLeaderTest {
         awaitCondition().until(() -> isQuarantined("a"));
         client.submit(createCommands("far-0", 1, 1));
         assertThat(isQuarantined("b")).isFalse();
+    }
+
+    @Test
+    @ExpectedFailure("If a diverged leader's snapshot holds the fault, an arbitrating standby confirms the wrong state")
+    void divergedLeaderRecoversAlthoughItsSnapshotHoldsTheFault() throws IOException {
+        cluster.takeSnapshots();
+        ShardRecoveryTest.moveLeader(cluster, "a");
+        client.submit(createCommands("far-0", 1, 1));
+        // Without entries, no hash shows the fault or verifies the standby's copy.
+        ShardCluster.NODE_IDS.forEach(nodeId -> getReplica(nodeId).setPaused(true));
+        cluster.stopNode("c");
+        cluster.startNode("c");
+        getReplica("c").setPaused(true);
+        awaitCondition().until(() -> getReplica("c").createHashReport().getUnverifiedCopy());
+        corruptLeaderState();
+        getReplica("a").getLog().takeSnapshot().join();
+
+        ShardCluster.NODE_IDS.forEach(nodeId -> getReplica(nodeId).setPaused(false));
+        awaitCondition().until(() -> isQuarantined("a") || isQuarantined("b"));
+
+        assertThat(isQuarantined("a")).isTrue();
     }
 
     @Test

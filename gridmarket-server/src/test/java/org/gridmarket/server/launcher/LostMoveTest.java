@@ -13,6 +13,7 @@ import java.time.Duration;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import org.gridmarket.client.ChargeStream;
 import org.gridmarket.client.ClientException;
@@ -23,6 +24,7 @@ import org.gridmarket.client.GridClient;
 import org.gridmarket.client.RoutingTable;
 import org.gridmarket.control.ControlView;
 import org.gridmarket.core.config.Parameter;
+import org.gridmarket.core.fixture.ExpectedFailure;
 import org.gridmarket.core.order.DeviceEvent;
 import org.gridmarket.core.settlement.Money;
 import org.gridmarket.core.settlement.SettlementRow;
@@ -119,6 +121,20 @@ class LostMoveTest {
         cluster.close();
         assertThat(Audit.checkCluster(directory).violations().listExamples())
                 .anyMatch(example -> example.contains("a forced recovery lost"));
+    }
+
+    @Test
+    @ExpectedFailure("The stream of all events lacks the trades that a forced recovery lost before their market moved")
+    void tradeThatWasLostWithADepartureIsStreamed() throws Exception {
+        loseTradeAndDeparture(1);
+        Set<String> orderIds = ConcurrentHashMap.newKeySet();
+
+        CompletableFuture<?> completion = client.subscribeEvents(
+                        EventSelection.FROM_START, (shardId, event) -> orderIds.add(event.getOrderId()))
+                .getCompletion();
+        awaitCondition().until(() -> completion.isDone() || orderIds.contains("missed"));
+
+        assertThat(orderIds).contains("missed");
     }
 
     @Test
