@@ -3,6 +3,7 @@ package org.gridmarket.client;
 import io.grpc.MethodDescriptor;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -36,6 +37,7 @@ import org.gridmarket.protocol.v1.GetDeviceStatementRequest;
 import org.gridmarket.protocol.v1.ListDeviceEventsRequest;
 import org.gridmarket.protocol.v1.ListDevicesRequest;
 import org.gridmarket.protocol.v1.ListHomeDevicesRequest;
+import org.gridmarket.protocol.v1.ListHomeDevicesResponse;
 import org.gridmarket.protocol.v1.ListSettlementRequest;
 import org.gridmarket.protocol.v1.MarketRequest;
 import org.gridmarket.protocol.v1.QueryServiceGrpc;
@@ -229,12 +231,46 @@ public final class Queries {
 
     /** Sums, by order, a device's schedule changes that start in {@code [fromMillis, toMillis)}. */
     public CompletableFuture<DeviceStatement> getStatement(String deviceId, long fromMillis, long toMillis) {
+        return getFeederId(deviceId).thenCompose(feederId -> readStatement(deviceId, feederId, fromMillis, toMillis));
+    }
+
+    /** Returns the statements of a home's devices by id, with those that the token owned before a transfer, or none if the home is unknown. */
+    public CompletableFuture<Map<String, DeviceStatement>> getHomeStatements(
+            String homeId, long fromMillis, long toMillis) {
+        return listFromAllShards(
+                        shardId -> readHome(shardId, homeId).thenApply(Queries::listFeederIdsByDeviceId),
+                        Map.Entry::getKey)
+                .thenCompose(devices -> {
+                    Map<String, DeviceStatement> statements = new LinkedHashMap<>();
+                    CompletableFuture<Void> added = CompletableFuture.allOf();
+                    // One at a time, because a depot may have more devices than a token may have queries in progress.
+                    for (Map.Entry<String, String> device : devices) {
+                        added = added.thenCompose(previous ->
+                                        readStatement(device.getKey(), device.getValue(), fromMillis, toMillis))
+                                .thenAccept(statement -> statements.put(device.getKey(), statement));
+                    }
+                    return added.thenApply(last -> statements);
+                });
+    }
+
+    private static List<Map.Entry<String, String>> listFeederIdsByDeviceId(ListHomeDevicesResponse home) {
+        Map<String, String> feederIdsByDeviceId = new LinkedHashMap<>();
+        home.getDevicesList()
+                .forEach(detail -> feederIdsByDeviceId.put(
+                        detail.getDevice().getId(),
+                        DeviceViewCodec.decode(detail).device().feederId()));
+        feederIdsByDeviceId.putAll(home.getFormerFeederIdsByDeviceIdMap());
+        return List.copyOf(feederIdsByDeviceId.entrySet());
+    }
+
+    private CompletableFuture<DeviceStatement> readStatement(
+            String deviceId, String feederId, long fromMillis, long toMillis) {
         GetDeviceStatementRequest.Builder request = GetDeviceStatementRequest.newBuilder()
                 .setDeviceId(deviceId)
                 .setFromMillis(fromMillis)
                 .setToMillis(toMillis);
-        return callDevice(
-                deviceId,
+        return callMarketShard(
+                feederId,
                 QueryServiceGrpc.getGetDeviceStatementMethod(),
                 shardId -> request.setShardId(shardId).build());
     }
@@ -280,17 +316,22 @@ public final class Queries {
 
     /** Lists the devices of a home, or none if the home is unknown. It asks every shard. */
     public CompletableFuture<List<DeviceDetail>> listHomeDevices(String homeId) {
-        ListHomeDevicesRequest.Builder request =
-                ListHomeDevicesRequest.newBuilder().setHomeId(homeId);
         return listFromAllShards(
-                shardId -> callShard(
-                                shardId,
-                                QueryServiceGrpc.getListHomeDevicesMethod(),
-                                id -> request.setShardId(id).build())
+                shardId -> readHome(shardId, homeId)
                         .thenApply(response -> response.getDevicesList().stream()
                                 .map(DeviceViewCodec::decode)
                                 .toList()),
                 detail -> detail.device().id());
+    }
+
+    private CompletableFuture<ListHomeDevicesResponse> readHome(int shardId, String homeId) {
+        return callShard(
+                shardId,
+                QueryServiceGrpc.getListHomeDevicesMethod(),
+                id -> ListHomeDevicesRequest.newBuilder()
+                        .setShardId(id)
+                        .setHomeId(homeId)
+                        .build());
     }
 
     /** Returns the settlement of the slots, closed or open, that start in {@code [fromMillis, toMillis)}. */

@@ -6,6 +6,7 @@ import java.util.function.Function;
 import org.gridmarket.core.config.MarketParameters;
 import org.gridmarket.core.view.DeviceDetail;
 import org.gridmarket.protocol.HistoryEpochs;
+import org.gridmarket.protocol.access.DeviceScope;
 import org.gridmarket.protocol.v1.DeviceStatement;
 import org.gridmarket.protocol.v1.log.HandoffProgress;
 import org.gridmarket.protocol.v1.log.LogEntry;
@@ -105,9 +106,9 @@ public final class ShardState {
     }
 
     /** Returns the statement of {@code device}, which must be on this shard. It reads the disk. */
-    public DeviceStatement readStatement(DeviceDetail device, long fromMillis, long toMillis, long afterSequence)
+    public DeviceStatement readStatement(DeviceDetail device, long fromMillis, long toMillis, DeviceScope scope)
             throws IOException {
-        return new StatementReader(history, device, fromMillis, toMillis, afterSequence)
+        return new StatementReader(history, device, fromMillis, toMillis, scope)
                 .readStatement(
                         getImportedMarkets().getArrival(device.device().feederId()),
                         getImportedMarkets().getMissingBeforeMillis());

@@ -1,5 +1,6 @@
 package org.gridmarket.core.network;
 
+import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -12,6 +13,9 @@ import java.util.List;
 public record Ownership(List<Transfer> transfers, String aggregatorId) {
     /** The end of an aggregator's ownership, with the sequence of the last event that belongs to it. */
     public record Transfer(String fromAggregatorId, long lastEventSequence, long timeMillis) {}
+
+    /** One ownership, which has the events in {@code (afterSequence, lastSequence]}. */
+    public record Period(String aggregatorId, long afterSequence, long lastSequence) {}
 
     public Ownership {
         transfers = List.copyOf(transfers);
@@ -26,8 +30,15 @@ public record Ownership(List<Transfer> transfers, String aggregatorId) {
         return aggregatorId;
     }
 
-    /** Returns the sequence of the last event before the present ownership began, or 0. */
-    public long getLastForeignSequence() {
-        return transfers.isEmpty() ? 0 : transfers.get(transfers.size() - 1).lastEventSequence;
+    /** Returns each ownership in order, the present one included. */
+    public List<Period> listPeriods(long lastEventSequence) {
+        List<Period> periods = new ArrayList<>();
+        long afterSequence = 0;
+        for (Transfer transfer : transfers) {
+            periods.add(new Period(transfer.fromAggregatorId, afterSequence, transfer.lastEventSequence));
+            afterSequence = transfer.lastEventSequence;
+        }
+        periods.add(new Period(aggregatorId, afterSequence, lastEventSequence));
+        return periods;
     }
 }

@@ -283,7 +283,10 @@ final class SimulatedCluster implements MoveDriver.Cluster, AutoCloseable {
     DeviceStatement readStatement(int shardId, long fromMillis) throws IOException {
         ShardState state = getState(shardId);
         return state.readStatement(
-                state.query(view -> view.queries().findDevice(DEVICE_ID)), fromMillis, InputBounds.MAX_TIME_MILLIS, 0);
+                state.query(view -> view.queries().findDevice(DEVICE_ID)),
+                fromMillis,
+                InputBounds.MAX_TIME_MILLIS,
+                DeviceScope.ALL);
     }
 
     /** Compares each order's energy and amount with the emitted events. */

@@ -181,7 +181,11 @@ class DeviceChangeTest {
         assertThat(grid.sumEnergyWh("seller")).isZero();
         Ownership ownership = grid.getDevice("seller").ownership();
         long lastSequence = grid.getLastEvent("seller").sequence();
-        assertThat(ownership.getLastForeignSequence()).isEqualTo(lastSequence);
+        assertThat(ownership
+                        .listPeriods(Long.MAX_VALUE)
+                        .get(ownership.transfers().size())
+                        .afterSequence())
+                .isEqualTo(lastSequence);
         assertThat(List.of(TestGrid.START_MILLIS - 1, grid.getMarketMillis()))
                 .map(ownership::findAggregatorId)
                 .containsExactly("", "new");

@@ -1,20 +1,17 @@
 package org.gridmarket.gateway.api;
 
 import java.nio.charset.StandardCharsets;
-import java.util.LinkedHashMap;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.eclipse.jetty.http.HttpMethod;
 import org.gridmarket.client.EventPage;
 import org.gridmarket.client.GridClient;
-import org.gridmarket.client.Queries;
-import org.gridmarket.core.view.DeviceDetail;
 import org.gridmarket.gateway.http.Gateway;
 import org.gridmarket.gateway.http.HttpException;
 import org.gridmarket.gateway.http.Request;
 import org.gridmarket.gateway.http.Response;
-import org.gridmarket.protocol.v1.DeviceStatement;
 
 /** Reads devices, their orders and events, and homes. */
 final class DeviceRoutes {
@@ -57,7 +54,10 @@ final class DeviceRoutes {
     }
 
     private static CompletableFuture<Response> listHomeDevices(Request request, GridClient client) {
-        return getHomeDevices(client.getQueries(), request.getPathId("homeId"))
+        String homeId = request.getPathId("homeId");
+        return client.getQueries()
+                .listHomeDevices(homeId)
+                .thenApply(devices -> requireHome(homeId, devices))
                 .thenApply(devices -> Response.json(Map.of(
                         "devices", devices.stream().map(DeviceJson.Detail::of).toList())));
     }
@@ -65,35 +65,21 @@ final class DeviceRoutes {
     private static CompletableFuture<Response> getStatement(Request request, GridClient client) {
         String homeId = request.getPathId("homeId");
         Period period = Period.read(request);
-        Queries queries = client.getQueries();
-        return getHomeDevices(queries, homeId)
-                .thenCompose(devices -> readStatements(queries, devices, period))
-                .thenApply(statements -> new Statement(homeId, period, statements))
+        return client.getQueries()
+                .getHomeStatements(homeId, period.fromMillis(), period.toMillis())
+                .thenApply(statements -> {
+                    requireHome(homeId, statements.keySet());
+                    return new Statement(homeId, period, statements);
+                })
                 .thenApply(statement -> Csv.isRequested(request)
                         ? Response.bytes(Csv.CONTENT_TYPE, statement.formatCsv().getBytes(StandardCharsets.UTF_8))
                         : Response.json(statement.summarize()));
     }
 
-    /** Reads one device at a time, because a depot may have more devices than a token may have queries in progress. */
-    private static CompletableFuture<Map<String, DeviceStatement>> readStatements(
-            Queries queries, List<DeviceDetail> devices, Period period) {
-        Map<String, DeviceStatement> statements = new LinkedHashMap<>();
-        CompletableFuture<Void> added = CompletableFuture.allOf();
-        for (DeviceDetail detail : devices) {
-            String deviceId = detail.device().id();
-            added = added.thenCompose(
-                            previous -> queries.getStatement(deviceId, period.fromMillis(), period.toMillis()))
-                    .thenAccept(statement -> statements.put(deviceId, statement));
+    private static <T extends Collection<?>> T requireHome(String homeId, T devices) {
+        if (devices.isEmpty()) {
+            throw HttpException.notFound("home '" + homeId + "' is unknown");
         }
-        return added.thenApply(last -> statements);
-    }
-
-    private static CompletableFuture<List<DeviceDetail>> getHomeDevices(Queries queries, String homeId) {
-        return queries.listHomeDevices(homeId).thenApply(devices -> {
-            if (devices.isEmpty()) {
-                throw HttpException.notFound("home '" + homeId + "' is unknown");
-            }
-            return devices;
-        });
+        return devices;
     }
 }

@@ -33,7 +33,7 @@ record EndedOrderJson(
             OrderStatus status,
             @JsonUnwrapped @Nullable TermsJson terms,
             BigDecimal filledKwh,
-            BigDecimal amountGbp) {}
+            @Nullable BigDecimal amountGbp) {}
 
     /** {@code changeVersion} identifies one of the binding market's {@code changes}. */
     record Shortfall(
@@ -70,7 +70,7 @@ record EndedOrderJson(
                         last.getStatus(),
                         order.terms == null ? null : TermsJson.of(order.terms),
                         Units.toKilo(last.getFilledWh()),
-                        Units.toPounds(order.amount)),
+                        order.hasPlacement ? Units.toPounds(order.amount) : null),
                 cause == null ? null : ExplanationJson.toPercent(cause.homeShortfallPpm()),
                 cause == null ? null : ExplanationJson.toPercent(cause.levelShortfallPpm()),
                 shortfalls,

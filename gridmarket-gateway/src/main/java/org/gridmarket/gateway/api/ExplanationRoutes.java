@@ -13,7 +13,6 @@ import org.eclipse.jetty.http.HttpMethod;
 import org.gridmarket.client.ClientException;
 import org.gridmarket.client.GridClient;
 import org.gridmarket.core.InputBounds;
-import org.gridmarket.core.view.DeviceDetail;
 import org.gridmarket.gateway.http.Gateway;
 import org.gridmarket.gateway.http.HttpException;
 import org.gridmarket.gateway.http.Request;
@@ -37,30 +36,37 @@ final class ExplanationRoutes {
         gateway.add(HttpMethod.GET, "/v1/devices/{deviceId}/ended-orders{?limit}", ExplanationRoutes::listEndedOrders);
     }
 
+    /** An order that ends between the two reads of an attempt is not found, and the second attempt explains it as ended. */
     private static CompletableFuture<Response> explainOrder(Request request, GridClient client) {
+        return readExplanation(request, client)
+                .exceptionallyCompose(failure -> Gateway.hasKind(failure, ClientException.Kind.NOT_FOUND)
+                        ? readExplanation(request, client)
+                        : CompletableFuture.failedFuture(failure));
+    }
+
+    private static CompletableFuture<Response> readExplanation(Request request, GridClient client) {
         String deviceId = request.getPathId("deviceId");
         String orderId = request.getPathId("orderId");
         long atMillis = request.getQueryParameter("at").asTimeMillisOrElse(InputBounds.MAX_TIME_MILLIS);
-        return readLiveOrderIds(client, deviceId).thenCompose(liveIds -> {
-            if (liveIds.contains(orderId) && atMillis == InputBounds.MAX_TIME_MILLIS) {
+        return client.getQueries().getDevice(deviceId).thenCompose(device -> {
+            if (device.orders().stream().anyMatch(order -> order.orderId().equals(orderId))
+                    && atMillis == InputBounds.MAX_TIME_MILLIS) {
                 return explainLiveOrder(client, deviceId, orderId);
             }
             OrderHistory history = new OrderHistory(
                     event -> event.getOrderId().equals(orderId) && event.getTimeMillis() <= atMillis, 1);
-            return history.readEndedOrders(client.getQueries(), deviceId, liveIds)
-                    .thenCompose(orders -> {
-                        if (history.isEmpty()) {
-                            throw HttpException.notFound("device '" + deviceId + "' has no live order '" + orderId
-                                    + "', and no retained event of one"
-                                    + (atMillis == InputBounds.MAX_TIME_MILLIS
-                                            ? ""
-                                            : " that was placed by " + Instant.ofEpochMilli(atMillis)));
-                        }
-                        return orders.isEmpty()
-                                ? explainLiveOrder(client, deviceId, orderId)
-                                : describeOrders(request, client, orders)
-                                        .thenApply(ended -> Response.json(ended.get(0)));
-                    });
+            return history.readEndedOrders(client.getQueries(), device).thenCompose(orders -> {
+                if (history.isEmpty()) {
+                    throw HttpException.notFound("device '" + deviceId + "' has no live order '" + orderId
+                            + "', and no retained event of one"
+                            + (atMillis == InputBounds.MAX_TIME_MILLIS
+                                    ? ""
+                                    : " that was placed by " + Instant.ofEpochMilli(atMillis)));
+                }
+                return orders.isEmpty()
+                        ? explainLiveOrder(client, deviceId, orderId)
+                        : describeOrders(request, client, orders).thenApply(ended -> Response.json(ended.get(0)));
+            });
         });
     }
 
@@ -73,22 +79,16 @@ final class ExplanationRoutes {
     private static CompletableFuture<Response> listEndedOrders(Request request, GridClient client) {
         String deviceId = request.getPathId("deviceId");
         int limit = (int) request.getQueryParameter("limit").asLongOrElse(1, MAX_ORDER_COUNT, DEFAULT_ORDER_COUNT);
-        return readLiveOrderIds(client, deviceId)
-                .thenCompose(liveIds -> new OrderHistory(event -> true, limit + liveIds.size())
-                        .readEndedOrders(client.getQueries(), deviceId, liveIds))
+        return client.getQueries()
+                .getDevice(deviceId)
+                .thenCompose(device -> new OrderHistory(
+                                event -> true, limit + device.orders().size())
+                        .readEndedOrders(client.getQueries(), device))
                 .thenCompose(orders -> describeOrders(
                         request,
                         client,
                         Lists.reverse(orders).stream().limit(limit).toList()))
                 .thenApply(orders -> Response.json(Map.of("orders", orders)));
-    }
-
-    private static CompletableFuture<Set<String>> readLiveOrderIds(GridClient client, String deviceId) {
-        return client.getQueries()
-                .getDevice(deviceId)
-                .thenApply(device -> device.orders().stream()
-                        .map(DeviceDetail.Order::orderId)
-                        .collect(Collectors.toSet()));
     }
 
     /** A token that cannot read the record of changes gets the causes without them. */

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.gridmarket.client.EventPage;
 import org.gridmarket.client.Queries;
@@ -15,6 +16,7 @@ import org.gridmarket.core.order.Command;
 import org.gridmarket.core.order.DeviceEvent;
 import org.gridmarket.core.order.EventType;
 import org.gridmarket.core.order.OrderTerms;
+import org.gridmarket.core.view.DeviceDetail;
 import org.jspecify.annotations.Nullable;
 
 /** Rebuilds a device's latest orders from its retained events. An id that was placed again names a new order. */
@@ -41,8 +43,12 @@ final class OrderHistory {
         long firstEventMillis;
         long amount;
 
+        /** False if the first events have expired, so that {@link #amount} is partial. */
+        final boolean hasPlacement;
+
         private Order(DeviceEvent firstEvent) {
             lastEvent = firstEvent;
+            hasPlacement = firstEvent.getType() == EventType.ACCEPTED;
             firstEventMillis = firstEvent.getTimeMillis();
         }
 
@@ -74,28 +80,35 @@ final class OrderHistory {
         return orders.isEmpty();
     }
 
-    /** Returns the kept orders that have ended, in the order of their placement. */
-    CompletableFuture<List<Order>> readEndedOrders(Queries queries, String deviceId, Set<String> liveOrderIds) {
-        return readPages(queries, deviceId, new EventCursor(EventPage.OLDEST_RETAINED, 0))
-                .thenApply(done -> orders.stream()
-                        .filter(order -> !liveOrderIds.contains(order.lastEvent.getOrderId())
-                                || latestOrdersById.get(order.lastEvent.getOrderId()) != order)
-                        .toList());
+    /** Returns the kept orders that had ended when {@code device} was read, in the order of their placement. */
+    CompletableFuture<List<Order>> readEndedOrders(Queries queries, DeviceDetail device) {
+        return readPages(queries, device, new EventCursor(EventPage.OLDEST_RETAINED, 0))
+                .thenApply(done -> listEndedOrders(device.orders().stream()
+                        .map(DeviceDetail.Order::orderId)
+                        .collect(Collectors.toSet())));
     }
 
-    private CompletableFuture<Void> readPages(Queries queries, String deviceId, EventCursor cursor) {
-        return cursor.readPage(queries, deviceId, PAGE_SIZE).thenCompose(page -> {
+    List<Order> listEndedOrders(Set<String> liveOrderIds) {
+        return orders.stream()
+                .filter(order -> !liveOrderIds.contains(order.lastEvent.getOrderId())
+                        || latestOrdersById.get(order.lastEvent.getOrderId()) != order)
+                .toList();
+    }
+
+    private CompletableFuture<Void> readPages(Queries queries, DeviceDetail device, EventCursor cursor) {
+        return cursor.readPage(queries, device.device().id(), PAGE_SIZE).thenCompose(page -> {
             page.events().stream()
-                    .filter(event -> event.getType() != EventType.REFUSED)
+                    .filter(event ->
+                            event.getType() != EventType.REFUSED && event.getSequence() <= device.lastEventSequence())
                     .forEach(this::addEvent);
             EventCursor next = cursor.advancePast(page);
-            return next.sequence() < page.lastSequence()
-                    ? readPages(queries, deviceId, next)
+            return next.sequence() < Math.min(page.lastSequence(), device.lastEventSequence())
+                    ? readPages(queries, device, next)
                     : CompletableFuture.allOf();
         });
     }
 
-    private void addEvent(DeviceEvent event) {
+    void addEvent(DeviceEvent event) {
         Order order = latestOrdersById.get(event.getOrderId());
         if (order == null || event.getType() == EventType.ACCEPTED) {
             order = new Order(event);

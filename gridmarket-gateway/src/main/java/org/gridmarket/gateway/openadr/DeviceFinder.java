@@ -1,7 +1,8 @@
 package org.gridmarket.gateway.openadr;
 
+import java.util.ArrayList;
 import java.util.Collection;
-import java.util.LinkedHashMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -24,19 +25,32 @@ record DeviceFinder(Caller caller, Queries queries, NetworkCache cache) {
 
     /** Returns a page of all devices, by feeder and then by enrolment. It reads only the feeders of that page. */
     CompletableFuture<List<Device>> listPage(Search search) {
-        return cache.countDevices(caller, queries).thenCompose(deviceCounts -> {
-            Map<String, Search> searchesByFeederId = new LinkedHashMap<>();
-            Search remainder = search;
-            for (Map.Entry<String, Integer> feeder : deviceCounts.entrySet()) {
-                if (remainder.limit() > 0 && remainder.skip() < feeder.getValue()) {
-                    int limit = Math.min(remainder.limit(), feeder.getValue() - remainder.skip());
-                    searchesByFeederId.put(feeder.getKey(), new Search(List.of(), remainder.skip(), limit));
-                }
-                remainder = remainder.advancePast(feeder.getValue());
+        return cache.countDevices(caller, queries)
+                .thenCompose(deviceCounts -> readPage(search, deviceCounts, new HashMap<>()));
+    }
+
+    /** A feeder may have more or fewer devices than its cached count, so the page is laid out again after each read. */
+    private CompletableFuture<List<Device>> readPage(
+            Search search, Map<String, Integer> deviceCounts, Map<String, List<Device>> devicesByFeederId) {
+        List<Device> page = new ArrayList<>();
+        List<String> unreadFeederIds = new ArrayList<>();
+        Search remainder = search;
+        for (Map.Entry<String, Integer> feeder : deviceCounts.entrySet()) {
+            List<Device> devices = devicesByFeederId.get(feeder.getKey());
+            if (devices != null) {
+                page.addAll(remainder.selectPage(devices));
+            } else if (remainder.limit() > 0 && remainder.skip() <= feeder.getValue()) {
+                unreadFeederIds.add(feeder.getKey());
             }
-            return concatenateLists(
-                    searchesByFeederId.entrySet(),
-                    feeder -> queries.listDevices(feeder.getKey()).thenApply(feeder.getValue()::selectPage));
+            remainder = remainder.advancePast(devices == null ? feeder.getValue() : devices.size());
+        }
+        if (unreadFeederIds.isEmpty()) {
+            return CompletableFuture.completedFuture(page);
+        }
+        return Futures.gather(unreadFeederIds, queries::listDevices).thenCompose(lists -> {
+            devicesByFeederId.putAll(lists);
+            lists.forEach((feederId, devices) -> deviceCounts.put(feederId, devices.size()));
+            return readPage(search, deviceCounts, devicesByFeederId);
         });
     }
 

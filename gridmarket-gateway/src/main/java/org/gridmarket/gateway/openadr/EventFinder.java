@@ -6,19 +6,37 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import org.gridmarket.client.ClientException;
 import org.gridmarket.client.Futures;
 import org.gridmarket.core.config.MarketParameters;
 import org.gridmarket.core.network.Device;
 import org.gridmarket.core.view.Quote;
+import org.gridmarket.gateway.http.Gateway;
+import org.gridmarket.gateway.http.HttpException;
 
 /** Finds one caller's events: the prices of the feeders on which it has devices, and then each device's limits. */
 record EventFinder(DeviceFinder devices) {
+    private static final int MAX_ATTEMPT_COUNT = 3;
+
     private interface EventFactory {
         EventJson createEvent(long nowMillis);
     }
 
     CompletableFuture<List<EventJson>> listPage(Search search) {
-        return search.targets().isEmpty() ? listAll(search) : listTargeted(search);
+        return readPage(search, 1);
+    }
+
+    /** A listed device may be transferred before its schedule is read. Leaving it out would end the client's paging. */
+    private CompletableFuture<List<EventJson>> readPage(Search search, int attemptNumber) {
+        return (search.targets().isEmpty() ? listAll(search) : listTargeted(search)).exceptionallyCompose(failure -> {
+            if (!Gateway.hasKind(failure, ClientException.Kind.PERMISSION_DENIED)) {
+                return CompletableFuture.failedFuture(failure);
+            }
+            return attemptNumber < MAX_ATTEMPT_COUNT
+                    ? readPage(search, attemptNumber + 1)
+                    : CompletableFuture.failedFuture(
+                            HttpException.unavailable("the page's devices are being transferred"));
+        });
     }
 
     private CompletableFuture<List<EventJson>> listAll(Search search) {

@@ -5,6 +5,7 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.stream.Collectors;
 import org.gridmarket.client.Queries;
 import org.gridmarket.client.RoutingTable;
@@ -29,11 +30,12 @@ final class NetworkCache {
     private long indexedTableVersion = -1;
     private Map<String, String> feederIdsByTarget = Map.of();
 
-    /** Returns how many devices {@code caller} has on each feeder. Shards scan all their devices to count them. */
+    /** Returns how many devices {@code caller} has on each feeder. Shards scan all their devices to count them, so the map is shared,
+     * and a caller that has read a feeder corrects its count. */
     CompletableFuture<SortedMap<String, Integer>> countDevices(Caller caller, Queries queries) {
         return deviceCountsByScope
                 .computeIfAbsent(caller.getScope(), scope -> new CachedQuery<>(DEVICE_COUNT_MAX_AGE))
-                .getOrRun(queries::countDevices);
+                .getOrRun(() -> queries.countDevices().thenApply(ConcurrentSkipListMap::new));
     }
 
     /** Returns parameters from which to read the slot length and the horizon, which never change. */

@@ -80,7 +80,8 @@ paths:
       operationId: listEvents
       summary: Returns a page or a stream of the device's events.
       description: >-
-        A page also ends after 100,000 schedule changes. Without after, it starts at the oldest retained event. A stream sends
+        A page also ends after 100,000 schedule changes, and for an aggregator at a transfer; the next skips other owners' events.
+        Without after, it starts at the oldest retained event. A stream sends
         a comment after 15 s without an event, and has cursors as ids if it starts from one.
       parameters:
         - name: after
@@ -223,7 +224,7 @@ paths:
       - {name: homeId, in: path, required: true, schema: {type: string}}
     get:
       operationId: getStatement
-      summary: Sums the home's schedule changes by order.
+      summary: Sums the home's schedule changes by order. An aggregator gets those of the time in which it owned each device.
       parameters:
         - name: from
           in: query
@@ -1110,8 +1111,8 @@ components:
         feederId: {type: string}
         order:
           type: object
-          description: It also has the terms of an Order, unless the events with them have expired.
-          required: [orderId, status, filledKwh, amountGbp]
+          description: It also has the terms of an Order, unless the events with them have expired. Once its first event has expired, only the home's statement has its amount.
+          required: [orderId, status, filledKwh]
           properties:
             orderId: {type: string}
             status: {$ref: "#/components/schemas/OrderStatus"}

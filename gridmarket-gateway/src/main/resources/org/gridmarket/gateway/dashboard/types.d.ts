@@ -150,7 +150,7 @@ interface Explanation {
 }
 
 interface EndedOrder {
-  order: Partial<Order> & { orderId: string; status: string; filledKwh: number; amountGbp: number };
+  order: Partial<Order> & { orderId: string; status: string; filledKwh: number; amountGbp?: number };
   homeShortfallPercent?: number;
   levelShortfallPercent?: number;
   shortfalls: {

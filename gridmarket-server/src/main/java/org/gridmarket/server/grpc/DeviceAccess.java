@@ -1,5 +1,7 @@
 package org.gridmarket.server.grpc;
 
+import java.util.List;
+import org.gridmarket.core.network.Ownership;
 import org.gridmarket.core.view.DeviceDetail;
 import org.gridmarket.protocol.DeviceViewCodec;
 import org.gridmarket.protocol.access.Caller;
@@ -7,7 +9,7 @@ import org.gridmarket.protocol.v1.ViewProto;
 import org.gridmarket.shard.rpc.Statuses;
 import org.jspecify.annotations.Nullable;
 
-/** Limits the reads of a device to its present owner, and to what has happened since it took the device over. */
+/** Limits a device's state to its present owner, and each event to the owner at that event's time. */
 final class DeviceAccess {
     private DeviceAccess() {}
 
@@ -25,9 +27,18 @@ final class DeviceAccess {
         return Statuses.requireFound(detail, "device '" + deviceId + "'");
     }
 
-    /** Returns the sequence after which the caller may read the device's events. */
-    static long getLastHiddenSequence(Caller caller, DeviceDetail detail) {
-        return caller.canReadAllDevices() ? 0 : detail.ownership().getLastForeignSequence();
+    /** Returns the ownerships whose events the caller may read, oldest first. */
+    static List<Ownership.Period> listReadablePeriods(Caller caller, DeviceDetail detail) {
+        if (caller.canReadAllDevices()) {
+            return List.of(new Ownership.Period(detail.device().aggregatorId(), 0, detail.lastEventSequence()));
+        }
+        return detail.ownership().listPeriods(detail.lastEventSequence()).stream()
+                .filter(period -> caller.getScope().contains(detail.device().id(), period.aggregatorId()))
+                .toList();
+    }
+
+    static boolean hasOwned(Caller caller, DeviceDetail detail) {
+        return !listReadablePeriods(caller, detail).isEmpty();
     }
 
     static ViewProto.DeviceDetail encodeDetail(Caller caller, DeviceDetail detail) {

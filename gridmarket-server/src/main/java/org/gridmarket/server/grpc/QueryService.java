@@ -172,14 +172,12 @@ final class QueryService extends QueryServiceGrpc.QueryServiceImplBase {
             if (caller.canReadAllDevices()) {
                 caller.require(Permission.BILLING);
             }
-            var device = DeviceAccess.requireReadable(
-                    caller, request.getDeviceId(), query(leader, queries -> queries.findDevice(request.getDeviceId())));
+            var found = query(leader, queries -> queries.findDevice(request.getDeviceId()));
+            var device = found != null && DeviceAccess.hasOwned(caller, found)
+                    ? found
+                    : DeviceAccess.requireReadable(caller, request.getDeviceId(), found);
             return leader.getState()
-                    .readStatement(
-                            device,
-                            request.getFromMillis(),
-                            request.getToMillis(),
-                            DeviceAccess.getLastHiddenSequence(caller, device));
+                    .readStatement(device, request.getFromMillis(), request.getToMillis(), caller.getScope());
         });
     }
 
@@ -205,8 +203,14 @@ final class QueryService extends QueryServiceGrpc.QueryServiceImplBase {
                             (queries, marketId) -> queries.listHomeDevices(marketId, request.getHomeId()))
                     .stream()
                     .flatMap(List::stream)
-                    .filter(detail -> caller.canReadDevice(detail.device()))
-                    .forEach(detail -> response.addDevices(DeviceAccess.encodeDetail(caller, detail)));
+                    .forEach(detail -> {
+                        if (caller.canReadDevice(detail.device())) {
+                            response.addDevices(DeviceAccess.encodeDetail(caller, detail));
+                        } else if (DeviceAccess.hasOwned(caller, detail)) {
+                            response.putFormerFeederIdsByDeviceId(
+                                    detail.device().id(), detail.device().feederId());
+                        }
+                    });
             return response.build();
         });
     }

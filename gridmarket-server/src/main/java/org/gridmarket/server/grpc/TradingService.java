@@ -13,6 +13,7 @@ import java.util.concurrent.CompletableFuture;
 import org.gridmarket.client.EventPage;
 import org.gridmarket.core.InputBounds;
 import org.gridmarket.core.market.ShardQueries;
+import org.gridmarket.core.network.Ownership;
 import org.gridmarket.core.view.DeviceDetail;
 import org.gridmarket.protocol.WireLimits;
 import org.gridmarket.protocol.access.Caller;
@@ -121,12 +122,15 @@ final class TradingService extends TradingServiceGrpc.TradingServiceImplBase {
             // Read again, because more events may have expired during the walk.
             response.setExpiredBeforeMillis(afterSequence == 0 ? 0 : state.readExpiredBeforeMillis());
         }
-        afterSequence = Math.max(afterSequence, DeviceAccess.getLastHiddenSequence(caller, device));
         long pageSize = limit == 0 ? WireLimits.MAX_PAGE_EVENTS : Math.min(limit, WireLimits.MAX_PAGE_EVENTS);
-        long eventCount = Math.min(pageSize, device.lastEventSequence() - afterSequence);
-        if (eventCount > 0) {
-            response.setEvents(
-                    history.listEvents(deviceId, device.lastPosition(), afterSequence + 1, afterSequence + eventCount));
+        for (Ownership.Period period : DeviceAccess.listReadablePeriods(caller, device)) {
+            long skippedSequence = Math.max(afterSequence, period.afterSequence());
+            long eventCount = Math.min(pageSize, period.lastSequence() - skippedSequence);
+            if (eventCount > 0) {
+                response.setEvents(history.listEvents(
+                        deviceId, device.lastPosition(), skippedSequence + 1, skippedSequence + eventCount));
+                break;
+            }
         }
         return response.build();
     }

@@ -15,6 +15,7 @@ import org.gridmarket.core.order.FillKind;
 import org.gridmarket.core.view.DeviceDetail;
 import org.gridmarket.protocol.DecodedEvent;
 import org.gridmarket.protocol.EventFields;
+import org.gridmarket.protocol.access.DeviceScope;
 import org.gridmarket.protocol.v1.DeviceStatement;
 import org.gridmarket.protocol.v1.DeviceStatement.Line;
 import org.gridmarket.protocol.v1.log.Arrival;
@@ -37,16 +38,16 @@ public final class StatementReader {
     private final DeviceDetail device;
     private final long fromMillis;
     private final long toMillis;
-    private final long afterSequence;
+    private final DeviceScope scope;
     private final Map<Long, Entry> entriesBySequence = new TreeMap<>();
 
     /** One event, with the sum of its changes in the period if it has any. */
     private record Entry(
             String orderId, boolean startsOrder, @Nullable Line line) {}
 
-    /** @param afterSequence the last event to leave out, or 0 */
-    public StatementReader(History history, DeviceDetail device, long fromMillis, long toMillis, long afterSequence) {
-        this.afterSequence = afterSequence;
+    /** @param scope selects each event by the device's owner at its time */
+    public StatementReader(History history, DeviceDetail device, long fromMillis, long toMillis, DeviceScope scope) {
+        this.scope = scope;
         this.history = history;
         this.device = device;
         this.fromMillis = fromMillis;
@@ -153,7 +154,7 @@ public final class StatementReader {
     }
 
     private void addEvent(DeviceEvent event) {
-        if (event.getSequence() <= afterSequence) {
+        if (!scope.contains(event.getDeviceId(), event.getAggregatorId())) {
             return;
         }
         Line line = null;

@@ -258,7 +258,7 @@ class AccessApiTest {
     }
 
     @Test
-    void newOwnerReadsNothingOfItsPredecessorWhichReadsNothingAtAll() {
+    void newOwnerReadsNothingOfItsPredecessorWhichReadsOnlyItsStatement() {
         ApiCaller seller = createOwner("seller", 1);
         ApiCaller buyer = createOwner("buyer", 0);
         String device = "/v1/devices/sold";
@@ -274,7 +274,7 @@ class AccessApiTest {
         assertThat(List.of("", "/events", "/orders/o1/explanation"))
                 .map(suffix -> seller.getStatus(device + suffix))
                 .containsOnly(403);
-        assertThat(seller.getStatus("/v1/homes/sold/statement")).isEqualTo(404);
+        assertThat(seller.getStatus("/v1/homes/sold/devices")).isEqualTo(404);
         assertThat(seller.get("/v1/markets/north-1/devices").get("devices")).isEmpty();
         seller.call(403, "DELETE", device, "");
         assertThat(buyer.get(device + "/events").get("events")).isEmpty();
@@ -288,6 +288,9 @@ class AccessApiTest {
                     .contains("o2");
         }
         assertThat(buyer.getText("/v1/homes/sold/statement", "text/csv")).doesNotContain("o1");
+        assertThat(seller.getText("/v1/homes/sold/statement", "text/csv"))
+                .contains("o1")
+                .doesNotContain("o2");
         assertThat(api.getText("/v1/homes/sold/statement", "text/csv")).contains("o1");
     }
 
