@@ -81,6 +81,7 @@ final class SimulateCommand implements Callable<Integer> {
     public Integer call() throws IOException {
         Scenario scenario = Scenario.open(scenarioDirectory);
         MarketParameters parameters = scenario.getParameters().withValues(parameterOverrides);
+        scenario.describeMissingForecasts().ifPresent(spec.commandLine().getErr()::println);
         Violations violations = new Violations();
         RunStatistics market = runMarket(scenario, parameters, violations);
         Summary summary = market.computeSummary();

@@ -2,6 +2,7 @@ package org.gridmarket.scenario;
 
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.gridmarket.core.InvalidInputException;
@@ -37,6 +38,15 @@ public interface Scenario {
 
     /** Returns the node's own base load, in time order. */
     List<BaseLoad> getBaseLoad(String nodeId);
+
+    /** Returns a warning if the setup leaves feeders that sell nothing until they get a forecast. */
+    default Optional<String> describeMissingForecasts() {
+        List<String> feederIds = SetupOperations.listFeedersWithoutForecast(this);
+        return feederIds.stream()
+                .findFirst()
+                .map(firstId -> "base_load.csv has no row for " + feederIds.size() + " of the feeders, such as '"
+                        + firstId + "'; they sell nothing until they have a forecast, which may be 0 kW");
+    }
 
     void forEachDevice(Consumer<Device> action);
 

@@ -4,12 +4,15 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.gridmarket.core.market.Operation;
 import org.gridmarket.core.network.BaseLoad;
 import org.gridmarket.core.network.Device;
 import org.gridmarket.core.network.Network;
 import org.gridmarket.core.network.NetworkNode;
+import org.gridmarket.core.network.NodeKind;
 
 /** Implements {@link Scenario#forEachSetupOperation}. */
 final class SetupOperations {
@@ -38,7 +41,26 @@ final class SetupOperations {
         SetupOperations operations = new SetupOperations(action);
         scenario.forEachDevice(operations::addDevice);
         operations.flushDevices();
-        parentsFirst.forEach(node -> operations.openMarket(scenario, node.id()));
+        Set<String> heldIds = Set.copyOf(listFeedersWithoutForecast(scenario));
+        parentsFirst.forEach(node -> operations.openMarket(scenario, node.id(), heldIds.contains(node.id())));
+    }
+
+    /** Where other nodes below a supply point have base load, an absent forecast does not mean that a feeder has none. */
+    static List<String> listFeedersWithoutForecast(Scenario scenario) {
+        Network network = scenario.getNetwork();
+        Map<Boolean, List<NetworkNode>> nodesByHasForecast = network.getNodes().stream()
+                .filter(node -> node.parentId() != null)
+                .collect(Collectors.partitioningBy(
+                        node -> !scenario.getBaseLoad(node.id()).isEmpty()));
+        Set<String> forecastRootIds = nodesByHasForecast.getOrDefault(true, List.of()).stream()
+                .map(node -> network.getAncestorIds(node.id()).get(0))
+                .collect(Collectors.toSet());
+        return nodesByHasForecast.getOrDefault(false, List.of()).stream()
+                .filter(node -> node.kind() == NodeKind.FEEDER)
+                .map(NetworkNode::id)
+                .filter(id ->
+                        forecastRootIds.contains(network.getAncestorIds(id).get(0)))
+                .toList();
     }
 
     private void addDevice(Device device) {
@@ -61,7 +83,7 @@ final class SetupOperations {
         bufferedDeviceCount = 0;
     }
 
-    private void openMarket(Scenario scenario, String nodeId) {
+    private void openMarket(Scenario scenario, String nodeId, boolean needsForecast) {
         long marginWatts = scenario.getMarginWatts(nodeId);
         if (marginWatts > 0) {
             action.accept(new Operation.SetMargin(nodeId, marginWatts));
@@ -70,6 +92,6 @@ final class SetupOperations {
         if (!loads.isEmpty()) {
             action.accept(new Operation.SetBaseLoad(nodeId, loads));
         }
-        action.accept(new Operation.OpenMarket(nodeId));
+        action.accept(new Operation.OpenMarket(nodeId, needsForecast, 0));
     }
 }

@@ -13,7 +13,7 @@ public enum CauseKind {
     MEASUREMENT,
     /** Flow without an allowance, which a recovery, an upgrade or a switched feeder has left. */
     UNRESERVED_FLOW,
-    /** The fill fitted only against an opposite one, which had to go. */
+    /** The fill fitted only against an opposite one, which had to go, or against base load that an outage has removed. */
     LOST_OFFSET,
     /** An earlier curtailment left the fill below its minimum power. */
     MINIMUM_POWER,

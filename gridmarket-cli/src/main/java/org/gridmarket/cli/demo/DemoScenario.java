@@ -91,7 +91,12 @@ public final class DemoScenario implements Scenario {
 
     @Override
     public List<BaseLoad> getBaseLoad(String nodeId) {
-        return nodeId.equals(IDLE_FEEDER_ID) ? List.of() : generated.getBaseLoad(nodeId);
+        if (!nodeId.equals(IDLE_FEEDER_ID)) {
+            return generated.getBaseLoad(nodeId);
+        }
+        return generated.getBaseLoad(largestFeeder.id()).stream()
+                .map(load -> new BaseLoad(load.startMillis(), 0))
+                .toList();
     }
 
     /** Lowers limits on the first evening, so that all three levels bind, and raises them after midnight, so that a late order fills. */

@@ -12,7 +12,7 @@ import picocli.CommandLine.Parameters;
 /** Sends measurements, and fails if they are too old to change a capacity. */
 @Command(name = "measure", description = "Reports the measured total flow through nodes.", footer = """
 
-        A node's expected flow is its forecast plus its committed flow. Measured flow above the highest expected \
+        A node's expected flow is its forecast plus the fills that are running. Measured flow above the highest expected \
         flow of the last 60 s reduces the node's capacity in the running and the next slot. It changes no energy \
         price and no ancestor's capacity.
 
@@ -21,7 +21,7 @@ import picocli.CommandLine.Parameters;
         of the flow waits for up to five minutes.
 
         Measured load counts once: a lower forecast for the running slot raises the reduction, and a higher one \
-        lowers it. After 60 s without a measurement, the reduction stays until the next one.
+        lowers it, in the half hours whose forecast changes with it. After 60 s without a measurement, the reduction stays until the next one.
 
         A measurement that is over 60 s late changes no capacity, and gives exit code 1. One that is older than the \
         stored one is ignored. One that is over 60 s ahead, or names an unknown market, fails the whole call. All \

@@ -43,6 +43,9 @@ public interface Allocator {
     /** Returns the committed flexible flow in {@code row}. */
     int getPosition(int row);
 
+    /** Returns the net import of the fills at the first remaining second of {@code slot}. After the next slot it is an estimate. */
+    long getPresentImportWatts(int slot);
+
     void readOrWriteFields(Codec codec);
 
     /** Follows a change of the limits inside the slot of {@code row}, which can free headroom although the row's capacity stays. */

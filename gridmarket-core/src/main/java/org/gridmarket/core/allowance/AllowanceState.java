@@ -38,6 +38,9 @@ public final class AllowanceState {
     private int unconfirmedEpoch;
     private RecoveryPhase recoveryPhase = RecoveryPhase.NONE;
 
+    /** The children that have not reported their base load yet. It follows from their links, so no snapshot holds it. */
+    private int unreportedChildCount;
+
     public AllowanceState(NetworkNode node, int depth, Horizon horizon) {
         this.horizon = horizon;
         this.depth = depth;
@@ -115,11 +118,24 @@ public final class AllowanceState {
         unconfirmedEpoch = epoch;
     }
 
-    /** Returns whether the market must neither fill nor grant for new fills. Releases and curtailments continue. */
+    public int getUnreportedChildCount() {
+        return unreportedChildCount;
+    }
+
+    public void setUnreportedChildCount(int count) {
+        unreportedChildCount = count;
+    }
+
+    /**
+     * Returns whether the market must neither fill nor grant for new fills, because its limits, its base load or its parent are uncertain.
+     * Releases and curtailments continue.
+     */
     public boolean isHeld() {
         return unconfirmedEpoch != 0
                 || recoveryPhase != RecoveryPhase.NONE
-                || capacity.getSwitches().isTransferred();
+                || unreportedChildCount > 0
+                || capacity.isBaseLoadUnknown()
+                || capacity.getSwitches().getOwnSwitch() != null;
     }
 
     public boolean isOpen(int row) {
@@ -235,7 +251,6 @@ public final class AllowanceState {
     public boolean allowsRelief(int row, Allocator allocator) {
         int oppositeRow = Horizon.toOppositeRow(row);
         return isSlotTradable(row)
-                && capacity.getSwitches().getOwnSwitch() == null
                 && (!capacity.hasExcess()
                         || Math.max(computeExcessWatts(row, allocator), computeExcessWatts(oppositeRow, allocator))
                                 <= 0);
@@ -362,7 +377,7 @@ public final class AllowanceState {
                 && target > 0
                 && getRentLevel(row) == 0
                 && (column != Summary.POSITION || row >= Capacity.MEASURED_ROW_COUNT)) {
-            // Nobody needs this relief, and no ancestor's meter expects it.
+            // Nobody needs this relief, and no view of an ancestor's running slot shows it.
             return false;
         }
         return horizon.isRanked(Horizon.toSlot(row))

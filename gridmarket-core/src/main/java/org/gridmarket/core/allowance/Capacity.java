@@ -15,6 +15,7 @@ import org.gridmarket.core.migration.ForecastWithZeros;
 import org.gridmarket.core.network.BaseLoad;
 import org.gridmarket.core.network.Direction;
 import org.gridmarket.core.network.LimitEdit;
+import org.gridmarket.core.network.MeasuredFlow;
 import org.gridmarket.core.network.NetworkNode;
 import org.gridmarket.core.network.NodeKind;
 import org.gridmarket.core.network.ScheduledLimit;
@@ -123,9 +124,7 @@ public final class Capacity {
 
     /** Returns the limit that the capacity of {@code row} has: the highest of its slot at a feeder, and otherwise the lowest. */
     public long getRowLimitWatts(int row) {
-        return getPartSlotLimits(row).isEmpty()
-                ? getLimitWatts(row)
-                : getWatts(row) + marginWatts + getInflexibleWatts(row);
+        return getPartSlotLimits(row).isEmpty() ? getLimitWatts(row) : getWatts(row) + getUnavailableWatts(row);
     }
 
     /** Returns the periods of the row's slot that have less capacity than the row, in the order of time. Only a feeder has any. */
@@ -176,7 +175,17 @@ public final class Capacity {
     }
 
     private int subtractLoads(int row, long limitWatts) {
-        return clampCapacity(switches.restrictCapacity(row, limitWatts - marginWatts - getInflexibleWatts(row)));
+        return clampCapacity(switches.restrictCapacity(row, limitWatts - getUnavailableWatts(row)));
+    }
+
+    /** Returns the part of a limit that the subtree's fills cannot use. Capacities and overloads both follow from it. */
+    private long getUnavailableWatts(int row) {
+        return marginWatts + getReservedWatts(row) + getReductionWatts(row);
+    }
+
+    /** Returns by how much {@code flexibleWatts} and the unavailable flow exceed the row's lowest limit. An outage needs no margin. */
+    public long computeOverloadWatts(int row, long flexibleWatts) {
+        return flexibleWatts + getUnavailableWatts(row) - (isOutage(row) ? marginWatts : 0) - getLimitWatts(row);
     }
 
     private int computeWatts(int row, int maxOutageWatts) {
@@ -206,17 +215,54 @@ public final class Capacity {
                 horizon.getStartMillis(slot + 1) - 1);
     }
 
-    /** Returns the subtree's base flow in the row's direction. */
+    /** Returns the subtree's base flow in the row's direction, as published. */
     public long getBaseWatts(int row) {
+        long millis = horizon.getStartMillis(Horizon.toSlot(row));
+        Direction direction = Horizon.toDirection(row);
+        return ownForecast.getPublishedWatts(millis, direction) + childrenForecast.getPublishedWatts(millis, direction);
+    }
 
+    /** Returns the highest base flow in the row's direction that the descendants' outages leave possible. */
+    private long getHighestBaseWatts(int row) {
         long millis = horizon.getStartMillis(Horizon.toSlot(row));
         Direction direction = Horizon.toDirection(row);
         return ownForecast.getFlowWatts(millis, direction) + childrenForecast.getFlowWatts(millis, direction);
     }
 
-    /** Returns the base flow in the row's direction, plus the measured excess. */
-    public long getInflexibleWatts(int row) {
-        return getBaseWatts(row) + (row < MEASURED_ROW_COUNT ? meter.getReductionWatts(Horizon.toDirection(row)) : 0);
+    /** Returns the highest flow in {@code row} without the subtree's fills, wherever the feeders in open switches are connected. */
+    public long getReservedWatts(int row) {
+        return getHighestBaseWatts(row) + switches.sumReservedWatts(row);
+    }
+
+    /** Returns the measured excess that applies to {@code row}. */
+    public long getReductionWatts(int row) {
+        return row < MEASURED_ROW_COUNT
+                ? meter.getReductionWatts(Horizon.toDirection(row), horizon.getStartMillis(Horizon.toSlot(row)))
+                : 0;
+    }
+
+    public boolean hasReduction() {
+        for (int row = 0; row < MEASURED_ROW_COUNT; row++) {
+            if (getReductionWatts(row) > 0) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Returns the latest measurement, with the higher reduction of the running and the next slot. */
+    public @Nullable MeasuredFlow describeMeasurement() {
+        return meter.describeMeasurement(
+                horizon.getClock().getMarketMillis(),
+                direction -> Math.max(
+                        getReductionWatts(Horizon.toRow(0, direction)),
+                        getReductionWatts(Horizon.toRow(1, direction))));
+    }
+
+    /** Returns the flow to add to that of the subtree, so that each feeder in an open switch counts below its confirmed parent. */
+    public long getSwitchedWatts(int row) {
+        long rowId = horizon.toRowId(row);
+        return switches.sumOverMeteredFeeders(feeder -> feeder.getWatts(rowId));
     }
 
     public CurtailmentCauses getCauses() {
@@ -229,12 +275,12 @@ public final class Capacity {
 
     /** Samples the expected flow of {@code row}, which is in the running slot. */
     public void recordExpectedFlow(int row, long committedWatts, long sinceMillis) {
-        long watts = getBaseWatts(row) + committedWatts;
+        long watts = getHighestBaseWatts(row) + committedWatts;
         long switchedWatts = 0;
         long explainedWatts = 0;
         if (switches.hasReservations()) {
             long rowId = horizon.toRowId(row);
-            watts += switches.sumOverMeteredFeeders(feeder -> feeder.getWatts(rowId));
+            watts += getSwitchedWatts(row);
             switchedWatts = switches.sumOverMeteredFeeders(feeder -> Math.max(0, feeder.getWatts(rowId)));
             explainedWatts = sumExplainedWatts(row);
         }
@@ -286,8 +332,23 @@ public final class Capacity {
         return marginWatts;
     }
 
+    /** Returns the forecast for the parent, which spans this node's outages too. */
     public Forecast getSubtreeForecast() {
-        return ownForecast.plus(childrenForecast);
+        return ownForecast
+                .plus(childrenForecast)
+                .widenToOutages(limits, horizon.getClock().getMarketMillis(), switches.computeOutageRange());
+    }
+
+    /**
+     * If this node has an outage, keeps its changes pending until every ancestor has reserved the present {@linkplain #getSubtreeForecast
+     * forecast}.
+     *
+     * @param isWider whether that forecast exceeds the one of the latest forecast version
+     */
+    public void requestOutageReservation(boolean isWider) {
+        if (limits.hasOutage(horizon.getClock().getMarketMillis(), InputBounds.MAX_TIME_MILLIS)) {
+            ownForecastVersion = isWider ? ++forecastVersion : forecastVersion;
+        }
     }
 
     public long getRequestedVersion() {
@@ -368,6 +429,11 @@ public final class Capacity {
         return publishedLoads.findLoad(startMillis);
     }
 
+    /** Returns the start of the first half hour whose published load is retained, or 0. */
+    public long getFirstBaseLoadMillis() {
+        return publishedLoads.getFirstMillis();
+    }
+
     public List<Long> listBaseLoadStartsMillis() {
         return publishedLoads.listStartsMillis();
     }
@@ -401,6 +467,10 @@ public final class Capacity {
         }
     }
 
+    boolean isBaseLoadUnknown() {
+        return publishedLoads.isUnknown();
+    }
+
     /** Returns whether any descendant has had a forecast. */
     public boolean hasForecastBelow() {
         return childrenForecast.getEndMillis() > 0;
@@ -414,6 +484,10 @@ public final class Capacity {
     private void setOwnForecast(Forecast forecast) {
         reviseMeter(ownForecast, forecast);
         ownForecast = forecast;
+    }
+
+    public Forecast getChildrenForecast() {
+        return childrenForecast;
     }
 
     public void setChildrenForecast(Forecast forecast) {
@@ -431,12 +505,8 @@ public final class Capacity {
     }
 
     private void reviseMeter(Forecast oldForecast, Forecast newForecast) {
-        long millis = horizon.getStartMillis(0);
         for (Direction direction : Direction.BOTH) {
-            meter.reviseForecast(
-                    direction,
-                    newForecast.getFlowWatts(millis, direction) - oldForecast.getFlowWatts(millis, direction),
-                    getPeriodMillis());
+            meter.reviseForecast(direction, oldForecast, newForecast, getPeriodMillis());
         }
     }
 

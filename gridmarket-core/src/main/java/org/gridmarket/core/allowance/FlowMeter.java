@@ -1,6 +1,8 @@
 package org.gridmarket.core.allowance;
 
+import java.util.function.ToLongFunction;
 import org.gridmarket.core.IntegerMath;
+import org.gridmarket.core.network.BaseLoad;
 import org.gridmarket.core.network.Direction;
 import org.gridmarket.core.network.MeasuredFlow;
 import org.gridmarket.core.state.Codec;
@@ -60,6 +62,35 @@ public final class FlowMeter {
 
         long departedWatts;
 
+        /** By half hour, how far the forecast has risen since the last measurement, and the part of that rise which the deviation has lost. */
+        HalfHourSeries revisedWatts = HalfHourSeries.ZERO;
+
+        long deductedWatts;
+
+        /** Returns the reduction at {@code millis}. A revision changes it only as far as it has changed the forecast of that half hour too. */
+        long getReductionWatts(long millis) {
+            long restoredWatts = computeRestoredWatts(millis);
+            return restoredWatts == 0 ? reductionWatts : Math.max(0, deviationWatts + restoredWatts);
+        }
+
+        long computeRestoredWatts(long millis) {
+            return deductedWatts == 0
+                    ? 0
+                    : IntegerMath.clamp(
+                            deductedWatts - revisedWatts.getValue(millis / BaseLoad.PERIOD_MILLIS),
+                            Math.min(0, deductedWatts),
+                            Math.max(0, deductedWatts));
+        }
+
+        /** Makes the deviation at {@code nowMillis} that of all half hours, and returns whether a reduction may have changed. */
+        boolean discardRevisions(long nowMillis) {
+            boolean hasRevisions = deductedWatts != 0;
+            setDeviation(deviationWatts + computeRestoredWatts(nowMillis));
+            revisedWatts = HalfHourSeries.ZERO;
+            deductedWatts = 0;
+            return hasRevisions;
+        }
+
         /** Returns whether the reduction has changed. */
         boolean setDeviation(long watts) {
             long oldReductionWatts = reductionWatts;
@@ -110,17 +141,19 @@ public final class FlowMeter {
     }
 
     /**
-     * Adds {@code addedWatts} to the forecast of the running slot, whose half hour starts at {@code periodMillis}. A measurement that was
+     * Replaces {@code oldForecast} in the running half hour, which starts at {@code periodMillis}. A measurement that was
      * fresh in that half hour keeps the load that it has shown, so its deviation moves the other way.
      */
-    void reviseForecast(Direction direction, long addedWatts, long periodMillis) {
-        if (addedWatts == 0) {
-            return;
-        }
+    void reviseForecast(Direction direction, Forecast oldForecast, Forecast newForecast, long periodMillis) {
+        long addedWatts =
+                newForecast.getFlowWatts(periodMillis, direction) - oldForecast.getFlowWatts(periodMillis, direction);
         DirectionState state = states[direction.getIndex()];
         state.expectedWatts.shiftValues(addedWatts);
         state.negatedExpectedWatts.shiftValues(-addedWatts);
         if (wasFreshAt(periodMillis)) {
+            state.revisedWatts =
+                    state.revisedWatts.combineWith(newForecast.subtractFlow(oldForecast, direction), Long::sum);
+            state.deductedWatts += addedWatts;
             state.previousDeviationWatts -= addedWatts;
             state.lowestDeviationWatts -= addedWatts;
             state.setDeviation(state.deviationWatts - addedWatts);
@@ -185,27 +218,25 @@ public final class FlowMeter {
         long deadbandWatts = Math.abs(importWatts) * deadbandPermille / IntegerMath.PERMILLE;
         boolean changed = false;
         for (Direction direction : Direction.BOTH) {
+            changed |= states[direction.getIndex()].discardRevisions(nowMillis);
             changed |= states[direction.getIndex()].updateReduction(
                     direction.getSign() * importWatts, fromSecond, deadbandWatts);
         }
         return changed;
     }
 
-    public long getReductionWatts(Direction direction) {
-        return states[direction.getIndex()].reductionWatts;
+    long getReductionWatts(Direction direction, long millis) {
+        return states[direction.getIndex()].getReductionWatts(millis);
     }
 
-    public boolean hasReduction() {
-        return getReductionWatts(Direction.IMPORT) > 0 || getReductionWatts(Direction.EXPORT) > 0;
-    }
-
-    public @Nullable MeasuredFlow describeMeasurement(long nowMillis) {
+    @Nullable
+    MeasuredFlow describeMeasurement(long nowMillis, ToLongFunction<Direction> getReductionWatts) {
         return timeMillis != NO_MEASUREMENT
                 ? new MeasuredFlow(
                         timeMillis,
                         importWatts,
-                        getReductionWatts(Direction.IMPORT),
-                        getReductionWatts(Direction.EXPORT),
+                        getReductionWatts.applyAsLong(Direction.IMPORT),
+                        getReductionWatts.applyAsLong(Direction.EXPORT),
                         MeasuredFlow.isStale(timeMillis, nowMillis))
                 : null;
     }
@@ -224,6 +255,10 @@ public final class FlowMeter {
             state.lowestDeviationWatts = codec.readOrWriteField(state.lowestDeviationWatts);
             state.measuredSwitchedWatts = codec.readOrWriteField(state.measuredSwitchedWatts);
             state.departedWatts = codec.readOrWriteField(state.departedWatts);
+            if (codec.hasFieldsOf(5)) {
+                state.revisedWatts = state.revisedWatts.readOrWriteFields(codec);
+                state.deductedWatts = codec.readOrWriteField(state.deductedWatts);
+            }
         }
     }
 }

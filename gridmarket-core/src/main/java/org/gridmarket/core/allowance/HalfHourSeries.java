@@ -2,7 +2,9 @@ package org.gridmarket.core.allowance;
 
 import java.util.Arrays;
 import java.util.function.LongBinaryOperator;
+import java.util.function.LongPredicate;
 import java.util.function.LongUnaryOperator;
+import java.util.stream.LongStream;
 import org.gridmarket.core.state.Codec;
 
 /** An immutable value for every half hour since the epoch: an array for a range of periods, and a default outside it. */
@@ -37,6 +39,23 @@ final class HalfHourSeries {
         long[] results = new long[(int) (getEndPeriod() - first)];
         Arrays.setAll(results, index -> operator.applyAsLong(getValue(first + index)));
         return new HalfHourSeries(first, results, operator.applyAsLong(defaultValue));
+    }
+
+    /** Returns the array's values for the periods that match {@code filter}, and otherwise those of {@code other}, whose array this one spans. */
+    HalfHourSeries selectPeriods(LongPredicate filter, HalfHourSeries other) {
+        long[] results = new long[values.length];
+        Arrays.setAll(
+                results,
+                index -> filter.test(firstPeriod + index) ? values[index] : other.getValue(firstPeriod + index));
+        return new HalfHourSeries(firstPeriod, results, other.defaultValue);
+    }
+
+    boolean isAtMost(HalfHourSeries other) {
+        return defaultValue <= other.defaultValue
+                && LongStream.range(
+                                Math.min(getFirstPeriod(), other.getFirstPeriod()),
+                                Math.max(getEndPeriod(), other.getEndPeriod()))
+                        .allMatch(period -> getValue(period) <= other.getValue(period));
     }
 
     HalfHourSeries combineWith(HalfHourSeries other, LongBinaryOperator operator) {

@@ -233,8 +233,8 @@ public final class Link {
         }
     }
 
-    public long getOutgoingForecastEndMillis() {
-        return outgoingForecast.getEndMillis();
+    public Forecast getOutgoingForecast() {
+        return outgoingForecast;
     }
 
     public long estimateForecastBytes() {

@@ -2,6 +2,7 @@ package org.gridmarket.core.allowance;
 
 import java.util.List;
 import java.util.function.LongBinaryOperator;
+import java.util.function.LongPredicate;
 import org.gridmarket.core.migration.VersionOneState;
 import org.gridmarket.core.network.BaseLoad;
 import org.gridmarket.core.network.Direction;
@@ -36,6 +37,34 @@ final class LoadRange {
     /** Returns the range that covers both this one and {@code other}. */
     LoadRange spanWith(LoadRange other) {
         return combine(other, Math::min, Math::max);
+    }
+
+    /** Returns the range that also covers {@code outageRange} in each half hour in which {@code limits} have an outage from {@code nowMillis} on. */
+    LoadRange spanOutages(LimitSchedule limits, long nowMillis, LoadRange outageRange) {
+        LongPredicate hasOutage = period -> {
+            long endMillis = (period + 1) * BaseLoad.PERIOD_MILLIS;
+            return endMillis > nowMillis
+                    && limits.hasOutage(Math.max(nowMillis, endMillis - BaseLoad.PERIOD_MILLIS), endMillis);
+        };
+        // A half hour outside a series spans 0 W already.
+        LoadRange widened = spanWith(outageRange);
+        return new LoadRange(
+                widened.lowWatts.selectPeriods(hasOutage, lowWatts),
+                widened.highWatts.selectPeriods(hasOutage, highWatts));
+    }
+
+    LoadRange negate() {
+        return new LoadRange(highWatts.mapFrom(0, Math::negateExact), lowWatts.mapFrom(0, Math::negateExact));
+    }
+
+    boolean covers(LoadRange other) {
+        return lowWatts.isAtMost(other.lowWatts) && other.highWatts.isAtMost(highWatts);
+    }
+
+    HalfHourSeries subtractFlow(LoadRange other, Direction direction) {
+        return direction == Direction.IMPORT
+                ? highWatts.combineWith(other.highWatts, Math::subtractExact)
+                : other.lowWatts.combineWith(lowWatts, Math::subtractExact);
     }
 
     private LoadRange combine(LoadRange other, LongBinaryOperator combineLow, LongBinaryOperator combineHigh) {

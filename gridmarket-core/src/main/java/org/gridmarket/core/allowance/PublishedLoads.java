@@ -49,6 +49,10 @@ final class PublishedLoads {
         return value == MISSING ? null : new BaseLoad(startMillis, value);
     }
 
+    long getFirstMillis() {
+        return isEmpty() ? 0 : watts.getFirstPeriod() * BaseLoad.PERIOD_MILLIS;
+    }
+
     List<Long> listStartsMillis() {
         return LongStream.range(watts.getFirstPeriod(), watts.getEndPeriod())
                 .filter(period -> watts.getValue(period) != MISSING)

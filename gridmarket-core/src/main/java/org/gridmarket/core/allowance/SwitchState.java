@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class SwitchState {
     /**
-     * A transferred feeder's bounds, which cannot rise until its switch ends.
+     * A feeder's bounds, which cannot rise until its switch ends.
      *
      * @param wattsByRowId the net flexible flow, at least 0, of each row that has fills
      */
@@ -59,7 +59,7 @@ public final class SwitchState {
 
     public void setOwnSwitch(@Nullable FeederSwitch newSwitch) {
         ownSwitch = newSwitch;
-        ownFlow = isTransferred() ? ownFlow : FeederFlow.NONE;
+        ownFlow = newSwitch == null ? FeederFlow.NONE : ownFlow;
     }
 
     public FeederFlow getOwnFlow() {
@@ -175,14 +175,13 @@ public final class SwitchState {
                 .toList();
     }
 
-    /** Returns the part of {@code capacityWatts} that the switches leave in {@code row}. */
+    /** Returns the part of {@code capacityWatts} that a feeder's own switch leaves in {@code row}. */
     long restrictCapacity(int row, long capacityWatts) {
-        long watts = capacityWatts - sumReservedWatts(row);
-        return isTransferred() ? Math.min(watts, getFlexibleWatts(ownFlow, row)) : watts;
+        return ownSwitch != null ? Math.min(capacityWatts, getFlexibleWatts(ownFlow, row)) : capacityWatts;
     }
 
     /** Returns by how much the flow in {@code row} may exceed that of the market's subtree, depending on where the feeders are connected. */
-    private long sumReservedWatts(int row) {
+    long sumReservedWatts(int row) {
         long watts = 0;
         for (int index = 0; index < reservations.size(); index++) {
             Reservation reservation = reservations.get(index);
@@ -190,9 +189,23 @@ public final class SwitchState {
                     0,
                     reservation.isDetached
                             ? sumFlowWatts(reservation.flow, row)
-                            : -getBaseWatts(reservation.flow, row));
+                            : -reservation.flow.baseLoad.getPublishedWatts(
+                                    horizon.getStartMillis(Horizon.toSlot(row)), Horizon.toDirection(row)));
         }
         return watts;
+    }
+
+    /**
+     * Returns the base load that the common ancestor must allow for this market during its outage. That is 0 W, corrected for each feeder that
+     * counts on one path and may be connected to the other.
+     */
+    LoadRange computeOutageRange() {
+        LoadRange total = LoadRange.EMPTY;
+        for (Reservation reservation : reservations) {
+            LoadRange range = reservation.flow.baseLoad.getPublishedRange().spanWith(LoadRange.EMPTY);
+            total = total.plus(reservation.isDetached ? range.negate() : range);
+        }
+        return total;
     }
 
     /** Returns whether {@code row} has reserved fills that would not fit its {@code capacity} even without any other fill. */

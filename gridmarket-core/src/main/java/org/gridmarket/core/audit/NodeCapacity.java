@@ -32,7 +32,15 @@ final class NodeCapacity implements FlowLimits {
     private final Long2ObjectMap<Load> loadsByPeriod = new Long2ObjectOpenHashMap<>();
     private final Set<Long> pendingPeriods = new HashSet<>();
     private final LongList gapPeriods = new LongArrayList();
+
+    /** The children whose subtrees have had a limit of 0 W, and so may have an outage. */
+    private final Set<NodeCapacity> restrictedChildren = new HashSet<>();
+
     private @Nullable NodeCapacity parent;
+
+    /** The time at which this node or a descendant last changed its parent. */
+    private long switchedMillis;
+
     private long importLimitWatts;
     private long exportLimitWatts;
 
@@ -52,6 +60,10 @@ final class NodeCapacity implements FlowLimits {
         long subtreeLowestWatts;
         long subtreeHighestWatts;
 
+        long getLowestSubtreeWatts(Direction direction) {
+            return direction == Direction.IMPORT ? subtreeLowestWatts : -subtreeHighestWatts;
+        }
+
         void addToSubtree(long addedLowestWatts, long addedHighestWatts, boolean onlyWidens) {
             subtreeLowestWatts += onlyWidens ? Math.min(0, addedLowestWatts) : addedLowestWatts;
             subtreeHighestWatts += onlyWidens ? Math.max(0, addedHighestWatts) : addedHighestWatts;
@@ -70,6 +82,17 @@ final class NodeCapacity implements FlowLimits {
     /** Receives a change of the limits or of the rating. */
     void requestLimit(Operation limit) {
         limitChanges.add(new LimitChange(limit, PENDING));
+        if (Direction.BOTH.stream()
+                .anyMatch(direction -> (limit instanceof Operation.NewLimit added && added.getWatts(direction) == 0)
+                        || (limit instanceof Operation.SetRating rating && rating.getWatts(direction) == 0))) {
+            markRestricted();
+        }
+    }
+
+    private void markRestricted() {
+        if (parent != null && parent.restrictedChildren.add(this)) {
+            parent.markRestricted();
+        }
     }
 
     void requestMargin(long watts) {
@@ -141,13 +164,26 @@ final class NodeCapacity implements FlowLimits {
 
     @Override
     public Bounds computeBounds(long instantMillis) {
-        long importWatts = computeLimitWatts(instantMillis, Direction.IMPORT, importLimitWatts);
-        long exportWatts = computeLimitWatts(instantMillis, Direction.EXPORT, exportLimitWatts);
-        Load load = getLoad(instantMillis - instantMillis % BaseLoad.PERIOD_MILLIS);
+        long importWatts = computeLimitWatts(instantMillis, instantMillis, Direction.IMPORT);
+        long exportWatts = computeLimitWatts(instantMillis, instantMillis, Direction.EXPORT);
         long marginWatts = computeMarginWatts(instantMillis);
         return new Bounds(
-                marginWatts - exportWatts - load.subtreeHighestWatts,
-                importWatts - marginWatts - load.subtreeLowestWatts);
+                marginWatts - exportWatts + computeLowestBaseWatts(instantMillis, Direction.EXPORT),
+                importWatts - marginWatts - computeLowestBaseWatts(instantMillis, Direction.IMPORT));
+    }
+
+    /** Returns the subtree's base flow in {@code direction}. That of a descendant in an outage offsets nothing from the next half hour on. */
+    private long computeLowestBaseWatts(long instantMillis, Direction direction) {
+        long periodMillis = instantMillis - instantMillis % BaseLoad.PERIOD_MILLIS;
+        long watts = getLoad(periodMillis).getLowestSubtreeWatts(direction);
+        for (NodeCapacity child : restrictedChildren) {
+            if (child.switchedMillis <= periodMillis) {
+                long childWatts = child.computeLowestBaseWatts(instantMillis, direction);
+                watts += (child.hasOutage(instantMillis, periodMillis) ? Math.max(0, childWatts) : childWatts)
+                        - child.getLoad(periodMillis).getLowestSubtreeWatts(direction);
+            }
+        }
+        return watts;
     }
 
     /** A fall of the measured reduction applies at once, and a rise from {@code fromMillis} if it is effective. */
@@ -157,8 +193,8 @@ final class NodeCapacity implements FlowLimits {
                 reported.marketId(),
                 Math.max(bound.startMillis(), fromMillis),
                 bound.endMillis(),
-                Math.min(bound.importWatts(), reported.importWatts()),
-                Math.min(bound.exportWatts(), reported.exportWatts()),
+                Math.min(bound.importWatts(), Math.min(reported.importWatts(), reported.nextImportWatts())),
+                Math.min(bound.exportWatts(), Math.min(reported.exportWatts(), reported.nextExportWatts())),
                 true);
     }
 
@@ -175,8 +211,12 @@ final class NodeCapacity implements FlowLimits {
     /** Returns whether both limits are 0 at {@code instantMillis}, with and without the pending changes. */
     @Override
     public boolean hasOutage(long instantMillis) {
-        return computeLimitWatts(instantMillis, Direction.IMPORT, importLimitWatts) == 0
-                && computeLimitWatts(instantMillis, Direction.EXPORT, exportLimitWatts) == 0;
+        return hasOutage(instantMillis, instantMillis);
+    }
+
+    private boolean hasOutage(long instantMillis, long effectiveMillis) {
+        return computeLimitWatts(instantMillis, effectiveMillis, Direction.IMPORT) == 0
+                && computeLimitWatts(instantMillis, effectiveMillis, Direction.EXPORT) == 0;
     }
 
     private long computeMarginWatts(long instantMillis) {
@@ -187,18 +227,21 @@ final class NodeCapacity implements FlowLimits {
         return watts;
     }
 
-    private long computeLimitWatts(long instantMillis, Direction direction, long ratingWatts) {
+    /** Returns the limit at {@code instantMillis}. The changes that were not effective by {@code effectiveMillis} count as pending. */
+    private long computeLimitWatts(long instantMillis, long effectiveMillis, Direction direction) {
+        long ratingWatts = direction == Direction.IMPORT ? importLimitWatts : exportLimitWatts;
         InstantLimits limits = new InstantLimits(instantMillis, direction, ratingWatts);
         long watts = ratingWatts;
         for (LimitChange change : limitChanges) {
             limits.applyChange(change.limit());
-            watts = Math.max(change.effectiveMillis() <= instantMillis ? 0 : watts, limits.computeWatts());
+            watts = Math.max(change.effectiveMillis() <= effectiveMillis ? 0 : watts, limits.computeWatts());
         }
         return watts;
     }
 
-    /** Passes on each instant at which a limit or the margin may change. */
+    /** Passes on each instant at which a limit, the margin or a descendant's outage may change. */
     void forEachLimitEdge(LongConsumer consumer) {
+        restrictedChildren.forEach(child -> child.forEachLimitEdge(consumer));
         marginChanges.forEach(change -> consumer.accept(change.effectiveMillis()));
         for (LimitChange change : limitChanges) {
             if (change.limit() instanceof Operation.NewLimit limit) {
@@ -215,6 +258,8 @@ final class NodeCapacity implements FlowLimits {
         for (NodeCapacity newNode = newParent;
                 oldNode != null && newNode != null && !newNode.equals(oldNode);
                 oldNode = oldNode.parent, newNode = newNode.parent) {
+            oldNode.switchedMillis = fromMillis;
+            newNode.switchedMillis = fromMillis;
             for (long periodMillis : loadsByPeriod.keySet().toLongArray()) {
                 if (periodMillis + BaseLoad.PERIOD_MILLIS > fromMillis) {
                     Load own = getLoad(periodMillis);
@@ -224,7 +269,12 @@ final class NodeCapacity implements FlowLimits {
                 }
             }
         }
+        boolean isRestricted = parent != null && parent.restrictedChildren.remove(this);
         parent = newParent;
+        switchedMillis = fromMillis;
+        if (isRestricted) {
+            markRestricted();
+        }
     }
 
     private void setLoadRange(long periodMillis, long lowestWatts, long highestWatts) {

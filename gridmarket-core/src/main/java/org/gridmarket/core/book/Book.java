@@ -48,6 +48,7 @@ final class Book {
     final RatingChanges ratingChanges = new RatingChanges(this);
     final PartSlotLimits partSlotLimits = new PartSlotLimits(this);
     final FillCloser fillCloser = new FillCloser(this);
+    final PartSlotFlow partSlotFlow = new PartSlotFlow(this);
     final EventCauses causes;
     final MarketMaker maker;
     final SlotAvailability availability;
@@ -257,6 +258,7 @@ final class Book {
 
     void closeSlot() {
         fillCloser.closeSlot();
+        partSlotFlow.closeSlot();
         Bits.shiftDown(changedRows, Horizon.ROWS_PER_SLOT);
         Bits.shiftDown(urgentRows, Horizon.ROWS_PER_SLOT);
         for (QueueChanges changes : queueChanges) {

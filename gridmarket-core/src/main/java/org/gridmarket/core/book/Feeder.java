@@ -6,6 +6,7 @@ import java.util.List;
 import org.gridmarket.core.allowance.Allocator;
 import org.gridmarket.core.allowance.AllowanceState;
 import org.gridmarket.core.allowance.Link;
+import org.gridmarket.core.allowance.PresentFlows;
 import org.gridmarket.core.allowance.Summary;
 import org.gridmarket.core.allowance.Update;
 import org.gridmarket.core.config.Parameter;
@@ -143,12 +144,15 @@ public final class Feeder implements Allocator {
     }
 
     /**
-     * Decides {@code command}, which must carry the device's next sequence, and emits exactly one event.
+     * Decides {@code command}, which must carry the device's next sequence, and emits exactly one event. Returns whether it
+     * has changed a fill in the running slot.
      */
-    public void decide(int device, Command command) {
+    public boolean decide(int device, Command command) {
+        book.scratch.hasChangedRunningSlot = false;
         commandHandler.decide(device, command);
         oppositeOrderMatcher.recordChange();
         curveTimer.request(ScanPriority.ROUTINE);
+        return book.scratch.hasChangedRunningSlot;
     }
 
     /** Returns the market time from which a tick has work here, after a command. */
@@ -277,6 +281,7 @@ public final class Feeder implements Allocator {
         ShardClock clock = horizon.getClock();
         closer.expireOrders(clock.getMarketMillis() / 1000);
         book.fillCloser.closeFills(scheduleUpdater, clock.getMarketMillis() / 1000);
+        reportPresentFlow();
         if (hasUnreportedCurtailment) {
             hasUnreportedCurtailment = false;
             curveBuilder.publishChangedPositions();
@@ -339,6 +344,12 @@ public final class Feeder implements Allocator {
             }
         }
         oppositeOrderMatcher.crossQueues();
+        reportPresentFlow();
+    }
+
+    private void reportPresentFlow() {
+        PresentFlows.writeHeader(
+                book.allowanceState.getLink(), horizon, getPresentImportWatts(0), getPresentImportWatts(1));
     }
 
     /** The parent needs the new position at once. A falling capacity curtails hundreds of feeders, so their queues may have to wait. */
@@ -430,8 +441,16 @@ public final class Feeder implements Allocator {
     }
 
     @Override
+    public long getPresentImportWatts(int slot) {
+        return book.positions.getReliefWatts(Horizon.toRow(slot, Direction.IMPORT))
+                - book.positions.getReliefWatts(Horizon.toRow(slot, Direction.EXPORT))
+                + book.partSlotFlow.getImportWatts(slot);
+    }
+
+    @Override
     public void readOrWriteFields(Codec codec) {
         book.readOrWriteFields(codec);
+        book.partSlotFlow.readOrWriteFields(codec);
         LegacySlices.skipUpgradeCorrections(codec);
         releaser.readOrWriteFields(codec);
         LegacySlices.skipDeferredRecalls(codec);

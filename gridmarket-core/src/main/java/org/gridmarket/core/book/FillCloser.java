@@ -18,7 +18,7 @@ final class FillCloser {
     }
 
     long getNextEndMillis() {
-        return nextEndSecond * 1000;
+        return Math.min(nextEndSecond, book.partSlotFlow.getNextStepSecond()) * 1000;
     }
 
     /** Notes when the fills of {@code schedule} end. */
@@ -37,11 +37,12 @@ final class FillCloser {
         return endSecond;
     }
 
-    /** Drops the fills that have ended at or before {@code second}. */
+    /** Drops the fills that have ended at or before {@code second}. The same scan updates the {@link PartSlotFlow}. */
     void closeFills(ScheduleUpdater scheduleUpdater, long second) {
-        if (second < nextEndSecond) {
+        if (second * 1000 < getNextEndMillis()) {
             return;
         }
+        book.partSlotFlow.clear();
         nextEndSecond = NO_END_SECOND;
         book.prefetchOrdersAndSchedules();
         for (int order = 0; order < book.orders.getRowCount(); order++) {
@@ -49,6 +50,7 @@ final class FillCloser {
                 continue;
             }
             book.orders.loadSchedule(order, book.scratch.schedule);
+            book.partSlotFlow.addOrder(order, book.scratch.schedule);
             long endSecond = findFirstEnd(book.scratch.schedule);
             if (endSecond <= second) {
                 scheduleUpdater.begin(order);

@@ -172,8 +172,12 @@ final class ScheduleUpdater {
                 amount,
                 amount - value);
         orders.addFilledWh(order, energyWh);
+        long cutSecond = schedule.getStart(fill) + seconds;
         if (schedule.givesRelief(fill)) {
             movePosition(order, slot, -watts, true);
+            book.partSlotFlow.addChange(slot, schedule.getStart(fill), cutSecond, (long) sign * watts);
+        } else {
+            book.partSlotFlow.addChange(slot, cutSecond, schedule.getEnd(fill), (long) -sign * watts);
         }
         int oldPartSlotWatts = getPartSlotWatts(slot);
         schedule.shorten(fill, seconds, schedule.getAmount(fill) - paidAmount);
@@ -397,6 +401,9 @@ final class ScheduleUpdater {
         orders.addFilledWh(order, energyWh);
         boolean givesRelief = schedule.givesRelief(fill);
         int oldPartSlotWatts = givesRelief ? 0 : getPartSlotWatts(slot);
+        if (!givesRelief) {
+            book.partSlotFlow.addChange(slot, schedule.getStart(fill), schedule.getEnd(fill), (long) sign * watts);
+        }
         schedule.update(fill, newWatts, schedule.getAmount(fill) + paidAmount);
         movePosition(order, slot, givesRelief ? watts : getPartSlotWatts(slot) - oldPartSlotWatts, givesRelief);
         if (watts < 0) {
@@ -408,6 +415,7 @@ final class ScheduleUpdater {
         int row = Horizon.toRow(slot, orders.getDirection(order));
         int oppositeRow = Horizon.toOppositeRow(row);
         book.positions.add(row, orders.getLevel(order), watts, givesRelief);
+        book.scratch.hasChangedRunningSlot |= slot == 0;
         book.availability.refresh(slot);
         book.markRowChanged(row);
         book.markRowChanged(oppositeRow);

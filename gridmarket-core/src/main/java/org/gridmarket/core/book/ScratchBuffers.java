@@ -26,6 +26,9 @@ public final class ScratchBuffers {
     final BookOutput output;
     final EventBuffer event;
 
+    /** Whether the command that is being decided has changed a position in the running slot. */
+    boolean hasChangedRunningSlot;
+
     /** The schedule of the order that is being processed. */
     final Schedule schedule = new Schedule();
 

@@ -114,6 +114,10 @@ final class Child {
 
     /** Sets the terms. Those that stop the child's sales get a new version, so that no earlier report answers them. */
     void setTerms(int row, int terms) {
+        if (!link.hasReceived()) {
+            // Without terms it can make no fill, so no curtailment waits for it.
+            return;
+        }
         if (maySell(row) && (terms & Signal.OVERLOADED) != 0) {
             link.stampOutgoing(row, Signal.STOP_VERSION);
         }
@@ -148,8 +152,12 @@ final class Child {
         return (link.getOutgoing(row, Signal.TERMS) & Signal.OVERLOADED) != 0;
     }
 
+    boolean isOpen(int row) {
+        return link.getOutgoing(row, Signal.TERMS) != 0;
+    }
+
     private boolean maySell(int row) {
-        return link.getOutgoing(row, Signal.TERMS) != 0 && !isStopped(row);
+        return isOpen(row) && !isStopped(row);
     }
 
     /** Returns whether the child's subtree has no fill in {@code row}, and can make none under the present terms. */

@@ -7,6 +7,7 @@ import java.util.stream.IntStream;
 import org.gridmarket.core.IntegerMath;
 import org.gridmarket.core.allowance.AllowanceState;
 import org.gridmarket.core.allowance.Link;
+import org.gridmarket.core.allowance.PresentFlows;
 import org.gridmarket.core.allowance.ReliefMessage;
 import org.gridmarket.core.allowance.Signal;
 import org.gridmarket.core.allowance.SlotValues;
@@ -60,11 +61,12 @@ public final class ChildTransfer {
                 && IntStream.range(0, horizon.getRowCount()).noneMatch(rebuild::isRebuilding);
     }
 
-    /** Returns the base flow plus the position that the child has last reported for {@code row}. */
+    /** Returns the base flow plus the present flow that the child has last reported for {@code row}. */
     public long getReportedFlowWatts(String childId, int row) {
         Child child = clearing.getChild(childId);
         return child.getForecast().getFlowWatts(horizon.getStartMillis(Horizon.toSlot(row)), Horizon.toDirection(row))
-                + child.getSummary(row, Summary.POSITION);
+                + Horizon.toDirection(row).getSign()
+                        * PresentFlows.readIncoming(child.getLink(), horizon, Horizon.toSlot(row));
     }
 
     public boolean hasReliefParticipants() {

@@ -14,6 +14,7 @@ import org.gridmarket.core.allowance.Curve;
 import org.gridmarket.core.allowance.Forecast;
 import org.gridmarket.core.allowance.Link;
 import org.gridmarket.core.allowance.PeriodReport;
+import org.gridmarket.core.allowance.PresentFlows;
 import org.gridmarket.core.allowance.RecoveryPhase;
 import org.gridmarket.core.allowance.ReliefQuote;
 import org.gridmarket.core.allowance.Signal;
@@ -95,7 +96,11 @@ public final class Clearing implements Allocator {
         for (Child child : children) {
             child.getLink().scaleHeartbeat(children.length);
         }
-        // A new child needs the terms of every row, also of those in which it reports nothing.
+        requestAllRows();
+    }
+
+    /** A new child needs the terms of every row, also of those in which it reports nothing. */
+    private void requestAllRows() {
         for (int row = 0; row < horizon.getRowCount(); row++) {
             schedule.requestClearing(row);
         }
@@ -121,6 +126,7 @@ public final class Clearing implements Allocator {
 
     /** Must follow a change of the children or their links that no summary has caused. */
     void rebuildSums() {
+        countUnreportedChildren();
         for (int row = 0; row < horizon.getRowCount(); row++) {
             sums.rebuildRow(children, row);
         }
@@ -135,10 +141,17 @@ public final class Clearing implements Allocator {
             child.getLink().setPromptRows(schedule.getPromptRows());
         }
         periodReportsChanged = true;
+        countUnreportedChildren();
         escrow = new Escrow(allowanceState, children, sums, relief, rebuild);
         pledges = new Pledges(children, sums, grossRows, this::requestRow);
         summaries = new SummaryWriter(allowanceState, children, sums, escrow);
         signals = new SignalWriter(allowanceState, quotes, children, sums, escrow, reservations, rebuild);
+    }
+
+    private void countUnreportedChildren() {
+        allowanceState.setUnreportedChildCount((int) Arrays.stream(children)
+                .filter(child -> !child.getLink().hasReceived())
+                .count());
     }
 
     Child[] getChildren() {
@@ -193,12 +206,7 @@ public final class Clearing implements Allocator {
 
     /** Returns whether every child has reported its base load. Until then the capacity is unknown. */
     public boolean hasAllForecasts() {
-        for (Child child : children) {
-            if (!child.getLink().hasReceived()) {
-                return false;
-            }
-        }
-        return !forecastChanged;
+        return allowanceState.getUnreportedChildCount() == 0 && !forecastChanged;
     }
 
     /** Returns whether any descendant has promised more than its capacity. */
@@ -222,7 +230,12 @@ public final class Clearing implements Allocator {
         Child child = getChild(link.getPeerId());
         List<ReliefQuote> oldReliefQuotes = link.getIncomingRelief().quotes();
         RowChange change = new RowChange(child);
+        boolean wasUnreported = !link.hasReceived();
         link.receive(update, change::removeOldRow, change::addNewRow);
+        if (wasUnreported && link.hasReceived()) {
+            allowanceState.setUnreportedChildCount(allowanceState.getUnreportedChildCount() - 1);
+            requestAllRows();
+        }
         if (!oldReliefQuotes.equals(link.getIncomingRelief().quotes())) {
             relief.getQuotes().updateChild(child);
         }
@@ -338,7 +351,7 @@ public final class Clearing implements Allocator {
         schedule.markPrompt(row, horizon.getClock().getQuoteVersion());
     }
 
-    /** On the paths of a switch, the meters subtract the feeder's last summary from positions that must already contain it. */
+    /** On the paths of a switch, the reservations follow the feeder's fills in each tick. */
     private boolean isDeferring() {
         return pace.isDeferring()
                 && allowanceState.getRecoveryPhase() == RecoveryPhase.NONE
@@ -440,7 +453,7 @@ public final class Clearing implements Allocator {
 
     /** Moves the allowance that a curtailment elsewhere may wait for. The next relief round can lock {@code row} before a tick does that. */
     void serveCurtailments(int row) {
-        if (allowanceState.isOpen(row) && hasAllForecasts()) {
+        if (allowanceState.isOpen(row) && !forecastChanged) {
             escrow.grantFloors(row);
             releaseRecalled(row, allowanceState.getLink().getOutgoing(row, Summary.FLOOR));
         }
@@ -451,6 +464,13 @@ public final class Clearing implements Allocator {
         return !allowanceState.allowsRelief(row, this)
                 || escrow.isOverloaded(row)
                 || allowanceState.getLink().getOutgoingHeader(Summary.Header.HAS_EXCESS) != 0;
+    }
+
+    /** An unknown base load opens no row. A row that is open already may have fills to curtail. */
+    private boolean canClear(int row) {
+        return isDue(row)
+                && (allowanceState.getUnreportedChildCount() == 0
+                        || Arrays.stream(children).anyMatch(child -> child.isOpen(row)));
     }
 
     private void clearRow(int row) {
@@ -481,10 +501,10 @@ public final class Clearing implements Allocator {
                 schedule.requestAllGrants();
             }
         }
-        if (hasAllForecasts()) {
+        if (!forecastChanged) {
             schedule.renewBudget(horizon.getClock().getQuoteVersion(), children.length);
             schedule.runRequests(
-                    this::isDue,
+                    this::canClear,
                     this::isUrgent,
                     horizon.countRankedSlots() * Horizon.ROWS_PER_SLOT,
                     this::clearRow,
@@ -532,6 +552,11 @@ public final class Clearing implements Allocator {
     }
 
     @Override
+    public long getPresentImportWatts(int slot) {
+        return PresentFlows.readOutgoing(allowanceState.getLink(), horizon, slot);
+    }
+
+    @Override
     public void readOrWriteFields(Codec codec) {
         List<String> childIds = codec.readOrWriteList(listChildIds(), "", codec::readOrWriteField);
         if (codec.isReading()) {
@@ -545,6 +570,9 @@ public final class Clearing implements Allocator {
             for (int row = 0; codec.isReading() && row < horizon.getRowCount(); row++) {
                 sums.addCurve(child, row);
             }
+        }
+        if (codec.isReading()) {
+            countUnreportedChildren();
         }
         VersionOneState.skipBindingTimes(codec);
 

@@ -45,7 +45,7 @@ final class Reservations {
     boolean canCurtailUnreservedFlow() {
         for (Child child : clearing.getChildren()) {
             Link link = child.getLink();
-            if (!link.isSynchronized() || !link.hasAnsweredSince(reportMillis)) {
+            if (!link.isSynchronized() || (link.hasReceived() && !link.hasAnsweredSince(reportMillis))) {
                 return false;
             }
         }

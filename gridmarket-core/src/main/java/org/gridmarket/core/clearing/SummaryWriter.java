@@ -2,6 +2,7 @@ package org.gridmarket.core.clearing;
 
 import org.gridmarket.core.allowance.AllowanceState;
 import org.gridmarket.core.allowance.Curve;
+import org.gridmarket.core.allowance.PresentFlows;
 import org.gridmarket.core.allowance.Summary;
 import org.gridmarket.core.time.Horizon;
 
@@ -93,7 +94,11 @@ final class SummaryWriter {
     void writeHeader() {
         long[] totals = new long[Summary.Header.HAS_UNREPORTED_FLOW];
         totals[Summary.Header.FINAL_SECOND] = horizon.getStartSecond(0);
+        long runningWatts = 0;
+        long nextWatts = 0;
         for (Child child : children) {
+            runningWatts += PresentFlows.readIncoming(child.getLink(), horizon, 0);
+            nextWatts += PresentFlows.readIncoming(child.getLink(), horizon, 1);
             long finalSecond = child.getLink().getIncomingHeader(Summary.Header.FINAL_SECOND);
             totals[Summary.Header.FINAL_SECOND] = Math.min(totals[Summary.Header.FINAL_SECOND], finalSecond);
             for (int field = Summary.Header.DEVICE_COUNT; field < totals.length; field++) {
@@ -103,5 +108,6 @@ final class SummaryWriter {
         for (int field = Summary.Header.FINAL_SECOND; field < totals.length; field++) {
             allowanceState.getLink().setOutgoingHeader(field, totals[field]);
         }
+        PresentFlows.writeHeader(allowanceState.getLink(), horizon, runningWatts, nextWatts);
     }
 }

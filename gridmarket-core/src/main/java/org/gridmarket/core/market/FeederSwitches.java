@@ -104,6 +104,7 @@ final class FeederSwitches {
                 market.review();
             }
         }
+        feeder.getSwitches().setOwnFlow(FeederTransfer.measureFlow(feeder));
         setSwitch(markets, feeder, opened);
     }
 
@@ -146,6 +147,7 @@ final class FeederSwitches {
         if (ancestor.getAllowanceState().getCapacity().endReservation(feederId)) {
             ancestor.applyMeasuredExcess();
         }
+        ancestor.reportOutages();
         ancestor.recordExpectedFlow();
         ancestor.review();
     }

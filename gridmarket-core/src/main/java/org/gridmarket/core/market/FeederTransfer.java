@@ -19,7 +19,7 @@ import org.gridmarket.core.time.Horizon;
 
 /**
  * Moves a feeder from one path to the other, with its link, its allowance, its base load and its part of the supply curve. The common
- * ancestor's sums of all four stay the same. See journal/feeder-switch.md.
+ * ancestor's sums of all four stay the same, unless an outage removes the base load. See journal/feeder-switch.md.
  */
 final class FeederTransfer {
     private final MarketRegistry markets;
@@ -146,15 +146,24 @@ final class FeederTransfer {
         return versionsByMarketId;
     }
 
-    private Map<String, Long> updateReservations() {
+    /** Returns the feeder's present base load and committed flow. */
+    static SwitchState.FeederFlow measureFlow(Market feeder) {
         Horizon horizon = feeder.getAllowanceState().getHorizon();
         SwitchState.FeederFlow flow = new SwitchState.FeederFlow(
                 feeder.getAllowanceState().getCapacity().getSubtreeForecast(), new TreeMap<>());
-        for (int row = 0; row < allowances.length; row++) {
-            if (allowances[row] > 0 || !feeder.getAllocator().isDrained(row)) {
-                flow.wattsByRowId().put(horizon.toRowId(row), allowances[row]);
+        for (int row = 0; row < horizon.getRowCount(); row++) {
+            if (!feeder.getAllocator().isDrained(row)) {
+                flow.wattsByRowId()
+                        .put(
+                                horizon.toRowId(row),
+                                Math.max(0L, feeder.getAllocator().getPosition(row)));
             }
         }
+        return flow;
+    }
+
+    private Map<String, Long> updateReservations() {
+        SwitchState.FeederFlow flow = measureFlow(feeder);
         Map<String, Long> versionsByMarketId = new TreeMap<>();
         for (int index = 1; index < source.size(); index++) {
             for (Market market : List.of(source.get(index), destination.get(index))) {
@@ -219,6 +228,7 @@ final class FeederTransfer {
                     .getCapacity()
                     .exemptSwitchedLoad(feeder.getAllowanceState().getCapacity().getSubtreeForecast(), sign);
             market.applyForecastChange(CauseKind.UNRESERVED_FLOW);
+            allowanceState.getCapacity().requestOutageReservation(/* isWider= */ true);
             market.getAllocator().recomputeAllSlots();
             market.flushLink(allowanceState.getLink());
         }

@@ -11,6 +11,7 @@ import org.gridmarket.core.InvalidInputException;
 import org.gridmarket.core.allowance.Allocator;
 import org.gridmarket.core.allowance.AllowanceState;
 import org.gridmarket.core.allowance.Capacity;
+import org.gridmarket.core.allowance.Forecast;
 import org.gridmarket.core.allowance.Link;
 import org.gridmarket.core.allowance.RecoveryPhase;
 import org.gridmarket.core.allowance.Signal;
@@ -267,7 +268,11 @@ final class Market {
         }
         context.pace.countCommand();
         Feeder feeder = (Feeder) allocator;
-        feeder.decide(device, command);
+        if (feeder.decide(device, command)) {
+            // The next command may undo this flow before a tick, which also reports it to the ancestors' meters.
+            recordExpectedFlow();
+            wake();
+        }
         // Under load the market is nearly always awake already, and the answer costs several cache misses.
         if (wakeMillis > 0) {
             wakeMillis = Math.min(wakeMillis, feeder.getWakeMillis());
@@ -296,7 +301,7 @@ final class Market {
             horizon.closeSlot();
         }
         // A review would also move the reduction to the next slot, but without naming it as the cause.
-        if (allowanceState.getCapacity().getMeter().hasReduction()) {
+        if (allowanceState.getCapacity().hasReduction()) {
             applyMeasuredExcess();
         }
         if (!horizon.hasReachedGate(0) || horizon.hasCurrentSlotEnded()) {
@@ -322,8 +327,12 @@ final class Market {
     }
 
     void setBaseLoad(List<BaseLoad> loads) {
+        boolean wasHeld = allowanceState.isHeld();
         allowanceState.getCapacity().setBaseLoad(loads, open);
         applyForecastChange(CauseKind.BASE_LOAD);
+        if (wasHeld && !allowanceState.isHeld()) {
+            allocator.recomputeAllSlots();
+        }
     }
 
     /** A measurement that changes no capacity leaves the market asleep. */
@@ -354,15 +363,20 @@ final class Market {
                         () -> capacity.recomputeMeasuredRows(allocator::invalidate, allocator::applyPartSlotLimits));
     }
 
-    /** Samples the running slot. Commands do not, but each leads to a scan, which does. */
+    /** Samples the flow of the running slot. */
     void recordExpectedFlow() {
         recordExpectedFlow(context.clock.getMarketMillis());
     }
 
     private void recordExpectedFlow(long sinceMillis) {
         for (int row = 0; row < Horizon.ROWS_PER_SLOT; row++) {
-            allowanceState.getCapacity().recordExpectedFlow(row, allocator.getPosition(row), sinceMillis);
+            allowanceState.getCapacity().recordExpectedFlow(row, getPresentWatts(row), sinceMillis);
         }
+    }
+
+    /** Returns the net flow of the fills in the direction of {@code row}, at the first remaining second of its slot. */
+    long getPresentWatts(int row) {
+        return Horizon.toDirection(row).getSign() * allocator.getPresentImportWatts(Horizon.toSlot(row));
     }
 
     Supply getSupply() {
@@ -404,6 +418,24 @@ final class Market {
                 .getLink()
                 .setOutgoingForecast(allowanceState.getCapacity().getSubtreeForecast());
         applyCapacityChange(kind);
+    }
+
+    /** An outage takes the offset of the base load from the ancestors, so the change is pending until they have made room. */
+    void applyLimitChange() {
+        reportOutages();
+        applyCapacityChange(CauseKind.LIMIT);
+    }
+
+    /** Sends the forecast again if the outages now remove another part of it. */
+    void reportOutages() {
+        Capacity capacity = allowanceState.getCapacity();
+        Forecast oldForecast = allowanceState.getLink().getOutgoingForecast();
+        Forecast forecast = capacity.getSubtreeForecast();
+        boolean isWider = !oldForecast.covers(forecast);
+        capacity.requestOutageReservation(isWider);
+        if (isWider || !forecast.covers(oldForecast)) {
+            allowanceState.getLink().setOutgoingForecast(forecast);
+        }
     }
 
     void applyCapacityChange(CauseKind kind) {
@@ -487,8 +519,8 @@ final class Market {
     /** The upward half of a tick. Children on the same shard have already reported. */
     void report() {
         prepareForDeferrableChange();
-        if (allocator instanceof Clearing clearing && clearing.collectForecasts()) {
-            applyForecastChange(CauseKind.BASE_LOAD_BELOW);
+        if (allocator instanceof Clearing clearing) {
+            collectForecasts(clearing);
         }
         allocator.report();
         corrections.settleEndedPeriods();
@@ -502,6 +534,16 @@ final class Market {
         // A first summary with part of the base load would let the parent grant the rest to a sibling.
         if (!allowanceState.isRoot() && (forecastComplete || link.hasSent())) {
             link.flush(network);
+        }
+    }
+
+    private void collectForecasts(Clearing clearing) {
+        Forecast oldForecast = allowanceState.getCapacity().getChildrenForecast();
+        if (clearing.collectForecasts()) {
+            // Without a new forecast, a descendant's outage has removed base load.
+            boolean isRevised =
+                    !allowanceState.getCapacity().getChildrenForecast().hasPublishedValuesOf(oldForecast);
+            applyForecastChange(isRevised ? CauseKind.BASE_LOAD_BELOW : CauseKind.LOST_OFFSET);
         }
     }
 
@@ -677,6 +719,16 @@ final class Market {
         market.readOrWriteState(reader);
         if (!reader.hasFieldsOf(4)) {
             market.completeUpgrade(reader, context.clock.getMarketMillis());
+        }
+        if (!reader.hasFieldsOf(5)) {
+            market.reportOutages();
+            if (market.getSwitches().getOwnSwitch() != null
+                    && !market.getSwitches().isTransferred()) {
+                market.getSwitches().setOwnFlow(FeederTransfer.measureFlow(market));
+                market.nextReviewMillis = Math.min(market.nextReviewMillis, context.clock.getMarketMillis());
+            }
+            market.operatorState.restoreEndedIssueTimes(market.allowanceState.getCapacity());
+            market.wake();
         }
         return market;
     }

@@ -83,7 +83,9 @@ final class MarketDescriber {
                 link.getOutgoingHeader(Summary.Header.LIVE_ORDER_COUNT),
                 link.getOutgoingHeader(Summary.Header.QUEUED_ORDER_COUNT),
                 allocator instanceof Feeder feeder ? feeder.getQueries().sumQueuedWh() : 0,
-                capacity.getBaseWatts(importRow) + allocator.getPosition(importRow),
+                capacity.getBaseWatts(importRow)
+                        + market.getPresentWatts(importRow)
+                        + capacity.getSwitchedWatts(importRow),
                 capacity.getLimitWatts(importRow),
                 capacity.getLimitWatts(Horizon.toOppositeRow(importRow)),
                 price == null ? 0 : price.price(),
@@ -94,7 +96,7 @@ final class MarketDescriber {
                 computeForecastRemainingMillis(),
                 countAssumedSlots(),
                 price != null,
-                capacity.getMeter().describeMeasurement(horizon.getClock().getMarketMillis()),
+                capacity.describeMeasurement(),
                 allowanceState.isRetired(),
                 market.getSwitches().getOwnSwitch());
     }
@@ -104,8 +106,10 @@ final class MarketDescriber {
                 market.getNode().id(),
                 horizon.getStartMillis(0),
                 horizon.getStartMillis(Horizon.toSlot(Capacity.MEASURED_ROW_COUNT)),
-                capacity.getMeter().getReductionWatts(Direction.IMPORT),
-                capacity.getMeter().getReductionWatts(Direction.EXPORT),
+                capacity.getReductionWatts(Horizon.toRow(0, Direction.IMPORT)),
+                capacity.getReductionWatts(Horizon.toRow(0, Direction.EXPORT)),
+                capacity.getReductionWatts(Horizon.toRow(1, Direction.IMPORT)),
+                capacity.getReductionWatts(Horizon.toRow(1, Direction.EXPORT)),
                 capacity.computeExcessWatts(market::computeExcessWatts) == 0
                         && !market.isRecovering()
                         && !(allocator instanceof Clearing clearing && clearing.hasUnreportedFlow()));
@@ -151,7 +155,7 @@ final class MarketDescriber {
                     || capacity.getWatts(row) < 0
                     || !capacity.getPartSlotLimits(row).isEmpty()) {
                 long positionWatts = Math.min(allocator.getPosition(row), hasExcessCommitments ? Long.MAX_VALUE : 0);
-                long watts = capacity.getInflexibleWatts(row) + positionWatts - capacity.getLimitWatts(row);
+                long watts = capacity.computeOverloadWatts(row, positionWatts);
                 if (watts > (largest == null ? 0 : largest.excessWatts())) {
                     largest = new ChangeStatus.Overload(
                             Horizon.toDirection(row), horizon.getStartMillis(Horizon.toSlot(row)), watts);
@@ -164,7 +168,7 @@ final class MarketDescriber {
     private int computePeakLoadingPermille() {
         long peakPermille = 0;
         for (int row = 0; row < horizon.getRowCount(); row++) {
-            long flowWatts = capacity.getBaseWatts(row) + allocator.getPosition(row);
+            long flowWatts = capacity.getReservedWatts(row) + allocator.getPosition(row);
             if (flowWatts > 0) {
                 long limitWatts = capacity.getRowLimitWatts(row);
                 peakPermille = Math.max(

@@ -103,8 +103,9 @@ public final class MemoryModel {
 
     /** Returns the memory that {@code loads} add beyond the stored forecast of {@code market} and the next week. */
     private static long estimateForecastGrowthBytes(@Nullable Market market, List<BaseLoad> loads, long nowMillis) {
-        long storedEndMillis =
-                market == null ? 0 : market.getAllowanceState().getLink().getOutgoingForecastEndMillis();
+        long storedEndMillis = market == null
+                ? 0
+                : market.getAllowanceState().getLink().getOutgoingForecast().getEndMillis();
         long oldEndMillis = Math.max(storedEndMillis, nowMillis + UNCONDITIONAL_FORECAST_LEAD.toMillis());
         long endMillis = loads.stream()
                 .mapToLong(load -> load.startMillis() + BaseLoad.PERIOD_MILLIS)

@@ -34,7 +34,7 @@ final class NetworkChanges {
                 market.getAllowanceState().getCapacity().setRating(direction, rating.getWatts(direction));
             }
         }
-        market.applyCapacityChange(CauseKind.LIMIT);
+        market.applyLimitChange();
     }
 
     /** The market stays in its tree, in an outage without an end, because it holds its ledger and its devices' histories. */

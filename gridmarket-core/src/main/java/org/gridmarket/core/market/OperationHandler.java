@@ -131,7 +131,8 @@ final class OperationHandler {
         } else {
             market.publishSupply(((Operation.PublishSupply) publication).slots());
         }
-        market.getOperatorState().recordIssueTimes(publication);
+        market.getOperatorState()
+                .recordIssueTimes(publication, market.getAllowanceState().getCapacity());
     }
 
     private void changeLimits(Market market, SettingQueries settings, Operation.LimitChange change) {
@@ -145,7 +146,7 @@ final class OperationHandler {
         if (change instanceof Operation.SetLimit row) {
             market.getOperatorState().recordRow(row.row());
         }
-        market.applyCapacityChange(CauseKind.LIMIT);
+        market.applyLimitChange();
     }
 
     private void checkNewLimit(NetworkNode node, SettingQueries settings, Operation.AddLimit limit) {

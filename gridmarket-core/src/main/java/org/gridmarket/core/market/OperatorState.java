@@ -52,8 +52,11 @@ final class OperatorState {
         return getIssueTimes(publication).hasLaterIssue(startMillis, computeIssuedMillis(publication));
     }
 
-    void recordIssueTimes(Operation.Publication publication) {
+    /** Must follow the publication. An issue time is retained as long as its value, since an ended half hour still sets the load of a gap. */
+    void recordIssueTimes(Operation.Publication publication, Capacity capacity) {
         setIssueTimes(getIssueTimes(publication), publication.listStartsMillis(), computeIssuedMillis(publication));
+        baseLoadTimes.discardBefore(capacity.getFirstBaseLoadMillis());
+        supplyTimes.discardBefore(horizon.getStartMillis(0));
     }
 
     private void setIssueTimes(IssueTimes times, List<Long> startsMillis, long issuedMillis) {
@@ -61,9 +64,6 @@ final class OperatorState {
         for (long startMillis : startsMillis) {
             times.setIssueTime(startMillis, startMillis + periodMillis, issuedMillis);
         }
-        // A half hour consists of whole slots.
-        long nowMillis = horizon.getClock().getMarketMillis();
-        times.discardBefore(nowMillis - nowMillis % BaseLoad.PERIOD_MILLIS);
     }
 
     private IssueTimes getIssueTimes(Operation.Publication publication) {
@@ -97,6 +97,14 @@ final class OperatorState {
         setIssueTimes(baseLoadTimes, capacity.listBaseLoadStartsMillis(), computeUploadMillis());
         setIssueTimes(supplyTimes, supply.listStartsMillis(), computeUploadMillis());
         changeLog.outdateVersionsBefore(capacity.getRequestedVersion());
+    }
+
+    /** Does the same for the ended half hours whose issue times a format before version 5 has discarded. */
+    void restoreEndedIssueTimes(Capacity capacity) {
+        List<Long> startsMillis = capacity.listBaseLoadStartsMillis().stream()
+                .filter(millis -> !baseLoadTimes.hasLaterIssue(millis, Operation.Publication.INITIAL_TIME))
+                .toList();
+        setIssueTimes(baseLoadTimes, startsMillis, computeUploadMillis());
     }
 
     long getAllocatedBytes() {

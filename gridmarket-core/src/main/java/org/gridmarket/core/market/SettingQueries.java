@@ -107,7 +107,7 @@ public final class SettingQueries {
     /** A retirement or an open switch counts as a later issue of the base load, so that a file for the whole network still loads. */
     private boolean isOutdated(Operation.Publication publication, long startMillis) {
         boolean hasFixedBaseLoad =
-                market.getAllowanceState().isRetired() || market.getSwitches().isTransferred();
+                market.getAllowanceState().isRetired() || market.getSwitches().getOwnSwitch() != null;
         return (publication instanceof Operation.SetBaseLoad && hasFixedBaseLoad)
                 || market.getOperatorState().hasLaterIssue(publication, startMillis);
     }
@@ -121,14 +121,12 @@ public final class SettingQueries {
                 .equals(limit.listLimits().stream().map(remainder).toList());
     }
 
-    /** Returns the starts of the open or future periods in which a later issue has another value than {@code publication}. */
+    /** Returns the starts of the periods in which a later issue has another value than {@code publication}. Ended supply has no effect. */
     public List<Long> listOutdatedStarts(Operation.Publication publication) {
-        long nowMillis = getMarketMillis();
         Operation.Publication outdated = publication.selectPeriods(startMillis -> isOutdated(publication, startMillis));
         if (outdated instanceof Operation.SetBaseLoad forecast) {
             return forecast.loads().stream()
-                    .filter(load -> load.startMillis() + BaseLoad.PERIOD_MILLIS > nowMillis
-                            && !load.equals(capacity.findPublishedLoad(load.startMillis())))
+                    .filter(load -> !load.equals(capacity.findPublishedLoad(load.startMillis())))
                     .map(BaseLoad::startMillis)
                     .toList();
         }

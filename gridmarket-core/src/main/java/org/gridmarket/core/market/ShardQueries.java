@@ -178,8 +178,7 @@ public final class ShardQueries {
     /** Returns the measured reductions that are not zero. */
     public List<MeasuredReduction> listReductions() {
         return Arrays.stream(markets.listParentsFirst())
-                .filter(market ->
-                        market.getAllowanceState().getCapacity().getMeter().hasReduction())
+                .filter(market -> market.getAllowanceState().getCapacity().hasReduction())
                 .map(market -> new MarketDescriber(market).describeReduction())
                 .toList();
     }

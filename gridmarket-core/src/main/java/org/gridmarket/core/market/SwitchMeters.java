@@ -3,6 +3,7 @@ package org.gridmarket.core.market;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.IntToLongFunction;
+import org.gridmarket.core.allowance.AllowanceState;
 import org.gridmarket.core.allowance.Capacity;
 import org.gridmarket.core.allowance.MeteredFeeder;
 import org.gridmarket.core.clearing.ChildTransfer;
@@ -34,7 +35,7 @@ final class SwitchMeters {
                 if (!feeder.getAncestorIds().contains(ancestor.getNode().id())) {
                     updateMeter(ancestor, feederId, row -> sumFlowWatts(feeder, row), departedWatts);
                 } else if (newParent != null && newParent.findLink(feederId) != null) {
-                    // The ancestor's position contains the feeder's last summary, which can lag its fills.
+                    // The ancestor's flow contains the feeder's last summary, which can lag its fills.
                     ChildTransfer transfer = ((Clearing) newParent.getAllocator()).getChildTransfer();
                     updateMeter(
                             ancestor, feederId, row -> -transfer.getReportedFlowWatts(feederId, row), departedWatts);
@@ -50,8 +51,10 @@ final class SwitchMeters {
     }
 
     private static long sumFlowWatts(Market feeder, int row) {
-        return feeder.getAllowanceState().getCapacity().getBaseWatts(row)
-                + feeder.getAllocator().getPosition(row);
+        AllowanceState allowanceState = feeder.getAllowanceState();
+        long millis = allowanceState.getHorizon().getStartMillis(Horizon.toSlot(row));
+        return allowanceState.getLink().getOutgoingForecast().getFlowWatts(millis, Horizon.toDirection(row))
+                + feeder.getPresentWatts(row);
     }
 
     private static void updateMeter(

@@ -49,6 +49,21 @@ class FlowAuditTest {
         assertThat(violations.listExamples()).isEmpty();
     }
 
+    @ParameterizedTest
+    @CsvSource({"1, 1, 1", "-1, 1, 1", "1, 0, 0"})
+    void baseLoadInAnEffectiveOutageOffsetsNothing(long sign, int hasOutage, int expectedViolationCount) {
+        audit.apply(new Operation.SetLimit("root", START_MILLIS, END_MILLIS, 50, 50));
+        audit.markEffective("root", 0);
+        audit.apply(new Operation.SetBaseLoad("a", List.of(new BaseLoad(START_MILLIS, sign * 30))));
+        audit.apply(new Operation.SetLimit("a", MIDDLE_MILLIS, END_MILLIS, 1 - hasOutage, 0));
+        audit.markEffective("a", 0);
+
+        audit.addChange("b", START_MILLIS, END_MILLIS, -sign * 51);
+        audit.finish();
+
+        assertThat(violations.listExamples()).hasSize(expectedViolationCount);
+    }
+
     @Test
     void findsAnOverloadOfOneWattForOneSecondAtTheParent() {
         audit.addChange("a", START_MILLIS, MIDDLE_MILLIS + 1000, -80);

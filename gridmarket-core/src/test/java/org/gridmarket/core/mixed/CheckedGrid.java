@@ -251,7 +251,10 @@ final class CheckedGrid {
         }
         long[] oldWatts = node.listReductionsWatts();
         node.measurement = queries.getOverview(node.id).measurement();
-        node.reducedUntilMillis = toSlotMillis(Slots.toSlot(queries.getMarketMillis()) + 2);
+        node.reduction = queries.listReductions().stream()
+                .filter(reduction -> reduction.marketId().equals(node.id))
+                .findAny()
+                .orElse(null);
         long[] newWatts = node.listReductionsWatts();
         for (int row = 0; row < newWatts.length; row++) {
             if (newWatts[row] > oldWatts[row]) {

@@ -49,7 +49,12 @@ record MeasurementInjector(
                 () -> node + " had " + old + ", and has " + stored);
         node.measuredLoad = isIgnored ? node.measuredLoad : boundLoad(node, watts, shardMillis);
         // No switch is open on an idle network. With constant forecasts, every market knows them now too.
-        if (!isIgnored && node.isInSwitch && node.measuredLoad != null && !mayReviseForecast && hasConstantNodes()) {
+        if (!isIgnored
+                && node.isInSwitch
+                && node.measuredLoad != null
+                && !mayReviseForecast
+                && hasConstantNodes()
+                && !hasOutageInSwitch(node.measuredLoad.slot())) {
             findings.require(
                     Check.REDUCTION,
                     Direction.BOTH.stream().allMatch(node::hasPlausibleReduction),
@@ -65,6 +70,13 @@ record MeasurementInjector(
 
     private boolean hasConstantNodes() {
         return ledger.nodes.stream().noneMatch(node -> node.isRetired || node.isPending());
+    }
+
+    /** Returns whether an outage on a path of the open switch makes the base load that a meter expects depend on where the feeder is. */
+    private boolean hasOutageInSwitch(int slot) {
+        return ledger.nodes.stream()
+                .anyMatch(
+                        node -> node.isInSwitch && !node.isFeeder() && node.path.size() > 1 && node.hasOutageIn(slot));
     }
 
     /** Returns the base import that a measurement of {@code watts} shows, whichever fills the devices follow, or null if it is unknown. */

@@ -179,7 +179,6 @@ class MixedSimulationTest {
     }
 
     @Test
-    @ExpectedFailure("a substation gives a lower level the allowance that its parent is about to recall")
     void goldGetsHeadroomThatTwoMarketsDivideAtOnce() {
         assertAllChecksHold(2_210_281);
     }

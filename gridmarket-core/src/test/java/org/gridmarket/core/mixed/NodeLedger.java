@@ -9,8 +9,10 @@ import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.gridmarket.core.fixture.PowerProfile;
+import org.gridmarket.core.market.MeasuredReduction;
 import org.gridmarket.core.network.Direction;
 import org.gridmarket.core.network.MeasuredFlow;
 import org.gridmarket.core.order.CauseKind;
@@ -96,13 +98,14 @@ final class NodeLedger {
 
     boolean isMetered;
 
-    /** The latest measurement, or null. Its reductions end at {@link #reducedUntilMillis}, which follows the node's shard. */
+    /** The latest measurement, or null. */
     MeasuredFlow measurement;
+
+    /** The reductions of the two slots that run and follow on the node's shard, or null. */
+    MeasuredReduction reduction;
 
     /** If the present input has confirmed a change of this metered node, the reductions before it, and otherwise null. */
     long[] unconfirmedReductionsWatts;
-
-    long reducedUntilMillis;
 
     /** What the last fresh measurement has shown, or null. */
     MeasuredLoad measuredLoad;
@@ -194,10 +197,29 @@ final class NodeLedger {
 
     /** Returns the capacity under the latest settings. */
     long computeCapacityWatts(long millis, Direction direction) {
+        return computeCapacityWatts(
+                millis, direction, child -> child.getSettings().isOutage(millis));
+    }
+
+    private long computeCapacityWatts(long millis, Direction direction, Predicate<NodeLedger> hasOutage) {
         return getSettings().getLimitWatts(millis, direction)
                 - getSettings().marginWatts
                 - getReductionWatts(millis, direction)
-                - direction.getSign() * sumBaseWatts(Slots.toSlot(millis));
+                - sumHighestBaseWatts(Slots.toSlot(millis), direction, hasOutage);
+    }
+
+    /** Returns the subtree's base flow in {@code direction}, without the offset of a descendant's base load in an outage. */
+    private long sumHighestBaseWatts(int slot, Direction direction, Predicate<NodeLedger> hasOutage) {
+        long watts = direction.getSign() * getSettings().baseWatts.get(slot);
+        for (NodeLedger child : children) {
+            long childWatts = child.sumHighestBaseWatts(slot, direction, hasOutage);
+            watts += hasOutage.test(child) ? Math.max(0, childWatts) : childWatts;
+        }
+        return watts;
+    }
+
+    boolean hasOutageIn(int slot) {
+        return listStepsMillis(slot).stream().anyMatch(getSettings()::isOutage);
     }
 
     /** A lower forecast raises a reduction when it is confirmed, which can follow the trades of the same input. */
@@ -210,10 +232,13 @@ final class NodeLedger {
     }
 
     long getReductionWatts(long millis, Direction direction) {
-        if (measurement == null || millis >= reducedUntilMillis) {
+        if (reduction == null || millis >= reduction.endMillis()) {
             return 0;
         }
-        return direction == Direction.IMPORT ? measurement.importReductionWatts() : measurement.exportReductionWatts();
+        if (Slots.toSlot(millis) > Slots.toSlot(reduction.startMillis())) {
+            return direction == Direction.IMPORT ? reduction.nextImportWatts() : reduction.nextExportWatts();
+        }
+        return direction == Direction.IMPORT ? reduction.importWatts() : reduction.exportWatts();
     }
 
     /** Returns the reductions by row, from slot 0. */
@@ -227,7 +252,8 @@ final class NodeLedger {
     boolean hasPlausibleReduction(Direction direction) {
         boolean isImport = direction == Direction.IMPORT;
         long baseWatts = direction.getSign() * sumBaseWatts(measuredLoad.slot);
-        long lowestWatts = (isImport ? measuredLoad.lowestWatts : -measuredLoad.highestWatts) - baseWatts;
+        long lowestWatts = (isImport ? measuredLoad.lowestWatts : -measuredLoad.highestWatts)
+                - sumHighestBaseWatts(measuredLoad.slot, direction, child -> child.hasOutageIn(measuredLoad.slot));
         long highestWatts = (isImport ? measuredLoad.highestWatts : -measuredLoad.lowestWatts) - baseWatts;
         long watts = getReductionWatts(toSlotMillis(measuredLoad.slot), direction);
         return watts >= lowestWatts - measuredLoad.sumExplainedWatts()
@@ -236,7 +262,7 @@ final class NodeLedger {
 
     long computeLowestCapacityWatts(int slot, Direction direction) {
         return listStepsMillis(slot).stream()
-                .mapToLong(millis -> computeCapacityWatts(millis, direction))
+                .mapToLong(millis -> computeCapacityWatts(millis, direction, child -> child.hasOutageIn(slot)))
                 .min()
                 .orElseThrow();
     }

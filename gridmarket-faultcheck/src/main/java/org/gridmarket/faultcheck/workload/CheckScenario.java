@@ -211,10 +211,10 @@ public final class CheckScenario implements Scenario {
     /** Forecasts alternate between the node's peak and half of it, omit every third slot, and end after a day. */
     @Override
     public List<BaseLoad> getBaseLoad(String nodeId) {
-        Long peakWatts = peakBaseLoadsByNodeId.get(nodeId);
-        if (peakWatts == null) {
+        if (!hasForecasts(nodeId) && network.getNode(nodeId).kind() != NodeKind.FEEDER) {
             return List.of();
         }
+        long peakWatts = peakBaseLoadsByNodeId.getOrDefault(nodeId, 0L);
         return IntStream.range(0, FORECAST_SLOT_COUNT)
                 .filter(index -> (index + 1) % FORECAST_GAP_INTERVAL != 0)
                 .mapToObj(index -> new BaseLoad(

@@ -113,6 +113,7 @@ public final class ScenarioLoader {
         sender.finishBatches();
         publishBaseLoad(client, nowMillis);
         Futures.await(client.getOperations().applyAll(openings));
+        scenario.describeMissingForecasts().ifPresent(LOGGER::warn);
         // Supply opens slots, so their margins and limits must be in place first.
         raiseMargins(client, margins);
         publish(

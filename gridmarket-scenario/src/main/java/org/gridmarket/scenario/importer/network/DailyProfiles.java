@@ -55,7 +55,7 @@ final class DailyProfiles {
     }
 
     List<BaseLoad> computeBaseLoad(List<Injection> injections) {
-        return IntStream.range(0, injections.isEmpty() ? 0 : ProfileDay.PERIOD_COUNT)
+        return IntStream.range(0, ProfileDay.PERIOD_COUNT)
                 .mapToObj(period -> new BaseLoad(
                         START_MILLIS + period * BaseLoad.PERIOD_MILLIS,
                         Math.round(injections.stream()

@@ -102,7 +102,10 @@ public final class NetworkImporter {
         String ownerId = isFeeder || !section.hasCustomers()
                 ? id
                 : addNode(id + " local", id, NodeKind.FEEDER, limitWatts, limitWatts);
-        baseLoadByNode.put(ownerId, ownLoad);
+        // A feeder without a forecast would sell nothing.
+        if (isFeeder || section.hasCustomers() || !section.injections().isEmpty()) {
+            baseLoadByNode.put(ownerId, ownLoad);
+        }
         for (PowerModel.FlexibleUnit unit : section.units()) {
             devices.add(new Device(
                     createUniqueId(unit.name(), deviceIdCounts),

@@ -1,0 +1,153 @@
+package org.gridmarket.core.market;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.gridmarket.core.fixture.TestGrid.MINUTE_MILLIS;
+import static org.gridmarket.core.fixture.TestGrid.toSlotMillis;
+import static org.gridmarket.core.fixture.TestOrder.buy;
+import static org.gridmarket.core.fixture.TestOrder.sell;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import org.gridmarket.core.config.Parameter;
+import org.gridmarket.core.fixture.GridBuilder;
+import org.gridmarket.core.fixture.TestGrid;
+import org.gridmarket.core.network.BaseLoad;
+import org.gridmarket.core.network.MeasuredFlow;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A meter expects the fills that flow now, and each half hour's own forecast. */
+class ExpectedFlowTest {
+    private static TestGrid createTree() {
+        return GridBuilder.describeTree(100_000, 100_000, 40_000)
+                .assignShards(3)
+                .build();
+    }
+
+    private static MeasuredFlow reportFlow(TestGrid grid, String nodeId, long watts) {
+        grid.apply(new Operation.ReportMeasurement(nodeId, grid.getMarketMillis(), watts));
+        return grid.getMarket(nodeId).overview().measurement();
+    }
+
+    private static void advanceToMinute(TestGrid grid, int minute) {
+        grid.advanceTo(toSlotMillis(1) + minute * MINUTE_MILLIS);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"left", "substation", "gsp"})
+    void laterFillIsExpectedFromItsStart(String nodeId) {
+        TestGrid grid = createTree();
+        grid.place("a", buy(5000));
+        grid.place("b", buy(1000).withWindow(toSlotMillis(1) + 24 * MINUTE_MILLIS, toSlotMillis(2)));
+        grid.runPriceRounds();
+        advanceToMinute(grid, 0);
+        assertThat(reportFlow(grid, nodeId, 22_000).importReductionWatts()).isEqualTo(12_000);
+
+        advanceToMinute(grid, 24);
+        advanceToMinute(grid, 26);
+
+        assertThat(reportFlow(grid, nodeId, 25_000).importReductionWatts()).isEqualTo(5000);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"left", "substation", "gsp"})
+    void partSlotSellIsExpectedUntilItsEnd(String nodeId) {
+        TestGrid grid = createTree();
+        grid.place("a", sell(2000).withWindow(toSlotMillis(1), toSlotMillis(1) + 12 * MINUTE_MILLIS));
+        grid.runPriceRounds();
+        advanceToMinute(grid, 0);
+        advanceToMinute(grid, 2);
+        assertThat(reportFlow(grid, nodeId, 2000).importReductionWatts()).isEqualTo(12_000);
+
+        advanceToMinute(grid, 12);
+        advanceToMinute(grid, 14);
+
+        assertThat(reportFlow(grid, nodeId, 2000).importReductionWatts()).isEqualTo(2000);
+    }
+
+    @Test
+    void parentExpectsTheNextSlotOfAFeederThatIsCutOff() {
+        TestGrid grid = createTree();
+        grid.place("a", buy(5000));
+        grid.place("b", buy(1000).withWindow(toSlotMillis(1) + 24 * MINUTE_MILLIS, toSlotMillis(2)));
+        grid.runPriceRounds();
+        grid.getNetwork().isolateMarket("left");
+
+        advanceToMinute(grid, 0);
+
+        assertThat(reportFlow(grid, "substation", 22_000).importReductionWatts())
+                .isEqualTo(12_000);
+    }
+
+    @Test
+    void fillThatIsCancelledBeforeTheNextTickIsExpected() {
+        TestGrid grid = createTree();
+        grid.place("a", buy(5000).withSlots(0, 0));
+        grid.advanceClocks(2000, 0);
+        grid.cancel("a");
+
+        assertThat(reportFlow(grid, "left", 10_000).importReductionWatts()).isZero();
+    }
+
+    /** Sets the base load of "left" in {@code [firstSlot, endSlot)}. */
+    private static void setForecast(TestGrid grid, int firstSlot, int endSlot, long watts) {
+        grid.apply(new Operation.SetBaseLoad(
+                "left",
+                IntStream.range(firstSlot, endSlot)
+                        .mapToObj(slot -> new BaseLoad(toSlotMillis(slot), watts))
+                        .toList()));
+        grid.runPriceRounds();
+    }
+
+    /** Returns a tree whose "left" has a forecast of 10 kW and 40 kW limits, and has measured {@code watts}. */
+    private static TestGrid createMeasuredTree(GridBuilder builder, long watts) {
+        TestGrid grid = builder.build();
+        setForecast(grid, 0, 6, 10_000);
+        grid.advanceTo(TestGrid.START_MILLIS + 2 * MINUTE_MILLIS);
+        reportFlow(grid, "left", watts);
+        grid.advanceTo(TestGrid.START_MILLIS + 4 * MINUTE_MILLIS);
+        return grid;
+    }
+
+    private static List<Long> listCapacities(TestGrid grid) {
+        return grid.getMarket("left").slots().stream()
+                .limit(2)
+                .map(slot -> slot.importFlow().capacityWatts())
+                .toList();
+    }
+
+    @Test
+    void forecastExplainsAReductionInItsOwnHalfHoursOnly() {
+        TestGrid grid = createMeasuredTree(GridBuilder.describeTree(100_000, 100_000, 40_000), 25_000);
+
+        setForecast(grid, 0, 1, 25_000);
+        assertThat(listCapacities(grid)).containsExactly(15_000L, 15_000L);
+
+        setForecast(grid, 1, 2, 25_000);
+        assertThat(listCapacities(grid)).containsExactly(15_000L, 15_000L);
+
+        grid.advanceTo(toSlotMillis(1));
+        assertThat(listCapacities(grid)).containsExactly(15_000L, 15_000L);
+    }
+
+    @Test
+    void reductionReturnsWithTheFirstShortSlotOfAnUnrevisedHalfHour() {
+        TestGrid grid = createMeasuredTree(
+                GridBuilder.describeTree(100_000, 100_000, 40_000).set(Parameter.SLOT_MINUTES, 5), 25_000);
+        setForecast(grid, 0, 1, 25_000);
+
+        grid.advanceTo(TestGrid.START_MILLIS + 25 * MINUTE_MILLIS);
+
+        assertThat(listCapacities(grid)).containsExactly(15_000L, 15_000L);
+    }
+
+    @Test
+    void lowerForecastOfTheRunningHalfHourDoesNotReduceTheNextOne() {
+        TestGrid grid = createMeasuredTree(GridBuilder.describeTree(100_000, 100_000, 40_000), 10_000);
+
+        setForecast(grid, 0, 1, 1000);
+
+        assertThat(listCapacities(grid)).containsExactly(30_000L, 30_000L);
+    }
+}

@@ -1,0 +1,147 @@
+package org.gridmarket.core.market;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.gridmarket.core.fixture.TestGrid.toSlotMillis;
+import static org.gridmarket.core.fixture.TestOrder.buy;
+import static org.gridmarket.core.fixture.TestOrder.sell;
+
+import java.util.List;
+import org.gridmarket.core.fixture.GridBuilder;
+import org.gridmarket.core.fixture.TestGrid;
+import org.gridmarket.core.network.BaseLoad;
+import org.gridmarket.core.network.Direction;
+import org.gridmarket.core.view.ChangeStatus;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The rules that hold while "moving" switches from "old" to "new". */
+class OpenSwitchTest {
+    private static GridBuilder describeNetwork() {
+        return new GridBuilder()
+                .addNode("gsp", null, 1_000_000)
+                .addNode("old", "gsp", 100_000)
+                .addNode("new", "gsp", 100_000)
+                .addNode("moving", "old", 100_000)
+                .addNode("staying", "old", 100_000)
+                .addNode("host", "new", 100_000)
+                .addDevices("moving", "a", "b")
+                .addDevices("staying", "c", "d")
+                .addDevices("host", "e")
+                .assignShard("staying", 1)
+                .assignShard("host", 2);
+    }
+
+    private static Operation.SetBaseLoad createForecast(String marketId, long watts) {
+        return new Operation.SetBaseLoad(marketId, List.of(new BaseLoad(toSlotMillis(0), watts)));
+    }
+
+    private static void beginSwitch(TestGrid grid) {
+        grid.apply(new Operation.BeginSwitch("moving", List.of("gsp", "new")));
+    }
+
+    private static void runTransfers(TestGrid grid) {
+        for (int tick = 0; tick < 60; tick++) {
+            grid.runTicks(1);
+            grid.getQueries("moving").listDueTransfers().forEach(grid::apply);
+        }
+    }
+
+    @Test
+    void feederMakesNoFillBeforeItsTransfer() {
+        TestGrid grid = describeNetwork().build();
+        beginSwitch(grid);
+
+        grid.place("a", buy(5000));
+        grid.place("b", sell(2000));
+        grid.runPriceRounds();
+        assertThat(grid.sumEnergyWh("a")).isZero();
+
+        grid.apply(new Operation.AbandonSwitch("moving"));
+        grid.runPriceRounds();
+        assertThat(grid.sumEnergyWh("a")).isEqualTo(5000);
+        grid.finishAudit();
+    }
+
+    @Test
+    void cancelRaisesNoNetFlowBeforeTheTransfer() {
+        TestGrid grid = describeNetwork().build();
+        grid.place("a", buy(5000));
+        grid.place("b", sell(2000));
+        grid.runPriceRounds();
+        beginSwitch(grid);
+
+        grid.cancel("b");
+        grid.runPriceRounds();
+
+        assertThat(grid.getFlowWatts("moving", 1)).isEqualTo(6000);
+    }
+
+    @Test
+    void baseLoadIsFixedBeforeTheTransfer() {
+        TestGrid grid = describeNetwork().build();
+
+        beginSwitch(grid);
+
+        assertThat(grid.getQueries("moving").getSettings("moving").removeOutdatedValues(createForecast("moving", 1)))
+                .isNull();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"new, false", "new, true", "old, true"})
+    void commonAncestorReliesOnNoBaseLoadThatAnOutageOnEitherPathMayRemove(String parentId, boolean followsTransfer) {
+        TestGrid grid = describeNetwork()
+                .addNode("other", "gsp", 100_000)
+                .addDevices("other", "f")
+                .addSetup(new Operation.SetBaseLoad("moving", List.of(new BaseLoad(toSlotMillis(1), 60_000))))
+                .build();
+        grid.setLimits("gsp", 200_000, 30_000);
+        grid.place("f", sell(40_000).withPower(80_000));
+        grid.runPriceRounds();
+        beginSwitch(grid);
+        if (followsTransfer) {
+            runTransfers(grid);
+        }
+        assertThat(grid.getFlowWatts("other", 1)).isEqualTo(-80_000);
+
+        grid.setLimits(parentId, 0, 0);
+        runTransfers(grid);
+
+        assertThat(grid.getFlowWatts("other", 1)).isEqualTo(-30_000);
+    }
+
+    @Test
+    void oldParentShowsTheOverloadOfTheFeederThatIsStillConnected() {
+        TestGrid grid = describeNetwork()
+                .addSetup(createForecast("moving", 60_000))
+                .addSetup(createForecast("staying", 30_000))
+                .build();
+        beginSwitch(grid);
+        runTransfers(grid);
+
+        grid.setLimits("old", 50_000, 50_000);
+        grid.runPriceRounds();
+
+        assertThat(grid.getChangeStatus("old").overload())
+                .isEqualTo(new ChangeStatus.Overload(Direction.IMPORT, toSlotMillis(0), 40_000));
+        assertThat(grid.getMarket("old").overview().flowWatts()).isEqualTo(90_000);
+        assertThat(grid.getMarket("old").overview().peakLoadingPermille()).isEqualTo(1800);
+        assertThat(grid.getMarket("new").overview().flowWatts()).isZero();
+    }
+
+    @Test
+    void generationThatIsNotYetConnectedHidesNoOverloadOfTheNewParent() {
+        TestGrid grid = describeNetwork()
+                .addSetup(createForecast("moving", -60_000))
+                .addSetup(createForecast("host", 90_000))
+                .build();
+        beginSwitch(grid);
+        runTransfers(grid);
+
+        grid.setLimits("new", 50_000, 100_000);
+        grid.runPriceRounds();
+
+        assertThat(grid.getChangeStatus("new").overload())
+                .isEqualTo(new ChangeStatus.Overload(Direction.IMPORT, toSlotMillis(0), 40_000));
+    }
+}
