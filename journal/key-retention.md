@@ -26,6 +26,11 @@ A file spans markets, so its key has no version, and relies on the 24 hours.
 
 Such a change was ignored, so that two fleets can send the same publication, and the late call then executed again. Refusing it would break those fleets. It now succeeds without executing, which RFC 9110 allows for `If-Match`.
 
+## During an upgrade
+
+A token can be revoked while an upgrade is pending, after which the earlier release may be started again. The first version of this change wrote that revocation's entry in format 5, which 0.3.0 refuses.
+The control state's log is now written in format 4 until the upgrade completes, and the control state's own format is 4.
+
 ## Still open
 
 A limit within the rating that has no key, or whose operator repeated it with another key, is added even if it arrives after that repeat was lifted. It restricts, and lifts nothing.

@@ -31,7 +31,9 @@ import org.jspecify.annotations.Nullable;
 /** One immutable version of the control state, with indexes. */
 public final class ControlView {
     /** A state of an earlier version keeps it until its upgrade completes. From then on, an earlier release refuses to start. */
-    public static final int FORMAT_VERSION = 3;
+    public static final int FORMAT_VERSION = 4;
+
+    private static final int FIRST_CHANGE_LOG_FORMAT_VERSION = 4;
 
     private static final int DEFAULT_REPLACEMENT_DELAY_SECONDS = 30;
 
@@ -75,7 +77,7 @@ public final class ControlView {
             ChangeLog log = readChangeLog();
             log.addEntry(ChangeLog.Entry.read(
                     Codec.createReader(change.getChangeLogEntry().asReadOnlyByteBuffer())));
-            Codec writer = Codec.createWriter();
+            Codec writer = createChangeLogWriter();
             log.readOrWriteFields(writer);
             next.setChangeLog(ByteString.copyFrom(writer.drain())).clearTicketLedger();
         }
@@ -103,6 +105,11 @@ public final class ControlView {
                 .setParameters(change.hasParameters() ? change.getParameters() : state.getParameters())
                 .setLoad(change.hasLoad() ? change.getLoad() : state.getLoad())
                 .build());
+    }
+
+    /** Until an upgrade has completed, the earlier release can be started again, and must read the changes that were made meanwhile. */
+    Codec createChangeLogWriter() {
+        return Codec.createWriter(isUpgradePending() ? FIRST_CHANGE_LOG_FORMAT_VERSION : Codec.FORMAT_VERSION);
     }
 
     /** Returns a copy of the recent operator changes. */

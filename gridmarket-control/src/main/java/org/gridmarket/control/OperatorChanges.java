@@ -117,7 +117,7 @@ public final class OperatorChanges {
                 .setOldValue(write.valueReader().apply(view))
                 .setNewValue(write.valueReader().apply(view.applyChange(planned.build())))
                 .build();
-        Codec writer = Codec.createWriter();
+        Codec writer = view.createChangeLogWriter();
         new ChangeLog.Entry(
                         change, view.getVersion() + 1, CallPeriod.readClock(shards.getClock(), 0), record.toByteArray())
                 .readOrWriteFields(writer);

@@ -268,6 +268,10 @@ public final class ChangeLog {
     }
 
     public void readOrWriteFields(Codec codec) {
+        if (!codec.hasFieldsOf(5)) {
+            // That format has one version for all evictions of a kind.
+            entries.forEach(entry -> minVersions[entry.change.kind.ordinal()] = getCompleteSinceVersion(entry.change));
+        }
         long[] versions = codec.readOrWriteField(minVersions);
         List<Entry> transferred = codec.readOrWriteList(entries, BLANK, entry -> entry.readOrWriteFields(codec));
         List<EvictedChanges> transferredEvictions = codec.hasFieldsOf(5)

@@ -28,10 +28,10 @@ public final class Codec {
     private final int version;
     private ByteBuffer buffer;
 
-    private Codec(ByteBuffer buffer, boolean reading) {
+    private Codec(ByteBuffer buffer, boolean reading, int writtenVersion) {
         this.buffer = buffer.order(ByteOrder.LITTLE_ENDIAN);
         this.reading = reading;
-        this.version = readOrWriteField(FORMAT_VERSION);
+        this.version = readOrWriteField(writtenVersion);
         if (version < OLDEST_FORMAT_VERSION || version > FORMAT_VERSION) {
             throw new InvalidInputException("market state has format version " + version
                     + ", but this release reads versions " + OLDEST_FORMAT_VERSION + " to " + FORMAT_VERSION);
@@ -39,18 +39,23 @@ public final class Codec {
     }
 
     public static Codec createWriter() {
-        return new Codec(ByteBuffer.allocate(256), false);
+        return createWriter(FORMAT_VERSION);
+    }
+
+    /** Returns a writer of an earlier {@code formatVersion}, for state whose classes can write it. */
+    public static Codec createWriter(int formatVersion) {
+        return new Codec(ByteBuffer.allocate(256), false, formatVersion);
     }
 
     public static Codec createReader(ByteBuffer bytes) {
-        return new Codec(bytes.duplicate(), true);
+        return new Codec(bytes.duplicate(), true, 0);
     }
 
     public boolean isReading() {
         return reading;
     }
 
-    /** Returns whether the bytes have the fields that {@code formatVersion} added. A writer's have all. */
+    /** Returns whether the bytes have the fields that {@code formatVersion} added. */
     public boolean hasFieldsOf(int formatVersion) {
         return version >= formatVersion;
     }
@@ -64,7 +69,7 @@ public final class Codec {
     public ByteBuffer drain() {
         ByteBuffer written = buffer.duplicate().flip();
         buffer.clear();
-        readOrWriteField(FORMAT_VERSION);
+        readOrWriteField(version);
         return written;
     }
 

@@ -28,6 +28,7 @@ import org.gridmarket.core.network.BaseLoad;
 import org.gridmarket.core.network.FileRow;
 import org.gridmarket.core.pricing.SlotSupply;
 import org.gridmarket.core.pricing.Tranche;
+import org.gridmarket.core.state.Codec;
 import org.gridmarket.core.view.MarketDetail;
 import org.gridmarket.files.DurableFiles;
 import org.gridmarket.protocol.control.ControlGrpc;
@@ -212,6 +213,11 @@ class UpgradeTest {
             awaitCondition()
                     .ignoreExceptions()
                     .until(() -> maintenance.readState().getFormatVersion() == storedFormatVersion);
+            TestClusters.revokeToken(client, "north");
+            assertThat(Codec.createReader(maintenance.readState().getChangeLog().asReadOnlyByteBuffer())
+                            .getVersion())
+                    .as("format of the change log, which release 0.3.0 reads up to version 4")
+                    .isEqualTo(4);
         }
 
         assertThat(readEntries(mixed)).isEqualTo(entries);
