@@ -33,7 +33,7 @@ final class Replica<C> implements ReplicatedLog<C> {
     Replica(ReplicaConfig<C> config, Consumer<Replica<?>> closeListener) {
         this.config = config;
         this.closeListener = closeListener;
-        this.run = new ReplicaRun<>(config, null, /* isDiskCurrent= */ false);
+        this.run = new ReplicaRun<>(config, null, /* isDiskCurrent= */ false, null);
     }
 
     void start() {
@@ -69,7 +69,7 @@ final class Replica<C> implements ReplicatedLog<C> {
 
     private synchronized boolean prepareNextRun() {
         if (!isClosed()) {
-            run = new ReplicaRun<>(config, run.getDamage(), run.isDiskCurrent());
+            run = new ReplicaRun<>(config, run.getDamage(), run.isDiskCurrent(), run.getDurableState());
         }
         return !isClosed();
     }

@@ -33,7 +33,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * One run of a replica: it loads the storage, probes the peers, and runs Raft until a failure or a close. Every run
- * passes the rejoin gate, because a failed write can lose data just as a replaced disk does.
+ * passes the rejoin gate, because a failed write can lose data just as a replaced disk does. A majority's reports suffice only
+ * if the disk still has all that the process's previous run knew to be durable.
  */
 final class ReplicaRun<C> {
     private static final Logger LOG = LoggerFactory.getLogger(ReplicaRun.class);
@@ -58,6 +59,13 @@ final class ReplicaRun<C> {
         }
     }
 
+    /** The term and the last entry that a replica has stored, and so may have promised to a peer. */
+    record DurableState(long term, LogPosition lastPosition) {
+        boolean isKeptBy(ReplicaStorage loaded) {
+            return loaded.getTerm() >= term && loaded.getLastPosition().isAtLeast(lastPosition);
+        }
+    }
+
     private final ReplicaConfig<C> config;
     private final String nodeId;
     private final CompletableFuture<Throwable> termination = new CompletableFuture<>();
@@ -68,6 +76,11 @@ final class ReplicaRun<C> {
     /** Whether the disk is known not to be an old copy: a forced recovery has just written it, or this process has rejoined with it. */
     private boolean isDiskCurrent;
 
+    private final @Nullable DurableState previousState;
+
+    /** Whether the storage is known to have every vote and entry that this replica has promised. */
+    private boolean hasKeptPromises;
+
     private volatile @Nullable ReplicaStorage storage;
     private volatile @Nullable RaftNode<C> node;
     private volatile @Nullable ReplicaContext raftContext;
@@ -77,7 +90,12 @@ final class ReplicaRun<C> {
     private volatile String archiveProblem = "";
     private volatile String waitingFor = "its log to load";
 
-    ReplicaRun(ReplicaConfig<C> config, @Nullable Damage damage, boolean isDiskCurrent) {
+    ReplicaRun(
+            ReplicaConfig<C> config,
+            @Nullable Damage damage,
+            boolean isDiskCurrent,
+            @Nullable DurableState previousState) {
+        this.previousState = previousState;
         this.config = config;
         this.nodeId = config.transport().getNodeId();
         this.damage = damage;
@@ -129,6 +147,19 @@ final class ReplicaRun<C> {
         return new Damage(cause, loaded == null ? LogPosition.EMPTY : loaded.getLastPosition());
     }
 
+    /** After {@link #execute}, returns null unless the replica has rejoined in this process and lost nothing since. */
+    @Nullable
+    DurableState getDurableState() {
+        ReplicaStorage loaded = storage;
+        if (getDamage() != null) {
+            return null;
+        }
+        if (loaded == null) {
+            return previousState;
+        }
+        return hasKeptPromises ? new DurableState(loaded.getTerm(), loaded.getLastPosition()) : null;
+    }
+
     boolean isDiskCurrent() {
         return isDiskCurrent;
     }
@@ -142,7 +173,8 @@ final class ReplicaRun<C> {
     private void loadStorage() throws IOException {
         try {
             if (damage == null) {
-                openStorage();
+                ReplicaStorage opened = openStorage();
+                hasKeptPromises = previousState != null && previousState.isKeptBy(opened);
             }
         } catch (CorruptDataException e) {
             LOG.error("The replica of group {} is damaged: {}", config.groupId(), e.getMessage());
@@ -220,7 +252,7 @@ final class ReplicaRun<C> {
                     config.groupId(),
                     reports.listMissingMembers());
         }
-        return isOverridden || reports.isSufficient();
+        return isOverridden || reports.isSufficient() || (hasKeptPromises && reports.hasQuorum());
     }
 
     private List<String> listHintedPeers() {
@@ -240,6 +272,7 @@ final class ReplicaRun<C> {
                 || isAbandoned(prepared.getLastPosition(), target)
                 || isOutdatedSoleMember(prepared, target)) {
             LOG.warn("Quarantining the data in {}; the replica recovers from its peers", config.directory());
+            hasKeptPromises = false;
             closeStorage();
             ReplicaStorage.quarantineData(config.directory());
             damage = null;
@@ -290,6 +323,7 @@ final class ReplicaRun<C> {
             node = raftNode;
             monitorCatchUp(raftNode, gate, members);
             isDiskCurrent = gate.isOpen();
+            hasKeptPromises |= isDiskCurrent;
             startArchiver(prepared);
             superviseUntilTermination(raftNode, prepared);
         } catch (IOException | RuntimeException | Error e) {

@@ -77,6 +77,14 @@ public final class PeerLogStates {
                         .getRejoined());
     }
 
+    /** Returns whether the reports suffice for a member that has forgotten nothing, and so needs no witness. */
+    public boolean hasQuorum() {
+        return listMembers().contains(nodeId)
+                && !isLoneSurvivor()
+                && !lacksRecoveredLog()
+                && Memberships.isQuorum(getNewestMembership(), reports::containsKey);
+    }
+
     /** Returns whether a member has seen a forced recovery that no reported log contains, so that the known membership may be obsolete. */
     private boolean lacksRecoveredLog() {
         RejoinTarget target = computeTarget();

@@ -36,7 +36,8 @@
  *   <tr><th>Fault <th>Result <th>Operator action
  *   <tr><td>Torn or damaged last batch <td>Truncated at start, and fetched again from the leader <td>None
  *   <tr><td>Failed write or fsync, full disk, exception in the state machine <td>The replica stops without
- *       acknowledging ({@code FAILED}) and restarts through the gate, after 0.25 to 8 s <td>Remove the cause
+ *       acknowledging ({@code FAILED}) and restarts through the gate, after 0.25 to 8 s.
+ *       A majority's reports suffice if the disk still has the term and entries that were durable <td>Remove the cause
  *   <tr><td>Any other checksum failure, a missing file, or {@code reportCorruption} <td>Once both peers have reported,
  *       and one has a log as complete, the data moves to {@code quarantine/} and the replica recovers from the leader.
  *       <td>Delete {@code quarantine/} after inspection
