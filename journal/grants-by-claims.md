@@ -117,5 +117,5 @@ Each has an expected failure, in `QueueDelayTest` or `MixedSimulationTest`.
 | 2,210,281, 2,608,238 | A substation and its parent divide freed headroom at once. Silver books the substation's remainder while the parent recalls that much for another subtree, and gold's minimum no longer fits | The substation would have to wait for its parent after every cancel |
 | 2,406,618 | A gold minimum needs its feeder's offset and a grant, and silver books the offset first | The feeder cannot tell this from seed 2,214,472, in which no grant comes |
 | 2,609,954 | The parent leaves a gold claim of 160 W unmet, probably by the deadband of 200 W, and silver books the rest | No fix was tried |
-| 2,600,348 | A buy waits beside its feeder's offset, in a slot whose lowest capacity is 0 | Not traced |
+| 2,600,348 | A buy waits beside its feeder's offset, in a slot whose lowest capacity is 0 | [Fixed](bugs/bug-offset-below-a-limit-inside-a-slot.md) |
 | 1,053,472 | Silver leaves room for another minimum power, and claims it. A later fill makes that room too small, which wakes no queue before the gate | A pass over the queue for each fill in such a row costs scans in the main job |

@@ -45,7 +45,7 @@ public final class Summary {
     /** The lowest rent point without netting between feeders. With this allowance, no market in the subtree needs a pledge. */
     public static final int GROSS_POINT = REQUIRED + 1;
 
-    /** The flow, at most 0, to which the subtree can curtail inside its opposite allowances, without cutting an opposite fill. */
+    /** The flow, at most 0, to which the subtree can curtail with the opposite headroom that it can expect, without cutting an opposite fill. */
     public static final int LOWEST_FLOOR = GROSS_POINT + 1;
 
     /** The least allowance above the floor that the first of these can use: releases, gold's claim, silver's, the other {@link #BOOKABLE} demand, and the rest. It is 0 without a queue. */
@@ -125,7 +125,10 @@ public final class Summary {
         /** For that slot and the next, the {@linkplain Allocator#getPresentImportWatts import} that meters expect of the subtree's fills. */
         public static final int PRESENT_IMPORT_WATTS = PRESENT_EPOCH_SLOT + 1;
 
-        public static final int LENGTH = PRESENT_IMPORT_WATTS + 2;
+        /** The largest minimum power of the subtree's orders with fills, by which a curtailment can exceed its target. */
+        public static final int MAX_MINIMUM_WATTS = PRESENT_IMPORT_WATTS + 2;
+
+        public static final int LENGTH = MAX_MINIMUM_WATTS + 1;
 
         private Header() {}
 

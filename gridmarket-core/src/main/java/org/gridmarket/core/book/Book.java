@@ -4,6 +4,7 @@ import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
 import org.gridmarket.core.allowance.AllowanceState;
+import org.gridmarket.core.allowance.Summary;
 import org.gridmarket.core.config.MemoryPressure;
 import org.gridmarket.core.order.DeviceTable;
 import org.gridmarket.core.order.OrderStatus;
@@ -47,6 +48,7 @@ final class Book {
     final UnconfirmedSales unconfirmedSales = new UnconfirmedSales(this);
     final RatingChanges ratingChanges = new RatingChanges(this);
     final PartSlotLimits partSlotLimits = new PartSlotLimits(this);
+    final LowestFloors lowestFloors = new LowestFloors(this);
     final FillCloser fillCloser = new FillCloser(this);
     final PartSlotFlow partSlotFlow = new PartSlotFlow(this);
     final EventCauses causes;
@@ -66,6 +68,9 @@ final class Book {
 
     final ScanTimer curveTimer;
     final ScanTimer queueTimer;
+
+    /** The {@link Summary.Header#MAX_MINIMUM_WATTS}. It falls only in a review. */
+    int maxMinimumWatts;
 
     /** Null unless a home or a device has many orders. */
     private @Nullable BookingCache cache;
@@ -226,6 +231,15 @@ final class Book {
         }
     }
 
+    void reviewMinimumPowers() {
+        maxMinimumWatts = 0;
+        for (int order = 0; order < orders.getRowCount(); order++) {
+            if (orders.isLive(order) && orders.getFilledWh(order) > 0) {
+                maxMinimumWatts = Math.max(maxMinimumWatts, orders.getMinWatts(order));
+            }
+        }
+    }
+
     boolean hasReportedQueue(int row) {
         int slot = Horizon.toSlot(row);
         return queueChanges[Horizon.toDirection(row).getIndex()].hasQueue(slot, slot + 1);
@@ -239,12 +253,19 @@ final class Book {
     }
 
     long computeLowestFloor(int row) {
-        return positions.computeLowestFloor(row, allowanceState.getTradingLimit(Horizon.toOppositeRow(row)));
+        return lowestFloors.computeFloor(row);
     }
 
     long getCurtailmentLimit(int row) {
         return allowanceState.getCurtailmentLimit(
                 row, allowanceState.mustCurtailBelowZero(row) ? computeLowestFloor(row) : 0);
+    }
+
+    /** Returns the position up to which a curtailment of opposite fills may raise {@code row}. It must not make another curtailment due. */
+    long getUnwindLimit(int row) {
+        boolean isEmpty = positions.isEmpty(row);
+        long limit = allowanceState.getUnwindLimit(row, isEmpty);
+        return isEmpty ? limit : Math.min(limit, getCurtailmentLimit(row));
     }
 
     void markRowChanged(int row) {
@@ -259,6 +280,7 @@ final class Book {
     void closeSlot() {
         fillCloser.closeSlot();
         partSlotFlow.closeSlot();
+        lowestFloors.closeSlot();
         Bits.shiftDown(changedRows, Horizon.ROWS_PER_SLOT);
         Bits.shiftDown(urgentRows, Horizon.ROWS_PER_SLOT);
         for (QueueChanges changes : queueChanges) {
@@ -303,6 +325,10 @@ final class Book {
         queueTimer.readOrWriteFields(codec);
         for (QueueChanges changes : queueChanges) {
             changes.readOrWriteFields(codec);
+        }
+        if (codec.hasFieldsOf(5)) {
+            lowestFloors.readOrWriteFields(codec);
+            maxMinimumWatts = codec.readOrWriteField(maxMinimumWatts);
         }
     }
 

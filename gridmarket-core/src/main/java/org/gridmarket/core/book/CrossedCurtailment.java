@@ -2,7 +2,10 @@ package org.gridmarket.core.book;
 
 import java.util.BitSet;
 import java.util.function.IntPredicate;
+import java.util.function.LongUnaryOperator;
 import org.gridmarket.core.InputBounds;
+import org.gridmarket.core.IntegerMath;
+import org.gridmarket.core.order.FillKind;
 import org.gridmarket.core.order.Schedule;
 import org.gridmarket.core.time.Horizon;
 
@@ -20,6 +23,7 @@ final class CrossedCurtailment {
 
     private final Book book;
     private final Curtailer curtailer;
+    private final ScheduleUpdater scheduleUpdater;
     private final Schedule schedule;
     private final RankedOrders holders;
     private final BitSet crossedSlots = new BitSet();
@@ -28,17 +32,27 @@ final class CrossedCurtailment {
     /** By row of relying fills, the forced power in the opposite row. */
     private final long[] forcedWatts;
 
-    /** By row of relying fills, the power that it must lose. */
+    /** By row of relying fills, the power that any of them must lose for the limit of the whole slot. */
     private final long[] excessWatts;
 
+    /** Likewise, what its whole-slot fills must lose for every limit, since a part-slot fill may lie outside the period that binds. */
+    private final long[] reliefExcessWatts;
+
     /** @param remainderWatts the power of the remainders by row */
-    CrossedCurtailment(Book book, Curtailer curtailer, CurtailmentLimits limits, long[] remainderWatts) {
+    CrossedCurtailment(
+            Book book,
+            ScheduleUpdater scheduleUpdater,
+            Curtailer curtailer,
+            CurtailmentLimits limits,
+            long[] remainderWatts) {
         this.book = book;
+        this.scheduleUpdater = scheduleUpdater;
         this.curtailer = curtailer;
         schedule = book.scratch.schedule;
         holders = book.scratch.rankedOrders;
         forcedWatts = new long[remainderWatts.length];
         excessWatts = new long[remainderWatts.length];
+        reliefExcessWatts = new long[remainderWatts.length];
         for (int row = book.horizon.getFirstTradingRow(); row < remainderWatts.length; row++) {
             if (!crossedSlots.get(Horizon.toSlot(row))) {
                 planRow(row, limits, remainderWatts[row]);
@@ -55,24 +69,23 @@ final class CrossedCurtailment {
         }
         emptiedRows.set(row, limits.mustEmpty(row));
         long watts = emptiedRows.get(row) ? reliefWatts : remainderWatts;
-        long limitWatts = emptiedRows.get(row)
-                ? Math.max(0, limits.getReliefLimitWatts(oppositeRow))
-                : Math.min(
-                        book.allowanceState.getCapacity().getWatts(oppositeRow),
-                        limits.getReliefLimitWatts(oppositeRow));
-        long flowWatts = countsPartSlotFills(oppositeRow)
-                ? book.positions.getWatts(oppositeRow)
-                : oppositeReliefWatts - reliefWatts;
-        if (watts > 0 && flowWatts + watts > limitWatts) {
+        LongUnaryOperator boundLimit = limitWatts -> emptiedRows.get(row)
+                ? Math.max(0, limitWatts)
+                : Math.min(book.allowanceState.getCapacity().getWatts(oppositeRow), limitWatts);
+        long slotWatts = book.positions.getWatts(oppositeRow)
+                + watts
+                - boundLimit.applyAsLong(limits.getLimitWatts(oppositeRow));
+        long periodWatts = oppositeReliefWatts
+                - reliefWatts
+                + watts
+                - boundLimit.applyAsLong(limits.getReliefLimitWatts(oppositeRow));
+        if (watts > 0 && Math.max(slotWatts, periodWatts) > 0) {
             crossedSlots.set(Horizon.toSlot(row));
             forcedWatts[oppositeRow] = Math.min(watts, MAX_STEP_WATTS);
-            excessWatts[oppositeRow] = flowWatts + watts - limitWatts;
+            // Any more is the row's own excess, of which a lower level may take more than can be crossed.
+            excessWatts[oppositeRow] = Math.min(slotWatts, forcedWatts[oppositeRow]);
+            reliefExcessWatts[oppositeRow] = periodWatts;
         }
-    }
-
-    /** Below a limit inside the slot, a part-slot fill may lie outside the period that binds. */
-    private boolean countsPartSlotFills(int row) {
-        return book.partSlotLimits.getLimits(row).isEmpty();
     }
 
     boolean isEmpty() {
@@ -86,38 +99,51 @@ final class CrossedCurtailment {
                 order -> book.orders.isLive(order)
                         && hasFill(order, fill -> crossedSlots.get(Horizon.toSlot(curtailer.getRow(order, fill)))));
         book.scratch.curtailmentBudget.consume(book.orders.getRowCount() / RANKED_ORDERS_PER_UNIT);
-        long[] cutWatts = curtailFills(measureRelyingWatts(maxUnits), true, maxUnits);
+        long[] cutWatts = curtailFills(selectRelyingFills(maxUnits), true, maxUnits);
         curtailFills(cutWatts, false, Long.MAX_VALUE);
     }
 
-    /** Returns by row the whole-slot power among the lowest fills that cover the excess. The part-slot ones need no crossing. */
-    private long[] measureRelyingWatts(long maxUnits) {
+    /** Selects the lowest fills that cover the excess. It curtails the part-slot ones at once, and returns the others' power by row. */
+    private long[] selectRelyingFills(long maxUnits) {
         long[] watts = new long[excessWatts.length];
         long units = 0;
         for (int index = holders.size() - 1; index >= 0 && units < maxUnits; index--) {
             int order = holders.get(index);
-            book.readSchedule(order);
-            boolean isCut = false;
-            for (int fill = schedule.size() - 1, previousRow = -1; fill >= 0; fill--) {
+            boolean isCut = hasFill(
+                    order, fill -> !schedule.givesRelief(fill) && excessWatts[curtailer.getRow(order, fill)] > 0);
+            if (isCut) {
+                curtailer.curtailOrder(order, fill -> curtailPartSlotFill(order, fill));
+                book.readSchedule(order);
+            }
+            for (int fill = 0; fill < schedule.size(); fill++) {
                 int row = curtailer.getRow(order, fill);
-                int slot = Horizon.toSlot(row);
                 if (schedule.givesRelief(fill)) {
-                    long cutWatts = Math.min(
-                            schedule.getWatts(fill), Math.min(excessWatts[row], forcedWatts[row] - watts[row]));
+                    long cutWatts = IntegerMath.clamp(
+                            Math.max(excessWatts[row], reliefExcessWatts[row]),
+                            0,
+                            Math.min(schedule.getWatts(fill), forcedWatts[row] - watts[row]));
                     watts[row] += cutWatts;
                     excessWatts[row] -= cutWatts;
+                    reliefExcessWatts[row] -= cutWatts;
                     isCut |= cutWatts > 0;
-                } else if (row != previousRow && excessWatts[row] > 0 && countsPartSlotFills(row)) {
-                    excessWatts[row] -= Math.min(
-                            excessWatts[row],
-                            schedule.getPartSlotPeakWatts(
-                                    book.horizon.getStartSecond(slot), book.horizon.getEndSecond(slot)));
                 }
-                previousRow = row;
             }
             units += isCut ? Curtailer.countUnits(schedule) : 0;
         }
         return watts;
+    }
+
+    /** Only the highest of an order's part-slot fills counts in the position. */
+    private int curtailPartSlotFill(int order, int fill) {
+        int row = curtailer.getRow(order, fill);
+        if (schedule.givesRelief(fill) || excessWatts[row] <= 0) {
+            return 0;
+        }
+        int oldPeakWatts = scheduleUpdater.getPartSlotWatts(Horizon.toSlot(row));
+        int cutWatts = scheduleUpdater.reduce(
+                order, fill, excessWatts[row] - oldPeakWatts + schedule.getWatts(fill), FillKind.CURTAILMENT);
+        excessWatts[row] -= oldPeakWatts - scheduleUpdater.getPartSlotWatts(Horizon.toSlot(row));
+        return cutWatts;
     }
 
     /** Curtails whole-slot fills up to the power that {@code oppositeWatts} has in their opposite row, and returns the cuts by row. */

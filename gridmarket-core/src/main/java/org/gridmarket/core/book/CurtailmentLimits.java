@@ -1,5 +1,7 @@
 package org.gridmarket.core.book;
 
+import java.util.List;
+import org.gridmarket.core.allowance.PartSlotLimit;
 import org.gridmarket.core.allowance.RecoveryPhase;
 import org.gridmarket.core.time.Horizon;
 
@@ -21,12 +23,26 @@ final class CurtailmentLimits {
 
     /** Returns the excess in {@code [startSecond, endSecond)} at {@code positionWatts}, with {@code addedWatts} more flow. */
     long getExcessWatts(int row, long startSecond, long endSecond, long positionWatts, long addedWatts) {
-        long excessWatts = positionWatts + addedWatts - getLimitWatts(row);
         return Math.max(
-                excessWatts <= 0 ? 0 : Math.min(excessWatts, book.positions.sumSoldWatts(row)),
+                getSlotExcessWatts(row, positionWatts + addedWatts),
                 arePartSlotLimitsDue()
                         ? book.partSlotLimits.getExcessWatts(row, startSecond, endSecond, addedWatts)
                         : 0);
+    }
+
+    /** Returns the excess at {@code positionWatts} over the limit that applies to the whole slot. */
+    long getSlotExcessWatts(int row, long positionWatts) {
+        long excessWatts = positionWatts - getLimitWatts(row);
+        return excessWatts <= 0 ? 0 : Math.min(excessWatts, book.positions.sumSoldWatts(row));
+    }
+
+    /** Returns the limits inside the slot whose excess is above {@code slotExcessWatts}, with {@code addedWatts} more flow. */
+    List<PartSlotLimit> listExceededPeriods(int row, long slotExcessWatts, long addedWatts) {
+        return book.partSlotLimits.getLimits(row).stream()
+                .filter(limit ->
+                        book.partSlotLimits.getExcessWatts(row, limit.startSecond(), limit.endSecond(), addedWatts)
+                                > slotExcessWatts)
+                .toList();
     }
 
     /** Measures the limits inside the slot, so it needs no running curtailment. */
@@ -63,7 +79,8 @@ final class CurtailmentLimits {
                 && book.allowanceState.getRecoveryPhase() != RecoveryPhase.SYNCHRONIZING;
     }
 
-    private long getLimitWatts(int row) {
+    /** Returns the limit that applies to the whole slot. */
+    long getLimitWatts(int row) {
         return book.allowanceState.mustCurtailAll(row)
                 ? -UNREACHABLE_WATTS
                 : Math.min(book.getCurtailmentLimit(row), UNREACHABLE_WATTS / 2);

@@ -104,6 +104,7 @@ final class CurtailmentPass {
             stepUnits = curtailer.getCurtailedUnits();
             CrossedCurtailment step = new CrossedCurtailment(
                     book,
+                    scheduleUpdater,
                     curtailer,
                     limits,
                     curtailer.hasRemainder() ? curtailer.sumRemainderWatts() : new long[waitingLevels.length]);
@@ -141,7 +142,9 @@ final class CurtailmentPass {
                 return 0;
             }
         }
-        int cutWatts = scheduleUpdater.reduce(order, fill, excessWatts, FillKind.CURTAILMENT);
+        int cutWatts = isRemainder
+                ? scheduleUpdater.reduce(order, fill, excessWatts, FillKind.CURTAILMENT)
+                : reduceFill(order, fill, excessWatts, 0);
         int keptWatts = heldWatts - cutWatts;
         isRemainder |= cutWatts > 0 && orders.isBelowMinimum(order, keptWatts);
         long missingWatts = isRemainder ? keptWatts : Math.min(keptWatts, excessWatts - cutWatts);
@@ -154,6 +157,16 @@ final class CurtailmentPass {
             }
         }
         return cutWatts;
+    }
+
+    /** Curtails {@code excessWatts}, which has {@code addedWatts} more flow, from the periods that have it. Returns the power that it took. */
+    private int reduceFill(int order, int fill, long excessWatts, long addedWatts) {
+        int row = curtailer.getRow(order, fill);
+        long slotWatts = limits.getSlotExcessWatts(row, getPositionWatts(row, fill) + addedWatts);
+        return excessWatts <= slotWatts
+                ? scheduleUpdater.reduce(order, fill, excessWatts, FillKind.CURTAILMENT)
+                : new PeriodCurtailment(book, scheduleUpdater, order, fill)
+                        .curtail(limits.listExceededPeriods(row, slotWatts, addedWatts), excessWatts, slotWatts);
     }
 
     private void deferCut(int row, long watts, boolean givesRelief) {
@@ -177,17 +190,19 @@ final class CurtailmentPass {
         if (rows.isEmpty()) {
             return false;
         }
-        FillWatts relyingWatts = (order, fill) -> {
+        FillWatts awaitedWatts = (order, fill) -> {
             int row = curtailer.getRow(order, fill);
-            long awaitedWatts =
-                    rows.get(row) && !schedule.givesRelief(fill) ? getAwaitedWatts(Horizon.toOppositeRow(row)) : 0;
-            return awaitedWatts > 0 ? getPartSlotExcessWatts(row, fill, awaitedWatts) : 0;
+            return rows.get(row) && !schedule.givesRelief(fill) ? getAwaitedWatts(Horizon.toOppositeRow(row)) : 0;
+        };
+        FillWatts relyingWatts = (order, fill) -> {
+            long watts = awaitedWatts.computeWatts(order, fill);
+            return watts > 0 ? getExcessWatts(order, fill, watts) : 0;
         };
         long oldUnits = curtailer.getCurtailedUnits();
         curtailOrders(
                 relyingWatts,
-                (order, fill) -> scheduleUpdater.reduce(
-                        order, fill, relyingWatts.computeWatts(order, fill), FillKind.CURTAILMENT));
+                (order, fill) -> reduceFill(
+                        order, fill, relyingWatts.computeWatts(order, fill), awaitedWatts.computeWatts(order, fill)));
         return curtailer.getCurtailedUnits() > oldUnits;
     }
 
@@ -201,7 +216,8 @@ final class CurtailmentPass {
         for (int index = holders.size() - 1; index >= 0 && !isInterrupted; index--) {
             int order = holders.get(index);
             if (holdsExcess(order, excessWatts) && tryContinue()) {
-                curtailer.curtailOrder(order, fill -> curtailFill.computeWatts(order, fill));
+                curtailer.curtailOrder(
+                        order, fill -> isTradable(order, fill) ? curtailFill.computeWatts(order, fill) : 0);
             }
         }
     }
@@ -209,32 +225,34 @@ final class CurtailmentPass {
     private boolean holdsExcess(int order, FillWatts excessWatts) {
         orders.loadSchedule(order, schedule);
         for (int fill = 0; fill < schedule.size(); fill++) {
-            if (curtailer.getRow(order, fill) >= horizon.getFirstTradingRow()
-                    && excessWatts.computeWatts(order, fill) > 0) {
+            if (isTradable(order, fill) && excessWatts.computeWatts(order, fill) > 0) {
                 return true;
             }
         }
         return false;
     }
 
-    private long getExcessWatts(int order, int fill) {
-        int row = curtailer.getRow(order, fill);
-        if (row < horizon.getFirstTradingRow()) {
-            return 0;
-        }
-        if (curtailer.isRemainder(order, fill)) {
-            return schedule.getWatts(fill);
-        }
-        return schedule.givesRelief(fill) ? limits.getExcessWatts(row) : getPartSlotExcessWatts(row, fill, 0);
+    private boolean isTradable(int order, int fill) {
+        return curtailer.getRow(order, fill) >= horizon.getFirstTradingRow();
     }
 
-    /** Only the highest of an order's part-slot fills counts in the position. */
-    private long getPartSlotExcessWatts(int row, int fill, long addedWatts) {
-        int slot = Horizon.toSlot(row);
-        long positionWatts = (long) book.positions.getWatts(row)
-                - schedule.getPartSlotPeakWatts(horizon.getStartSecond(slot), horizon.getEndSecond(slot))
-                + schedule.getWatts(fill);
+    private long getExcessWatts(int order, int fill) {
+        return curtailer.isRemainder(order, fill) ? schedule.getWatts(fill) : getExcessWatts(order, fill, 0);
+    }
+
+    private long getExcessWatts(int order, int fill, long addedWatts) {
+        int row = curtailer.getRow(order, fill);
         long startSecond = Math.max(schedule.getStart(fill), horizon.getTradingSecond());
-        return limits.getExcessWatts(row, startSecond, schedule.getEnd(fill), positionWatts, addedWatts);
+        return limits.getExcessWatts(row, startSecond, schedule.getEnd(fill), getPositionWatts(row, fill), addedWatts);
+    }
+
+    /** Returns the position that a cut of the fill lowers. Only the highest of an order's part-slot fills counts in that of the row. */
+    private long getPositionWatts(int row, int fill) {
+        int slot = Horizon.toSlot(row);
+        return schedule.givesRelief(fill)
+                ? book.positions.getWatts(row)
+                : (long) book.positions.getWatts(row)
+                        - schedule.getPartSlotPeakWatts(horizon.getStartSecond(slot), horizon.getEndSecond(slot))
+                        + schedule.getWatts(fill);
     }
 }

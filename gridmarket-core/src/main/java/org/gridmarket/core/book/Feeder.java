@@ -200,6 +200,7 @@ public final class Feeder implements Allocator {
             queueTimer.request(
                     book.allowanceState.isAncestorBinding(row) ? ScanPriority.ELEVATED : ScanPriority.PROMPT);
         }
+        book.lowestFloors.recordDenials(row);
         curtailer.checkRow(row);
         int oppositeRow = Horizon.toOppositeRow(row);
         if (!book.positions.isEmpty(row) && !book.positions.isEmpty(oppositeRow)) {
@@ -228,6 +229,7 @@ public final class Feeder implements Allocator {
             book.markRowChanged(row);
         }
         queueServer.reviewAdvanceShares();
+        book.reviewMinimumPowers();
         for (int slot = 0; slot < horizon.getSlotCount(); slot++) {
             book.availability.refresh(slot);
         }
@@ -296,6 +298,7 @@ public final class Feeder implements Allocator {
         }
         book.urgentRows.clear();
         book.supply.report();
+        book.allowanceState.getLink().setOutgoingHeader(Summary.Header.MAX_MINIMUM_WATTS, book.maxMinimumWatts);
         if (canBuildCurves()) {
             buildCurves();
         }

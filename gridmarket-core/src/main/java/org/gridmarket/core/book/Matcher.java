@@ -484,6 +484,9 @@ final class Matcher {
         }
         long capacityWatts = book.partSlotLimits.getCapacityWatts(row, start, end);
         long headroom = capacityWatts - book.positions.getFloor(row) + getSharedWatts(segment);
+        if (headroom < unusedWatts) {
+            book.availability.watchHeadroom(row);
+        }
         return (int) Math.min(unusedWatts, Math.max(0, headroom));
     }
 

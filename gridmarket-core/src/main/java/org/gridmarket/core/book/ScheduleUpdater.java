@@ -124,6 +124,24 @@ final class ScheduleUpdater {
         }
     }
 
+    /** Adds {@code watts} that the open transaction has curtailed to a part-slot fill, at the price of {@code paidAmount} for {@code paidWh}. */
+    void refill(int order, int slot, long startSecond, int seconds, int watts, long paidAmount, int paidWh) {
+        if (schedule.isFull() || Units.computeEnergyWh(watts, seconds) > orders.getUnfilledWh(order)) {
+            return;
+        }
+        int fill = schedule.findOrInsert(startSecond, seconds, false);
+        int newWatts = schedule.getWatts(fill) + watts;
+        int energyWh = computeChangeWh(fill, newWatts);
+        if (energyWh > orders.getUnfilledWh(order)) {
+            // Rounding has added 1 Wh to an existing fill.
+            return;
+        }
+        long amount = IntegerMath.scale(paidAmount, energyWh, paidWh);
+        long value = postTrade(order, slot, energyWh, amount, amount, false, 0);
+        recordUniformCost(order, fill, energyWh, amount);
+        updateFill(order, slot, fill, newWatts, FillKind.FILL, amount, amount - value, amount);
+    }
+
     /**
      * Lowers a fill by up to {@code watts}, and returns by how much. This is a reverse trade: it stops where the flow
      * that relies on the fill's relief would exceed the headroom.
@@ -218,9 +236,7 @@ final class ScheduleUpdater {
         int row = Horizon.toRow(
                 horizon.getSlot(schedule.getStart(fill)),
                 orders.getDirection(order).getOpposite());
-        long limit = kind == FillKind.CURTAILMENT
-                ? book.allowanceState.getUnwindLimit(row, book.positions.isEmpty(row))
-                : book.allowanceState.getTradingLimit(row);
+        long limit = kind == FillKind.CURTAILMENT ? book.getUnwindLimit(row) : book.allowanceState.getTradingLimit(row);
         long partSlotWatts = kind == FillKind.CURTAILMENT
                 ? book.partSlotLimits.getUnwindWatts(row)
                 : book.partSlotLimits.getCapacityWatts(row) - book.positions.getWatts(row);
@@ -447,6 +463,9 @@ final class ScheduleUpdater {
         book.excludeFromCache(order);
         orders.storeSchedule(order, schedule);
         book.fillCloser.trackFills(schedule);
+        if (schedule.size() > 0) {
+            book.maxMinimumWatts = Math.max(book.maxMinimumWatts, orders.getMinWatts(order));
+        }
         boolean queued = orders.getUnfilledWh(order) > 0
                 && !orders.isCancelled(order)
                 && !book.devices.isSuspended(orders.getDevice(order));

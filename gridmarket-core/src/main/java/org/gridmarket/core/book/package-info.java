@@ -12,11 +12,11 @@
  *       flight. On several shards, a limit order gets its shard's share of the rest of a tranche after each supply
  *       round, down to 1 Wh.
  *   <li>A pending release precedes every queued order. Opposite orders and releases on one feeder execute together.
- *   <li>A fill that is offset on its own feeder is curtailed at its level as far as that feeder holds opposite
+ *   <li>A fill that is offset on its own feeder is curtailed at its level as far as that feeder can get opposite
  *       headroom. While a lower level's curtailment waits for headroom, a part-slot fill is curtailed in its place
  *       only if a limit or an unreachable market withholds that headroom.
- *   <li>A feeder's own limit curtails only the fills that overlap it, and what they lose outside its period is booked
- *       again.
+ *   <li>A feeder's own limit curtails only the fills that overlap it, and they keep their power and price outside its
+ *       period.
  * </ul>
  */
 package org.gridmarket.core.book;

@@ -224,6 +224,10 @@ final class Child {
         return getSummary(row, Summary.FLOOR) > getAllowance(row);
     }
 
+    long getMaxMinimumWatts() {
+        return link.getIncomingHeader(Summary.Header.MAX_MINIMUM_WATTS);
+    }
+
     /** Returns whether a reachable child's floor lacks a grant that no mandatory target has denied. */
     boolean awaitsGrant(int row) {
         return link.isFresh() && getGrantableFloor(row) > getAllowance(row);

@@ -1,7 +1,10 @@
 package org.gridmarket.core.clearing;
 
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.Arrays;
+import java.util.stream.IntStream;
 import org.gridmarket.core.Apportionment;
+import org.gridmarket.core.Hashing;
 import org.gridmarket.core.allowance.Summary;
 import org.gridmarket.core.time.Horizon;
 
@@ -15,19 +18,22 @@ import org.gridmarket.core.time.Horizon;
 final class CurtailmentPlanner {
     private final Child[] children;
     private final long[] targets;
+    private final long[] lowerBounds;
     private final long[] upperBounds;
 
     CurtailmentPlanner(Child[] children) {
         this.children = children;
         targets = new long[children.length];
+        lowerBounds = new long[children.length];
         upperBounds = new long[children.length];
     }
 
     /** Returns mandatory targets that cut the floors to {@code limit}: first requests above zero, then bronze, silver and gold. */
-    long[] planTargets(int row, long limit) {
+    long[] planTargets(int row, long rowId, long limit) {
         Arrays.setAll(upperBounds, index -> children[index].getSummary(row, Summary.FLOOR));
         Arrays.setAll(targets, index -> getOwedFloor(children[index], row));
         // A request above zero must not count on a cut that is still to come, because that cut may wait for it.
+        boolean cutsFills = children.length > 0 && Apportionment.sum(targets) > limit;
         for (int cutLevelCount = 1;
                 cutLevelCount <= Summary.SERVICE_LEVEL_COUNT
                         && Arrays.stream(targets).sum() > limit;
@@ -37,8 +43,42 @@ final class CurtailmentPlanner {
                 targets[index] = computeCurtailedFloor(children[index], row, cutLevelCount);
             }
         }
+        System.arraycopy(targets, 0, lowerBounds, 0, targets.length);
         Apportionment.interpolate(targets, upperBounds, limit);
+        if (cutsFills) {
+            roundCuts(Math.floorMod(Hashing.combine(0, rowId), children.length));
+        }
         return targets;
+    }
+
+    /**
+     * A fill goes whole below its minimum power, so small cuts in many children would each take a whole one. This rounds each child's cut
+     * down to a multiple of its largest minimum power, and passes the rest on. What is left goes where that power is least.
+     */
+    private void roundCuts(int firstIndex) {
+        int[] indexes = IntStream.range(0, children.length)
+                .map(index -> (firstIndex + index) % children.length)
+                .toArray();
+        long carriedWatts = 0;
+        for (int index : indexes) {
+            long watts = carriedWatts + upperBounds[index] - targets[index];
+            long maxWatts = upperBounds[index] - lowerBounds[index];
+            long cutWatts =
+                    watts >= maxWatts ? maxWatts : watts - watts % Math.max(1, children[index].getMaxMinimumWatts());
+            targets[index] = upperBounds[index] - cutWatts;
+            carriedWatts = watts - cutWatts;
+        }
+        if (carriedWatts > 0) {
+            IntArrays.stableSort(
+                    indexes,
+                    (left, right) ->
+                            Long.compare(children[left].getMaxMinimumWatts(), children[right].getMaxMinimumWatts()));
+            for (int index : indexes) {
+                long cutWatts = Math.min(carriedWatts, targets[index] - lowerBounds[index]);
+                targets[index] -= cutWatts;
+                carriedWatts -= cutWatts;
+            }
+        }
     }
 
     /** Returns the floor without a request above zero. */

@@ -90,7 +90,7 @@ final class SignalWriter {
                 : allowanceState.getBudget(row);
         boolean ranked = horizon.isRanked(Horizon.toSlot(row));
         long[] targets = curtailing
-                ? curtailmentPlanner.planTargets(row, curtailmentLimit)
+                ? curtailmentPlanner.planTargets(row, horizon.toRowId(row), curtailmentLimit)
                 : planner.planTargets(row, sum, budget, ranked);
         if (!curtailing && !ranked) {
             planner.applyDeadband(row, sum, budget, horizon.getRules().get(Parameter.DEADBAND_PERMILLE));

@@ -92,6 +92,11 @@ final class SummaryWriter {
     }
 
     void writeHeader() {
+        long maxMinimumWatts = 0;
+        for (Child child : children) {
+            maxMinimumWatts = Math.max(maxMinimumWatts, child.getMaxMinimumWatts());
+        }
+        allowanceState.getLink().setOutgoingHeader(Summary.Header.MAX_MINIMUM_WATTS, maxMinimumWatts);
         long[] totals = new long[Summary.Header.HAS_UNREPORTED_FLOW];
         totals[Summary.Header.FINAL_SECOND] = horizon.getStartSecond(0);
         long runningWatts = 0;

@@ -79,7 +79,7 @@ class PartSlotLimitTest {
 
         setLimits(20, 30, 5000, 20_000);
 
-        assertThat(listFlows()).containsExactly(11_000L, 11_000L, 5000L, 5000L, 5000L, 5000L);
+        assertThat(listFlows()).containsExactly(14_000L, 14_000L, 8000L, 8000L, 5000L, 5000L);
     }
 
     @ParameterizedTest

@@ -75,7 +75,10 @@ final class CurtailmentChecker {
                 .mapToLong(change -> Math.max(0, -direction.getSign() * change.watts()))
                 .sum();
         long feederWatts = new SlotFlows(ledger, slot, direction, nowMillis).sumWatts(feeder, false) + removedWatts;
-        return feederWatts >= feeder.computeLowestCapacityWatts(slot, direction)
+        // The ledger has no capacity for the earlier forecast, or for the other parent of a switch.
+        return ledger.getRoot().hasPendingForecast()
+                || feeder.path.stream().anyMatch(node -> node.isInSwitch)
+                || feederWatts >= feeder.computeLowestCapacityWatts(slot, direction)
                 || feeder.path.stream()
                         .skip(1)
                         .anyMatch(node -> sumPeakWatts(node, slot, direction)

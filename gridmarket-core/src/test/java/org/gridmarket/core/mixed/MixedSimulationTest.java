@@ -19,6 +19,9 @@ import org.junit.jupiter.api.Test;
 class MixedSimulationTest {
     private static final int DEFAULT_SEED_COUNT = 200;
 
+    private static final Set<Feature> TIGHT_FEATURES =
+            Set.of(Feature.SELLS, Feature.PART_SLOTS, Feature.DERATINGS, Feature.MINIMUM_POWERS, Feature.OVERLOADS);
+
     private static SeedReport report;
 
     @BeforeAll
@@ -197,7 +200,6 @@ class MixedSimulationTest {
     }
 
     @Test
-    @ExpectedFailure("a buy waits although its feeder's sells offset it")
     void buyBooksTheOffsetBelowALimitInsideItsSlot() {
         assertAllChecksHold(2_600_348);
     }
@@ -215,6 +217,24 @@ class MixedSimulationTest {
     @Test
     void curtailmentDoesNotAwaitAPledgeThatATargetBelowZeroKeeps() {
         assertAllChecksHold(1508);
+    }
+
+    @Test
+    void deniedGrantEndsTheCutBelowZero() {
+        assertAllChecksHold(
+                Set.of(Feature.SELLS, Feature.PART_SLOTS, Feature.DERATINGS, Feature.MINIMUM_POWERS), 5_101_769);
+    }
+
+    @Test
+    void curtailmentOfOneSideKeepsTheOrderOfTheOther() {
+        assertAllChecksHold(TIGHT_FEATURES, 5_100_954, 5_101_388, 5_104_359, 5_105_468, 5_204_831);
+    }
+
+    @Test
+    @ExpectedFailure(
+            "gold is crossed for a limit inside the slot before silver's part-slot fill there, which must go too")
+    void partSlotFillGoesBeforeAHigherLevelIsCrossedForALimitInsideTheSlot() {
+        assertAllChecksHold(TIGHT_FEATURES, 5_104_495);
     }
 
     private static void assertAllChecksHold(long... seeds) {

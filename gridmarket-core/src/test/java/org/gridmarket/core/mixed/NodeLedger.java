@@ -195,6 +195,12 @@ final class NodeLedger {
         return versions.size() > 1;
     }
 
+    /** Returns whether the subtree has a pending forecast, so that the capacity still allows for the earlier one. */
+    boolean hasPendingForecast() {
+        return versions.stream().anyMatch(version -> !version.settings.baseWatts.equals(getSettings().baseWatts))
+                || children.stream().anyMatch(NodeLedger::hasPendingForecast);
+    }
+
     /** Returns the capacity under the latest settings. */
     long computeCapacityWatts(long millis, Direction direction) {
         return computeCapacityWatts(
