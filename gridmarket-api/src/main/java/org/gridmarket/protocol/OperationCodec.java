@@ -83,6 +83,7 @@ public final class OperationCodec {
             message.setAbandonSwitch(OperationProto.AbandonSwitch.getDefaultInstance());
         } else if (operation instanceof Operation.ReportMeasurement measurement) {
             message.getReportMeasurementBuilder()
+                    .setIsUnconfirmed(measurement.isUnconfirmed())
                     .setTimeMillis(measurement.timeMillis())
                     .setWatts(measurement.watts());
         } else if (operation instanceof Operation.SetMargin margin) {
@@ -147,7 +148,8 @@ public final class OperationCodec {
                 new Operation.ReportMeasurement(
                         marketId,
                         message.getReportMeasurement().getTimeMillis(),
-                        message.getReportMeasurement().getWatts());
+                        message.getReportMeasurement().getWatts(),
+                        message.getReportMeasurement().getIsUnconfirmed());
             case KIND_NOT_SET -> throw new InvalidInputException("operation kind is missing or unknown");
         };
     }

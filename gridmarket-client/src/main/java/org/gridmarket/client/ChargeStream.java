@@ -11,6 +11,7 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
+import java.util.function.LongFunction;
 import org.gridmarket.core.InvalidInputException;
 import org.gridmarket.core.order.DeviceEvent;
 import org.gridmarket.protocol.DecodedEvent;
@@ -57,7 +58,7 @@ public final class ChargeStream {
     /** Holds the word and the account of a device's last event, which the next one nearly always shares. */
     private static final class DeviceEntry {
         final String deviceId;
-        final String prefixInvoiceId;
+        final LongFunction<String> prefixInvoiceIds;
         long wordKey;
         long word;
 
@@ -66,9 +67,9 @@ public final class ChargeStream {
 
         int accountIndex;
 
-        DeviceEntry(long index, String deviceId, String prefixInvoiceId) {
+        DeviceEntry(long index, String deviceId, LongFunction<String> prefixInvoiceIds) {
             this.deviceId = deviceId;
-            this.prefixInvoiceId = prefixInvoiceId;
+            this.prefixInvoiceIds = prefixInvoiceIds;
             wordKey = index << WORD_INDEX_BITS;
         }
     }
@@ -188,7 +189,7 @@ public final class ChargeStream {
     private DeviceEntry getDevice(String deviceId) {
         DeviceEntry device = devicesById.get(deviceId);
         if (device == null) {
-            device = new DeviceEntry(devicesById.size(), deviceId, owners.findPrefixInvoiceId(deviceId));
+            device = new DeviceEntry(devicesById.size(), deviceId, owners.findPrefixInvoiceIds(deviceId));
             devicesById.put(deviceId, device);
         }
         return device;
@@ -220,7 +221,9 @@ public final class ChargeStream {
     }
 
     private void addCharges(DeviceEvent event, DeviceEntry device, List<Charge> charges) {
-        String invoiceId = event.getAggregatorId().isEmpty() ? device.prefixInvoiceId : event.getAggregatorId();
+        String invoiceId = event.getAggregatorId().isEmpty()
+                ? device.prefixInvoiceIds.apply(event.getTimeMillis())
+                : event.getAggregatorId();
         for (int index = 0; index < event.getChangeCount(); index++) {
             long startMillis = event.getChangeStartMillis(index);
             if (startMillis >= period.getFromMillis() && startMillis < period.getToMillis()) {

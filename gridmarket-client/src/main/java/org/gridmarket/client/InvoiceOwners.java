@@ -1,29 +1,50 @@
 package org.gridmarket.client;
 
+import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.LongFunction;
+import java.util.stream.LongStream;
 import org.gridmarket.core.network.Device;
 import org.gridmarket.protocol.access.DeviceScope;
 import org.gridmarket.protocol.v1.ListInvoiceOwnersResponse;
+import org.gridmarket.protocol.v1.ListInvoiceOwnersResponse.PrefixToken;
 
 /**
- * Names the one invoice of each charge: the device's aggregator id, or else the names of all prefix tokens that cover it now,
- * joined by {@code +}, or else {@link #UNASSIGNED}. An aggregator's own charges are all on one invoice.
+ * Names the one invoice of each charge: the device's aggregator id, or else the names of all prefix tokens that covered it at the
+ * event's time, joined by {@code +}. Without one, it is the token that covered it last, whose orders can still fill, or else {@link
+ * #UNASSIGNED}. An aggregator's own charges are all on one invoice. It is not thread-safe.
  */
 public final class InvoiceOwners {
     public static final String UNASSIGNED = "(unassigned)";
 
     private final String ownInvoiceId;
-    private final Map<String, DeviceScope> scopesByTokenName = new LinkedHashMap<>();
-    private final Map<List<String>, String> invoiceIdsByTokenNames = new HashMap<>();
+    private final List<Owner> owners = new ArrayList<>();
+    private final Map<List<Owner>, LongFunction<String>> timelinesByOwners = new HashMap<>();
+    private final Set<String> ambiguousInvoiceIds = new HashSet<>();
 
-    InvoiceOwners(ListInvoiceOwnersResponse owners) {
-        ownInvoiceId = owners.getOwnInvoiceId();
-        owners.getPrefixTokensList()
-                .forEach(token -> scopesByTokenName.put(
-                        token.getName(), new DeviceScope(token.getDeviceIdPrefixesList(), Device.NO_AGGREGATOR)));
+    private record Owner(String name, DeviceScope scope, long startMillis, long endMillis) {}
+
+    private record Invoice(String id, boolean hasSingleOwner) {}
+
+    InvoiceOwners(ListInvoiceOwnersResponse response) {
+        ownInvoiceId = response.getOwnInvoiceId();
+        response.getPrefixTokensList().forEach(this::addOwner);
+        response.getRevokedPrefixTokensList().forEach(this::addOwner);
+    }
+
+    private void addOwner(PrefixToken token) {
+        owners.add(new Owner(
+                token.getName(),
+                new DeviceScope(token.getDeviceIdPrefixesList(), Device.NO_AGGREGATOR),
+                token.getStartMillis(),
+                token.hasEndMillis() ? token.getEndMillis() : Long.MAX_VALUE));
     }
 
     /** Returns whether the token reads every device's charges, and not only an aggregator's. */
@@ -31,23 +52,46 @@ public final class InvoiceOwners {
         return ownInvoiceId.isEmpty();
     }
 
-    /** Returns the invoice of {@code deviceId} while it has no aggregator id. It tests every token, and is not thread-safe. */
-    public String findPrefixInvoiceId(String deviceId) {
-        if (!coversAllDevices()) {
-            return ownInvoiceId;
-        }
-        List<String> tokenNames = scopesByTokenName.entrySet().stream()
-                .filter(token -> token.getValue().contains(deviceId, Device.NO_AGGREGATOR))
-                .map(Map.Entry::getKey)
-                .toList();
-        return invoiceIdsByTokenNames.computeIfAbsent(
-                tokenNames, names -> names.isEmpty() ? UNASSIGNED : String.join("+", names));
+    /** Returns the invoice of {@code deviceId} by market time, while it has no aggregator id. It tests every token. */
+    public LongFunction<String> findPrefixInvoiceIds(String deviceId) {
+        return timelinesByOwners.computeIfAbsent(
+                owners.stream()
+                        .filter(owner -> owner.scope().contains(deviceId, Device.NO_AGGREGATOR))
+                        .toList(),
+                this::createTimeline);
     }
 
-    /** Returns whether {@link #findPrefixInvoiceId} has returned {@code invoiceId} for a device that no token or several cover. */
+    /** Returns whether a result of {@link #findPrefixInvoiceIds} has returned {@code invoiceId} for no token, or for several. */
     public boolean lacksSingleOwner(String invoiceId) {
-        return invoiceIdsByTokenNames.entrySet().stream()
-                .anyMatch(
-                        entry -> entry.getKey().size() != 1 && entry.getValue().equals(invoiceId));
+        return ambiguousInvoiceIds.contains(invoiceId);
+    }
+
+    private LongFunction<String> createTimeline(List<Owner> deviceOwners) {
+        if (!coversAllDevices()) {
+            return millis -> ownInvoiceId;
+        }
+        NavigableMap<Long, Invoice> invoicesByStart =
+                new TreeMap<>(Map.of(Long.MIN_VALUE, new Invoice(UNASSIGNED, false)));
+        deviceOwners.stream()
+                .flatMapToLong(owner -> LongStream.of(owner.startMillis(), owner.endMillis()))
+                .forEach(millis -> {
+                    List<String> names = deviceOwners.stream()
+                            .filter(owner -> owner.startMillis() <= millis && millis < owner.endMillis())
+                            .map(Owner::name)
+                            .distinct()
+                            .sorted()
+                            .toList();
+                    if (!names.isEmpty()) {
+                        invoicesByStart.put(millis, new Invoice(String.join("+", names), names.size() == 1));
+                    }
+                });
+        return millis -> {
+            Invoice invoice =
+                    Objects.requireNonNull(invoicesByStart.floorEntry(millis)).getValue();
+            if (!invoice.hasSingleOwner()) {
+                ambiguousInvoiceIds.add(invoice.id());
+            }
+            return invoice.id();
+        };
     }
 }

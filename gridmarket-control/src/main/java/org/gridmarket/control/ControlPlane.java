@@ -119,6 +119,10 @@ public final class ControlPlane implements AutoCloseable {
         return cache.getView();
     }
 
+    PrefixTokenTimes createPrefixTokenTimes() {
+        return new PrefixTokenTimes(shardHost.getClock(), getView().getClock().speed());
+    }
+
     public ControlProposer createProposer() {
         return new ControlProposer(cache, peers);
     }

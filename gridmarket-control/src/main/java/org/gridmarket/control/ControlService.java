@@ -211,8 +211,9 @@ public final class ControlService extends ControlGrpc.ControlImplBase implements
                     version);
             OperatorChanges.Execution execution = changes.commitWithoutAnnouncement(
                     ControlWrite.of(scope),
-                    view -> ControlChanges.createToken(
-                            view, Tokens.createToken(scope, secrets.apply(view.getVersion() + 1))));
+                    view -> control.createPrefixTokenTimes()
+                            .stampCreation(ControlChanges.createToken(
+                                    view, Tokens.createToken(scope, secrets.apply(view.getVersion() + 1)))));
             proposer.announceVersion(execution.view()).join();
             return CreateTokenResponse.newBuilder()
                     .setSecret(secrets.apply(execution.version()))
@@ -225,8 +226,9 @@ public final class ControlService extends ControlGrpc.ControlImplBase implements
         String name = request.getName();
         runOperatorCall(observer, markets -> {
             ControlView revoked = changes.commitWithoutAnnouncement(ControlWrite.of(request), view -> {
-                        Statuses.requireFound(view.findToken(name), "token '" + name + "'");
-                        return ControlChanges.revokeToken(view, name);
+                        Token token = Statuses.requireFound(view.findToken(name), "token '" + name + "'");
+                        return control.createPrefixTokenTimes()
+                                .stampRevocation(ControlChanges.revokeToken(view, name), token);
                     })
                     .view();
             return toResponse(revoked).toBuilder()

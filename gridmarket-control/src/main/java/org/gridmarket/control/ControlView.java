@@ -35,6 +35,7 @@ public final class ControlView {
 
     private static final int FIRST_CHANGE_LOG_FORMAT_VERSION = 4;
 
+    private static final int MAX_REVOKED_PREFIX_TOKENS = 10_000;
     private static final int DEFAULT_REPLACEMENT_DELAY_SECONDS = 30;
 
     private final ControlState state;
@@ -86,6 +87,10 @@ public final class ControlView {
         }
         if (change.getRecoveredMembershipVersion() > 0 || MembershipChanges.changesNodes(change)) {
             next.setRecoveredMembershipVersion(change.getRecoveredMembershipVersion());
+        }
+        next.addAllRevokedPrefixTokens(change.getRevokedPrefixTokensList());
+        while (next.getRevokedPrefixTokensCount() > MAX_REVOKED_PREFIX_TOKENS) {
+            next.removeRevokedPrefixTokens(0);
         }
         next.setResumeCount(Math.max(state.getResumeCount(), change.getResumeCount()));
         return new ControlView(next.setVersion(getVersion() + 1)

@@ -79,6 +79,7 @@ final class UpgradeGate {
                 .clearShards()
                 .clearTokens()
                 .clearRemovedTokenNames()
+                .clearRevokedPrefixTokens()
                 .clearReplacementDelay()
                 .clearChangeLogEntry()
                 .clearResumeCount()

@@ -30,6 +30,7 @@ public final class MarketChange {
 
     private final Operation.OnMarket operation;
     private final ChangeHeader header;
+    private final ShardQueries queries;
     private final SettingQueries settings;
     private final ChangeRecord.Action action;
     private final ChangeKind kind;
@@ -40,10 +41,11 @@ public final class MarketChange {
             ChangeRecord.Action action,
             ByteString bytes,
             ChangeHeader header,
-            SettingQueries settings) {
+            ShardQueries queries) {
+        this.queries = queries;
+        settings = queries.getSettings(operation.marketId());
         this.operation = applyHeader(operation, header, settings);
         this.header = header;
-        this.settings = settings;
         this.action = action;
         kind = getKind(action);
         long callId = ChangeHeaders.computeCallId(header.getCaller(), header.getIdempotencyKey());
@@ -100,7 +102,7 @@ public final class MarketChange {
             Operation operation, ByteString bytes, ChangeHeader header, ShardQueries queries) {
         ChangeRecord.Action action = findAction(operation);
         return action != null && operation instanceof Operation.OnMarket onMarket
-                ? new MarketChange(onMarket, action, bytes, header, queries.getSettings(onMarket.marketId()))
+                ? new MarketChange(onMarket, action, bytes, header, queries)
                 : null;
     }
 
@@ -206,13 +208,11 @@ public final class MarketChange {
     }
 
     private Optional<String> findAggregatorDenial() {
-        return settings.findForeignDevice(operation, header.getRequiredOwner())
-                .map(deviceId -> "does not cover device '" + deviceId + "'")
+        return OwnerRights.findDenial(queries, operation, header.getRequiredOwner())
                 .or(() -> operation instanceof Operation.EnrolDevices enrolment
                         ? settings.findRestrictedDevice(enrolment)
-                                .map(
-                                        deviceId -> "cannot restore device '" + deviceId
-                                                + "': an operator removed it or lowered its rating, so an operator must enrol it")
+                                .map(deviceId -> "cannot restore device '" + deviceId
+                                        + "': an operator removed or derated it, so an operator must enrol it")
                         : Optional.empty());
     }
 

@@ -493,8 +493,16 @@ public sealed interface Operation {
         }
     }
 
-    /** Reports the total flow through a node at a market time. Negative is export. The market keeps the latest one. */
-    record ReportMeasurement(String marketId, long timeMillis, long watts) implements OnMarket {
+    /**
+     * Reports the total flow through a node at a market time. Negative is export. The market keeps the latest one.
+     *
+     * @param isUnconfirmed whether the caller's token may have been revoked, so that the measurement may only raise a reduction
+     */
+    record ReportMeasurement(String marketId, long timeMillis, long watts, boolean isUnconfirmed) implements OnMarket {
+        public ReportMeasurement(String marketId, long timeMillis, long watts) {
+            this(marketId, timeMillis, watts, false);
+        }
+
         public ReportMeasurement {
             InputBounds.checkTime("time", timeMillis);
             InputBounds.checkPower("power", watts, -InputBounds.MAX_NODE_WATTS, InputBounds.MAX_NODE_WATTS);

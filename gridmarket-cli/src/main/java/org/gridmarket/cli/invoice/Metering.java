@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.LongFunction;
 import org.gridmarket.client.InvoiceOwners;
 import org.gridmarket.client.RoutingTable;
 import org.gridmarket.core.InputBounds;
@@ -39,7 +40,7 @@ final class Metering {
             Ownership ownership,
             EnrolmentHistory history,
             long highestRatingWatts,
-            String prefixInvoiceId,
+            LongFunction<String> prefixInvoiceIds,
             String rootId) {}
 
     Metering(
@@ -60,7 +61,7 @@ final class Metering {
                             detail.ownership(),
                             detail.enrolmentHistory(),
                             highestRatingWatts,
-                            owners.findPrefixInvoiceId(deviceId),
+                            owners.findPrefixInvoiceIds(deviceId),
                             rootId));
         }
     }
@@ -91,7 +92,9 @@ final class Metering {
                 slots.addEntry(
                         period.toSlotIndex(startMillis),
                         SlotFiles.Kind.READING,
-                        accounts.getIndex(device.deviceId(), ownerId.isEmpty() ? device.prefixInvoiceId() : ownerId),
+                        accounts.getIndex(
+                                device.deviceId(),
+                                ownerId.isEmpty() ? device.prefixInvoiceIds().apply(startMillis) : ownerId),
                         readEnergyWh(row, device),
                         row.getRowNumber());
                 readingCount++;

@@ -101,6 +101,10 @@ public final class FlowMeter {
             return reductionWatts != oldReductionWatts;
         }
 
+        boolean isRaisedBy(long measuredWatts, long fromSecond) {
+            return measuredWatts - expectedWatts.findMaximum(fromSecond) - explainedWatts > reductionWatts;
+        }
+
         boolean updateReduction(long measuredWatts, long fromSecond, long deadbandWatts) {
             previousDeviationWatts = deviationWatts;
             lowestDeviationWatts = measuredWatts - expectedWatts.findMaximum(fromSecond);
@@ -204,7 +208,8 @@ public final class FlowMeter {
     }
 
     /** Keeps the latest measurement, and returns whether a reduction has changed. One that arrives stale changes none. */
-    public boolean acceptMeasurement(long newTimeMillis, long newImportWatts, long nowMillis, long deadbandPermille) {
+    public boolean acceptMeasurement(
+            long newTimeMillis, long newImportWatts, boolean onlyRaises, long nowMillis, long deadbandPermille) {
         if (newTimeMillis < timeMillis || (newTimeMillis == timeMillis && newImportWatts == importWatts)) {
             return false;
         }
@@ -213,14 +218,17 @@ public final class FlowMeter {
         if (MeasuredFlow.isStale(timeMillis, nowMillis)) {
             return false;
         }
-        deviationMillis = timeMillis;
         long fromSecond = Math.min(timeMillis, nowMillis) / 1000 - WINDOW_SECONDS;
         long deadbandWatts = Math.abs(importWatts) * deadbandPermille / IntegerMath.PERMILLE;
         boolean changed = false;
         for (Direction direction : Direction.BOTH) {
-            changed |= states[direction.getIndex()].discardRevisions(nowMillis);
-            changed |= states[direction.getIndex()].updateReduction(
-                    direction.getSign() * importWatts, fromSecond, deadbandWatts);
+            DirectionState state = states[direction.getIndex()];
+            long measuredWatts = direction.getSign() * importWatts;
+            if (!onlyRaises || state.isRaisedBy(measuredWatts, fromSecond)) {
+                deviationMillis = timeMillis;
+                changed |= !onlyRaises && state.discardRevisions(nowMillis);
+                changed |= state.updateReduction(measuredWatts, fromSecond, deadbandWatts);
+            }
         }
         return changed;
     }

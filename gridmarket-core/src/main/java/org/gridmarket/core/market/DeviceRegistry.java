@@ -63,9 +63,13 @@ final class DeviceRegistry {
         for (Device device : newDevices.size() < devices.size() ? devices : List.<Device>of()) {
             int row = findRow(market, device.id());
             if (feeder.getDevices().isRemoved(row)) {
+                // Only an operator can restore a restricted device.
+                if (feeder.getDevices().isRestricted(row)) {
+                    markIfDerated(feeder, row, device);
+                }
                 feeder.getDeviceChanges().changeDevice(row, device);
                 feeder.getEnrolment().setRemoved(row, false);
-                feeder.getDevices().setRestricted(row, false);
+                feeder.getDevices().setRemovedByOperator(row, false);
             }
         }
         feeder.getEnrolment().relinkDevices();
@@ -74,12 +78,16 @@ final class DeviceRegistry {
     void changeDevice(Market market, Operation.ChangeDevice change) {
         int row = findRow(market, change.deviceId());
         Feeder feeder = requireFeeder(market);
-        Device previous = feeder.getDeviceChanges().getRequestedAttributes(row);
-        Device next = change.applyTo(previous);
-        if (next.hasLowerRatingThan(previous)) {
-            feeder.getDevices().setRestricted(row, true);
-        }
+        Device next = change.applyTo(feeder.getDeviceChanges().getRequestedAttributes(row));
+        markIfDerated(feeder, row, next);
         feeder.getDeviceChanges().changeDevice(row, next);
+    }
+
+    private static void markIfDerated(Feeder feeder, int row, Device next) {
+        Device previous = feeder.getDeviceChanges().getRequestedAttributes(row);
+        if (next.hasLowerRatingThan(previous) || next.minPowerWatts() > previous.minPowerWatts()) {
+            feeder.getDevices().markDerated(row);
+        }
     }
 
     /** Includes the removed devices. */
@@ -123,7 +131,7 @@ final class DeviceRegistry {
                 .toArray()) {
             feeder.getEnrolment().setRemoved(row, true);
             if (!removal.isByOwner()) {
-                feeder.getDevices().setRestricted(row, true);
+                feeder.getDevices().setRemovedByOperator(row, true);
             }
         }
     }

@@ -11,6 +11,9 @@ import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.gridmarket.core.Hashing;
 import org.gridmarket.core.book.Feeder;
 import org.gridmarket.core.order.DeviceTable;
@@ -49,13 +52,28 @@ final class HomeIndex {
 
     /** Returns the ids of the feeders on which each of {@code homeIds} is active. It omits a home that has none. */
     SortedMap<String, SortedSet<String>> findActiveFeederIds(Collection<String> homeIds) {
+        return findFeederIds(homeIds, feeder -> getDevices(feeder).listActiveHomeIds());
+    }
+
+    /** As {@link #findActiveFeederIds}, counting only the devices whose owner is not {@code aggregatorId}. */
+    SortedMap<String, SortedSet<String>> findForeignFeederIds(Collection<String> homeIds, String aggregatorId) {
+        return findFeederIds(homeIds, feeder -> {
+            DeviceTable devices = getDevices(feeder);
+            return IntStream.range(0, devices.getDeviceCount())
+                    .filter(device -> !devices.isRemoved(device)
+                            && !devices.getAggregatorId(device).equals(aggregatorId))
+                    .mapToObj(device -> devices.getHomeId(devices.getHome(device)))
+                    .collect(Collectors.toSet());
+        });
+    }
+
+    private SortedMap<String, SortedSet<String>> findFeederIds(
+            Collection<String> homeIds, Function<Market, Set<String>> homeIdLister) {
         SortedMap<String, SortedSet<String>> feederIdsByHomeId = new TreeMap<>();
         Map<Market, Set<String>> activeIdsByFeeder = new HashMap<>();
         for (String homeId : homeIds) {
             for (Market feeder : feedersByHash.getOrDefault(Hashing.hashText(homeId), List.of())) {
-                if (activeIdsByFeeder
-                        .computeIfAbsent(feeder, unused -> getDevices(feeder).listActiveHomeIds())
-                        .contains(homeId)) {
+                if (activeIdsByFeeder.computeIfAbsent(feeder, homeIdLister).contains(homeId)) {
                     feederIdsByHomeId
                             .computeIfAbsent(homeId, unused -> new TreeSet<>())
                             .add(feeder.getNode().id());

@@ -336,7 +336,7 @@ final class Market {
     }
 
     /** A measurement that changes no capacity leaves the market asleep. */
-    void acceptMeasurement(long timeMillis, long watts) {
+    void acceptMeasurement(long timeMillis, long watts, boolean onlyRaises) {
         long nowMillis = context.clock.getMarketMillis();
         Operation.Publication.checkNotFuture("measurement time", timeMillis, nowMillis);
         saveForSnapshot();
@@ -346,7 +346,11 @@ final class Market {
                         .getCapacity()
                         .getMeter()
                         .acceptMeasurement(
-                                timeMillis, watts, nowMillis, context.rules.get(Parameter.DEADBAND_PERMILLE))) {
+                                timeMillis,
+                                watts,
+                                onlyRaises,
+                                nowMillis,
+                                context.rules.get(Parameter.DEADBAND_PERMILLE))) {
             applyMeasuredExcess();
         }
     }

@@ -35,7 +35,8 @@ final class OperationHandler {
         if (operation instanceof Operation.Configure configure) {
             configure(configure.parameters());
         } else if (operation instanceof Operation.ReportMeasurement measurement) {
-            markets.get(measurement.marketId()).acceptMeasurement(measurement.timeMillis(), measurement.watts());
+            markets.get(measurement.marketId())
+                    .acceptMeasurement(measurement.timeMillis(), measurement.watts(), measurement.isUnconfirmed());
         } else if (operation instanceof Operation.AddMarket addMarket) {
             addMarket(addMarket);
         } else {

@@ -88,6 +88,12 @@ public final class ShardQueries {
         return markets.getHomeIndex().findActiveFeederIds(homeIds);
     }
 
+    /** As {@link #findHomeFeederIds}, counting only the devices whose owner is not {@code aggregatorId}. */
+    public SortedMap<String, SortedSet<String>> findForeignHomeFeederIds(
+            Collection<String> homeIds, String aggregatorId) {
+        return markets.getHomeIndex().findForeignFeederIds(homeIds, aggregatorId);
+    }
+
     public long estimateMemoryBytes() {
         return Arrays.stream(markets.listParentsFirst())
                 .mapToLong(market -> MemoryModel.estimateBytes(getParameters(), market))

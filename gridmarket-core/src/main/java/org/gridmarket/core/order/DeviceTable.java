@@ -17,11 +17,15 @@ import org.gridmarket.core.state.TextColumn;
 public final class DeviceTable {
     private static final List<DeviceKind> KINDS = List.of(DeviceKind.values());
 
-    /** The kind's ordinal, two flags and the owner's index in {@link #aggregatorIds}, complemented once the device is removed. */
+    /** The kind's ordinal, three flags and the owner's index in {@link #aggregatorIds}, complemented once the device is removed. */
     private static final int STATE = 0;
 
-    private static final int KIND_MASK = 0x3F;
+    private static final int KIND_MASK = 0x1F;
+    private static final int REMOVED_BY_OPERATOR = 0x20;
+
+    /** An operator has narrowed the device's power range. Before format version 5, an operator's removal set it too. */
     private static final int RESTRICTED = 0x40;
+
     private static final int TRANSFERRING = 0x80;
     private static final int OWNER_SHIFT = 8;
 
@@ -182,11 +186,15 @@ public final class DeviceTable {
 
     /** Returns whether an operator has removed the device or lowered a rating since its last enrolment. */
     public boolean isRestricted(int device) {
-        return (getState(device) & RESTRICTED) != 0;
+        return (getState(device) & (RESTRICTED | REMOVED_BY_OPERATOR)) != 0;
     }
 
-    public void setRestricted(int device, boolean restricted) {
-        setStateBits(device, RESTRICTED, restricted ? RESTRICTED : 0);
+    public void markDerated(int device) {
+        setStateBits(device, RESTRICTED, RESTRICTED);
+    }
+
+    public void setRemovedByOperator(int device, boolean isRemoved) {
+        setStateBits(device, REMOVED_BY_OPERATOR, isRemoved ? REMOVED_BY_OPERATOR : 0);
     }
 
     public long getNextCommandSequence(int device) {

@@ -16,6 +16,7 @@ import org.gridmarket.protocol.control.DeviceSearch;
 import org.gridmarket.protocol.v1.ApplyOperationsResponse;
 import org.gridmarket.protocol.v1.OperationProto;
 import org.gridmarket.shard.MarketChange;
+import org.gridmarket.shard.OwnerRights;
 import org.gridmarket.shard.ShardLeader;
 import org.jspecify.annotations.Nullable;
 
@@ -114,11 +115,9 @@ record EnrolmentCheck(ShardLeader leader, Caller caller, List<OperationProto.Ope
 
     private int countNewDevices(ShardQueries queries, Operation.EnrolDevices enrolment) {
         if (!getAggregatorId().isEmpty()) {
-            queries.getSettings(enrolment.marketId())
-                    .findForeignDevice(enrolment, getAggregatorId())
-                    .ifPresent(deviceId -> {
-                        throw caller.createDenial("does not cover device '" + deviceId + "'");
-                    });
+            OwnerRights.findDenial(queries, enrolment, getAggregatorId()).ifPresent(denial -> {
+                throw caller.createDenial(denial);
+            });
         }
         int newCount = queries.checkEnrolment(enrolment).size();
         enrolment.devices().forEach(device -> rejectRemovedDevice(queries, device.id()));
@@ -135,19 +134,25 @@ record EnrolmentCheck(ShardLeader leader, Caller caller, List<OperationProto.Ope
         }
     }
 
-    /** Returns the error for a device or home of {@code operation} that another shard holds. */
+    /** Returns the error for a device or home of {@code operation} that another shard holds. It throws if that is another owner's. */
     Optional<String> findDuplicate(OperationProto.Operation operation, EnrolmentGuard.Locations locations) {
         String feederId = operation.getMarketId();
         // An id on the operation's own feeder is no duplicate: that feeder has moved, which the shard reports.
         for (String deviceId : streamEnrolledIds(operation).toList()) {
             String otherId = locations.feederIdsByDeviceId().getOrDefault(deviceId, feederId);
             if (!otherId.equals(feederId)) {
+                if (locations.foreignDeviceIds().contains(deviceId)) {
+                    throw caller.createDenial(OwnerRights.describeForeignDevice(deviceId));
+                }
                 return Optional.of(Operation.EnrolDevices.describeDuplicate("device", deviceId, otherId));
             }
         }
         for (String homeId : streamHomeIds(operation).toList()) {
             String otherId = locations.feederIdsByHomeId().getOrDefault(homeId, feederId);
             if (!otherId.equals(feederId) && !hasHome(feederId, homeId)) {
+                if (locations.foreignHomeIds().contains(homeId)) {
+                    throw caller.createDenial(OwnerRights.describeForeignHome(homeId));
+                }
                 return Optional.of(Operation.EnrolDevices.describeDuplicate("home", homeId, otherId));
             }
         }

@@ -1,6 +1,7 @@
 package org.gridmarket.server.grpc;
 
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.gridmarket.protocol.control.DeviceSearch;
@@ -11,10 +12,14 @@ public interface EnrolmentGuard {
     /** For a host without a control shard. */
     EnrolmentGuard NONE = (search, isLoad, enrolment) -> enrolment.apply(Locations.NONE);
 
-    /** The feeders of the devices and homes that other shards hold, and how many devices of the aggregator those shards have. */
+    /** The feeders of the devices and homes that other shards hold, which of those have another owner, and how many devices of the aggregator those shards have. */
     record Locations(
-            Map<String, String> feederIdsByDeviceId, Map<String, String> feederIdsByHomeId, long ownedDeviceCount) {
-        public static final Locations NONE = new Locations(Map.of(), Map.of(), 0);
+            Map<String, String> feederIdsByDeviceId,
+            Map<String, String> feederIdsByHomeId,
+            Set<String> foreignDeviceIds,
+            Set<String> foreignHomeIds,
+            long ownedDeviceCount) {
+        public static final Locations NONE = new Locations(Map.of(), Map.of(), Set.of(), Set.of(), 0);
     }
 
     /**

@@ -65,7 +65,7 @@ final class OperationService extends OperationServiceGrpc.OperationServiceImplBa
                     LiftGuard.needsState(request.getOperationsList()) ? admissionExecutor : Runnable::run);
             return CompletableFuture.completedFuture(request.getOperationsList())
                     .thenComposeAsync(operations -> liftGuard.checkOperations(leader, operations), liftExecutor)
-                    .thenCompose(confirmed -> guard.runExclusively(
+                    .thenCompose(checked -> guard.runExclusively(
                             enrolments.createSearch(),
                             request.getIsLoad(),
                             locations -> CompletableFuture.completedFuture(request.getOperationsList())
@@ -73,7 +73,14 @@ final class OperationService extends OperationServiceGrpc.OperationServiceImplBa
                                             operations -> request.getDryRun()
                                                     ? CompletableFuture.completedFuture(enrolments.runDry(locations))
                                                     : applyUpToDuplicate(
-                                                            leader, caller, request, enrolments, locations),
+                                                            leader,
+                                                            caller,
+                                                            request.toBuilder()
+                                                                    .clearOperations()
+                                                                    .addAllOperations(checked)
+                                                                    .build(),
+                                                            enrolments,
+                                                            locations),
                                             executor)));
         });
     }

@@ -6,6 +6,7 @@ import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -115,12 +116,19 @@ final class DeviceReservations implements EnrolmentGuard {
         NodeResponse.Builder response = NodeResponse.newBuilder()
                 .setUnsettled(unsettled || view.handoff().hasMovingMarkets());
         if (!search.getAggregatorId().isEmpty()) {
-            response.setOwnedDeviceCount(view.queries().countDevices(search.getAggregatorId()));
+            response.setOwnedDeviceCount(view.queries().countDevices(search.getAggregatorId()))
+                    .addAllForeignHomeIds(view.queries()
+                            .findForeignHomeFeederIds(search.getHomeIdsList(), search.getAggregatorId())
+                            .keySet());
         }
         for (String deviceId : search.getDeviceIdsList()) {
             DeviceDetail detail = view.queries().findDeviceWithoutOrders(deviceId);
             if (detail != null) {
                 response.putFeederIdsByDeviceId(deviceId, detail.device().feederId());
+                if (!search.getAggregatorId().isEmpty()
+                        && !search.getAggregatorId().equals(detail.device().aggregatorId())) {
+                    response.addForeignDeviceIds(deviceId);
+                }
             }
         }
         view.queries()
@@ -140,6 +148,8 @@ final class DeviceReservations implements EnrolmentGuard {
         Locations locations = new Locations(
                 new HashMap<>(),
                 new HashMap<>(),
+                new HashSet<>(),
+                new HashSet<>(),
                 responses.stream()
                         .mapToLong(response -> response.join().getOwnedDeviceCount())
                         .sum());
@@ -149,6 +159,8 @@ final class DeviceReservations implements EnrolmentGuard {
             }
             locations.feederIdsByDeviceId().putAll(response.join().getFeederIdsByDeviceIdMap());
             locations.feederIdsByHomeId().putAll(response.join().getFeederIdsByHomeIdMap());
+            locations.foreignDeviceIds().addAll(response.join().getForeignDeviceIdsList());
+            locations.foreignHomeIds().addAll(response.join().getForeignHomeIdsList());
         }
         return locations;
     }

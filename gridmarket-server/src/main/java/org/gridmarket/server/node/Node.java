@@ -230,9 +230,7 @@ public final class Node {
         services.add(addComponent(new RebalancingService(cache, control, shards, client))
                 .bindService());
         services.add(new OrderSnapshotService(client).bindService());
-        services.add(new InvoiceOwnerService(
-                        () -> cache.getView().getCallersBySecretHash().values())
-                .bindService());
+        services.add(new InvoiceOwnerService(() -> cache.getView().getState()).bindService());
         GridClient gatewayClient = addComponent(GridClient.create(createClientOptions()
                 .withEventLoop(gatewayLoop)
                 .withMaxPendingCommands(GatewayService.MAX_PENDING_COMMANDS)));

@@ -228,6 +228,13 @@ class TokenReachTest {
                     .asText();
             List<CompletableFuture<HttpResponse<String>>> lifts = List.of(
                     sendRequest(cluster, "DELETE", limitPath + "/" + limitId, "", secret),
+                    sendRequest(
+                            cluster,
+                            "POST",
+                            "/v1/markets/north-1/base-load",
+                            "{\"baseLoad\": [{\"start\": \"2030-01-15T20:00:00Z\", \"loadKw\": 0}]}",
+                            secret),
+                    sendRequest(cluster, "PATCH", "/v1/devices/ev-1", "{\"maxImportKw\": 22}", secret),
                     sendRequest(cluster, "POST", limitPath, "{\"importLimitKw\": 9000, \"aboveRating\": true}", secret),
                     sendRequest(
                             cluster,
@@ -255,6 +262,11 @@ class TokenReachTest {
                             .as(lift.join().body())
                             .isEqualTo(503));
 
+            double reductionKw = measureReduction(cluster, 500, secret);
+            assertThat(reductionKw).isPositive();
+            assertThat(measureReduction(cluster, 0, secret)).isEqualTo(reductionKw);
+            assertThat(measureReduction(cluster, 600, secret)).isGreaterThan(reductionKw);
+
             for (String nodeId : controlNodeIds) {
                 cluster.startNode(nodeId);
             }
@@ -265,6 +277,21 @@ class TokenReachTest {
                     .containsExactlyInAnyOrder(40_000L, 50_000L);
             assertThat(market.marginWatts()).isEqualTo(2000);
         }
+    }
+
+    /** Reports a flow of north-1, and returns the market's import reduction. */
+    private double measureReduction(LocalCluster cluster, int powerKw, String secret) throws IOException {
+        String time = readJson(
+                        sendRequest(cluster, "GET", "/v1/clock", "", secret).join())
+                .get("time")
+                .asText();
+        String body = "{\"measurements\": [{\"marketId\": \"north-1\", \"time\": \"%s\", \"powerKw\": %d}]}"
+                .formatted(time, powerKw);
+        readJson(sendRequest(cluster, "POST", "/v1/measurements", body, secret).join());
+        return readJson(sendRequest(cluster, "GET", "/v1/markets/north-1", "", secret)
+                        .join())
+                .findValue("importReductionKw")
+                .asDouble();
     }
 
     /** Calls node-6. */

@@ -11,6 +11,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
@@ -339,12 +340,14 @@ class AccessApiTest {
         owner.call(
                 403, "POST", "/v1/devices", formatDevices("b1").replace("'kind'", "'aggregatorId': 'other', 'kind'"));
         owner.call(400, "POST", "/v1/devices", formatDevices("b1", "b1"));
-        for (String bad : List.of(
-                formatDevice("b2", "home-2", "north-1"),
-                formatDevice("b2", "home-1", "south-1"),
-                formatDevice("b2", "b2", "north"))) {
+        Map<String, Integer> statusesByDevice = Map.of(
+                formatDevice("b2", "home-2", "north-1"), 403,
+                formatDevice("b2", "home-1", "south-1"), 403,
+                formatDevice("b2", "b3", "north-1"), 400,
+                formatDevice("b2", "b2", "north"), 400);
+        for (String bad : statusesByDevice.keySet()) {
             owner.call(
-                    400,
+                    statusesByDevice.get(bad),
                     "POST",
                     "/v1/devices",
                     "{'devices': [" + formatDevice("b1", "b1", "north-1") + ", " + formatDevice("b3", "b3", "south-1")

@@ -25,6 +25,8 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What aggregators read and enrol while devices change their owners. */
 @Timeout(120)
@@ -48,6 +50,9 @@ class OwnershipApiTest {
             ApiDescription description = new ApiDescription(new String(yaml.readAllBytes(), StandardCharsets.UTF_8));
             api = new ApiCaller(nodeUrl, cluster.getClusterFile().operatorToken(), description);
         }
+        api.post(
+                "/v1/markets",
+                "{'marketId': 'north-2', 'parentId': 'north', 'importLimitKw': 100, 'exportLimitKw': 100}");
     }
 
     @Test
@@ -144,6 +149,60 @@ class OwnershipApiTest {
             assertThat(getOpenAdr(owner, "/events").statusCode()).isIn(200, 503);
         } while (!transfers.isDone());
         transfers.join();
+    }
+
+    @Test
+    void operatorsDeratingOutlastsItsOwnRemovalAndRestore() {
+        ApiCaller owner = createOwner("derated");
+        String path = "/v1/markets/north-1/devices";
+        String device = formatDevice("derated", "derated");
+        owner.post(path, device);
+        api.call(200, "PATCH", "/v1/devices/derated", "{'maxImportKw': 3}");
+        api.call(200, "DELETE", "/v1/devices/derated", "");
+        api.post(path, device.replace("'maxImportKw': 7", "'maxImportKw': 3, 'aggregatorId': 'derated'"));
+
+        owner.call(200, "DELETE", "/v1/devices/derated", "");
+
+        owner.call(403, "POST", path, device);
+    }
+
+    @Test
+    void operatorsHigherMinimumPowerOutlastsTheOwnersRemoval() {
+        ApiCaller owner = createOwner("minimum");
+        owner.post("/v1/markets/north-1/devices", formatDevice("minimum", "minimum"));
+        api.call(200, "PATCH", "/v1/devices/minimum", "{'minPowerKw': 4}");
+
+        owner.call(200, "DELETE", "/v1/devices/minimum", "");
+
+        owner.call(403, "POST", "/v1/markets/north-1/devices", formatDevice("minimum", "minimum"));
+    }
+
+    /** The feeders are the device's own, another of its shard, and one of another shard. */
+    @ParameterizedTest
+    @ValueSource(strings = {"north-1", "north-2", "south-1"})
+    void aggregatorNeitherEntersNorLocatesAnothersHome(String feederId) {
+        String id = "foreign-" + Integer.toHexString(feederId.hashCode());
+        ApiCaller owner = createOwner(id);
+        ApiCaller other = createOwner("not-" + id);
+        owner.post("/v1/markets/north-1/devices", formatDevice(id, id));
+
+        for (String body : List.of(formatDevice(id, "own-" + id), formatDevice("own-" + id, id))) {
+            assertThat(other.call(403, "POST", "/v1/markets/" + feederId + "/devices", body)
+                            .toString())
+                    .doesNotContain("north");
+            assertThat(other.call(
+                                    403,
+                                    "POST",
+                                    "/v1/devices",
+                                    body.replace("'kind'", "'feederId': '" + feederId + "', 'kind'"))
+                            .toString())
+                    .doesNotContain("north");
+        }
+
+        String sharing = formatDevice("shared-" + id, id).replace("'kind'", "'aggregatorId': 'not-" + id + "', 'kind'");
+        api.post("/v1/markets/north-1/devices", sharing);
+        other.call(200, "DELETE", "/v1/devices/shared-" + id, "");
+        other.post("/v1/markets/north-1/devices", sharing);
     }
 
     private static List<String> listResourceNames(ApiCaller caller, String query) throws Exception {
