@@ -4,13 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 import static org.gridmarket.cli.TestCommandLine.runCommand;
 
+import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.stream.Stream;
 import org.awaitility.core.ConditionFactory;
@@ -23,11 +26,13 @@ import org.gridmarket.protocol.control.TokenScope;
 import org.gridmarket.scenario.Scenario;
 import org.gridmarket.server.launcher.ClusterBackup;
 import org.gridmarket.server.launcher.ClusterDirectory;
+import org.gridmarket.server.launcher.ClusterMaintenance;
 import org.gridmarket.server.launcher.ClusterSpecification;
 import org.gridmarket.server.launcher.InProcessCluster;
 import org.gridmarket.server.launcher.LocalCluster;
 import org.gridmarket.server.launcher.LocalClusterOptions;
 import org.gridmarket.server.launcher.LoopbackPorts;
+import org.gridmarket.server.node.NodeBundle;
 import org.gridmarket.shard.clock.ClockDefinition;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -52,10 +57,12 @@ class RecoveryCommandsTest {
     void restoreTradesOnlyAfterItsConfirmation() throws Exception {
         Path original = directory.resolve("original");
         Path restored = directory.resolve("restored");
+        long lostControlVersion;
         try (LocalCluster cluster = InProcessCluster.start(original, 3, SCENARIO, CLOCK)) {
             createTokens(cluster);
             runOn(original, 0, "cluster backup --output-directory " + directory.resolve("backup"));
             sendRestrictions(original);
+            lostControlVersion = readControlVersion(cluster);
         }
 
         new ClusterDirectory(restored)
@@ -68,6 +75,10 @@ class RecoveryCommandsTest {
                                 false),
                         new ClusterBackup(directory.resolve("backup")));
 
+        assertThat(NodeBundle.read(restored.resolve("nodes/node-1"))
+                        .initialState()
+                        .getVersion())
+                .isGreaterThan(lostControlVersion);
         assertTradingAwaitsConfirmation(restored);
         assertThat(runOn(restored, 0, "cluster issue-epoch")).isEqualToIgnoringWhitespace("2");
     }
@@ -147,6 +158,11 @@ class RecoveryCommandsTest {
                     .containsOnlyOnce("retired-feeder")
                     .doesNotContain("leaked");
             assertThat(fetchCallerStatus(cluster, keptSecret)).isEqualTo(401);
+            assertLaterRecoveryIsNotConfirmed(clusterDirectory);
+            assertThat(runOn(clusterDirectory, 0, "cluster confirm-recovery --yes --tokens-only --reason checked"))
+                    .contains("Confirmed 0 markets");
+            assertThat(fetchCallerStatus(cluster, keptSecret)).isEqualTo(200);
+            assertThat(runOn(clusterDirectory, 1, "cluster status")).contains("markets fill nothing until");
             runOn(clusterDirectory, 0, "cluster confirm-recovery --yes --reason checked");
 
             awaitCondition().until(() -> hasFill(cluster, "ev-2"));
@@ -157,6 +173,21 @@ class RecoveryCommandsTest {
             assertThat(runOn(clusterDirectory, 0, "cluster confirm-recovery --yes"))
                     .contains("No market or token");
             assertConfirmationIsRecorded(clusterDirectory);
+        }
+    }
+
+    /** An epoch whose time is in the future looks to the command like one that was issued while it stalled. */
+    private static void assertLaterRecoveryIsNotConfirmed(Path clusterDirectory) throws IOException {
+        Path epochFile = clusterDirectory.resolve("recovery-epoch");
+        FileTime issueTime = Files.getLastModifiedTime(epochFile);
+        Files.setLastModifiedTime(epochFile, FileTime.from(Instant.now().plus(Duration.ofHours(1))));
+        assertThat(runOn(clusterDirectory, 1, "cluster confirm-recovery --yes")).contains("began after this command");
+        Files.setLastModifiedTime(epochFile, issueTime);
+    }
+
+    private static long readControlVersion(LocalCluster cluster) {
+        try (GridClient client = GridClient.create(cluster.getClusterFile())) {
+            return new ClusterMaintenance(client).readState().getVersion();
         }
     }
 

@@ -140,7 +140,7 @@ public final class ControlView {
         return state.getRulesVersion() < MarketShard.RULES_VERSION;
     }
 
-    /** Returns whether a forced recovery of the control shard may have lost changes. Each raises the version by 2^32. */
+    /** Returns whether a restore or a forced recovery of the control shard may have lost changes. Each raises the version by 2^32. */
     public boolean hasRecovered() {
         return getRecoveryCount() > 0;
     }

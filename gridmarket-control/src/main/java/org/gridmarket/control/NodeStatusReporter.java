@@ -51,6 +51,7 @@ final class NodeStatusReporter {
         DiskSpace disk = shardHost.getDiskSpace();
         return StatusReports.describeNode(serving, cache, replicas.getLogs()).toBuilder()
                 .setPaused(pause.isPaused())
+                .setPausedMillis(pause.getPausedMillis())
                 .setRulesVersion(MarketShard.RULES_VERSION)
                 .setControlRulesVersion(cache.getView().getState().getRulesVersion())
                 .setDiskFreeBytes(disk.freeBytes())

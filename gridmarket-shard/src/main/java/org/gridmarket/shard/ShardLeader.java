@@ -47,6 +47,7 @@ public final class ShardLeader {
 
     private volatile @Nullable RecoveryPlan recoveryPlan;
     private volatile boolean hasUnconfirmedDeparture;
+    private volatile boolean mayBeOldSurvivor;
 
     /** Follows a leader's progress. It is called on the apply thread, and must not block. */
     public interface Listener {
@@ -61,6 +62,7 @@ public final class ShardLeader {
         this.node = node;
         this.state = state;
         this.term = term;
+        this.mayBeOldSurvivor = RecoveryEpochs.getEpoch(term) > 0;
         this.refusedCommandCount = refusedCommandCount;
         this.publishedPosition = state.getHistory().getEndPosition();
         this.hasUnconfirmedDeparture =
@@ -160,8 +162,23 @@ public final class ShardLeader {
             int commandCount,
             boolean namesQuote,
             CompletableFuture<BatchOutcome> outcome) {
+        if (mayBeOldSurvivor && isUnconfirmedSurvivor()) {
+            return false;
+        }
         return sequencer.offerCommands(clientName, tokenValidity, batch, commandCount, namesQuote, outcome)
                 || failIfStopped(outcome);
+    }
+
+    /**
+     * Returns whether this replica is alone after a forced recovery that no operator has confirmed. Its disk may then be an image from before
+     * its first start, and its peers may have a later log, which would replace the commands that it acknowledged.
+     */
+    private boolean isUnconfirmedSurvivor() {
+        mayBeOldSurvivor = replica.getLog().getStatus().members().size() == 1
+                && (isRecoveryPending()
+                        || !state.query(view -> view.queries().getUnconfirmedEpochs())
+                                .isEmpty());
+        return mayBeOldSurvivor;
     }
 
     public BatchSchedule getRounds() {

@@ -2,7 +2,9 @@ package org.gridmarket.cli.cluster;
 
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.time.Instant;
 import java.util.concurrent.Callable;
+import org.gridmarket.cli.options.Invocation;
 import org.gridmarket.client.ClientException;
 import org.gridmarket.server.launcher.ClusterException;
 import picocli.CommandLine.ExitCode;
@@ -15,11 +17,19 @@ public abstract class ClusterAction implements Callable<Integer> {
     @Spec
     private CommandSpec spec;
 
+    private Instant startTime;
+
     /** Runs the command, and returns false for exit code 1. */
     protected abstract boolean execute(PrintWriter output) throws IOException, InterruptedException;
 
+    /** Returns the real time at which the operator started the command. */
+    protected Instant getStartTime() {
+        return startTime;
+    }
+
     @Override
     public Integer call() throws Exception {
+        startTime = Instant.now().minusMillis(((Invocation) spec.root().userObject()).getStartupMillis());
         try {
             return execute(spec.commandLine().getOut()) ? ExitCode.OK : ExitCode.SOFTWARE;
         } catch (ClusterException | ClientException exception) {

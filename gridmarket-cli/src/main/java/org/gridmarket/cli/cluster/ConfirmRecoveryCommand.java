@@ -1,6 +1,7 @@
 package org.gridmarket.cli.cluster;
 
 import com.google.common.collect.Iterables;
+import java.io.IOException;
 import java.io.PrintWriter;
 import java.math.BigDecimal;
 import java.time.Duration;
@@ -22,6 +23,7 @@ import org.gridmarket.core.view.MarketDetail;
 import org.gridmarket.protocol.access.Tokens;
 import org.gridmarket.protocol.control.RecoveryReport;
 import org.gridmarket.protocol.control.TokenScope;
+import org.gridmarket.server.launcher.ClusterException;
 import org.gridmarket.server.launcher.ClusterMaintenance;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -34,6 +36,10 @@ import picocli.CommandLine.Option;
 @SuppressWarnings("NullAway.Init") // picocli sets the fields.
 final class ConfirmRecoveryCommand extends ClusterAction {
     private static final Duration SHARD_TIMEOUT = Duration.ofSeconds(60);
+
+    /** Bounds a stall where only cluster.json is at hand, and not the directory that issues epochs. */
+    private static final Duration MAX_LIST_DELAY = SHARD_TIMEOUT.multipliedBy(2);
+
     private static final int MAX_CONCURRENT_QUERIES = 32;
     private static final int IDS_PER_LINE = 8;
 
@@ -45,15 +51,24 @@ final class ConfirmRecoveryCommand extends ClusterAction {
             description = "Confirms that the listed limits are complete and that no listed token was revoked.")
     private boolean confirmed;
 
+    @Option(
+            names = "--tokens-only",
+            description = "Confirms only the tokens, so that aggregators can read their orders before trading resumes.")
+    private boolean selectsTokens;
+
     @Option(names = "--reason", paramLabel = "TEXT", description = "Why, for the record that 'changes' lists.")
     private String reason = "";
 
     @Override
-    protected boolean execute(PrintWriter output) throws InterruptedException {
+    protected boolean execute(PrintWriter output) throws IOException, InterruptedException {
         try (GridClient client = GridClient.create(cluster.readClusterFile())) {
             ClusterMaintenance maintenance =
                     new ClusterMaintenance(client.withChangeOptions(ChangeOptions.DEFAULTS.withReason(reason)));
             RecoveryReport report = maintenance.readRecovery(SHARD_TIMEOUT);
+            if (confirmed && Instant.now().isAfter(getStartTime().plus(MAX_LIST_DELAY))) {
+                throw new ClusterException("the list took over " + MAX_LIST_DELAY.toSeconds()
+                        + " s, so it may be that of a later recovery; review it, and repeat the command");
+            }
             int marketCount = report.getItems().getEpochsByMarketIdCount();
             printMarkets(output, client, report.getItems().getEpochsByMarketIdMap());
             printTokens(output, report.getTokensList());
@@ -65,14 +80,28 @@ final class ConfirmRecoveryCommand extends ClusterAction {
             if (marketCount + report.getTokensCount() == 0) {
                 output.println("No market or token awaits a confirmation.");
             } else if (confirmed) {
-                maintenance.confirmRecovery(report);
-                output.println("Confirmed " + marketCount + " markets and " + report.getTokensCount() + " tokens.");
+                requireEarlierRecovery();
+                RecoveryReport.Builder selected = report.toBuilder();
+                if (selectsTokens) {
+                    selected.getItemsBuilder().clearEpochsByMarketId();
+                }
+                maintenance.confirmRecovery(selected.build());
+                output.println("Confirmed " + selected.getItems().getEpochsByMarketIdCount() + " markets and "
+                        + report.getTokensCount() + " tokens.");
             } else {
                 output.println(
                         "Send the missing markets, limits, ratings, margins, base load, switches, retirements and changes of devices again,"
                                 + " and revoke the tokens that had been revoked. Then repeat this command with --yes.");
             }
             return report.getProblemsCount() + report.getLostParentIdsCount() == 0;
+        }
+    }
+
+    /** A command that has stalled can have listed a recovery that nobody has reviewed. */
+    private void requireEarlierRecovery() throws IOException {
+        if (cluster.getDirectory().hasIssuedEpochSince(getStartTime())) {
+            throw new ClusterException(
+                    "another recovery began after this command; review the list, and repeat the command");
         }
     }
 

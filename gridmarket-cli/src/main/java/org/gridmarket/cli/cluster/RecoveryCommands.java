@@ -44,7 +44,7 @@ final class RecoveryCommands {
     static final class Resume extends MaintenanceAction {
         @Override
         String runMaintenance(ClusterMaintenance maintenance) {
-            maintenance.resumeCluster();
+            maintenance.resumeCluster(getStartTime());
             return "Every reachable node has resumed.";
         }
     }

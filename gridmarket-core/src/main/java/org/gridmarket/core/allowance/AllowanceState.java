@@ -36,6 +36,10 @@ public final class AllowanceState {
     private final int depth;
     private long ratingWatts;
     private int unconfirmedEpoch;
+
+    /** A copy of {@link Signal.Header#UNCONFIRMED}, which saves each command a cache miss. */
+    private boolean isAncestorUnconfirmed;
+
     private RecoveryPhase recoveryPhase = RecoveryPhase.NONE;
 
     /** The children that have not reported their base load yet. It follows from their links, so no snapshot holds it. */
@@ -118,6 +122,15 @@ public final class AllowanceState {
         unconfirmedEpoch = epoch;
     }
 
+    /** Returns whether this market or an ancestor may have lost an outage or a price that its fills must respect. */
+    public boolean isPathUnconfirmed() {
+        return unconfirmedEpoch != 0 || isAncestorUnconfirmed;
+    }
+
+    public boolean isReleaseRequired(int row) {
+        return (rows.get(row, Row.TERMS) & (Signal.RELEASE_REQUIRED | Signal.MANDATORY)) != 0;
+    }
+
     public int getUnreportedChildCount() {
         return unreportedChildCount;
     }
@@ -131,7 +144,7 @@ public final class AllowanceState {
      * Releases and curtailments continue.
      */
     public boolean isHeld() {
-        return unconfirmedEpoch != 0
+        return isPathUnconfirmed()
                 || recoveryPhase != RecoveryPhase.NONE
                 || unreportedChildCount > 0
                 || capacity.isBaseLoadUnknown()
@@ -386,9 +399,14 @@ public final class AllowanceState {
                 || (watts > target && reportedWatts <= target);
     }
 
-    /** Returns the allowance above both the target and {@code exposure} to the parent. */
+    /**
+     * Returns the allowance above both the target and {@code exposure} to the parent. An unconfirmed market keeps it if it can, because a
+     * device may still follow a lost fill.
+     */
     public void releaseUnused(int row, long exposure) {
-        releaseDownTo(row, Math.max(getTarget(row), exposure));
+        if (unconfirmedEpoch == 0 || isReleaseRequired(row)) {
+            releaseDownTo(row, Math.max(getTarget(row), exposure));
+        }
     }
 
     /** Returns the allowance above {@code keptWatts}, which must cover the exposure, to the parent. */
@@ -418,6 +436,7 @@ public final class AllowanceState {
         BitSet changedRows = new BitSet();
         SupplyCurves oldCurves = link.getCurves();
         link.receive(signal, changedRows::set);
+        isAncestorUnconfirmed = link.getIncomingHeader(Signal.Header.UNCONFIRMED) != 0;
         for (int row = 0; link.getCurves() != oldCurves && row < rows.getRowCount(); row++) {
             if (!isOpen(row) && link.getIncoming(row, Signal.TERMS) != 0) {
                 changedRows.set(row);
@@ -491,6 +510,7 @@ public final class AllowanceState {
         rows.readOrWriteColumns(codec, Row.COLUMN_COUNT + LegacySlices.countRowColumns(codec));
         capacity.readOrWriteFields(codec);
         link.readOrWriteFields(codec);
+        isAncestorUnconfirmed = link.getIncomingHeader(Signal.Header.UNCONFIRMED) != 0;
         recoveryPhase = recoveryPhase.readOrWriteFields(codec);
         if (LegacySlices.skipDeferredRecalls(codec)) {
             copyAllFromLink();

@@ -72,6 +72,10 @@ public final class Forecast {
         return new Forecast(hasOutage() || other.hasOutage() ? publishedRange.plus(other.publishedRange) : sum, sum);
     }
 
+    Forecast minus(Forecast other) {
+        return new Forecast(range.minus(other.range));
+    }
+
     /** Returns the forecast that also covers {@code requested}. */
     Forecast widenTo(LoadRange requested) {
         return new Forecast(publishedRange.spanWith(requested));

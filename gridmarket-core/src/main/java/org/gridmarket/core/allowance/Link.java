@@ -246,6 +246,21 @@ public final class Link {
         forecastChangeVersion = markChanged();
     }
 
+    /** Sets {@link Summary.Header#UNCONFIRMED}, and returns whether it changed. The parent then needs the forecast again. */
+    public boolean reportUnconfirmed(int value) {
+        boolean changed = outgoingHeader[Summary.Header.UNCONFIRMED] != value;
+        if (changed) {
+            outgoingHeader[Summary.Header.UNCONFIRMED] = value;
+            setOutgoingForecast(outgoingForecast);
+        }
+        return changed;
+    }
+
+    /** Takes a feeder that leaves the child's subtree out of a forecast that the child's next one may only widen. */
+    public void subtractIncomingForecast(Forecast feederForecast) {
+        incomingForecast = incomingForecast.minus(feederForecast);
+    }
+
     public SupplyCurves getCurves() {
         return curves;
     }
@@ -363,11 +378,6 @@ public final class Link {
         return isFresh()
                 || (getSilenceMillis() <= getMaxAgeMillis()
                         && horizon.getClock().getRealMillis() - echoedMillis <= 2L * getMaxAgeMillis());
-    }
-
-    /** Returns whether the peer has answered an update that this end sent at the real time {@code millis} or later. */
-    public boolean hasAnsweredSince(long millis) {
-        return localPeer != null || echoedMillis >= millis;
     }
 
     /** An echo can be one heartbeat of each end old. */
@@ -491,7 +501,10 @@ public final class Link {
         if (update.forecast != null) {
             // A child that has lost entries may lack a forecast, or a child of its own, for which this end has made
             // room.
-            boolean mayBeIncomplete = update.recoveryPhase != RecoveryPhase.NONE && !isRecovering();
+            boolean mayBeIncomplete = !toParent
+                    && !isRecovering()
+                    && (update.recoveryPhase != RecoveryPhase.NONE
+                            || incomingHeader[Summary.Header.UNCONFIRMED] == Summary.Header.UNCONFIRMED_SELF);
             incomingForecast = mayBeIncomplete ? incomingForecast.widenTo(update.forecast) : update.forecast;
         }
         curves = Objects.requireNonNullElse(update.curves, curves);
@@ -553,8 +566,9 @@ public final class Link {
     }
 
     /** Returns a child's response to {@code signal}, which has come from another market than its parent. */
-    public Update createRejection(Update signal) {
+    public Update createRejection(Update signal, int unconfirmedEpoch) {
         Update rejection = new Update();
+        rejection.header = new long[] {unconfirmedEpoch};
         rejection.version = sentVersion;
         rejection.acknowledgedVersion = signal.version;
         return rejection;

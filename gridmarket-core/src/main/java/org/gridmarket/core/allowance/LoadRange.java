@@ -34,6 +34,11 @@ final class LoadRange {
         return other.getEndMillis() == 0 ? this : combine(other, Long::sum, Long::sum);
     }
 
+    /** The inverse of {@link #plus}. */
+    LoadRange minus(LoadRange other) {
+        return combine(other, Math::subtractExact, Math::subtractExact);
+    }
+
     /** Returns the range that covers both this one and {@code other}. */
     LoadRange spanWith(LoadRange other) {
         return combine(other, Math::min, Math::max);

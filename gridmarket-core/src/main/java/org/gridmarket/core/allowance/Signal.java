@@ -55,6 +55,9 @@ public final class Signal {
     /** The flag in {@link #TERMS} that says that only an unreachable market could free the grant for which the child's floor waits. */
     public static final int GRANT_STALLED = 1 << 7;
 
+    /** The flag in {@link #TERMS} that makes an unconfirmed market release too, because the allowances and floors do not fit an ancestor. */
+    public static final int RELEASE_REQUIRED = 1 << 30;
+
     private static final int OPEN = 1;
 
     private Signal() {}
@@ -84,7 +87,7 @@ public final class Signal {
     }
 
     static int getBindingDepth(int terms) {
-        return terms >> 16;
+        return (terms >> 16) & 0xFF;
     }
 
     /** Header fields. Those from {@link #PRESSURE_PERMILLE} on are maxima over the ancestors. */
@@ -95,7 +98,10 @@ public final class Signal {
         /** By direction, typical daily demand as a share of a day's headroom. */
         public static final int PRESSURE_PERMILLE = 1;
 
-        public static final int LENGTH = PRESSURE_PERMILLE + 2;
+        /** 1 while an ancestor awaits the confirmation of a recovery. */
+        public static final int UNCONFIRMED = PRESSURE_PERMILLE + 2;
+
+        public static final int LENGTH = UNCONFIRMED + 1;
 
         private Header() {}
     }

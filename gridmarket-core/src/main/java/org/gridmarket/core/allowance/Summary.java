@@ -119,8 +119,13 @@ public final class Summary {
         /** 1 once the market is retired. */
         public static final int RETIRED = HAS_UNREPORTED_FLOW + 1;
 
+        /** {@link #UNCONFIRMED_SELF} while the market awaits the confirmation of a recovery, or else 1 while a descendant does. */
+        public static final int UNCONFIRMED = RETIRED + 1;
+
+        public static final int UNCONFIRMED_SELF = 2;
+
         /** The sender's running slot, counted from the epoch. */
-        public static final int PRESENT_EPOCH_SLOT = RETIRED + 1;
+        public static final int PRESENT_EPOCH_SLOT = UNCONFIRMED + 1;
 
         /** For that slot and the next, the {@linkplain Allocator#getPresentImportWatts import} that meters expect of the subtree's fills. */
         public static final int PRESENT_IMPORT_WATTS = PRESENT_EPOCH_SLOT + 1;

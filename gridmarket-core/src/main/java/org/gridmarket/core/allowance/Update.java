@@ -77,9 +77,14 @@ public final class Update {
         return writer.drainToArray();
     }
 
-    /** Returns whether a feeder has sent this to a market that is not its parent. Such an update has only its two versions. */
+    /** Returns whether a feeder has sent this to a market that is not its parent. Such an update has only its two versions and an epoch. */
     public boolean isRejection() {
-        return header.length == 0;
+        return header.length == 1;
+    }
+
+    /** Returns the epoch of the unconfirmed recovery of a rejection's sender, or 0. */
+    public int getUnconfirmedEpoch() {
+        return (int) header[0];
     }
 
     public boolean hasSupplySignal() {

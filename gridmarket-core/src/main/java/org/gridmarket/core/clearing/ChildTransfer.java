@@ -23,26 +23,19 @@ public final class ChildTransfer {
     private final Horizon horizon;
     private final ReliefRouter relief;
     private final PledgeRebuild rebuild;
-    private final Reservations reservations;
 
-    ChildTransfer(
-            Clearing clearing,
-            AllowanceState allowanceState,
-            ReliefRouter relief,
-            PledgeRebuild rebuild,
-            Reservations reservations) {
+    ChildTransfer(Clearing clearing, AllowanceState allowanceState, ReliefRouter relief, PledgeRebuild rebuild) {
         this.clearing = clearing;
         this.allowanceState = allowanceState;
         this.relief = relief;
         this.rebuild = rebuild;
-        this.reservations = reservations;
         horizon = allowanceState.getHorizon();
     }
 
     /** Sets whether the parent accepts no pledge of the child. It returns the present ones, and first curtails what relies on them. */
     public void setSwitching(String childId, boolean isSwitching) {
         clearing.getChild(childId).isSwitching = isSwitching;
-        reservations.receiveUnreservedFlow(/* isNew= */ true);
+        allowanceState.getCapacity().requestCheck();
         clearing.rebuildSums();
     }
 

@@ -45,7 +45,6 @@ public final class Clearing implements Allocator {
     private final BiConsumer<String, Update> network;
     private final TickPace pace;
     private final CurveSums sums;
-    private final Reservations reservations;
     private final PledgeRebuild rebuild;
     private final ReliefRouter relief;
     private final SupplyBalancer balancer;
@@ -83,7 +82,6 @@ public final class Clearing implements Allocator {
         horizon = allowanceState.getHorizon();
         sums = new CurveSums(horizon.getRowCount());
         rebuild = new PledgeRebuild(allowanceState, this);
-        reservations = new Reservations(allowanceState, this);
         schedule = new RowSchedule(horizon.getRowCount());
         balancer = new SupplyBalancer(allowanceState, pace);
 
@@ -108,7 +106,7 @@ public final class Clearing implements Allocator {
 
     /** Returns the operations that move a child of this market to another parent. */
     public ChildTransfer getChildTransfer() {
-        return new ChildTransfer(this, allowanceState, relief, rebuild, reservations);
+        return new ChildTransfer(this, allowanceState, relief, rebuild);
     }
 
     /** Removes a child, and returns it with its link. */
@@ -145,7 +143,7 @@ public final class Clearing implements Allocator {
         escrow = new Escrow(allowanceState, children, sums, relief, rebuild);
         pledges = new Pledges(children, sums, grossRows, this::requestRow);
         summaries = new SummaryWriter(allowanceState, children, sums, escrow);
-        signals = new SignalWriter(allowanceState, quotes, children, sums, escrow, reservations, rebuild);
+        signals = new SignalWriter(allowanceState, quotes, children, sums, escrow, rebuild);
     }
 
     private void countUnreportedChildren() {
@@ -215,6 +213,15 @@ public final class Clearing implements Allocator {
                 .anyMatch(child -> child.getLink().getIncomingHeader(Summary.Header.HAS_EXCESS) != 0);
     }
 
+    public boolean hasUnconfirmedBelow() {
+        for (Child child : children) {
+            if (child.getLink().getIncomingHeader(Summary.Header.UNCONFIRMED) != 0) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     /** Returns whether a known recovery of this market or a descendant may have left committed flow that no summary has reported. */
     public boolean hasUnreportedFlow() {
         for (Child child : children) {
@@ -253,7 +260,6 @@ public final class Clearing implements Allocator {
         private final Child child;
         private long oldAllowance;
         private boolean wasRationed;
-        private boolean wasUnreserved;
 
         RowChange(Child child) {
             this.child = child;
@@ -262,7 +268,6 @@ public final class Clearing implements Allocator {
         void removeOldRow(int row) {
             oldAllowance = child.getAllowance(row);
             wasRationed = isRationed(row);
-            wasUnreserved = child.hasUnreservedFlow(row);
             sums.subtractCurve(child, row);
         }
 
@@ -296,7 +301,7 @@ public final class Clearing implements Allocator {
                 }
             }
             if (child.hasUnreservedFlow(row)) {
-                reservations.receiveUnreservedFlow(!wasUnreserved);
+                allowanceState.getCapacity().requestCheck();
             }
         }
 
@@ -515,6 +520,7 @@ public final class Clearing implements Allocator {
         for (Child child : children) {
             child.getLink().setOutgoingHeader(Signal.Header.PRESSURE_PERMILLE, importPressure);
             child.getLink().setOutgoingHeader(Signal.Header.PRESSURE_PERMILLE + 1, exportPressure);
+            child.getLink().setOutgoingHeader(Signal.Header.UNCONFIRMED, allowanceState.isPathUnconfirmed() ? 1 : 0);
             child.getLink().setCurves(allowanceState.getLink().getCurves());
             child.getLink().setPeriods(allowanceState.getLink().getPeriods());
             child.trackForecast(allowanceState.getCapacity());
@@ -538,7 +544,7 @@ public final class Clearing implements Allocator {
 
     @Override
     public long getExposure(int row) {
-        return Math.max(reservations.sumReservedWatts(row), rebuild.getRetainedWatts(row));
+        return Math.max(escrow.sumReservedWatts(row), rebuild.getRetainedWatts(row));
     }
 
     @Override
@@ -590,7 +596,7 @@ public final class Clearing implements Allocator {
             relief.readOrWriteFields(codec);
         }
         DiscardedTurns.skipDeadlockTimers(codec);
-        reservations.readOrWriteFields(codec);
+        DiscardedTurns.skipUnreservedFlowTime(codec);
         rebuild.readOrWriteFields(codec);
     }
 }

@@ -43,6 +43,27 @@ final class Escrow {
         return watts;
     }
 
+    /**
+     * Returns the sum of the allowances, each raised to the child's committed flow. After lost entries that flow can lack an allowance. It
+     * counts against the capacity at once, is granted from unsold headroom, and is otherwise curtailed first.
+     */
+    long sumReservedWatts(int row) {
+        long watts = 0;
+        for (Child child : children) {
+            watts += Math.max(child.getAllowance(row), child.getCommittedWatts(row));
+        }
+        return watts;
+    }
+
+    /** Returns whether the limit of {@code row} or a child's floor needs allowance that another child holds. */
+    boolean needsReleases(int row) {
+        long watts = 0;
+        for (Child child : children) {
+            watts += Math.max(child.getAllowance(row), child.getSummary(row, Summary.FLOOR));
+        }
+        return allowanceState.isReleaseRequired(row) || watts > allowanceState.getSafeLimit(row);
+    }
+
     /** Returns whether the children's sales in {@code row} must stop. Allowances bound only net flow, so they cannot do that. */
     boolean isOverloaded(int row) {
         return allowanceState.isOverloaded(

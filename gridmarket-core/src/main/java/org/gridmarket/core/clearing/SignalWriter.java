@@ -19,7 +19,6 @@ final class SignalWriter {
     private final CurtailmentPlanner curtailmentPlanner;
     private final Escrow escrow;
     private final PledgeRebuild rebuild;
-    private final Reservations reservations;
 
     private final AllowanceState allowanceState;
     private final Horizon horizon;
@@ -34,7 +33,6 @@ final class SignalWriter {
             Child[] children,
             CurveSums sums,
             Escrow escrow,
-            Reservations reservations,
             PledgeRebuild rebuild) {
         this.allowanceState = allowanceState;
         this.quotes = quotes;
@@ -42,7 +40,6 @@ final class SignalWriter {
         this.sums = sums;
         this.escrow = escrow;
         this.rebuild = rebuild;
-        this.reservations = reservations;
 
         horizon = allowanceState.getHorizon();
         planner = new TargetPlanner(children);
@@ -107,9 +104,7 @@ final class SignalWriter {
             if ((terms & Signal.GOLD_OVERSIZED) != 0) {
                 children[index].setGoldFloor(row, missingWatts);
             }
-            boolean mandatory =
-                    curtailing && (!children[index].hasUnreservedFlow(row) || reservations.canCurtailUnreservedFlow());
-            children[index].setTerms(row, mandatory ? terms | computeCurtailmentFlags(children[index], row) : terms);
+            children[index].setTerms(row, curtailing ? terms | computeCurtailmentFlags(children[index], row) : terms);
         }
     }
 
@@ -207,6 +202,9 @@ final class SignalWriter {
             if (!allowanceState.isAncestorRationingStarted(row) && fitsWithoutDemand(row, sum, Summary.UNSTARTED)) {
                 terms |= Signal.UNSTARTED_ONLY;
             }
+        }
+        if (allowanceState.getLink().getOutgoingHeader(Summary.Header.UNCONFIRMED) != 0 && escrow.needsReleases(row)) {
+            terms |= Signal.RELEASE_REQUIRED;
         }
         if (escrow.isOverloaded(row)) {
             terms |= mustCurtailAll(row) ? Signal.OVERLOADED | Signal.CURTAIL_ALL : Signal.OVERLOADED;

@@ -223,6 +223,12 @@ final class FeederTransfer {
             for (int row = 0; sign < 0 && row < allowances.length; row++) {
                 allowanceState.releaseDownTo(row, allowanceState.getAllowance(row) - allowances[row]);
             }
+            if (sign < 0) {
+                Objects.requireNonNull(
+                                path.get(index - 1).findLink(market.getNode().id()))
+                        .subtractIncomingForecast(
+                                feeder.getAllowanceState().getCapacity().getSubtreeForecast());
+            }
             ((Clearing) market.getAllocator()).refreshTotals();
             allowanceState
                     .getCapacity()

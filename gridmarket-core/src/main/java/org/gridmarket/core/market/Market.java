@@ -482,7 +482,12 @@ final class Market {
             ((Clearing) allocator).receiveSummary(link, update);
             return;
         }
+        boolean wasUnconfirmed = allowanceState.isPathUnconfirmed();
         BitSet changedRows = allowanceState.receive(update);
+        if (allowanceState.isPathUnconfirmed() != wasUnconfirmed) {
+            allocator.recomputeAllSlots();
+            urgent = true;
+        }
         allocator.applySupply(priceListener);
         allocator.invalidateAll(changedRows, update);
         mayHaveSupplyRequest |= update.hasSupplySignal();
@@ -532,6 +537,7 @@ final class Market {
         Link link = allowanceState.getLink();
         boolean forecastComplete = !(allocator instanceof Clearing clearing) || clearing.hasAllForecasts();
         confirmChanges();
+        MarketRecovery.reportUnconfirmed(this);
         if (isRecovering()) {
             MarketRecovery.continueRecovery(this);
         }

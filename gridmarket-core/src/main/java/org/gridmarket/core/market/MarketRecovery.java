@@ -6,6 +6,7 @@ import org.gridmarket.core.allowance.AllowanceState;
 import org.gridmarket.core.allowance.Capacity;
 import org.gridmarket.core.allowance.Link;
 import org.gridmarket.core.allowance.RecoveryPhase;
+import org.gridmarket.core.allowance.Summary;
 import org.gridmarket.core.clearing.Clearing;
 import org.gridmarket.core.time.Horizon;
 
@@ -55,6 +56,17 @@ final class MarketRecovery {
                 && isWithinSafeLimits(market)) {
             links.forEach(Link::finishRecovery);
             enterPhase(market, RecoveryPhase.NONE);
+        }
+    }
+
+    /** Tells the parent whether this market or a descendant awaits a confirmation. */
+    static void reportUnconfirmed(Market market) {
+        AllowanceState allowanceState = market.getAllowanceState();
+        int value = allowanceState.getUnconfirmedEpoch() != 0
+                ? Summary.Header.UNCONFIRMED_SELF
+                : market.getAllocator() instanceof Clearing clearing && clearing.hasUnconfirmedBelow() ? 1 : 0;
+        if (allowanceState.getLink().reportUnconfirmed(value)) {
+            market.getAllocator().recomputeAllSlots();
         }
     }
 

@@ -1,6 +1,7 @@
 package org.gridmarket.core.market;
 
 import java.util.List;
+import org.gridmarket.core.allowance.AllowanceState;
 import org.gridmarket.core.allowance.Link;
 import org.gridmarket.core.allowance.SwitchState;
 import org.gridmarket.core.allowance.Update;
@@ -58,7 +59,10 @@ final class MessageReceiver {
     private void rejectSignal(Market feeder, String senderId, Update signal) {
         Link link = feeder.getAllowanceState().getLink();
         if (link.isFresh() && link.isSynchronized()) {
-            context.send(feeder.getNode().id(), senderId, link.createRejection(signal));
+            context.send(
+                    feeder.getNode().id(),
+                    senderId,
+                    link.createRejection(signal, feeder.getAllowanceState().getUnconfirmedEpoch()));
         }
     }
 
@@ -69,6 +73,10 @@ final class MessageReceiver {
             parent.getSwitches().addFormerChild(childId, rejection);
             ((Clearing) parent.getAllocator()).getChildTransfer().dropChild(childId);
             parent.applyForecastChange(CauseKind.BASE_LOAD_BELOW);
+            // The feeder may be connected here, by a switch that it has lost and that the operator has yet to repeat.
+            AllowanceState allowanceState = parent.getAllowanceState();
+            allowanceState.setUnconfirmedEpoch(
+                    Math.max(allowanceState.getUnconfirmedEpoch(), rejection.getUnconfirmedEpoch()));
             ensureRecovery(parent);
         }
     }

@@ -6,6 +6,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.SortedSet;
@@ -220,6 +221,15 @@ public final class ShardQueries {
         return location == DeviceIndex.ABSENT
                 ? null
                 : deviceIndex.getFeeder(location).getQueries().describeDevice(DeviceIndex.getRow(location));
+    }
+
+    /** Returns whether the device has fills that a recovery may have revived, and that its feeder's ancestors have not reserved yet. */
+    public boolean hasUnreservedFills(String deviceId) {
+        int location = deviceIndex.find(deviceId);
+        return location != DeviceIndex.ABSENT
+                && deviceIndex.getMarket(location).isRecovering()
+                && Objects.requireNonNull(findDevice(deviceId)).orders().stream()
+                        .anyMatch(order -> !order.schedule().isEmpty());
     }
 
     /** As {@link #findDevice}, in constant time. */

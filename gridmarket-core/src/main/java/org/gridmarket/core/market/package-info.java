@@ -11,7 +11,7 @@
  * their own state and so is in no snapshot.
  *
  * <p>{@code Escrow} grants only headroom that no child can hold. {@code Pledges} keeps netting on one side of each
- * slot, so no two markets ever need to commit together. After a recovery, {@code Reservations} counts each child's
+ * slot, so no two markets ever need to commit together. After a recovery, {@code Escrow} counts each child's
  * committed flow against the capacity, and any excess is a derating.
  *
  * <p>Markets have no thread, clock, socket or disk, and use integers only. Devices, orders and fills are rows of flat

@@ -22,6 +22,13 @@ public final class DiscardedTurns {
         }
     }
 
+    /** Skips the time from which format version 4 waited for the siblings of a child with unreserved flow. */
+    public static void skipUnreservedFlowTime(Codec codec) {
+        if (codec.getVersion() == 4) {
+            codec.readOrWriteField(0L);
+        }
+    }
+
     public static void skipRecentCurtailments(Codec codec) {
         if (codec.getVersion() == 3) {
             codec.readOrWriteField(new long[0]);

@@ -345,8 +345,10 @@ class FeederSwitchTest {
                     .toList()
                     .forEach(id -> grid.apply(new Operation.ConfirmChildren(id)));
         }
-        grid.applyInput(
-                shard, engine -> engine.confirmRecovery(engine.getQueries().getUnconfirmedEpochs()));
+        grid.getShards()
+                .forEach(other -> grid.applyInput(
+                        other,
+                        engine -> engine.confirmRecovery(engine.getQueries().getUnconfirmedEpochs())));
         grid.runPriceRounds();
         return grid;
     }

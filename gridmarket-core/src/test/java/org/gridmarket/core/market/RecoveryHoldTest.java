@@ -133,6 +133,9 @@ class RecoveryHoldTest {
         grid.runTicks(40);
 
         assertThat(listEnergiesWh("e", "f")).containsOnly(0L);
+        confirmMarket("substation", EPOCH);
+        assertThat(listEnergiesWh("e", "f")).containsOnly(0L);
+        confirmMarket("gsp", EPOCH);
         confirmMarket("added", EPOCH);
         assertThat(listEnergiesWh("e", "f")).containsOnly((long) ORDER_WH);
     }

@@ -319,15 +319,15 @@ class RecoveryTest {
         assertThat(sumWatts(1, "a", "c")).isEqualTo(LIMIT_WATTS);
         grid.getNetwork().isolateMarket("right");
 
-        grid.runTicks(10);
-
-        assertThat(sumWatts(1, "a", "c")).isLessThanOrEqualTo(LIMIT_WATTS);
-        assertThat(grid.getChangeStatus("gsp").excessWatts()).isEqualTo(5000);
-
-        grid.getNetwork().clearFaults();
-        for (int tick = 0; tick < 60; tick++) {
+        for (int tick = 0; tick < 120; tick++) {
             grid.runTicks(1);
-            assertThat(sumWatts(1, "a", "c")).isBetween((long) -LIMIT_WATTS, (long) LIMIT_WATTS);
+            assertThat(sumFirmWatts("a", "c", "d")).isBetween((long) -LIMIT_WATTS, (long) LIMIT_WATTS);
+            if (tick == 60) {
+                assertThat(grid.getChangeStatus("gsp").excessWatts()).isZero();
+                assertThat(grid.getQueries("left").countRecoveringMarkets()).isZero();
+                assertThat(grid.getQueries("right").hasUnreservedFills("c")).isTrue();
+                grid.getNetwork().clearFaults();
+            }
         }
         assertThat(countRecoveringMarkets()).isZero();
     }
@@ -477,6 +477,15 @@ class RecoveryTest {
     private void placeAndClear(String deviceId, TestOrder order) {
         grid.place(deviceId, order);
         grid.runTicks(40);
+    }
+
+    /** Omits the devices whose schedules a node does not show. */
+    private long sumFirmWatts(String... deviceIds) {
+        return Arrays.stream(deviceIds)
+                .filter(id ->
+                        !grid.getQueries(grid.getDevice(id).device().feederId()).hasUnreservedFills(id))
+                .mapToLong(id -> sumWatts(1, id))
+                .sum();
     }
 
     private long sumWatts(int slot, String... deviceIds) {

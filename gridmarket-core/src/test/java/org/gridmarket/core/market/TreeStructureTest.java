@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.gridmarket.core.fixture.TestGrid.toSlotMillis;
 import static org.gridmarket.core.fixture.TestOrder.buy;
+import static org.gridmarket.core.fixture.TestOrder.sell;
 
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -117,6 +118,118 @@ class TreeStructureTest {
         placeOrder("c");
 
         assertThat(List.of(sumWatts("b"), sumWatts("c"))).containsExactly(9000L, 0L);
+    }
+
+    @Test
+    void headroomOfALostFillIsNotResoldBeforeTheConfirmation() {
+        addFeeder(List.of("gsp", "north"), 1, 0);
+        Runnable rollback = prepareRollback(1);
+        placeOrder("b");
+        placeOrder("a");
+
+        rollback.run();
+        grid.runTicks(80);
+
+        assertThat(sumWatts("a")).isEqualTo(1000);
+        confirmRecoveries();
+        assertThat(sumWatts("a")).isEqualTo(9000);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"north", "gsp"})
+    void unconfirmedFeederReturnsTheHeadroomThatADeratingNeeds(String deratedId) {
+        addFeeder(List.of("gsp", "north"), 1, 0);
+        Runnable rollback = prepareRollback(1);
+        placeOrder("b");
+        rollback.run();
+        grid.runTicks(80);
+
+        grid.setLimits(deratedId, 2000, 2000);
+        grid.runTicks(80);
+
+        assertThat(grid.getChangeStatus(deratedId).isPending()).isFalse();
+    }
+
+    @Test
+    void headroomOfALostForecastIsNotResoldBeforeTheConfirmation() {
+        addFeeder(List.of("gsp", "north"), 1, 0);
+        Runnable rollback = prepareRollback(1);
+        grid.apply(new Operation.SetBaseLoad("added", List.of(new BaseLoad(toSlotMillis(1), 8000))));
+        grid.runTicks(40);
+
+        rollback.run();
+        grid.runTicks(80);
+
+        assertThat(getImportCapacityWatts("north")).isEqualTo(2000);
+        confirmRecoveries();
+        assertThat(getImportCapacityWatts("north")).isEqualTo(LIMIT_WATTS);
+    }
+
+    @Test
+    void intactFeederCrossesNoOrdersBelowAnUnconfirmedAncestor() {
+        addFeeder(SOUTH_PATH, 1, 0);
+        grid.enrolDevice(TestGrid.createDevice("c", "added"));
+        grid.moveMarket("gsp", grid.getShard("idle-2"));
+        Runnable rollback = prepareRollback(2);
+        grid.setLimits("gsp", 0, 0);
+        grid.runTicks(40);
+        grid.place("c", sell(4500).withPower(9000));
+        placeOrder("b");
+
+        rollback.run();
+        grid.apply(new Operation.ConfirmChildren("gsp"));
+        grid.runTicks(80);
+
+        assertThat(List.of(sumWatts("b"), sumWatts("c"))).containsOnly(0L);
+        confirmRecoveries();
+        assertThat(sumWatts("b")).isEqualTo(9000);
+    }
+
+    @Test
+    void parentOfALostSwitchJoinsTheHold() {
+        grid.apply(new Operation.SetBaseLoad("north-1", List.of(new BaseLoad(toSlotMillis(1), 8000))));
+        addFeeder(SOUTH_PATH, 1, 0);
+        Runnable rollback = prepareRollback(0);
+        switchToSouth();
+        grid.moveMarket("south", grid.getShard("idle-2"));
+        grid.moveMarket("gsp", grid.getShard("idle-2"));
+        placeOrder("b");
+        long oldWatts = sumWatts("b");
+
+        rollback.run();
+        grid.applyInput(
+                grid.getShard("north"), engine -> List.of("south", "gsp").forEach(engine::removeMarket));
+        for (int round = 0; round < 3; round++) {
+            confirmChildren();
+            grid.runTicks(40);
+        }
+
+        assertThat(grid.getMarket("south").childIds()).containsExactly("added");
+        assertThat(grid.getMarket("south").unconfirmedEpoch()).isEqualTo(1);
+        assertThat(sumWatts("b")).isLessThanOrEqualTo(oldWatts);
+    }
+
+    @Test
+    void switchDuringTheHoldCountsItsBaseLoadOnce() {
+        grid.apply(new Operation.SetBaseLoad("north-1", List.of(new BaseLoad(toSlotMillis(1), 4000))));
+        grid.runTicks(40);
+        prepareRollback(0).run();
+        confirmChildren();
+        grid.runTicks(40);
+
+        switchToSouth();
+
+        assertThat(getImportCapacityWatts("gsp")).isEqualTo(LIMIT_WATTS - 4000);
+    }
+
+    private void switchToSouth() {
+        grid.apply(new Operation.BeginSwitch("north-1", SOUTH_PATH));
+        for (int tick = 0; tick < 80; tick++) {
+            grid.runTicks(1);
+            grid.getQueries("north-1").listDueTransfers().forEach(grid::apply);
+        }
+        grid.apply(new Operation.ConfirmSwitch("north-1", grid.getMarketMillis()));
+        grid.runTicks(40);
     }
 
     @Test
@@ -240,11 +353,18 @@ class TreeStructureTest {
         };
     }
 
+    private void confirmChildren() {
+        grid.getShards().stream()
+                .flatMap(shard -> shard.getEngine().getQueries().listUnconfirmedParentIds().stream())
+                .toList()
+                .forEach(id -> grid.apply(new Operation.ConfirmChildren(id)));
+    }
+
     private void confirmRecoveries() {
+        confirmChildren();
         for (TestShard shard : grid.getShards()) {
-            ShardQueries queries = shard.getEngine().getQueries();
-            queries.listUnconfirmedParentIds().forEach(id -> grid.apply(new Operation.ConfirmChildren(id)));
-            grid.applyInput(shard, engine -> engine.confirmRecovery(queries.getUnconfirmedEpochs()));
+            grid.applyInput(
+                    shard, engine -> engine.confirmRecovery(engine.getQueries().getUnconfirmedEpochs()));
         }
         grid.runTicks(80);
     }

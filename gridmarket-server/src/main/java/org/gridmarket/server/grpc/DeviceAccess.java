@@ -2,6 +2,8 @@ package org.gridmarket.server.grpc;
 
 import java.util.List;
 import org.gridmarket.core.network.Ownership;
+import io.grpc.Status;
+import org.gridmarket.core.market.ShardQueries;
 import org.gridmarket.core.view.DeviceDetail;
 import org.gridmarket.protocol.DeviceViewCodec;
 import org.gridmarket.protocol.access.Caller;
@@ -39,6 +41,16 @@ final class DeviceAccess {
 
     static boolean hasOwned(Caller caller, DeviceDetail detail) {
         return !listReadablePeriods(caller, detail).isEmpty();
+    }
+
+    /** Refuses to show a schedule that may not be firm. The caller must be allowed to read the device. */
+    static void requireReservedFills(ShardQueries queries, String deviceId) {
+        if (queries.hasUnreservedFills(deviceId)) {
+            throw Status.UNAVAILABLE
+                    .withDescription("the fills of device '" + deviceId
+                            + "' are not firm until its feeder has reconciled with its parent after a recovery")
+                    .asRuntimeException();
+        }
     }
 
     static ViewProto.DeviceDetail encodeDetail(Caller caller, DeviceDetail detail) {

@@ -117,6 +117,7 @@ final class OrderScan {
             nextIndex = view.queries().visitDevices(marketId, firstIndex, getMinPosition(view, marketId), device -> {
                 responseCost += CHANGED_DEVICE_COST;
                 if (scope.contains(device.id(), device.aggregatorId())) {
+                    DeviceAccess.requireReservedFills(view.queries(), device.id());
                     addDevice(Objects.requireNonNull(view.queries().findDevice(device.id())), page);
                 } else if (state.hasPreviousPassStart() && hasLeftScope(view, device.id())) {
                     response.putChangedDevices(device.id(), ByteString.EMPTY);

@@ -160,9 +160,13 @@ final class QueryService extends QueryServiceGrpc.QueryServiceImplBase {
     @Override
     public void getDevice(GetDeviceRequest request, StreamObserver<ViewProto.DeviceDetail> observer) {
         runner.runLinearizable(request.getShardId(), observer, (caller, leader) -> {
-            var device = query(leader, queries -> queries.findDevice(request.getDeviceId()));
-            return DeviceAccess.encodeDetail(
-                    caller, DeviceAccess.requireReadable(caller, request.getDeviceId(), device));
+            var device = query(leader, queries -> {
+                var detail = DeviceAccess.requireReadable(
+                        caller, request.getDeviceId(), queries.findDevice(request.getDeviceId()));
+                DeviceAccess.requireReservedFills(queries, request.getDeviceId());
+                return detail;
+            });
+            return DeviceAccess.encodeDetail(caller, device);
         });
     }
 
@@ -187,6 +191,7 @@ final class QueryService extends QueryServiceGrpc.QueryServiceImplBase {
             var explanation = query(leader, queries -> {
                 DeviceAccess.checkReadable(
                         caller, request.getDeviceId(), queries.findDeviceWithoutOrders(request.getDeviceId()));
+                DeviceAccess.requireReservedFills(queries, request.getDeviceId());
                 return queries.findExplanation(request.getDeviceId(), request.getOrderId());
             });
             String description = "live order '" + request.getOrderId() + "' of device '" + request.getDeviceId() + "'";
@@ -198,9 +203,13 @@ final class QueryService extends QueryServiceGrpc.QueryServiceImplBase {
     public void listHomeDevices(ListHomeDevicesRequest request, StreamObserver<ListHomeDevicesResponse> observer) {
         runner.runLinearizable(request.getShardId(), observer, (caller, leader) -> {
             ListHomeDevicesResponse.Builder response = ListHomeDevicesResponse.newBuilder();
-            MovingMarkets.queryEachMarket(
-                            leader.getState(),
-                            (queries, marketId) -> queries.listHomeDevices(marketId, request.getHomeId()))
+            MovingMarkets.queryEachMarket(leader.getState(), (queries, marketId) -> {
+                        var details = queries.listHomeDevices(marketId, request.getHomeId());
+                        details.stream()
+                                .filter(detail -> caller.canReadDevice(detail.device()))
+                                .forEach(detail -> DeviceAccess.requireReservedFills(queries, detail.device().id()));
+                        return details;
+                    })
                     .stream()
                     .flatMap(List::stream)
                     .forEach(detail -> {

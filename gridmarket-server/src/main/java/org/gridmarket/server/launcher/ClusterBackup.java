@@ -28,6 +28,7 @@ import org.gridmarket.control.ControlStateFile;
 import org.gridmarket.control.ControlView;
 import org.gridmarket.control.TokenRecovery;
 import org.gridmarket.control.placement.CellLayout;
+import org.gridmarket.core.Hashing;
 import org.gridmarket.core.InvalidInputException;
 import org.gridmarket.files.DurableFiles;
 import org.gridmarket.protocol.control.ControlState;
@@ -214,13 +215,19 @@ public record ClusterBackup(Path directory) {
                 .build();
         return TokenRecovery.beginRecovery(stored, recovery).toBuilder()
                 .setClusterId(newCluster.getClusterId())
-                .setVersion(stored.getVersion() + 1)
+                .setVersion(computeRestoredVersion(stored, newCluster))
                 .clearRemovedMemberIds()
                 .clearMembers()
                 .addAllMembers(newCluster.getMembersList())
                 .clearShards()
                 .addAllShards(CellLayout.assignShards(nodeIds, nodeIds.size() - shardCount))
                 .build();
+    }
+
+    /** Outdates the versions that followed the backup, as a forced recovery does. The offset separates two restores of one backup. */
+    private static long computeRestoredVersion(ControlState stored, ControlState newCluster) {
+        return (((stored.getVersion() >> Integer.SIZE) + 1) << Integer.SIZE)
+                + Math.floorMod(Hashing.hashText(newCluster.getClusterId()), 1 << 30);
     }
 
     private ControlState readState() {

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -171,6 +172,10 @@ public record ClusterDirectory(Path path) {
                     "directory " + path + " has no cluster; name the one that created its bundles");
         }
         return getEpochFile().issueEpoch(knownEpoch);
+    }
+
+    public boolean hasIssuedEpochSince(Instant time) throws IOException {
+        return getEpochFile().hasChangedSince(time);
     }
 
     /** Makes the stopped node of {@code bundle} the only member of its shards in a new epoch. Returns whether cluster.json has a new operator token. */

@@ -5,6 +5,7 @@ import io.grpc.MethodDescriptor;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -228,7 +229,7 @@ public final class ClusterMaintenance {
     public ClusterStatus pauseCluster() throws InterruptedException {
         ClusterStatus status = awaitPausableStatus();
         connectNodes(status);
-        PauseReference pause = readPauseReference();
+        PauseReference pause = issuePauseReference();
         try {
             return pauseNodes(status, pause);
         } catch (InterruptedException | RuntimeException failure) {
@@ -269,9 +270,24 @@ public final class ClusterMaintenance {
 
     /** Resumes the reachable nodes at once. Any other node resumes when it next receives the control state. */
     public void resumeCluster() {
+        resumeCluster(Instant.now());
+    }
+
+    /** As {@link #resumeCluster()}, but throws {@link ClusterException} if the pause began after {@code commandStart}. */
+    public void resumeCluster(Instant commandStart) {
+        // A pause that begins after this read has a later reference.
+        PauseReference pause = readPauseReference();
+        long commandAgeMillis = Duration.between(commandStart, Instant.now()).toMillis();
         ClusterStatus status = readStatus();
+        long pauseAgeMillis = status.getNodesList().stream()
+                .mapToLong(NodeStatus::getPausedMillis)
+                .max()
+                .orElse(0);
+        if (pauseAgeMillis > 0 && pauseAgeMillis < commandAgeMillis) {
+            throw new ClusterException("the present pause began after this command; to end it, repeat the command");
+        }
         connectNodes(status);
-        resumeNodes(status, readPauseReference());
+        resumeNodes(status, pause);
     }
 
     /** The nodes are told first, because they need no control leader for that. */
@@ -294,6 +310,16 @@ public final class ClusterMaintenance {
 
     ClusterStatus readStatus() {
         return Futures.await(ClusterMonitor.requestStatus(client));
+    }
+
+    /** Returns the reference of the present pause, or else one that no earlier resume can have read. */
+    private PauseReference issuePauseReference() {
+        PauseReference pause = readPauseReference();
+        if (readStatus().getNodesList().stream().anyMatch(NodeStatus::getPaused)) {
+            return pause;
+        }
+        callMethod(MaintenanceGrpc.getResumeMethod(), pause);
+        return readPauseReference();
     }
 
     private PauseReference readPauseReference() {

@@ -6,6 +6,7 @@ import java.nio.channels.FileLock;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.time.Instant;
 import org.gridmarket.core.InputBounds;
 import org.gridmarket.core.InvalidInputException;
 import org.gridmarket.files.DurableFiles;
@@ -23,6 +24,10 @@ record EpochFile(Path path) {
             writeEpoch((int) epoch);
             return (int) epoch;
         }
+    }
+
+    boolean hasChangedSince(Instant time) throws IOException {
+        return Files.exists(path) && Files.getLastModifiedTime(path).toInstant().isAfter(time);
     }
 
     void writeEpoch(int epoch) throws IOException {
