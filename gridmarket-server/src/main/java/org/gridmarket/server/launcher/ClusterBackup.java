@@ -259,7 +259,7 @@ public record ClusterBackup(Path directory) {
 
     /**
      * Exports every shard, and returns a control state that lists only markets that the snapshots are sure to hold. A restored
-     * cluster's RecoveryReconciler adds any others. A shard is exported again if it has gained a feeder that the parent's snapshot may know.
+     * cluster's RecoveryReconciler adds any others. A shard is exported again if it has gained a market that the snapshot of its parent or its child may know.
      */
     private static ControlState exportCluster(
             ClusterMaintenance cluster, BackupSources sources, Map<Integer, RemoteSnapshot> snapshots) {
@@ -275,12 +275,12 @@ public record ClusterBackup(Path directory) {
             exportSnapshots(cluster, sources, shards, pendingShardIds, snapshots);
             ControlView after = new ControlView(cluster.readState());
             checkPlacement(before, after);
-            Map<String, Integer> shardIdsByFeederId = findUnexportedChildren(after, exportedIds, pendingShardIds);
-            // A feeder is attached to its parent only after it has opened.
-            shardIdsByFeederId
+            Map<String, Integer> shardIdsByMarketId = findUnexportedPeers(after, exportedIds, pendingShardIds);
+            // A market is attached to its parent only after it has opened.
+            shardIdsByMarketId
                     .keySet()
-                    .retainAll(listOpenMarketIds(cluster, leaderIds, Set.copyOf(shardIdsByFeederId.values())));
-            pendingShardIds = Set.copyOf(shardIdsByFeederId.values());
+                    .retainAll(listOpenMarketIds(cluster, leaderIds, Set.copyOf(shardIdsByMarketId.values())));
+            pendingShardIds = Set.copyOf(shardIdsByMarketId.values());
             if (pendingShardIds.isEmpty()) {
                 return after.getState().toBuilder()
                         .clearMarkets()
@@ -293,22 +293,26 @@ public record ClusterBackup(Path directory) {
             }
         }
         throw new ClusterException(
-                "feeders were added continually for " + RETRY_TIMEOUT.toSeconds() + " s; repeat the backup afterwards");
+                "markets were added continually for " + RETRY_TIMEOUT.toSeconds() + " s; repeat the backup afterwards");
     }
 
-    /** Returns the shard of each market outside {@code exportedIds} whose parent is on another of {@code parentShardIds}. */
-    private static Map<String, Integer> findUnexportedChildren(
-            ControlView view, Set<String> exportedIds, Set<Integer> parentShardIds) {
+    /** Returns the shard of each market outside {@code exportedIds} whose parent or child is on another of {@code exportedShardIds}. */
+    static Map<String, Integer> findUnexportedPeers(
+            ControlView view, Set<String> exportedIds, Set<Integer> exportedShardIds) {
         Map<String, Integer> shardIdsByMarketId = new HashMap<>();
-        for (MarketAssignment market : view.getState().getMarketsList()) {
-            MarketAssignment parent = view.findMarket(market.getMarket().getParentId());
-            if (!exportedIds.contains(market.getMarket().getId())
-                    && parent != null
-                    && parent.getShardId() != market.getShardId()
-                    && parentShardIds.contains(parent.getShardId())) {
-                shardIdsByMarketId.put(market.getMarket().getId(), market.getShardId());
+        for (MarketAssignment child : view.getState().getMarketsList()) {
+            MarketAssignment parent = view.findMarket(child.getMarket().getParentId());
+            if (parent == null || parent.getShardId() == child.getShardId()) {
+                continue;
+            }
+            if (exportedShardIds.contains(parent.getShardId())) {
+                shardIdsByMarketId.put(child.getMarket().getId(), child.getShardId());
+            }
+            if (exportedShardIds.contains(child.getShardId())) {
+                shardIdsByMarketId.put(parent.getMarket().getId(), parent.getShardId());
             }
         }
+        shardIdsByMarketId.keySet().removeAll(exportedIds);
         return shardIdsByMarketId;
     }
 

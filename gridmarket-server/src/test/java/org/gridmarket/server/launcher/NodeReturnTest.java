@@ -73,6 +73,7 @@ class NodeReturnTest {
             cluster.stopNode("node-2");
             TestClusters.forceRecovery(directory);
             cluster.startNode("node-1");
+            TestClusters.confirmRecovery(cluster);
             try (GridClient newClient = GridClient.create(cluster.getClusterFile())) {
                 assertOrderDecided(newClient, "alone");
             }
