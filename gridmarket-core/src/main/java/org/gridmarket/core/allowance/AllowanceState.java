@@ -127,6 +127,10 @@ public final class AllowanceState {
         return unconfirmedEpoch != 0 || isAncestorUnconfirmed;
     }
 
+    public boolean isSubtreeUnconfirmed() {
+        return unconfirmedEpoch != 0 || link.getOutgoingHeader(Summary.Header.UNCONFIRMED) != 0;
+    }
+
     public boolean isReleaseRequired(int row) {
         return (rows.get(row, Row.TERMS) & (Signal.RELEASE_REQUIRED | Signal.MANDATORY)) != 0;
     }
@@ -400,11 +404,11 @@ public final class AllowanceState {
     }
 
     /**
-     * Returns the allowance above both the target and {@code exposure} to the parent. An unconfirmed market keeps it if it can, because a
-     * device may still follow a lost fill.
+     * Returns the allowance above both the target and {@code exposure} to the parent. An unconfirmed market and its ancestors keep it
+     * if they can, because a device may still follow a lost fill.
      */
     public void releaseUnused(int row, long exposure) {
-        if (unconfirmedEpoch == 0 || isReleaseRequired(row)) {
+        if (!isSubtreeUnconfirmed() || isReleaseRequired(row)) {
             releaseDownTo(row, Math.max(getTarget(row), exposure));
         }
     }

@@ -55,13 +55,21 @@ final class Escrow {
         return watts;
     }
 
-    /** Returns whether the limit of {@code row} or a child's floor needs allowance that another child holds. */
+    /** Returns whether the limit of {@code row} or a child's floor needs, or has needed, allowance that another child holds. */
     boolean needsReleases(int row) {
         long watts = 0;
         for (Child child : children) {
             watts += Math.max(child.getAllowance(row), child.getSummary(row, Summary.FLOOR));
         }
-        return allowanceState.isReleaseRequired(row) || watts > allowanceState.getSafeLimit(row);
+        return hasRequiredReleases(row)
+                || allowanceState.isReleaseRequired(row)
+                || watts > allowanceState.getSafeLimit(row);
+    }
+
+    /** Such releases can return the headroom of lost fills, so the row then grants only floors until the confirmation. */
+    private boolean hasRequiredReleases(int row) {
+        return children.length > 0
+                && (children[0].getLink().getOutgoing(row, Signal.TERMS) & Signal.RELEASE_REQUIRED) != 0;
     }
 
     /** Returns whether the children's sales in {@code row} must stop. Allowances bound only net flow, so they cannot do that. */
@@ -89,7 +97,10 @@ final class Escrow {
     /** Grants toward the children's targets. A floor above an allowance, which a curtailment waits for, goes first. */
     void grant(int row) {
         long safeLimit = getUnwindLimit(row);
-        if (grantUpTo(row, true, safeLimit, safeLimit) && !allowanceState.isHeld() && !rebuild.isRebuilding(row)) {
+        if (grantUpTo(row, true, safeLimit, safeLimit)
+                && !allowanceState.isHeld()
+                && !hasRequiredReleases(row)
+                && !rebuild.isRebuilding(row)) {
             grantUpTo(row, false, relief.limitGrants(row, allowanceState.getTradingLimit(row)), safeLimit);
         }
     }

@@ -203,7 +203,7 @@ final class SignalWriter {
                 terms |= Signal.UNSTARTED_ONLY;
             }
         }
-        if (allowanceState.getLink().getOutgoingHeader(Summary.Header.UNCONFIRMED) != 0 && escrow.needsReleases(row)) {
+        if (allowanceState.isSubtreeUnconfirmed() && escrow.needsReleases(row)) {
             terms |= Signal.RELEASE_REQUIRED;
         }
         if (escrow.isOverloaded(row)) {

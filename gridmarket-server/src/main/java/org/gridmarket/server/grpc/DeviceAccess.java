@@ -1,9 +1,9 @@
 package org.gridmarket.server.grpc;
 
-import java.util.List;
-import org.gridmarket.core.network.Ownership;
 import io.grpc.Status;
+import java.util.List;
 import org.gridmarket.core.market.ShardQueries;
+import org.gridmarket.core.network.Ownership;
 import org.gridmarket.core.view.DeviceDetail;
 import org.gridmarket.protocol.DeviceViewCodec;
 import org.gridmarket.protocol.access.Caller;

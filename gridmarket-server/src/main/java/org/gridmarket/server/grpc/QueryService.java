@@ -207,7 +207,8 @@ final class QueryService extends QueryServiceGrpc.QueryServiceImplBase {
                         var details = queries.listHomeDevices(marketId, request.getHomeId());
                         details.stream()
                                 .filter(detail -> caller.canReadDevice(detail.device()))
-                                .forEach(detail -> DeviceAccess.requireReservedFills(queries, detail.device().id()));
+                                .forEach(detail -> DeviceAccess.requireReservedFills(
+                                        queries, detail.device().id()));
                         return details;
                     })
                     .stream()
