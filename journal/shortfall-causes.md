@@ -41,5 +41,4 @@ Explaining an ended order with a few events takes 6 to 30 ms with 1,000 or 200,0
 
 - The answer ends with the events, after 7 days by default. Statements outlive them, but have no terms and no causes.
 - A descendant's forecast is named as the cause, but not its upload.
-- An expiry's cause is a classification, since the engine counts only the energy that headroom denied. An order with a limit price that was short because
-  its device's other orders took the rating is reported as `limit_price`.
+- An expiry's cause was a classification, until the engine [recorded each wait](wait-reasons.md).

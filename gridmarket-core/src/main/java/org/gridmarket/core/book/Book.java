@@ -51,6 +51,7 @@ final class Book {
     final LowestFloors lowestFloors = new LowestFloors(this);
     final FillCloser fillCloser = new FillCloser(this);
     final PartSlotFlow partSlotFlow = new PartSlotFlow(this);
+    final WaitRecorder waitRecorder = new WaitRecorder(this);
     final EventCauses causes;
     final MarketMaker maker;
     final SlotAvailability availability;
@@ -343,6 +344,7 @@ final class Book {
                 quotes,
                 positions,
                 fillCloser,
+                waitRecorder,
                 partSlotLimits,
                 deliveredPriceBounds,
                 trimmedFills,
@@ -355,7 +357,6 @@ final class Book {
                 queueTimer,
                 queueChanges);
         allowanceState.getCapacity().collectHotObjects(objects);
-        causes.collectHotObjects(objects);
         reliefReservations.collectHotObjects(objects);
         devices.collectHotObjects(objects);
         orders.collectHotObjects(objects);

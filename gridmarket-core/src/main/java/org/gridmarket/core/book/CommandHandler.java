@@ -177,7 +177,6 @@ final class CommandHandler {
     /** @param mayRelease is evaluated with the new terms */
     private void applyTerms(int order, @Nullable OrderTerms terms, boolean isRevision, BooleanSupplier mayRelease) {
         book.reliefReservations.markChanged(order);
-        closer.accrueDenial(order, book.horizon.getTradingSecond());
         scheduleUpdater.begin(order);
         long oldClaimedWh = isRevision ? book.policy.beginRevision(order) : 0;
         long oldFillCount = isRevision ? estimateFillCount(order) : 0;
@@ -187,6 +186,7 @@ final class CommandHandler {
             scheduleUpdater.moveToLevel(order, terms.serviceLevel().ordinal());
             setTerms(order, terms);
             orders.setDeferred(order, false);
+            orders.getWaits().setVoluntary(order, false);
         }
         book.scratch.admittedFillCount += (terms == null ? 0 : estimateFillCount(order)) - oldFillCount;
         if (mayRelease.getAsBoolean()) {

@@ -1,17 +1,12 @@
 package org.gridmarket.core.book;
 
-import java.util.Arrays;
 import java.util.BitSet;
-import java.util.Collections;
 import java.util.List;
-import org.gridmarket.core.Units;
-import org.gridmarket.core.allowance.Capacity;
 import org.gridmarket.core.allowance.CurtailmentCauses;
 import org.gridmarket.core.order.CauseKind;
 import org.gridmarket.core.order.EventCause;
 import org.gridmarket.core.order.OrderTable;
-import org.gridmarket.core.state.Codec;
-import org.gridmarket.core.time.Horizon;
+import org.gridmarket.core.order.WaitColumns;
 import org.jspecify.annotations.Nullable;
 
 /** Names the causes of a feeder's curtailments and expiries. */
@@ -20,26 +15,9 @@ final class EventCauses {
     private final List<String> pathIds;
     private final BitSet excessRows = new BitSet(0);
 
-    /** By direction, the depth of the market that last denied a queued order. */
-    private final long[] denialDepths;
-
     EventCauses(Book book, List<String> pathIds) {
         this.book = book;
         this.pathIds = pathIds;
-        denialDepths = new long[] {pathIds.size() - 1, pathIds.size() - 1};
-    }
-
-    /** The feeder's own outage takes precedence over an overloaded ancestor, whose allowance can be below 0. */
-    void recordDenial(int row) {
-        int depth = book.maker.getBindingDepth(row);
-        int ownDepth = book.allowanceState.getDepth();
-        denialDepths[Horizon.toDirection(row).getIndex()] = depth != ownDepth && isOutage(row) ? ownDepth : depth;
-    }
-
-    /** Most commands ask, so it searches the limits only if a capacity of the slot is negative. */
-    private boolean isOutage(int row) {
-        Capacity capacity = book.allowanceState.getCapacity();
-        return (capacity.getWatts(row) < 0 || !capacity.getPartSlotLimits(row).isEmpty()) && capacity.isOutage(row);
     }
 
     /** Notes the rows that exceed their capacity before a pass, in which one side of a crossed cut exceeds it until the other follows. */
@@ -73,27 +51,27 @@ final class EventCauses {
                 order, kind, kind == CauseKind.MINIMUM_POWER ? null : getMarketId(CurtailmentCauses.getDepth(cause)));
     }
 
-    /** Headroom is the cause if it accounts for half of the unfilled energy, or for some where nothing else does. */
+    /**
+     * Headroom is the cause if it accounts for half of the unfilled energy. Otherwise the cause is the reason that accounts for the most.
+     * The order's terms account for what it has not waited for.
+     */
     EventCause describeExpiry(int order) {
         OrderTable orders = book.orders;
-        long windowWh = Units.computeEnergyWh(
-                orders.getUsableWatts(order), Math.max(0, orders.getDeadline(order) - orders.getEarliestStart(order)));
-        CauseKind otherKind = null;
-        if (windowWh < orders.getEnergyWh(order)) {
-            otherKind = CauseKind.TERMS;
-        } else if (!book.allowanceState.isOpen(Horizon.toRow(0, orders.getDirection(order)))) {
-            otherKind = CauseKind.NO_SUPPLY;
-        } else if (orders.getTerms(order).hasLimitPrice()) {
-            otherKind = CauseKind.LIMIT_PRICE;
+        WaitColumns waits = orders.getWaits();
+        long unfilledWh = orders.getUnfilledWh(order);
+        long deniedWh = Math.min(unfilledWh, orders.getDeniedWh(order));
+        long unsuppliedWh = Math.min(unfilledWh, waits.getUnsuppliedWh(order));
+        long overpricedWh = orders.hasLimitPrice(order) ? Math.min(unfilledWh, waits.getOverpricedWh(order)) : 0;
+        long termsWh = unfilledWh - deniedWh - unsuppliedWh - overpricedWh;
+        long maxOtherWh = Math.max(termsWh, Math.max(unsuppliedWh, overpricedWh));
+        if (2 * deniedWh >= unfilledWh || deniedWh >= maxOtherWh) {
+            int depth = Math.max(0, book.allowanceState.getDepth() - waits.getDenialHeight(order));
+            return describeCause(order, CauseKind.NO_HEADROOM, getMarketId(depth));
         }
-        long deniedWh = orders.getDeniedWh(order);
-        if (otherKind == null ? deniedWh > 0 : 2 * deniedWh >= orders.getUnfilledWh(order)) {
-            return describeCause(
-                    order,
-                    CauseKind.NO_HEADROOM,
-                    getMarketId(denialDepths[orders.getDirection(order).getIndex()]));
+        if (unsuppliedWh == maxOtherWh) {
+            return describeCause(order, CauseKind.NO_SUPPLY, null);
         }
-        return describeCause(order, otherKind == null ? CauseKind.TERMS : otherKind, null);
+        return describeCause(order, overpricedWh == maxOtherWh ? CauseKind.LIMIT_PRICE : CauseKind.TERMS, null);
     }
 
     private String getMarketId(long depth) {
@@ -106,15 +84,5 @@ final class EventCauses {
                 bindingMarketId,
                 book.policy.computeHomeShortfallPpm(order),
                 book.policy.getLevelShortfallPpm(order));
-    }
-
-    void readOrWriteFields(Codec codec) {
-        if (codec.hasFieldsOf(4)) {
-            Arrays.setAll(denialDepths, index -> codec.readOrWriteField(denialDepths[index]));
-        }
-    }
-
-    void collectHotObjects(List<Object> objects) {
-        Collections.addAll(objects, this, denialDepths);
     }
 }

@@ -233,6 +233,7 @@ public final class Feeder implements Allocator {
         for (int slot = 0; slot < horizon.getSlotCount(); slot++) {
             book.availability.refresh(slot);
         }
+        book.waitRecorder.reviewWaits();
         releaser.retryAll();
         curveBuilder.review();
 
@@ -242,9 +243,6 @@ public final class Feeder implements Allocator {
 
     /** All markets close a slot at once, so the reviews before and after it do the parts that read the book. */
     private void continueSlotClose() {
-        if (horizon.hasReachedGate(1)) {
-            closer.accrueDenialsOfSlot();
-        }
         book.policy.review(hasClosedSlot);
         if (hasClosedSlot) {
             hasClosedSlot = false;
@@ -262,7 +260,7 @@ public final class Feeder implements Allocator {
     public void closeSlot() {
         long endSecond = horizon.getEndSecond(0);
         reliefTrader.closeSlot();
-        closer.accrueDenialsOfSlot();
+        book.waitRecorder.closeSlot();
         closer.expireOrders(endSecond);
         book.policy.closeSlot();
         hasClosedSlot = true;

@@ -138,6 +138,7 @@ final class Matcher {
         boolean hasAlternatives = slots.size() > 1;
         boolean mayWait = quoteVersion == Command.NO_QUOTE && book.policy.hasHoldback();
         boolean isIdle = mayWait && !slots.isEmpty() && holdbackWait.isWindowIdle(order);
+        boolean isVoluntaryWait = false;
         while (!slots.isEmpty() && needsMore(order)) {
             int slot = slots.pollCheapest();
             if (mayWait) {
@@ -148,6 +149,7 @@ final class Matcher {
                                         order, slots.getPolledCost(), scheduleUpdater.getOldQueuedWh())
                                 : 0,
                         computeUnreservedWh(order) + waitingWh - slots.getPolledReservedWh());
+                isVoluntaryWait |= waitingWh > 0;
             }
             if (evaluator.lacksFillMemory(slot) || !needsMore(order)) {
                 continue;
@@ -173,6 +175,7 @@ final class Matcher {
             }
         }
         waitingWh = 0;
+        orders.getWaits().setVoluntary(order, isVoluntaryWait);
         room.setHasAlternatives(false);
         if (needsMore(order) && book.lacksFillMemory(order, book.getEndSlot(order) - 1)) {
             // No row changes when memory becomes free.

@@ -55,6 +55,7 @@ final class ScheduleUpdater {
         oldLevel = orders.getLevel(order);
         oldReleasePending = orders.isReleasePending(order);
         orders.loadSchedule(order, schedule);
+        book.waitRecorder.accrueWait(order);
         long nowSecond = horizon.getTradingSecond();
         if (schedule.size() > 0 && schedule.getStart(0) < nowSecond) {
             int slot = horizon.getSlot(nowSecond);
@@ -473,6 +474,9 @@ final class ScheduleUpdater {
             orders.recordDenial(order, 0, horizon.getTradingSecond());
         }
         orders.setQueued(order, queued);
+        if (queued) {
+            book.waitRecorder.restartWait(order);
+        }
         recordQueueChange(order);
     }
 

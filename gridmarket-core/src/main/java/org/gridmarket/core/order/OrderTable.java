@@ -45,7 +45,11 @@ public final class OrderTable {
 
     private static final int ARRIVAL_STAMP = PREVIOUS + 1;
     private static final int MIN_WATTS = ARRIVAL_STAMP + 1;
-    private static final int COLUMN_COUNT = MIN_WATTS + 1;
+
+    /** The first column that format versions 2 to 4 lack. */
+    private static final int WAIT = MIN_WATTS + 1;
+
+    private static final int COLUMN_COUNT = WAIT + WaitColumns.COLUMN_COUNT;
 
     /** The unit of an arrival stamp, with which 32 bits cover over a year. */
     private static final int ARRIVAL_STAMP_MILLIS = 10;
@@ -72,6 +76,7 @@ public final class OrderTable {
     private final Table orders = new Table(0, COLUMN_COUNT);
     private final TextColumn ids = new TextColumn(orders, ID, INLINE_ID_WORDS);
     private final ArrayColumn schedules = new ArrayColumn(orders, SCHEDULE);
+    private final WaitColumns waits = new WaitColumns(orders, WAIT);
     private final OrderIndex index = new OrderIndex();
     private int firstFreeRow = NONE;
     private int liveCount;
@@ -88,6 +93,10 @@ public final class OrderTable {
 
     public OrderIndex getIndex() {
         return index;
+    }
+
+    public WaitColumns getWaits() {
+        return waits;
     }
 
     /** Adds an order with no terms yet. It may move the other orders to new rows. */
@@ -472,6 +481,13 @@ public final class OrderTable {
         setDeniedWh(order, getDeniedWh(order) + energyWh);
     }
 
+    /** Forgets the energy that the order has waited for, whatever the reason. */
+    public void clearWaitedEnergy(int order) {
+        waits.setUnsuppliedWh(order, 0);
+        waits.setOverpricedWh(order, 0);
+        orders.set(order, DENIED_WH, 0);
+    }
+
     /**
      * Siblings divide each denial, and cannot know which of them will stay unfilled. What exceeds the order's unfilled energy
      * therefore goes to the queued siblings that could have taken it while the order waited, at the prices that the order accepts.
@@ -585,7 +601,8 @@ public final class OrderTable {
 
     /** {@code devices} must have been transferred already. */
     public void readOrWriteFields(Codec codec, DeviceTable devices) {
-        orders.readOrWriteColumns(codec, codec.hasFieldsOf(2) ? orders.getColumnCount() : PREVIOUS);
+        int olderColumnCount = codec.hasFieldsOf(2) ? WAIT : PREVIOUS;
+        orders.readOrWriteColumns(codec, codec.hasFieldsOf(5) ? COLUMN_COUNT : olderColumnCount);
         ids.readOrWriteFields(codec);
         schedules.readOrWriteFields(codec);
         if (!codec.hasFieldsOf(2)) {
@@ -617,7 +634,7 @@ public final class OrderTable {
     }
 
     public void collectHotObjects(List<Object> objects) {
-        Collections.addAll(objects, this, orders, ids, schedules);
+        Collections.addAll(objects, this, orders, ids, schedules, waits);
         index.collectHotObjects(objects);
     }
 }

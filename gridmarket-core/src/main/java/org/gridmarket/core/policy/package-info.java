@@ -5,7 +5,7 @@
  *
  * <ol>
  *   <li><b>Shortfall.</b> A home's shortfall is the unserved share of its demand, forgetting 1% a day. Energy is
- *       unserved only if the order waited for it, could have taken it, accepted the price and was not cancelled. A new
+ *       unserved only if the order waited for headroom, could have taken it, accepted the price and was not cancelled. A new
  *       home starts at its <b>level mean</b>: the shortfall of its service level on its feeder, forgetting 25% a day.
  *   <li><b>Projection.</b> The rank uses the shortfall that the home would have if the order got only an even pace
  *       from the rest of its window, and at most 35% of full power. It therefore falls as the order fills, and rises
