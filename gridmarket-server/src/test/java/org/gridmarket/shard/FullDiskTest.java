@@ -110,6 +110,34 @@ class FullDiskTest {
     }
 
     @Test
+    void ownerThatHoldsTheMemoryIsRefusedBeforeTheOthers(@TempDir Path directory) throws IOException {
+        try (ShardCluster cluster = new ShardCluster(directory)) {
+            TestClient client = TestClient.loadGrid(cluster);
+            List<Device> devices = IntStream.rangeClosed(0, 1000)
+                    .mapToObj(index -> new Device("far-large-" + index, "large-" + index, "far", DeviceKind.EV, 7000, 0).withAggregatorId("large"))
+                    .toList();
+            assertThat(client.applyOperations(FAR_SHARD, List.of(new Operation.EnrolDevices("far", devices))).getError()).isEmpty();
+            client.submit(devices.stream().skip(1)
+                    .map(device -> new Command(device.id(), 1, Action.PLACE, "order", TERMS, Command.NO_QUOTE))
+                    .toList());
+            for (String nodeId : ShardCluster.NODE_IDS) {
+                ShardHost host = cluster.getHost(nodeId);
+                awaitCondition().during(Duration.ofMillis(1200)).until(() -> {
+                    host.setMemoryLimitBytes(host.getMarketMemory().usedBytes() * 100 / 95);
+                    return host.getMarketMemory().getState() == MemoryState.MEMORY_LOW;
+                });
+            }
+
+            client.submit(List.of(new Command("far-large-0", 1, Action.PLACE, "order", TERMS, Command.NO_QUOTE)));
+            client.submit(createPlace(1, "order"));
+
+            assertThat(client.listEvents("far-large-0", 0, 1).get(0).getRefusalReason()).isEqualTo(RefusalReason.MEMORY_FULL);
+            assertThat(client.listEvents(DEVICE_ID, 0, 1).get(0).getType()).isEqualTo(EventType.ACCEPTED);
+        }
+        assertThat(Audit.checkCluster(directory).violations().listExamples()).isEmpty();
+    }
+
+    @Test
     void fullMemoryRefusesOnlyTheOperationsThatNeedMore(@TempDir Path directory) throws IOException {
         try (ShardCluster cluster = new ShardCluster(directory)) {
             TestClient client = TestClient.loadGrid(cluster);

@@ -104,7 +104,11 @@ final class Sequencer {
             return MemoryState.MEMORY_OK;
         }
 
-        default DiskState getDiskState() {
+        default List<String> listMemoryFullOwners() {
+return List.of();
+}
+
+default DiskState getDiskState() {
             return DiskState.DISK_OK;
         }
 
@@ -413,7 +417,7 @@ final class Sequencer {
                 .setFormatVersion(FormatVersions.LOG_ENTRY)
                 .setRulesVersion(environment.getRulesVersion())
                 .setDiskFull(environment.getDiskState() != DiskState.DISK_OK)
-                .setMemoryState(environment.getMemoryState())
+                .setMemoryState(environment.getMemoryState()).addAllMemoryFullOwners(environment.listMemoryFullOwners())
                 .setMarketMillis(marketMillis)
                 .setMonotonicMillis(toStampMillis(nowNanos))
                 .addAllMessageBatches(messages.takeBatches(getMessageByteLimit()));

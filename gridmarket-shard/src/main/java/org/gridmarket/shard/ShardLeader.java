@@ -290,6 +290,11 @@ public final class ShardLeader {
         }
 
         @Override
+        public List<String> listMemoryFullOwners() {
+            return state.getOwnerMemory().listFullOwners(node.memory().get());
+        }
+
+        @Override
         public DiskState getDiskState() {
             return replica.getResources().getDiskState();
         }

@@ -31,6 +31,7 @@ public final class ShardState {
     private final SegmentCompressor compressor;
     private final ShardHandoff handoff;
     private final MemoryEstimate memory;
+private final OwnerMemory ownerMemory = new OwnerMemory();
     private @Nullable EntryApplier applier;
     private volatile MarketParameters parameters;
     private volatile HistoryEpochs epochs;
@@ -55,7 +56,11 @@ public final class ShardState {
         return memory.getBytes();
     }
 
-    private static long measureMemory(ShardView view) {
+    OwnerMemory getOwnerMemory() {
+return ownerMemory;
+}
+
+private static long measureMemory(ShardView view) {
         return view.queries().estimateMemoryBytes() + view.handoff().countRetainedBytes();
     }
 
@@ -153,6 +158,7 @@ public final class ShardState {
                     view.queries().getAdmittedBytes(),
                     System.nanoTime(),
                     () -> measureMemory(view));
+ownerMemory.recordEntry(entry, System.nanoTime(), view.queries()::estimateOrderBytesByOwner);
             applier = current;
             return outcome;
         } finally {

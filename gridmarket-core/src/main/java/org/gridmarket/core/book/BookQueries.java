@@ -202,6 +202,24 @@ public final class BookQueries {
         return orders.estimateFutureFillCount(book.horizon);
     }
 
+    /** Passes each device's owner with the number of its live orders, and of the fills that those have or will receive. */
+    public void visitOrderCounts(OrderCountVisitor visitor) {
+        for (int device = 0; device < book.devices.getDeviceCount(); device++) {
+            int orderCount = 0;
+            long fillCount = 0;
+            for (int order = orders.getFirstOfDevice(device); order != OrderTable.NONE; order = orders.getNextOfDevice(order)) {
+                orderCount++;
+                fillCount += orders.estimateFillCount(order, orders.getEnergyWh(order), book.horizon);
+            }
+            visitor.visit(book.devices.getAggregatorId(device), orderCount, fillCount);
+        }
+    }
+
+    /** See {@link #visitOrderCounts}. */
+    public interface OrderCountVisitor {
+        void visit(String aggregatorId, int orderCount, long fillCount);
+    }
+
     /** Returns the memory of the orders and the closed slots. */
     public long estimateBookBytes() {
         return orders.getAllocatedBytes()

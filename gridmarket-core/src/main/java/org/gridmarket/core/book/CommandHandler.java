@@ -90,6 +90,9 @@ final class CommandHandler {
             return RefusalReason.DEADLINE_PASSED;
         }
         MemoryPressure pressure = book.horizon.getRules().getMemoryPressure();
+        if (pressure == MemoryPressure.HIGH && book.horizon.getRules().getMemoryFullOwners().contains(book.devices.getAggregatorId(device))) {
+            pressure = MemoryPressure.CRITICAL;
+        }
         if (command.action() == Action.AMEND) {
             if (terms.side() != orders.getSide(order)) {
                 return RefusalReason.SIDE_CHANGED;

@@ -11,6 +11,7 @@ public final class Rules {
     private boolean chargesCurveRent = get(Parameter.MAX_CURVE_RENT) != 0;
     private boolean diskFull;
     private MemoryPressure memoryPressure = MemoryPressure.NONE;
+private List<String> memoryFullOwners = List.of();
 
     public int get(Parameter parameter) {
         return parameters.get(parameter);
@@ -51,6 +52,15 @@ public final class Rules {
 
     public MemoryPressure getMemoryPressure() {
         return memoryPressure;
+    }
+
+    /** Returns the aggregator ids whose devices are treated as under {@link MemoryPressure#CRITICAL}. */
+    public List<String> getMemoryFullOwners() {
+        return memoryFullOwners;
+    }
+
+    public void setMemoryFullOwners(List<String> aggregatorIds) {
+        memoryFullOwners = aggregatorIds;
     }
 
     public void setMemoryPressure(MemoryPressure memoryPressure) {

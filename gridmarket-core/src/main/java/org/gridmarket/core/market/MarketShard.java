@@ -166,6 +166,10 @@ public final class MarketShard {
         context.rules.setMemoryPressure(pressure);
     }
 
+    public void setMemoryFullOwners(List<String> aggregatorIds) {
+        context.rules.setMemoryFullOwners(aggregatorIds);
+    }
+
     public CommandOutcome execute(Command command) {
         int location = deviceIndex.find(command.deviceId());
         if (location == DeviceIndex.ABSENT) {

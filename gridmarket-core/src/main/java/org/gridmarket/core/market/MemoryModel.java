@@ -1,5 +1,8 @@
 package org.gridmarket.core.market;
 
+import java.util.Map;
+
+import it.unimi.dsi.fastutil.objects.Object2LongOpenHashMap;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
@@ -21,6 +24,9 @@ public final class MemoryModel {
 
     /** A fill and its share of the spare capacity of the schedules. */
     static final long FILL_BYTES = 20;
+
+    /** An order's row and id, with their share of the spare capacity. */
+    private static final long ORDER_BYTES = 150;
 
     /** Five arrays in the market and three in its parent, while the forecast is pending. */
     private static final long FORECAST_PERIOD_BYTES = 64;
@@ -111,6 +117,18 @@ public final class MemoryModel {
                 .mapToLong(load -> load.startMillis() + BaseLoad.PERIOD_MILLIS)
                 .reduce(oldEndMillis, Math::max);
         return (endMillis - oldEndMillis) / BaseLoad.PERIOD_MILLIS * FORECAST_PERIOD_BYTES;
+    }
+
+    /** Returns the memory of the live orders of each owner that has a device in {@code markets}. */
+    static Map<String, Long> estimateOrderBytesByOwner(Market[] markets) {
+        Object2LongOpenHashMap<String> bytesByOwner = new Object2LongOpenHashMap<>();
+        for (Market market : markets) {
+            if (market.getAllocator() instanceof Feeder feeder) {
+                feeder.getQueries().visitOrderCounts((owner, orderCount, fillCount) ->
+                        bytesByOwner.addTo(owner, ORDER_BYTES * orderCount + FILL_BYTES * fillCount));
+            }
+        }
+        return bytesByOwner;
     }
 
     /** Includes the fills that queued orders have yet to receive. */

@@ -101,6 +101,11 @@ public final class ShardQueries {
                 .sum();
     }
 
+    /** Returns the memory of the live orders by aggregator id. It visits every device. */
+    public Map<String, Long> estimateOrderBytesByOwner() {
+        return MemoryModel.estimateOrderBytesByOwner(markets.listParentsFirst());
+    }
+
     /** Returns the memory of those of {@code marketIds} that the shard has. */
     public long estimateMemoryBytes(Collection<String> marketIds) {
         return marketIds.stream()

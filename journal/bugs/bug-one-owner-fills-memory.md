@@ -1,0 +1,11 @@
+# One owner's orders made everyone's `memory_full`
+
+- **Found by** a review of the project's records; [the heap's exhaustion](bug-43-heap-exhaustion.md) had left it open.
+- **Symptom.** An aggregator with many devices could fill a node's memory with four orders for each, and all new orders were then refused.
+- **Cause.** The only limit before 100% was for each device.
+- **Fix.** While memory is scarce, a replica measures each owner's orders once a second. From 90%, the leader logs the owners that hold more than the shard's third of the free memory,
+  and their devices are treated as at 100%. The last tenth stays for the others.
+- **Not chosen.** Counters for each owner would cost every command. Charging a token for what it places misses what its cancels and expiries free.
+- **Test.** `FullDiskTest.ownerThatHoldsTheMemoryIsRefusedBeforeTheOthers` failed before.
+- **Cost.** One more pass over the devices each second above 80%. A large owner that shares a shard is refused from 90%.
+- **Not covered.** Prefix tokens count as one owner. The 90% are those of the leader's node, so a follower with a smaller heap reaches 100% without this step.
