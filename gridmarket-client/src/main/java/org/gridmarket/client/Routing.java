@@ -29,6 +29,11 @@ final class Routing {
     /** Refreshes in progress. Tokens do not share one, because a bad token must fail only its own caller. */
     private final Map<String, CompletableFuture<RoutingTable>> refreshesByToken = new ConcurrentHashMap<>();
 
+    /** Each token's last read of the control shard's own table, while it is in progress. */
+    private final Map<String, LatestRead> latestReadsByToken = new ConcurrentHashMap<>();
+
+    private record LatestRead(long startNanos, CompletableFuture<RoutingTable> table) {}
+
     private volatile RoutingTable table = RoutingTable.EMPTY;
     private volatile long lastRefreshNanos = System.nanoTime();
 
@@ -68,12 +73,24 @@ final class Routing {
     /** Returns the cached table if it has all {@code marketIds}, and otherwise one that lacks only markets that do not exist. */
     CompletableFuture<RoutingTable> resolve(String token, Collection<String> marketIds) {
         RoutingTable cached = table;
-        return cached.version() > 0 && cached.markets().keySet().containsAll(marketIds)
-                ? CompletableFuture.completedFuture(cached)
-                : refresh(token)
-                        .thenCompose(refreshed -> refreshed.markets().keySet().containsAll(marketIds)
-                                ? CompletableFuture.completedFuture(refreshed)
-                                : fetchTable(token, true));
+        if (cached.version() > 0 && cached.markets().keySet().containsAll(marketIds)) {
+            return CompletableFuture.completedFuture(cached);
+        }
+        long requestNanos = System.nanoTime();
+        return refresh(token)
+                .thenCompose(refreshed -> refreshed.markets().keySet().containsAll(marketIds)
+                        ? CompletableFuture.completedFuture(refreshed)
+                        : readLatestTable(token, requestNanos));
+    }
+
+    /** Joins a read that began after {@code requestNanos}, so that many unknown ids cannot take a shared connection's calls. */
+    private CompletableFuture<RoutingTable> readLatestTable(String token, long requestNanos) {
+        LatestRead read = latestReadsByToken.compute(
+                token,
+                (key, current) -> current != null && current.startNanos() - requestNanos > 0
+                        ? current
+                        : new LatestRead(System.nanoTime(), fetchTable(token, true)));
+        return read.table().whenComplete((latest, failure) -> latestReadsByToken.remove(token, read));
     }
 
     /**

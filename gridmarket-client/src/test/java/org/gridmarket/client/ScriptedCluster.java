@@ -120,6 +120,8 @@ final class ScriptedCluster implements AutoCloseable {
 
     final AtomicInteger leaderSearchCount = new AtomicInteger();
 
+    final AtomicInteger latestTableRequestCount = new AtomicInteger();
+
     final AtomicInteger relayStreamCount = new AtomicInteger();
 
     final AtomicInteger directCallCount = new AtomicInteger();
@@ -288,6 +290,7 @@ final class ScriptedCluster implements AutoCloseable {
                     .setKind(OperationProto.NodeKind.NODE_KIND_FEEDER)
                     .setShardId(SHARD_ID);
             if (request.getLatest()) {
+                latestTableRequestCount.incrementAndGet();
                 table.setVersion(table.getVersion() + 1)
                         .addMarkets(table.getMarkets(0).toBuilder().setMarketId(UNCACHED_FEEDER_ID));
             }

@@ -114,10 +114,14 @@ class FullDiskTest {
         try (ShardCluster cluster = new ShardCluster(directory)) {
             TestClient client = TestClient.loadGrid(cluster);
             List<Device> devices = IntStream.rangeClosed(0, 1000)
-                    .mapToObj(index -> new Device("far-large-" + index, "large-" + index, "far", DeviceKind.EV, 7000, 0).withAggregatorId("large"))
+                    .mapToObj(index -> new Device("far-large-" + index, "large-" + index, "far", DeviceKind.EV, 7000, 0)
+                            .withAggregatorId("large"))
                     .toList();
-            assertThat(client.applyOperations(FAR_SHARD, List.of(new Operation.EnrolDevices("far", devices))).getError()).isEmpty();
-            client.submit(devices.stream().skip(1)
+            assertThat(client.applyOperations(FAR_SHARD, List.of(new Operation.EnrolDevices("far", devices)))
+                            .getError())
+                    .isEmpty();
+            client.submit(devices.stream()
+                    .skip(1)
                     .map(device -> new Command(device.id(), 1, Action.PLACE, "order", TERMS, Command.NO_QUOTE))
                     .toList());
             for (String nodeId : ShardCluster.NODE_IDS) {
@@ -131,7 +135,8 @@ class FullDiskTest {
             client.submit(List.of(new Command("far-large-0", 1, Action.PLACE, "order", TERMS, Command.NO_QUOTE)));
             client.submit(createPlace(1, "order"));
 
-            assertThat(client.listEvents("far-large-0", 0, 1).get(0).getRefusalReason()).isEqualTo(RefusalReason.MEMORY_FULL);
+            assertThat(client.listEvents("far-large-0", 0, 1).get(0).getRefusalReason())
+                    .isEqualTo(RefusalReason.MEMORY_FULL);
             assertThat(client.listEvents(DEVICE_ID, 0, 1).get(0).getType()).isEqualTo(EventType.ACCEPTED);
         }
         assertThat(Audit.checkCluster(directory).violations().listExamples()).isEmpty();

@@ -1,11 +1,11 @@
 package org.gridmarket.shard;
 
-import org.gridmarket.protocol.v1.log.LogEntry;
-import java.util.Map;
 import java.util.List;
-import org.gridmarket.protocol.control.MemoryState;
-import java.util.function.Supplier;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.gridmarket.protocol.control.MemoryState;
+import org.gridmarket.protocol.v1.log.LogEntry;
 
 /**
  * Finds the owners that may not take the last tenth of a node's memory. Measuring visits every device, so it happens only while memory

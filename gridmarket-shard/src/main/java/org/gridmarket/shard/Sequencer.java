@@ -105,10 +105,10 @@ final class Sequencer {
         }
 
         default List<String> listMemoryFullOwners() {
-return List.of();
-}
+            return List.of();
+        }
 
-default DiskState getDiskState() {
+        default DiskState getDiskState() {
             return DiskState.DISK_OK;
         }
 
@@ -417,7 +417,8 @@ default DiskState getDiskState() {
                 .setFormatVersion(FormatVersions.LOG_ENTRY)
                 .setRulesVersion(environment.getRulesVersion())
                 .setDiskFull(environment.getDiskState() != DiskState.DISK_OK)
-                .setMemoryState(environment.getMemoryState()).addAllMemoryFullOwners(environment.listMemoryFullOwners())
+                .setMemoryState(environment.getMemoryState())
+                .addAllMemoryFullOwners(environment.listMemoryFullOwners())
                 .setMarketMillis(marketMillis)
                 .setMonotonicMillis(toStampMillis(nowNanos))
                 .addAllMessageBatches(messages.takeBatches(getMessageByteLimit()));

@@ -31,7 +31,7 @@ public final class ShardState {
     private final SegmentCompressor compressor;
     private final ShardHandoff handoff;
     private final MemoryEstimate memory;
-private final OwnerMemory ownerMemory = new OwnerMemory();
+    private final OwnerMemory ownerMemory = new OwnerMemory();
     private @Nullable EntryApplier applier;
     private volatile MarketParameters parameters;
     private volatile HistoryEpochs epochs;
@@ -57,10 +57,10 @@ private final OwnerMemory ownerMemory = new OwnerMemory();
     }
 
     OwnerMemory getOwnerMemory() {
-return ownerMemory;
-}
+        return ownerMemory;
+    }
 
-private static long measureMemory(ShardView view) {
+    private static long measureMemory(ShardView view) {
         return view.queries().estimateMemoryBytes() + view.handoff().countRetainedBytes();
     }
 
@@ -158,7 +158,7 @@ private static long measureMemory(ShardView view) {
                     view.queries().getAdmittedBytes(),
                     System.nanoTime(),
                     () -> measureMemory(view));
-ownerMemory.recordEntry(entry, System.nanoTime(), view.queries()::estimateOrderBytesByOwner);
+            ownerMemory.recordEntry(entry, System.nanoTime(), view.queries()::estimateOrderBytesByOwner);
             applier = current;
             return outcome;
         } finally {

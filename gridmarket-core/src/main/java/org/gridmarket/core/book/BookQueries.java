@@ -207,7 +207,9 @@ public final class BookQueries {
         for (int device = 0; device < book.devices.getDeviceCount(); device++) {
             int orderCount = 0;
             long fillCount = 0;
-            for (int order = orders.getFirstOfDevice(device); order != OrderTable.NONE; order = orders.getNextOfDevice(order)) {
+            for (int order = orders.getFirstOfDevice(device);
+                    order != OrderTable.NONE;
+                    order = orders.getNextOfDevice(order)) {
                 orderCount++;
                 fillCount += orders.estimateFillCount(order, orders.getEnergyWh(order), book.horizon);
             }

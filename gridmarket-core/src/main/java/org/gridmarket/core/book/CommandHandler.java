@@ -90,7 +90,8 @@ final class CommandHandler {
             return RefusalReason.DEADLINE_PASSED;
         }
         MemoryPressure pressure = book.horizon.getRules().getMemoryPressure();
-        if (pressure == MemoryPressure.HIGH && book.horizon.getRules().getMemoryFullOwners().contains(book.devices.getAggregatorId(device))) {
+        if (pressure == MemoryPressure.HIGH
+                && book.horizon.getRules().getMemoryFullOwners().contains(book.devices.getAggregatorId(device))) {
             pressure = MemoryPressure.CRITICAL;
         }
         if (command.action() == Action.AMEND) {

@@ -11,7 +11,7 @@ public final class Rules {
     private boolean chargesCurveRent = get(Parameter.MAX_CURVE_RENT) != 0;
     private boolean diskFull;
     private MemoryPressure memoryPressure = MemoryPressure.NONE;
-private List<String> memoryFullOwners = List.of();
+    private List<String> memoryFullOwners = List.of();
 
     public int get(Parameter parameter) {
         return parameters.get(parameter);

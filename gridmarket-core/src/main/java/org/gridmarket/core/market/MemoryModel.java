@@ -1,10 +1,9 @@
 package org.gridmarket.core.market;
 
-import java.util.Map;
-
 import it.unimi.dsi.fastutil.objects.Object2LongOpenHashMap;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Stream;
 import org.gridmarket.core.Units;
@@ -124,8 +123,9 @@ public final class MemoryModel {
         Object2LongOpenHashMap<String> bytesByOwner = new Object2LongOpenHashMap<>();
         for (Market market : markets) {
             if (market.getAllocator() instanceof Feeder feeder) {
-                feeder.getQueries().visitOrderCounts((owner, orderCount, fillCount) ->
-                        bytesByOwner.addTo(owner, ORDER_BYTES * orderCount + FILL_BYTES * fillCount));
+                feeder.getQueries()
+                        .visitOrderCounts((owner, orderCount, fillCount) ->
+                                bytesByOwner.addTo(owner, ORDER_BYTES * orderCount + FILL_BYTES * fillCount));
             }
         }
         return bytesByOwner;
