@@ -127,7 +127,7 @@ these three cases, so they stay a known issue. `InterruptedTradesUpgradeTest` ha
 
 ### An outage on one shard
 
-An outage cuts every fill, so it needs no plan. If the parent's whole subtree is on its shard, `JointOutage` curtails all of the slot's fills in one input, and the flow is then 0 at every market below.
+An outage cuts every fill, so it needs no plan. If the parent's whole subtree is on its shard, `JointOutage`, now [`JointCurtailment`](bugs/bug-fills-netted-both-ways-stayed-firm.md), curtails all of the slot's fills in one input, and the flow is then 0 at every market below.
 The parent must have pledged nothing itself. The allowances follow as they do after a recovery. Restoring `JointReduction` was rejected: it also planned partial cuts, and that was most of its code.
 
 The first fuzzer was not kept. A second one filled 3,000 random trees of 3 to 8 markets on the classes of 0.2.0, set limits of 0 or 500 W in half of them, and continued from their snapshots.

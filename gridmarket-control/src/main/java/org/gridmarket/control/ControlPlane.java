@@ -12,6 +12,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import org.gridmarket.control.placement.CellLayout;
+import org.gridmarket.control.rebalancing.JointCurtailmentMover;
 import org.gridmarket.core.InvalidInputException;
 import org.gridmarket.protocol.control.ClusterStatus;
 import org.gridmarket.protocol.control.ControlState;
@@ -27,7 +28,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * A node's part in cluster management. One thread follows the control state. A second reconciles the node's replicas and
- * leaderships with it. A third changes the membership of the shards that the node leads, and a fourth their parameters.
+ * leaderships with it. A third changes the membership of the shards that the node leads, and a fourth their parameters, and the markets that they need.
  */
 public final class ControlPlane implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(ControlPlane.class);
@@ -40,6 +41,7 @@ public final class ControlPlane implements AutoCloseable {
     private final LocalReplicas replicas;
     private final MembershipReconciler membership;
     private final ParameterReconciler parameters;
+    private final JointCurtailmentMover curtailmentMover;
     private final NodeReplacer replacer;
     private final ControlPeers peers;
     private final LeaderBalancer leaderBalancer;
@@ -74,6 +76,7 @@ public final class ControlPlane implements AutoCloseable {
         replacer = new NodeReplacer(peers, createProposer());
         membership = new MembershipReconciler(peers, createProposer());
         parameters = new ParameterReconciler(peers, createProposer());
+        curtailmentMover = new JointCurtailmentMover(createProposer());
         leaderBalancer = new LeaderBalancer(nodeId, peers);
         upgradeCompleter = new UpgradeCompleter(nodeId, cache, peers);
     }
@@ -194,6 +197,9 @@ public final class ControlPlane implements AutoCloseable {
         ControlView view = getView();
         for (ShardLeader leader : shardHost.listLeaders()) {
             parameters.reconcileShard(leader, view);
+            if (!pause.isPaused()) {
+                curtailmentMover.startDueMove(leader, view);
+            }
         }
         try {
             cache.awaitNewerVersion(view.getVersion(), RECONCILE_INTERVAL_MILLIS)

@@ -322,7 +322,7 @@ public final class AllowanceState {
 
     /** Returns false if a floor above the allowance of {@code row} depends on an unreachable market. */
     public boolean canGetGrant(int row) {
-        return isRoot() || (link.isFresh() && (rows.get(row, Row.TERMS) & Signal.GRANT_STALLED) == 0);
+        return isRoot() || (link.isFresh() && isOpen(row) && (rows.get(row, Row.TERMS) & Signal.GRANT_STALLED) == 0);
     }
 
     private long capByAllowance(int row, long watts) {

@@ -110,6 +110,10 @@ final class Curtailer {
         return !remainderRows.isEmpty();
     }
 
+    boolean hasRemainder(int row) {
+        return remainderRows.get(row);
+    }
+
     void recordRemainder(int row) {
         remainderRows.set(row);
     }

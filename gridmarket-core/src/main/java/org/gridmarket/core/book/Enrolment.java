@@ -5,6 +5,7 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.gridmarket.core.InputBounds;
 import org.gridmarket.core.InvalidInputException;
@@ -23,6 +24,9 @@ public final class Enrolment {
     private final DeviceChanges changes;
     private final Curtailer curtailer;
     private long activeDeviceCount;
+
+    /** Whether a removed device has an order that is not cancelled, as releases before 0.3.0 left them. It follows from the orders. */
+    private boolean hasUncancelledOrders;
 
     Enrolment(Book book, DeviceChanges changes, Curtailer curtailer) {
         this.changes = changes;
@@ -69,7 +73,7 @@ public final class Enrolment {
 
     /**
      * Removes a device, which cancels its orders, or restores it. The fills that others rely on are released once the {@link Curtailer}
-     * has made room. Earlier releases left the orders of a removed device live: another removal cancels those, and a restore queues them.
+     * has made room.
      */
     public void setRemoved(int device, boolean removed) {
         if (devices.isRemoved(device) != removed) {
@@ -91,6 +95,30 @@ public final class Enrolment {
                 curtailer.requestCheck();
             }
         }
+    }
+
+    boolean hasUncancelledOrders() {
+        return hasUncancelledOrders;
+    }
+
+    /** Completes the removals that an earlier release has made. */
+    void cancelOrdersOfRemovedDevices() {
+        if (hasUncancelledOrders) {
+            hasUncancelledOrders = false;
+            streamUncancelledOrders()
+                    .map(book.orders::getDevice)
+                    .distinct()
+                    .boxed()
+                    .toList()
+                    .forEach(changes::cancelOrders);
+        }
+    }
+
+    private IntStream streamUncancelledOrders() {
+        return IntStream.range(0, book.orders.getRowCount())
+                .filter(order -> book.orders.isLive(order)
+                        && !book.orders.isCancelled(order)
+                        && devices.isRemoved(book.orders.getDevice(order)));
     }
 
     /** Must end each enrolment, which can restore devices, and can add one to a home for each that it has removed. */
@@ -121,5 +149,9 @@ public final class Enrolment {
     void readOrWriteFields(Codec codec) {
         activeDeviceCount = codec.readOrWriteField(activeDeviceCount);
         VersionOneState.skipDemandEstimates(codec);
+        if (codec.isReading()) {
+            hasUncancelledOrders = activeDeviceCount < devices.getDeviceCount()
+                    && streamUncancelledOrders().findAny().isPresent();
+        }
     }
 }

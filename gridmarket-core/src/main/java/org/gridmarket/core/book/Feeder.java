@@ -330,6 +330,7 @@ public final class Feeder implements Allocator {
     @Override
     public void allocate() {
         book.policy.refreshForecast();
+        enrolment.cancelOrdersOfRemovedDevices();
         if (curtailer.curtail()) {
             // A cancelled order ends with its last fill.
             releaser.retryAll();
@@ -365,6 +366,13 @@ public final class Feeder implements Allocator {
         }
     }
 
+    /** Returns whether no position overflows during {@link #curtailSlot}, in whichever order the fills go. */
+    public boolean canCurtailSlot(int slot) {
+        return Direction.BOTH.stream()
+                .allMatch(
+                        direction -> book.positions.sumSoldWatts(Horizon.toRow(slot, direction)) <= Integer.MAX_VALUE);
+    }
+
     /** Curtails every fill in {@code slot}, whatever the headroom. The same input must curtail the flow that relies on them. */
     public void curtailSlot(int slot) {
         curtailer.curtailSlot(slot);
@@ -391,7 +399,10 @@ public final class Feeder implements Allocator {
 
     /** Returns whether a limit or an operator waits for the next visit. */
     public boolean hasUrgentWork() {
-        return curtailer.isActive() || hasUnreportedCurtailment || deviceChanges.isPending();
+        return curtailer.isActive()
+                || hasUnreportedCurtailment
+                || deviceChanges.isPending()
+                || enrolment.hasUncancelledOrders();
     }
 
     /** Returns whether a scan for which an order or another market waits can start. */
@@ -402,6 +413,10 @@ public final class Feeder implements Allocator {
     /** Returns whether a fill that a curtailment left below its minimum power waits for headroom. */
     public boolean hasCurtailmentRemainder() {
         return curtailer.hasRemainder();
+    }
+
+    public boolean hasCurtailmentRemainder(int row) {
+        return curtailer.hasRemainder(row);
     }
 
     public boolean canBuildCurves() {

@@ -233,16 +233,19 @@ final class Child {
         return link.isFresh() && getGrantableFloor(row) > getAllowance(row);
     }
 
-    /** Returns whether a release in {@code row} may have to wait for an unreachable market. */
+    /** Returns whether a release in {@code row} may have to wait for an unreachable market, or for one whose recovery has not yet exchanged its totals. */
     boolean dependsOnUnreachableMarket(int row) {
         return !link.isFresh()
                 || link.getSupplyReport().cutOffShare() > 0
+                || link.getIncomingHeader(Summary.Header.HAS_UNREPORTED_FLOW) != 0
                 || (link.getOutgoing(Horizon.toOppositeRow(row), Signal.TERMS) & Signal.GRANT_STALLED) != 0;
     }
 
     /** The next {@link #setTerms} clears it. */
     void signalStalledGrant(int row) {
-        link.setOutgoing(row, Signal.TERMS, link.getOutgoing(row, Signal.TERMS) | Signal.GRANT_STALLED);
+        if (isOpen(row)) {
+            link.setOutgoing(row, Signal.TERMS, link.getOutgoing(row, Signal.TERMS) | Signal.GRANT_STALLED);
+        }
     }
 
     void addQueueTo(RankHistogram histogram, int row) {

@@ -173,6 +173,34 @@ public final class Clearing implements Allocator {
         return rebuild.listTwoSidedSlots();
     }
 
+    /** See {@link PledgeRebuild#lacksHeadroomForTurns}. */
+    public boolean lacksHeadroomForTurns(int slot) {
+        return rebuild.lacksHeadroomForTurns(slot * Horizon.ROWS_PER_SLOT);
+    }
+
+    /** Returns the children that hold, have pledged or use any headroom in {@code slot}. The others can have no net flow. */
+    public List<String> listChildIdsWithAllowance(int slot) {
+        return Arrays.stream(children)
+                .filter(child -> Direction.BOTH.stream()
+                        .map(direction -> Horizon.toRow(slot, direction))
+                        .anyMatch(row -> child.getAllowance(row) != 0 || child.hasUnreservedFlow(row)))
+                .map(child -> child.getLink().getPeerId())
+                .toList();
+    }
+
+    /** Makes the allowance of a child on this shard 0, whatever messages are under way. It must have no flow in {@code row}. */
+    public void cancelAllowance(String childId, AllowanceState childState, int row) {
+        Link link = getChild(childId).getLink();
+        long watts =
+                link.getOutgoingLong(row, Signal.GRANTED) - childState.getLink().getOutgoingLong(row, Summary.RELEASED);
+        if (watts < 0) {
+            link.addOutgoingLong(row, Signal.GRANTED, -watts);
+        } else {
+            childState.releaseDownTo(row, childState.getAllowance(row) - watts);
+        }
+        invalidate(row);
+    }
+
     boolean isLockedByRelief(int row) {
         return relief.isLocked(row);
     }
@@ -493,7 +521,7 @@ public final class Clearing implements Allocator {
             pledges.updateSelection(row, allowanceState.getBudget(Horizon.toOppositeRow(row)));
         }
         // No row's input shows when a market that a grant depends on is cut off.
-        if (allowanceState.isOpen(row) && !schedule.needsClearing(row) && escrow.signalStalledGrants(row)) {
+        if (!schedule.needsClearing(row) && escrow.signalStalledGrants(row)) {
             invalidate(row);
         }
     }

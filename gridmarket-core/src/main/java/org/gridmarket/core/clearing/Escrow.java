@@ -4,6 +4,7 @@ import java.util.Arrays;
 import java.util.Map;
 import org.gridmarket.core.Apportionment;
 import org.gridmarket.core.allowance.AllowanceState;
+import org.gridmarket.core.allowance.RecoveryPhase;
 import org.gridmarket.core.allowance.Signal;
 import org.gridmarket.core.allowance.Summary;
 
@@ -117,12 +118,19 @@ final class Escrow {
             return false;
         }
         // With pledges in both rows, the curtailments of two reachable children can wait for each other.
-        if (rebuild.canSelectRow(row) || (dependsOnUnreachableMarket(row) && !expectsHeadroom(row))) {
+        if (rebuild.canSelectRow(row)
+                || grantsNothing(row)
+                || (dependsOnUnreachableMarket(row) && !expectsHeadroom(row))) {
             Arrays.stream(children)
                     .filter(child -> child.awaitsGrant(row))
                     .forEach(child -> child.signalStalledGrant(row));
         }
         return true;
+    }
+
+    /** A recovery can wait for an operator, and lost entries can have published the supply. */
+    private boolean grantsNothing(int row) {
+        return allowanceState.getRecoveryPhase() == RecoveryPhase.SYNCHRONIZING || !allowanceState.isOpen(row);
     }
 
     private boolean dependsOnUnreachableMarket(int row) {

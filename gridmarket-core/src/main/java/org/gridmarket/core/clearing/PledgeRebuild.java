@@ -20,6 +20,9 @@ import org.gridmarket.core.time.Horizon;
 final class PledgeRebuild {
     private static final long NOT_RETAINED = Long.MIN_VALUE;
 
+    /** A turn takes up to 2 s, and a derating must finish in 60 s. */
+    private static final int MAX_TURN_COUNT = 20;
+
     private final AllowanceState allowanceState;
     private final Horizon horizon;
     private final Clearing clearing;
@@ -148,6 +151,14 @@ final class PledgeRebuild {
         return isUnwinding(row)
                 ? getLimit(row) + sumChildren(child -> Math.min(0, child.getSummary(row, Summary.FLOOR)))
                 : Long.MAX_VALUE;
+    }
+
+    /** Returns whether the slot of {@code row} has too little headroom in both directions together to unwind in {@link #MAX_TURN_COUNT} turns. */
+    boolean lacksHeadroomForTurns(int row) {
+        int oppositeRow = Horizon.toOppositeRow(row);
+        long headroomWatts = getLimit(row) + getLimit(oppositeRow);
+        return headroomWatts <= 0
+                || Math.min(computeGrossExcess(row), computeGrossExcess(oppositeRow)) / MAX_TURN_COUNT > headroomWatts;
     }
 
     /** No curtailment makes a row fit a negative limit without pledges. */

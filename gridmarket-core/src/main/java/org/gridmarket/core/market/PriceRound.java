@@ -91,7 +91,7 @@ final class PriceRound {
         for (int index = visitedCount; index < parentsFirst.length; index++) {
             parentsFirst[index].recordQuote();
         }
-        JointOutage.curtailSlots(markets);
+        JointCurtailment.curtailSlots(markets);
         finishedPhaseCount = 0;
     }
 

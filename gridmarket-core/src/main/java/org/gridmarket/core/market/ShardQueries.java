@@ -73,6 +73,11 @@ public final class ShardQueries {
                 .toList();
     }
 
+    /** Returns the markets on other shards whose fills can only be curtailed in one input with those of this shard. */
+    public List<String> listMissingForJointCurtailment() {
+        return JointCurtailment.listMissingMarketIds(markets);
+    }
+
     public List<String> listChildIds(String marketId) {
         return markets.get(marketId).listChildIds();
     }

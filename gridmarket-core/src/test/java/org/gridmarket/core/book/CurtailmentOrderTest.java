@@ -114,6 +114,21 @@ class CurtailmentOrderTest {
         assertThat(List.of("a", "gold")).map(grid::sumEnergyWh).containsExactly(5000L, 0L);
     }
 
+    /** Such a market neither grants nor releases until it has been told of all its children. */
+    @ParameterizedTest
+    @ValueSource(strings = {"gsp", "substation", "other"})
+    void goldDoesNotWaitForAnUnfinishedRecovery(String marketId) {
+        TestGrid grid = createPledgedFeeder();
+        grid.getShard(marketId).changeLeader(0);
+        grid.applyInput(grid.getShard(marketId), shard -> shard.beginRecovery(1));
+        grid.runPriceRounds();
+
+        grid.setLimits("left", 10_000, 100_000);
+        grid.runTicks(24);
+
+        assertThat(grid.getChangeStatus("left").isPending()).isFalse();
+    }
+
     @Test
     void goldWaitsIfTheMarketThatIsCutOffHoldsNothingThatBronzeNeeds() {
         TestGrid grid = createPledgedFeeder();

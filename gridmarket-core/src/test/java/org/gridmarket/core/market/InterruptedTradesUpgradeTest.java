@@ -12,7 +12,6 @@ import java.time.Instant;
 import java.util.List;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
-import org.gridmarket.core.fixture.ExpectedFailure;
 import org.gridmarket.core.fixture.GridBuilder;
 import org.gridmarket.core.fixture.RecordedEvent;
 import org.gridmarket.core.fixture.ReleaseFixture;
@@ -244,7 +243,6 @@ class InterruptedTradesUpgradeTest {
 
     /** A margin keeps the capacities of 0 without an outage. One input could cut both fills. */
     @Test
-    @ExpectedFailure("only an outage cuts the feeders of one shard together")
     void deratingCurtailsNettingOnBothSidesWithoutHeadroomOnOneShard() throws IOException {
         ReleasedShards shards = ReleasedShards.readResource("two-sided-outage-one-shard-format-3.bin.gz");
         shards.apply(new Operation.SetMargin("substation", 2000));
@@ -252,9 +250,69 @@ class InterruptedTradesUpgradeTest {
                 "substation", "open", toSlotMillis(1), toSlotMillis(2), 2000, 2000, false, /* replace= */ true));
 
         shards.apply(new Operation.AddLimit("left", "derating", toSlotMillis(1), toSlotMillis(2), 1000, 1000));
-        shards.runTicks(SETTLING_TICK_COUNT);
+        runTicksWithoutNetFlow(shards);
 
         assertThat(sumPowerWatts(shards, "a", 1)).isLessThanOrEqualTo(1000);
+        assertThat(shards.getChangeStatus("left").isPending()).isFalse();
+    }
+
+    @Test
+    void nettingOnBothSidesWithoutHeadroomStaysFirmWhileNoLimitNeedsACut() throws IOException {
+        ReleasedShards shards = ReleasedShards.readResource("two-sided-outage-one-shard-format-3.bin.gz");
+        shards.apply(new Operation.SetMargin("substation", 2000));
+        shards.apply(new Operation.AddLimit(
+                "substation", "open", toSlotMillis(1), toSlotMillis(2), 2000, 2000, false, /* replace= */ true));
+
+        runTicksWithoutNetFlow(shards);
+
+        assertThat(shards.getEvents()).isEmpty();
+    }
+
+    @Test
+    void outageCurtailsNettingOnBothSidesOnceTheListedMarketsHaveMoved() throws IOException {
+        ReleasedShards shards = ReleasedShards.readResource("two-sided-outage-format-3.bin.gz");
+        shards.runTicks(SETTLING_TICK_COUNT);
+
+        assertThat(shards.moveMissingMarkets()).containsExactly("left", "right");
+        runTicksWithoutNetFlow(shards);
+
+        assertThat(sumPowerWatts(shards, "a", 1)).isZero();
+        assertThat(shards.getChangeStatus("substation").excessWatts()).isZero();
+        assertThat(shards.moveMissingMarkets()).isEmpty();
+    }
+
+    @Test
+    void nettingOnBothSidesWithHeadroomNeedsNoMove() throws IOException {
+        ReleasedShards shards = readTwoSidedNetting();
+        shards.apply(new Operation.SetLimit("left", toSlotMillis(1), toSlotMillis(2), 1000, 1000));
+
+        for (int tick = 0; tick < SETTLING_TICK_COUNT; tick++) {
+            shards.runTicks(1);
+            assertThat(shards.moveMissingMarkets()).isEmpty();
+        }
+    }
+
+    /** One feeder has the buys "a" and "b" in slot 1. That release has removed "a", and left its order live. */
+    @Test
+    void deviceThatWasRemovedBeforeTheUpgradeLosesItsFills() throws IOException {
+        ReleasedShards shards = ReleasedShards.readResource("removed-device-format-3.bin.gz");
+        assertThat(sumPowerWatts(shards, "a", 1)).isEqualTo(4000);
+
+        shards.runTicks(SETTLING_TICK_COUNT);
+
+        assertThat(List.of(sumPowerWatts(shards, "a", 1), sumPowerWatts(shards, "b", 1)))
+                .containsExactly(0L, 2000L);
+        assertThat(shards.getEvents())
+                .extracting(RecordedEvent::deviceId, RecordedEvent::type, RecordedEvent::sumAmounts)
+                .containsExactly(tuple("a", EventType.RELEASED, -2000L * 10_000));
+    }
+
+    private static void runTicksWithoutNetFlow(ReleasedShards shards) {
+        for (int tick = 0; tick < SETTLING_TICK_COUNT; tick++) {
+            shards.runTicks(1);
+            assertThat(sumPowerWatts(shards, "a", 1) + sumPowerWatts(shards, "c", 1))
+                    .isZero();
+        }
     }
 
     @ParameterizedTest

@@ -60,7 +60,7 @@ final class CurtailmentChecker {
         }
         return !order.partSlotCurtailments.contains(change)
                 || other.summarizePower(slot, nowMillis).getMin() == 0
-                || !(ledger.hasMessageFaults
+                || !(ledger.mayStallGrants
                         || mayLackHeadroom(
                                 order.feeder, slot, order.getDirection().getOpposite(), events, nowMillis));
     }

@@ -21,8 +21,8 @@ final class GridLedger {
     final List<SlotAccounts> slots = new ArrayList<>();
     boolean hasRecovery;
 
-    /** Whether a market may count as cut off, because messages between shards are being lost or delayed. */
-    boolean hasMessageFaults;
+    /** Whether a grant may depend on a market that is cut off or in a recovery. */
+    boolean mayStallGrants;
 
     long realMillis;
 

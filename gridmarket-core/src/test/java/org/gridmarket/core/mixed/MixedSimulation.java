@@ -189,8 +189,10 @@ final class MixedSimulation {
         List<Fault> faults = listFaults();
         if (features.contains(Feature.MESSAGE_FAULTS)) {
             grid.getNetwork().setPolicy(injector);
-            ledger.hasMessageFaults = grid.getShards().size() > 1;
         }
+        ledger.mayStallGrants = features.contains(Feature.RECOVERIES)
+                || (features.contains(Feature.MESSAGE_FAULTS)
+                        && grid.getShards().size() > 1);
         readEventCount = grid.getEvents().size();
         int oldMoveCount = grid.getMoveCount();
         int maxGapMillis = random.chooseInt(100, 600, 600, 1500);
@@ -241,7 +243,7 @@ final class MixedSimulation {
         // Market time now stands still. Inside a second, a trimmed fill would keep its headroom for ever.
         grid.advanceClocks(checkedGrid.getNowMillis() - grid.getMarketMillis(), 0);
         awaitIdleNetwork();
-        ledger.hasMessageFaults = false;
+        ledger.mayStallGrants = false;
     }
 
     private List<Fault> listFaults() {
