@@ -25,6 +25,17 @@ before any operator could repeat it. Independent tests got 66 kW on 40 kW twice,
 
 The first design of the hold had rejected passing it down, to keep healthy cells trading. That was wrong: a fill below a market flows through it.
 
+## What a simulation found
+
+`LossyRecoverySimulation` rolls a shard back across fills, cancels, added markets, switches and departures, and then follows the runbook. It checks the real network in every tick, in which a device follows its last
+schedule until it is read again. The mixed simulation could not do this, because its ledger cannot forget events.
+
+| Seeds of 300 | Cause | Fix |
+|---|---|---|
+| 9 | A market that must release anything releases down to its target, and a sibling's queue got the surplus | That row grants only floors until the confirmation, and the ancestors keep their allowances too |
+| 2 | A feeder that was added again joined no hold, because its parent was intact and its shard had no other market | A market that its parent or a child already knows always awaits a confirmation |
+| 1 of 1,500 | The repeat of a lost switch left the old parent with allowance that it had got for revived fills | The old ancestors join the hold of a feeder that leaves them |
+
 ## A wait that was no longer needed
 
 A parent [cut revived fills only after every sibling had reported](rebuilding-allowances.md#waiting-for-the-siblings), because a rolled-back sibling's revived fills could rely on them. That left the excess

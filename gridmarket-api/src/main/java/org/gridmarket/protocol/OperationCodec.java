@@ -34,7 +34,8 @@ public final class OperationCodec {
             message.getOpenMarketBuilder()
                     .setNeedsForecast(opening.needsForecast())
                     .setUnconfirmedEpoch(opening.unconfirmedEpoch())
-                    .setRecoveryEpoch(opening.recoveryEpoch());
+                    .setRecoveryEpoch(opening.recoveryEpoch())
+                    .setKnownToPeers(opening.isKnownToPeers());
         } else if (operation instanceof Operation.AddChild add) {
             message.getAddChildBuilder().setChildId(add.childId()).setChildRetired(add.isChildRetired());
         } else if (operation instanceof Operation.ConfirmChildren confirmation) {
@@ -104,7 +105,8 @@ public final class OperationCodec {
                         marketId,
                         message.getOpenMarket().getNeedsForecast(),
                         message.getOpenMarket().getUnconfirmedEpoch(),
-                        message.getOpenMarket().getRecoveryEpoch());
+                        message.getOpenMarket().getRecoveryEpoch(),
+                        message.getOpenMarket().getKnownToPeers());
             case ADD_CHILD ->
                 new Operation.AddChild(
                         marketId,

@@ -214,6 +214,11 @@ public final class ControlView {
         return marketsById.get(marketId);
     }
 
+    public boolean hasChild(String marketId) {
+        return state.getMarketsList().stream()
+                .anyMatch(market -> market.getMarket().getParentId().equals(marketId));
+    }
+
     public @Nullable Token findToken(String name) {
         return tokensByName.get(name);
     }

@@ -157,7 +157,8 @@ final class MarketAdministration {
         int recoveryEpoch = view.getState().getRecoveryEpoch();
         String parentId = node.parentId();
         if (parentId == null) {
-            Futures.await(client.getOperations().apply(new Operation.OpenMarket(node.id(), false, 0, recoveryEpoch)));
+            Futures.await(client.getOperations()
+                    .apply(new Operation.OpenMarket(node.id(), false, 0, recoveryEpoch, view.hasChild(node.id()))));
             return;
         }
         MarketDetail parent = Futures.await(client.getQueries().getMarket(parentId));
@@ -168,7 +169,12 @@ final class MarketAdministration {
                         || Futures.await(client.getQueries().getMarket(ancestorIds.get(0)))
                                 .hasForecastBelow());
         Futures.await(client.getOperations()
-                .apply(new Operation.OpenMarket(node.id(), needsForecast, parent.unconfirmedEpoch(), recoveryEpoch)));
+                .apply(new Operation.OpenMarket(
+                        node.id(),
+                        needsForecast,
+                        parent.unconfirmedEpoch(),
+                        recoveryEpoch,
+                        view.hasChild(node.id()) || parent.childIds().contains(node.id()))));
     }
 
     /** Returns false if a retirement of the parent has overtaken the call. The market then joins it as retired, with no base load. */

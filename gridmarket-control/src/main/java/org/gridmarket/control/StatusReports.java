@@ -153,7 +153,7 @@ public final class StatusReports {
                 return "market '" + marketId + "' is " + (held ? "assigned to another shard" : "missing")
                         + "; if that persists, restore a backup";
             }
-            if (hasRecovered || hasChild(view, marketId)) {
+            if (hasRecovered || view.hasChild(marketId)) {
                 return "market '" + marketId + "' is missing; if that persists, repeat its add-market";
             }
         }
@@ -165,11 +165,6 @@ public final class StatusReports {
                 .query(shard -> shard.handoff().getSettlementGaps().describeGap(0, Long.MAX_VALUE))
                 .map(gap -> gap + LOST_TRADES)
                 .orElse("");
-    }
-
-    private static boolean hasChild(ControlView view, String marketId) {
-        return view.getState().getMarketsList().stream()
-                .anyMatch(market -> market.getMarket().getParentId().equals(marketId));
     }
 
     private static ReplicaReport.Builder describeReplica(int shardId, ReplicaStatus status) {

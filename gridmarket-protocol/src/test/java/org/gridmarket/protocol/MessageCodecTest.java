@@ -75,7 +75,7 @@ class MessageCodecTest {
         List<Operation> onMarkets = List.of(
                 new Operation.AddMarket(FEEDER, List.of("g"), List.of()),
                 new Operation.AddMarket(new NetworkNode("g", null, NodeKind.GSP, 1, 2), List.of(), List.of("f")),
-                new Operation.OpenMarket("f", true, 1, 2),
+                new Operation.OpenMarket("f", true, 1, 2, true),
                 new Operation.AddChild("s", "f", true),
                 new Operation.ConfirmChildren("s", List.of("f")),
                 new Operation.EndReservation("s", "f"),

@@ -70,8 +70,10 @@ public sealed interface Operation {
      * @param unconfirmedEpoch that of its parent, or 0. A new market joins the recovery hold of its parent or of its shard
      * @param recoveryEpoch that of the control shard's last recovery, or 0. After that or one of its own shard, a new market may replace a
      *     lost one, so it first reconciles with its peers
+     * @param isKnownToPeers whether its parent or a child knows it already. It then replaces a lost market, and awaits a confirmation
      */
-    record OpenMarket(String marketId, boolean needsForecast, int unconfirmedEpoch, int recoveryEpoch)
+    record OpenMarket(
+            String marketId, boolean needsForecast, int unconfirmedEpoch, int recoveryEpoch, boolean isKnownToPeers)
             implements OnMarket {
         public OpenMarket {
             InputBounds.checkRange("unconfirmed epoch", unconfirmedEpoch, 0, Integer.MAX_VALUE);
@@ -79,7 +81,7 @@ public sealed interface Operation {
         }
 
         public OpenMarket(String marketId, boolean needsForecast, int unconfirmedEpoch) {
-            this(marketId, needsForecast, unconfirmedEpoch, 0);
+            this(marketId, needsForecast, unconfirmedEpoch, 0, false);
         }
 
         public OpenMarket(String marketId) {

@@ -122,6 +122,11 @@ public final class AllowanceState {
         unconfirmedEpoch = epoch;
     }
 
+    /** Makes the market await a confirmation because of another market's recovery, unless {@code epoch} is 0. */
+    public void joinHold(int epoch) {
+        unconfirmedEpoch = Math.max(unconfirmedEpoch, epoch);
+    }
+
     /** Returns whether this market or an ancestor may have lost an outage or a price that its fills must respect. */
     public boolean isPathUnconfirmed() {
         return unconfirmedEpoch != 0 || isAncestorUnconfirmed;

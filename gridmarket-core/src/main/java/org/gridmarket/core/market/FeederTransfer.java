@@ -117,6 +117,10 @@ final class FeederTransfer {
         }
         feeder.flushLink(allowanceState.getLink());
         getLast(source).getSwitches().addFormerChild(feederId);
+        // The old ancestors may keep allowance that they got for the feeder's revived fills.
+        source.stream()
+                .skip(1)
+                .forEach(ancestor -> ancestor.getAllowanceState().joinHold(allowanceState.getUnconfirmedEpoch()));
         for (Market ancestor : destination.subList(1, destination.size())) {
             recordCause(ancestor);
             ancestor.getAllowanceState().getCapacity().getMeter().keepMeasuredRise();

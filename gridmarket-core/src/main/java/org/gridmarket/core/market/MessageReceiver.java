@@ -1,7 +1,6 @@
 package org.gridmarket.core.market;
 
 import java.util.List;
-import org.gridmarket.core.allowance.AllowanceState;
 import org.gridmarket.core.allowance.Link;
 import org.gridmarket.core.allowance.SwitchState;
 import org.gridmarket.core.allowance.Update;
@@ -74,9 +73,7 @@ final class MessageReceiver {
             ((Clearing) parent.getAllocator()).getChildTransfer().dropChild(childId);
             parent.applyForecastChange(CauseKind.BASE_LOAD_BELOW);
             // The feeder may be connected here, by a switch that it has lost and that the operator has yet to repeat.
-            AllowanceState allowanceState = parent.getAllowanceState();
-            allowanceState.setUnconfirmedEpoch(
-                    Math.max(allowanceState.getUnconfirmedEpoch(), rejection.getUnconfirmedEpoch()));
+            parent.getAllowanceState().joinHold(rejection.getUnconfirmedEpoch());
             ensureRecovery(parent);
         }
     }

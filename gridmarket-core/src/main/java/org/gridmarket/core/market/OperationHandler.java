@@ -92,14 +92,15 @@ final class OperationHandler {
         if (opening.needsForecast()) {
             market.getAllowanceState().getCapacity().requireForecast();
         }
+        context.clock.raiseRecoveryEpoch(opening.recoveryEpoch());
+        int lostEpoch = opening.isKnownToPeers() ? context.clock.getRecoveryEpoch() : 0;
         // The recovery may have lost this very market, with its limits.
         market.getAllowanceState()
                 .setUnconfirmedEpoch(Arrays.stream(markets.listParentsFirst())
                         .mapToInt(other -> other.getAllowanceState().getUnconfirmedEpoch())
-                        .reduce(opening.unconfirmedEpoch(), Math::max));
+                        .reduce(Math.max(lostEpoch, opening.unconfirmedEpoch()), Math::max));
         market.open();
-        context.clock.raiseRecoveryEpoch(opening.recoveryEpoch());
-        if (context.clock.hasRecoveryEpoch()) {
+        if (context.clock.getRecoveryEpoch() > 0) {
             // Its peers may still have the totals and versions of a lost market with this id.
             MarketRecovery.beginRecovery(market);
         }

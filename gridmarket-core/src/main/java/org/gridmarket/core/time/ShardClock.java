@@ -75,9 +75,9 @@ public final class ShardClock {
         recoveryEpoch = Math.max(recoveryEpoch, epoch);
     }
 
-    /** Returns whether the shard knows of a recovery, its own or another shard's. */
-    public boolean hasRecoveryEpoch() {
-        return recoveryEpoch > 0;
+    /** Returns the latest epoch that the shard knows of, its own or another shard's, or 0. */
+    public int getRecoveryEpoch() {
+        return recoveryEpoch;
     }
 
     /**

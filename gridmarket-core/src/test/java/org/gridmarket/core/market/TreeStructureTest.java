@@ -59,6 +59,8 @@ class TreeStructureTest {
 
         addFeeder(List.of("gsp", "north"), newShardIndex, newShardIndex == 1 ? 0 : 1);
         placeOrder("b");
+        assertThat(sumWatts("b")).isZero();
+        confirmRecoveries();
 
         assertThat(List.of(sumWatts("a"), sumWatts("b"))).containsExactly(9000L, 1000L);
         assertThat(grid.getQuote("added").slots())
@@ -338,7 +340,8 @@ class TreeStructureTest {
                 new Operation.AddMarket(
                         new NetworkNode(id, parentId, kind, LIMIT_WATTS, LIMIT_WATTS), ancestorIds, List.of()),
                 shardIndex);
-        grid.apply(new Operation.OpenMarket(id, false, 0, recoveryEpoch));
+        grid.apply(new Operation.OpenMarket(
+                id, false, 0, recoveryEpoch, grid.getMarket(parentId).childIds().contains(id)));
         grid.apply(new Operation.AddChild(parentId, id));
         grid.runPriceRounds();
     }
