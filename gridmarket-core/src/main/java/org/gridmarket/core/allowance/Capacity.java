@@ -629,6 +629,13 @@ public final class Capacity {
                         >= excessSinceMillis;
     }
 
+    /** Makes the curtailment of the next fall in capacity due at once. */
+    public void skipCurtailmentDelay() {
+        excessSinceMillis = Math.min(
+                excessSinceMillis,
+                horizon.getClock().getRealMillis() - horizon.getRules().get(Parameter.CURTAILMENT_DELAY_MILLIS));
+    }
+
     void closeSlot() {
         causes.closeSlot();
         limits.removeEndedEntries(horizon.getStartMillis(0));

@@ -456,6 +456,11 @@ public final class Feeder implements Allocator {
         return book.positions.getWatts(row);
     }
 
+    /** Returns the headroom that the fills of one service level take in {@code row}, without netting. */
+    public long getSoldWatts(int row, int level) {
+        return book.positions.getSoldWatts(row, level);
+    }
+
     @Override
     public long getPresentImportWatts(int slot) {
         return book.positions.getReliefWatts(Horizon.toRow(slot, Direction.IMPORT))

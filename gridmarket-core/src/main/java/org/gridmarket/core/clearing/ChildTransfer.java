@@ -70,16 +70,11 @@ public final class ChildTransfer {
         return clearing.getPledges().canNet(row);
     }
 
-    /** Returns the headroom that curtailments below this market wait for in {@code row}, and that only a negative capacity denies them. */
-    public long computeBlockedWatts(int row) {
-        long floorWatts = 0;
-        long requiredWatts = 0;
-        for (Child child : clearing.getChildren()) {
-            floorWatts += child.getSummary(row, Summary.FLOOR);
-            requiredWatts += child.getSummary(row, Summary.REQUIRED);
-        }
-        return IntegerMath.clamp(
-                Math.min(0, floorWatts) - allowanceState.getCapacity().getWatts(row), 0, requiredWatts);
+    /** Returns the children's flow in {@code row} after the cuts that are ordered, and without the lowest {@code cutLevelCount} service levels. */
+    public long sumCurtailedFloors(int row, int cutLevelCount) {
+        return Arrays.stream(clearing.getChildren())
+                .mapToLong(child -> CurtailmentPlanner.computeCurtailedFloor(child, row, cutLevelCount))
+                .sum();
     }
 
     /** Removes a child that has another parent, with its allowance and its base load. */

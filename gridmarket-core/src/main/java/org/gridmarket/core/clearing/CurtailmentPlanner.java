@@ -101,7 +101,7 @@ final class CurtailmentPlanner {
         return Math.min(child.getSummary(row, Summary.FLOOR), Math.min(0, watts));
     }
 
-    private static long computeCurtailedFloor(Child child, int row, int cutLevelCount) {
+    static long computeCurtailedFloor(Child child, int row, int cutLevelCount) {
         long floor = child.getSummary(row, Summary.FLOOR);
         long watts = cutLevelCount == Summary.SERVICE_LEVEL_COUNT ? Long.MIN_VALUE / 2 : floor;
         for (int level = Summary.SERVICE_LEVEL_COUNT - cutLevelCount; level < Summary.SERVICE_LEVEL_COUNT; level++) {

@@ -126,7 +126,6 @@ public final class MarketShard {
     /** Runs one price round and issues the next quote version. Call it every {@link #TICK_MILLIS}, and first in a term. */
     public void tick() {
         priceRound.runTick();
-        SwitchReservations.lowerReservations(markets);
         context.runScheduledRelief();
     }
 

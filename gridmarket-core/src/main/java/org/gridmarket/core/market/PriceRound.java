@@ -80,6 +80,7 @@ final class PriceRound {
             }
         }
         SwitchMeters.updateMeters(markets);
+        SwitchReservations.lowerReservations(markets);
         for (int position = 0; position < visitedCount; position++) {
             int index = toIndex(position);
             Market market = parentsFirst[index];

@@ -156,17 +156,17 @@ class FeederSwitchTest {
     }
 
     @Test
-    void outageOfTheOldParentIsPendingWhileTheFeederMayBeConnected() {
+    void outageOfTheOldParentCurtailsTheFeederWhileItMayBeConnected() {
         TestGrid grid = describeNetwork(100_000, 50_000, 50_000).build();
         placeOrder(grid, "a", buy(5000));
         reserveSwitch(grid, NEW_PATH);
 
         grid.setLimits("old", 0, 0);
         grid.runPriceRounds();
-        assertThat(grid.getChangeStatus("old").isPending()).isTrue();
+        assertThat(grid.getChangeStatus("old").isPending()).isFalse();
+        assertThat(grid.sumEnergyWh("a")).isZero();
 
         confirmSwitch(grid);
-        assertThat(grid.getChangeStatus("old").isPending()).isFalse();
         assertThat(grid.sumEnergyWh("a")).isEqualTo(5000);
     }
 

@@ -6,14 +6,17 @@ import static org.gridmarket.core.fixture.TestOrder.buy;
 import static org.gridmarket.core.fixture.TestOrder.sell;
 
 import java.util.List;
+import java.util.stream.Stream;
 import org.gridmarket.core.fixture.GridBuilder;
 import org.gridmarket.core.fixture.TestGrid;
 import org.gridmarket.core.network.BaseLoad;
 import org.gridmarket.core.network.Direction;
+import org.gridmarket.core.order.ServiceLevel;
 import org.gridmarket.core.view.ChangeStatus;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The rules that hold while "moving" switches from "old" to "new". */
 class OpenSwitchTest {
@@ -108,6 +111,56 @@ class OpenSwitchTest {
         runTransfers(grid);
 
         assertThat(grid.getFlowWatts("other", 1)).isEqualTo(-30_000);
+    }
+
+    /** "moving" has 10 kW each of gold and bronze, and "staying" 10 kW each of silver and bronze. */
+    @ParameterizedTest
+    @CsvSource({
+        "30000, 5000, 2500, 5000, 2500",
+        "20000, 5000, 0, 5000, 0",
+        "14000, 5000, 0, 2000, 0",
+        "4000, 2000, 0, 0, 0",
+        "0, 0, 0, 0, 0"
+    })
+    void deratingOfTheOldParentCurtailsTheFeederByLevel(
+            long limitWatts, long goldWh, long bronzeWh, long siblingSilverWh, long siblingBronzeWh) {
+        TestGrid grid = describeNetwork().build();
+        grid.place("a", buy(5000).withLevel(ServiceLevel.GOLD));
+        grid.place("b", buy(5000).withLevel(ServiceLevel.BRONZE));
+        grid.place("c", buy(5000));
+        grid.place("d", buy(5000).withLevel(ServiceLevel.BRONZE));
+        grid.runPriceRounds();
+        beginSwitch(grid);
+        runTransfers(grid);
+
+        grid.setLimits("old", limitWatts, limitWatts);
+        grid.runPriceRounds();
+
+        assertThat(grid.getChangeStatus("old").isPending()).isFalse();
+        assertThat(Stream.of("a", "b", "c", "d").map(grid::sumEnergyWh))
+                .containsExactly(goldWh, bronzeWh, siblingSilverWh, siblingBronzeWh);
+        grid.finishAudit();
+    }
+
+    /** The base load of "staying" overloads a limit of 5 kW, and a limit of 0 kW is an outage. */
+    @ParameterizedTest
+    @ValueSource(longs = {0, 5000})
+    void overloadedOldParentCurtailsFillsThatOffsetEachOther(long limitWatts) {
+        TestGrid grid = describeNetwork()
+                .addSetup(new Operation.SetBaseLoad("staying", List.of(new BaseLoad(toSlotMillis(1), 8000))))
+                .build();
+        grid.place("a", buy(5000));
+        grid.place("b", sell(5000));
+        grid.runPriceRounds();
+        beginSwitch(grid);
+        runTransfers(grid);
+
+        grid.setLimits("old", limitWatts, limitWatts);
+        grid.runPriceRounds();
+
+        assertThat(grid.getChangeStatus("old").isPending()).isFalse();
+        assertThat(grid.sumEnergyWh("a")).isZero();
+        grid.finishAudit();
     }
 
     @Test

@@ -152,33 +152,7 @@ final class SwitchInjector {
             return;
         }
         runUntilEnded(runTick);
-        if (feeder != null && readSwitch().phase() != FeederSwitch.Phase.RETURNING) {
-            // The old path cannot curtail a transferred feeder, so a later derating there waits for the end of the
-            // switch.
-            boolean isOldPathPending = readSwitch().phase() == FeederSwitch.Phase.TRANSFERRED
-                    && feeder.path.stream().anyMatch(node -> node.isPending() || hasMeasuredExcess(node));
-            findings.require(Check.SWITCH, isOldPathPending, () -> "the switch stays open: " + readSwitch());
-            findings.addCount("switches that a derating of the old path blocked");
-            abandonSwitch();
-            runUntilEnded(runTick);
-        }
-        findings.require(Check.SWITCH, feeder == null, () -> "the feeder does not return: " + readSwitch());
-    }
-
-    /** Returns whether the switch waits for an ancestor on the old path alone, which a measurement leaves too little capacity for the feeder's fills. */
-    private boolean hasMeasuredExcess(NodeLedger node) {
-        long nowMillis = checkedGrid.getNowMillis();
-        return node != feeder
-                && !newParent.path.contains(node)
-                && grid.getChangeStatus(node.id).effectiveVersion()
-                        < readSwitch().versionsByMarketId().getOrDefault(node.id, 0L)
-                && anyRowMatches((slot, direction) -> {
-                    SlotFlows flows = new SlotFlows(ledger, slot, direction, nowMillis);
-                    return node.getReductionWatts(TestGrid.toSlotMillis(slot), direction) > 0
-                            && flows.sumWatts(feeder, /* netted= */ true) > 0
-                            && flows.sumWatts(node, /* netted= */ true)
-                                    > node.computeLowestCapacityWatts(slot, direction);
-                });
+        findings.require(Check.SWITCH, feeder == null, () -> "the switch stays open: " + readSwitch());
     }
 
     private boolean anyRowMatches(BiPredicate<Integer, Direction> predicate) {
