@@ -103,11 +103,10 @@ public final class NetworkCommands {
             The status is 'pending' while the ancestors make room, 'reserved' when the feeder may be connected to \
             either parent, 'returning' while an abandoned switch ends, and otherwise 'none'.
 
-            A switch stays pending while the feeder or an old ancestor has a pending change, a measurement leaves \
-            an old ancestor too little capacity for the feeder's fills, a market involved recovers, or a feeder \
-            that must be curtailed is cut off. It also stays pending or returning while the parent that it leaves \
-            nets its flow against a sibling's, and the market above nets in the opposite direction. A limit on \
-            the feeder ends that.
+            A switch stays pending while the feeder or an old ancestor has a pending change, a market involved \
+            recovers, or a feeder that must be curtailed is cut off. It also stays pending or returning while the \
+            parent that it leaves nets its flow against a sibling's, and the market above nets in the opposite \
+            direction. A limit on the feeder ends that.
 
             While a switch is open, the feeder's net flow cannot rise, so a cancel that would raise it waits. Fills \
             that rely on the feeder's opposite flow are curtailed.

@@ -2,6 +2,7 @@ package org.gridmarket.core.allowance;
 
 import java.util.BitSet;
 import java.util.Objects;
+import java.util.function.IntConsumer;
 import org.gridmarket.core.InputBounds;
 import org.gridmarket.core.IntegerMath;
 import org.gridmarket.core.config.Parameter;
@@ -41,6 +42,9 @@ public final class AllowanceState {
     private boolean isAncestorUnconfirmed;
 
     private RecoveryPhase recoveryPhase = RecoveryPhase.NONE;
+
+    /** Whether the trading limits may still lack a rise of the base load that the parent had not acknowledged. */
+    private boolean isWithholding;
 
     /** The children that have not reported their base load yet. It follows from their links, so no snapshot holds it. */
     private int unreportedChildCount;
@@ -222,7 +226,27 @@ public final class AllowanceState {
 
     /** Returns what the market can expect to hold once grants and releases have caught up with its target. */
     public int getBudget(int row) {
-        return Math.min(getTarget(row), capacity.getWatts(row));
+        int watts = Math.min(getTarget(row), capacity.getWatts(row));
+        long withheldWatts = getWithheldWatts(row);
+        return withheldWatts == 0 ? watts : IntegerMath.saturate(Math.min(watts, getAllowance(row) - withheldWatts));
+    }
+
+    /** The parent grants its other children the headroom that a new base load takes until it hears of that, so the allowance must cover it. */
+    private long getWithheldWatts(int row) {
+        return isWithholding ? link.getUnacknowledgedBaseWatts(row) : 0;
+    }
+
+    /** Must follow a new outgoing forecast and its acknowledgement. Passes the rows whose trading limit changes to {@code onChange}. */
+    public void updateWithholding(IntConsumer onChange) {
+        boolean wasWithholding = isWithholding;
+        isWithholding = !isRoot() && link.hasSent() && link.hasUnacknowledgedForecast();
+        for (int row = 0; (wasWithholding || isWithholding) && row < rows.getRowCount(); row++) {
+            int oldWatts = rows.get(row, Row.GRANTED_LIMIT);
+            updateGrantedLimit(row);
+            if (rows.get(row, Row.GRANTED_LIMIT) != oldWatts) {
+                onChange.accept(row);
+            }
+        }
     }
 
     /** Returns whether relief does not cover an ancestor's negative capacity in {@code row}. */
@@ -495,13 +519,17 @@ public final class AllowanceState {
         rows.set(row, Row.TARGET, link.getIncoming(row, Signal.TARGET));
 
         rows.set(row, Row.TERMS, isOpen(row) || hasPrice(row) ? link.getIncoming(row, Signal.TERMS) : 0);
+        updateGrantedLimit(row);
+    }
+
+    private void updateGrantedLimit(int row) {
         boolean suspended = recoveryPhase != RecoveryPhase.NONE || isAncestorOverloaded(row);
         rows.set(
                 row,
                 Row.GRANTED_LIMIT,
                 suspended
                         ? -InputBounds.MAX_FLEXIBLE_WATTS
-                        : (int) IntegerMath.clamp(getAllowance(row), Integer.MIN_VALUE, getTarget(row)));
+                        : (int) IntegerMath.clamp(getAllowance(row) - getWithheldWatts(row), Integer.MIN_VALUE, getTarget(row)));
     }
 
     public void closeSlot() {
@@ -528,5 +556,6 @@ public final class AllowanceState {
             unconfirmedEpoch = codec.readOrWriteField(unconfirmedEpoch);
             ratingWatts = codec.readOrWriteField(ratingWatts);
         }
+        isWithholding = codec.hasFieldsOf(5) && codec.readOrWriteField(isWithholding);
     }
 }

@@ -61,7 +61,7 @@ public final class Capacity {
 
     private PublishedLoads publishedLoads = PublishedLoads.NONE;
 
-    /** The node's own effective forecast, widened by every pending one. */
+    /** The node's own latest forecast. One from an earlier release may also span the previous values until it is effective. */
     private Forecast ownForecast = Forecast.EMPTY;
 
     private Forecast childrenForecast = Forecast.EMPTY;
@@ -406,21 +406,20 @@ public final class Capacity {
         requestedVersion++;
     }
 
-    /** Requests a forecast. It replaces the old one at once unless the market is {@code trading} on that. */
-    public void setBaseLoad(List<BaseLoad> loads, boolean trading) {
-        requestLoads(publishedLoads.withLoads(loads, horizon.getClock().getMarketMillis()), trading);
+    /** Requests a forecast. It replaces the old one at once, so that a fall offsets a sibling's rise, and is pending until the fills fit. */
+    public void setBaseLoad(List<BaseLoad> loads) {
+        requestLoads(publishedLoads.withLoads(loads, horizon.getClock().getMarketMillis()));
     }
 
     /** Requests a base load of 0 W for all time, which needs no forecast. */
     public void clearBaseLoad() {
         meter = new FlowMeter();
-        requestLoads(PublishedLoads.NONE, /* trading= */ true);
+        requestLoads(PublishedLoads.NONE);
     }
 
-    private void requestLoads(PublishedLoads loads, boolean trading) {
+    private void requestLoads(PublishedLoads loads) {
         publishedLoads = loads;
-        LoadRange requestedForecast = computeRequestedRange();
-        setOwnForecast(trading ? ownForecast.widenTo(requestedForecast) : new Forecast(requestedForecast));
+        setOwnForecast(new Forecast(computeRequestedRange()));
         ownForecastVersion = ++forecastVersion;
         requestedVersion++;
     }

@@ -5,7 +5,7 @@ import org.gridmarket.core.network.Direction;
 import org.gridmarket.core.state.Codec;
 
 /**
- * The immutable base-load forecast of a node or a subtree. Its range spans the effective and the pending values. Base load in
+ * The immutable base-load forecast of a node or a subtree. Its range spans the possible values, as in a gap. Base load in
  * an outage may not flow, so capacities use a range that also spans 0 W there. Prices use the published range.
  */
 public final class Forecast {

@@ -11,6 +11,7 @@ import org.gridmarket.core.IntegerMath;
 import org.gridmarket.core.migration.LegacyEdgeShifts;
 import org.gridmarket.core.migration.LegacySlices;
 import org.gridmarket.core.migration.LegacyTables;
+import org.gridmarket.core.network.Direction;
 import org.gridmarket.core.state.Codec;
 import org.gridmarket.core.state.PackedTable;
 import org.gridmarket.core.state.RowStore;
@@ -54,6 +55,9 @@ public final class Link {
     private Forecast outgoingForecast = Forecast.EMPTY;
     private Forecast incomingForecast = Forecast.EMPTY;
     private long forecastChangeVersion;
+
+    /** While the peer has not acknowledged {@link #outgoingForecast}, the last one that it has. */
+    private Forecast acknowledgedForecast = Forecast.EMPTY;
 
     /** The curves and the signal that a parent sends, or that a child has received. */
     private SupplyCurves curves = SupplyCurves.EMPTY;
@@ -241,7 +245,24 @@ public final class Link {
         return outgoingForecast.estimateOwnerBytes() + incomingForecast.getAllocatedBytes();
     }
 
+    boolean hasUnacknowledgedForecast() {
+        return forecastChangeVersion > acknowledgedVersion;
+    }
+
+    /** Returns the rise of the base flow in {@code row} that the peer may not have received, or 0. */
+    long getUnacknowledgedBaseWatts(int row) {
+        if (!hasUnacknowledgedForecast()) {
+            return 0;
+        }
+        long millis = horizon.getStartMillis(Horizon.toSlot(row));
+        Direction direction = Horizon.toDirection(row);
+        return Math.max(
+                0,
+                outgoingForecast.getFlowWatts(millis, direction) - acknowledgedForecast.getFlowWatts(millis, direction));
+    }
+
     public void setOutgoingForecast(Forecast forecast) {
+        acknowledgedForecast = hasUnacknowledgedForecast() ? acknowledgedForecast : outgoingForecast;
         outgoingForecast = forecast;
         forecastChangeVersion = markChanged();
     }
@@ -450,7 +471,7 @@ public final class Link {
         acknowledgementDue = false;
         // A local peer copies the header before this end can change it.
         update.header = isRemote() ? outgoingHeader.clone() : outgoingHeader;
-        update.forecast = forecastChangeVersion > acknowledgedVersion ? outgoingForecast : null;
+        update.forecast = hasUnacknowledgedForecast() ? outgoingForecast : null;
         update.curves = curvesChangeVersion > acknowledgedVersion ? curves : null;
         update.supplySignal = supplyChangeVersion > acknowledgedVersion && !toParent ? supplySignal : null;
         update.supplyReport = supplyChangeVersion > acknowledgedVersion && toParent ? supplyReport : null;
@@ -667,6 +688,10 @@ public final class Link {
             periods = periods.readOrWriteFields(codec);
             periodReport = periodReport.readOrWriteFields(codec);
             periodChangeVersion = codec.readOrWriteField(periodChangeVersion);
+        }
+        if (hasUnacknowledgedForecast()) {
+            acknowledgedForecast =
+                    codec.hasFieldsOf(5) ? acknowledgedForecast.readOrWriteFields(codec) : outgoingForecast;
         }
     }
 }

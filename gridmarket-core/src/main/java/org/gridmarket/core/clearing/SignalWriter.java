@@ -93,6 +93,10 @@ final class SignalWriter {
             planner.applyDeadband(row, sum, budget, horizon.getRules().get(Parameter.DEADBAND_PERMILLE));
         }
 
+        if (!curtailing && mayKeepExcess(row)) {
+            recallUnsoldWatts(row, targets);
+        }
+
         long unsoldWatts = allowanceState.getMaxFlow(row) - sum.get(Summary.FLOOR);
         long missingWatts = computeMissingGoldWatts(row, sum, unsoldWatts);
         if (curtailing || (terms & Signal.CURTAIL_ALL) != 0) {
@@ -105,6 +109,27 @@ final class SignalWriter {
                 children[index].setGoldFloor(row, missingWatts);
             }
             children[index].setTerms(row, curtailing ? terms | computeCurtailmentFlags(children[index], row) : terms);
+        }
+    }
+
+    /**
+     * Returns whether the allowances exceed the capacity, and a recall may not arrive. A share of the budget would then let the other children
+     * sell what a cut-off market can sell too.
+     */
+    private boolean mayKeepExcess(int row) {
+        return allowanceState.getCapacity().hasExcess()
+                && escrow.sumAllowances(row) > allowanceState.getCapacity().getWatts(row)
+                && Arrays.stream(children)
+                        .anyMatch(child -> child.getAllowance(row) > child.getSummary(row, Summary.FLOOR)
+                                && child.dependsOnUnreachableMarket(row));
+    }
+
+    /** Lowers the reachable children's targets to their floors. They get grants again once the allowances fit. */
+    private void recallUnsoldWatts(int row, long[] targets) {
+        for (int index = 0; index < children.length; index++) {
+            if (children[index].getLink().isFresh()) {
+                targets[index] = Math.min(targets[index], children[index].getSummary(row, Summary.FLOOR));
+            }
         }
     }
 

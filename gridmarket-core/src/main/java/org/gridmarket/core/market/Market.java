@@ -5,6 +5,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.BiConsumer;
+import java.util.function.IntConsumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.gridmarket.core.InvalidInputException;
@@ -62,6 +63,8 @@ final class Market {
     private final ReliefCoordinator relief;
     private final BiConsumer<String, Update> network;
     private final AllowanceState.PriceListener priceListener = this::applyPriceChange;
+
+    private final IntConsumer invalidateRow = row -> getAllocator().invalidate(row);
 
     private boolean open;
 
@@ -328,8 +331,9 @@ final class Market {
 
     void setBaseLoad(List<BaseLoad> loads) {
         boolean wasHeld = allowanceState.isHeld();
-        allowanceState.getCapacity().setBaseLoad(loads, open);
+        allowanceState.getCapacity().setBaseLoad(loads);
         applyForecastChange(CauseKind.BASE_LOAD);
+        allowanceState.updateWithholding(invalidateRow);
         if (wasHeld && !allowanceState.isHeld()) {
             allocator.recomputeAllSlots();
         }
@@ -545,6 +549,7 @@ final class Market {
         if (!allowanceState.isRoot() && (forecastComplete || link.hasSent())) {
             link.flush(network);
         }
+        allowanceState.updateWithholding(invalidateRow);
     }
 
     private void collectForecasts(Clearing clearing) {

@@ -248,7 +248,7 @@ class CapacityChangeTest {
     }
 
     @Test
-    void marketSellsWithinBothOldAndPendingForecast() {
+    void lowerForecastAppliesWhileItIsPending() {
         TestGrid grid = GridBuilder.describeTree(100_000, 100_000, 10_000)
                 .assignShards(4)
                 .build();
@@ -259,12 +259,12 @@ class CapacityChangeTest {
         grid.place("a", buy(5000));
         grid.runPriceRounds();
         assertThat(grid.getChangeStatus("left").isPending()).isTrue();
-        assertThat(grid.getFlowWatts("left", 1)).isEqualTo(4000);
+        assertThat(grid.getFlowWatts("left", 1)).isEqualTo(8000);
 
         grid.getNetwork().clearFaults();
         grid.runPriceRounds();
 
-        assertThat(grid.getFlowWatts("left", 1)).isEqualTo(8000);
+        assertThat(grid.getChangeStatus("left").isPending()).isFalse();
     }
 
     @Test
