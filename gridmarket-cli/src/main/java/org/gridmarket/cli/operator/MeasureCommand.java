@@ -12,9 +12,9 @@ import picocli.CommandLine.Parameters;
 /** Sends measurements, and fails if they are too old to change a capacity. */
 @Command(name = "measure", description = "Reports the measured total flow through nodes.", footer = """
 
-        A node's expected flow is its forecast plus the fills that are running. Measured flow above the highest expected \
-        flow of the last 60 s reduces the node's capacity in the running and the next slot. It changes no energy \
-        price and no ancestor's capacity.
+        A node's expected flow is its forecast, without descendants in an outage, plus the fills that are running or \
+        start within 10 s. Measured flow above the highest expected flow of the last 60 s reduces the node's \
+        capacity in the running and the next slot. It changes no energy price and no ancestor's capacity.
 
         When the flow falls, the reduction falls to the difference from the lowest expected flow since it last rose, \
         within 60 s. Devices that follow a curtailment therefore free nothing. A fall of less than deadband_permille \

@@ -43,8 +43,11 @@ public interface Allocator {
     /** Returns the committed flexible flow in {@code row}. */
     int getPosition(int row);
 
-    /** Returns the net import of the fills at the first remaining second of {@code slot}. After the next slot it is an estimate. */
-    long getPresentImportWatts(int slot);
+    /** Returns the highest net flow in {@code row} that {@linkplain PresentFlows meters expect} at the first remaining second of its slot. */
+    long getPresentWatts(int row);
+
+    /** Writes that flow to the summary. */
+    void reportPresentFlow();
 
     void readOrWriteFields(Codec codec);
 

@@ -529,7 +529,8 @@ public final class AllowanceState {
                 Row.GRANTED_LIMIT,
                 suspended
                         ? -InputBounds.MAX_FLEXIBLE_WATTS
-                        : (int) IntegerMath.clamp(getAllowance(row) - getWithheldWatts(row), Integer.MIN_VALUE, getTarget(row)));
+                        : (int) IntegerMath.clamp(
+                                getAllowance(row) - getWithheldWatts(row), Integer.MIN_VALUE, getTarget(row)));
     }
 
     public void closeSlot() {

@@ -61,7 +61,7 @@ public final class Capacity {
 
     private PublishedLoads publishedLoads = PublishedLoads.NONE;
 
-    /** The node's own latest forecast. One from an earlier release may also span the previous values until it is effective. */
+    /** The node's own latest forecast. During a retirement or after an upgrade, it also spans the previous values until the change is effective. */
     private Forecast ownForecast = Forecast.EMPTY;
 
     private Forecast childrenForecast = Forecast.EMPTY;
@@ -274,8 +274,9 @@ public final class Capacity {
     }
 
     /** Samples the expected flow of {@code row}, which is in the running slot. */
-    public void recordExpectedFlow(int row, long committedWatts, long sinceMillis) {
-        long watts = getHighestBaseWatts(row) + committedWatts;
+    public void recordExpectedFlow(int row, Allocator allocator, long sinceMillis) {
+        long watts = getBaseWatts(row) + allocator.getPresentWatts(row);
+        long spreadWatts = allocator.getPresentWatts(row) + allocator.getPresentWatts(Horizon.toOppositeRow(row));
         long switchedWatts = 0;
         long explainedWatts = 0;
         if (switches.hasReservations()) {
@@ -284,7 +285,8 @@ public final class Capacity {
             switchedWatts = switches.sumOverMeteredFeeders(feeder -> Math.max(0, feeder.getWatts(rowId)));
             explainedWatts = sumExplainedWatts(row);
         }
-        meter.recordExpectedFlow(Horizon.toDirection(row), watts, switchedWatts, explainedWatts, sinceMillis);
+        meter.recordExpectedFlow(
+                Horizon.toDirection(row), watts, spreadWatts, switchedWatts, explainedWatts, sinceMillis);
     }
 
     /** Returns whether a reduction has changed. */
@@ -408,18 +410,20 @@ public final class Capacity {
 
     /** Requests a forecast. It replaces the old one at once, so that a fall offsets a sibling's rise, and is pending until the fills fit. */
     public void setBaseLoad(List<BaseLoad> loads) {
-        requestLoads(publishedLoads.withLoads(loads, horizon.getClock().getMarketMillis()));
+        long nowMillis = horizon.getClock().getMarketMillis();
+        PublishedLoads newLoads = publishedLoads.withLoads(loads, nowMillis);
+        requestLoads(newLoads, new Forecast(newLoads.toRange(nowMillis)));
     }
 
-    /** Requests a base load of 0 W for all time, which needs no forecast. */
+    /** Requests a base load of 0 W for all time, which needs no forecast. The old one counts too until that is effective, since it may still be connected. */
     public void clearBaseLoad() {
         meter = new FlowMeter();
-        requestLoads(PublishedLoads.NONE);
+        requestLoads(PublishedLoads.NONE, ownForecast.widenTo(LoadRange.EMPTY));
     }
 
-    private void requestLoads(PublishedLoads loads) {
+    private void requestLoads(PublishedLoads loads, Forecast forecast) {
         publishedLoads = loads;
-        setOwnForecast(new Forecast(computeRequestedRange()));
+        setOwnForecast(forecast);
         ownForecastVersion = ++forecastVersion;
         requestedVersion++;
     }

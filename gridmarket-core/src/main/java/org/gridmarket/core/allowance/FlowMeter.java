@@ -130,10 +130,17 @@ public final class FlowMeter {
     /**
      * Records the base load plus the committed flow of the running slot. The previous value counts until {@code nowMillis}.
      *
+     * @param spreadWatts the fall from {@code watts} that a step in the lookahead, or an outdated summary, may cause
      * @param switchedWatts the fall from {@code watts} that open switches may cause
      * @param explainedWatts the rise from {@code watts} that open switches explain
      */
-    void recordExpectedFlow(Direction direction, long watts, long switchedWatts, long explainedWatts, long nowMillis) {
+    void recordExpectedFlow(
+            Direction direction,
+            long watts,
+            long spreadWatts,
+            long switchedWatts,
+            long explainedWatts,
+            long nowMillis) {
         DirectionState state = states[direction.getIndex()];
         state.switchedWatts = switchedWatts;
         state.explainedWatts = explainedWatts;
@@ -141,7 +148,7 @@ public final class FlowMeter {
         // The oldest usable measurement has a window of its own.
         long oldestSecond = second - 2 * WINDOW_SECONDS;
         state.expectedWatts.setValue(watts, second, oldestSecond);
-        state.negatedExpectedWatts.setValue(switchedWatts - watts, second, oldestSecond);
+        state.negatedExpectedWatts.setValue(spreadWatts + switchedWatts - watts, second, oldestSecond);
     }
 
     /**
@@ -149,8 +156,13 @@ public final class FlowMeter {
      * fresh in that half hour keeps the load that it has shown, so its deviation moves the other way.
      */
     void reviseForecast(Direction direction, Forecast oldForecast, Forecast newForecast, long periodMillis) {
-        long addedWatts =
+        long addedWatts = newForecast.getPublishedWatts(periodMillis, direction)
+                - oldForecast.getPublishedWatts(periodMillis, direction);
+        // A measurement may not have shown base load in an outage, so its revision frees no more than the capacity
+        // reserves for it.
+        long reservedWatts =
                 newForecast.getFlowWatts(periodMillis, direction) - oldForecast.getFlowWatts(periodMillis, direction);
+        addedWatts = Math.min(addedWatts, Math.max(0, reservedWatts));
         DirectionState state = states[direction.getIndex()];
         state.expectedWatts.shiftValues(addedWatts);
         state.negatedExpectedWatts.shiftValues(-addedWatts);

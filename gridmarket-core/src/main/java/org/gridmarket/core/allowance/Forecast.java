@@ -6,7 +6,7 @@ import org.gridmarket.core.state.Codec;
 
 /**
  * The immutable base-load forecast of a node or a subtree. Its range spans the possible values, as in a gap. Base load in
- * an outage may not flow, so capacities use a range that also spans 0 W there. Prices use the published range.
+ * an outage may not flow, so capacities use a range that also spans 0 W there. Prices and meters use the published range.
  */
 public final class Forecast {
     public static final Forecast EMPTY = new Forecast(LoadRange.EMPTY);
@@ -31,11 +31,11 @@ public final class Forecast {
 
     /** Returns whether an outage widens the range. */
     @SuppressWarnings("ReferenceEquality")
-    private boolean hasOutage() {
+    public boolean hasOutage() {
         return range != publishedRange;
     }
 
-    long getPublishedWatts(long millis, Direction direction) {
+    public long getPublishedWatts(long millis, Direction direction) {
         return publishedRange.getFlowWatts(millis, direction);
     }
 
@@ -53,9 +53,9 @@ public final class Forecast {
         return range.covers(other.range);
     }
 
-    /** Returns by half hour how much higher the flow in {@code direction} is than that of {@code other}. */
+    /** Returns by half hour how much higher the published flow in {@code direction} is than that of {@code other}. */
     HalfHourSeries subtractFlow(Forecast other, Direction direction) {
-        return range.subtractFlow(other.range, direction);
+        return publishedRange.subtractFlow(other.publishedRange, direction);
     }
 
     /** Returns the highest base flow in {@code direction} at {@code millis}. */

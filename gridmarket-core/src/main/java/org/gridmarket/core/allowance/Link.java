@@ -258,7 +258,8 @@ public final class Link {
         Direction direction = Horizon.toDirection(row);
         return Math.max(
                 0,
-                outgoingForecast.getFlowWatts(millis, direction) - acknowledgedForecast.getFlowWatts(millis, direction));
+                outgoingForecast.getFlowWatts(millis, direction)
+                        - acknowledgedForecast.getFlowWatts(millis, direction));
     }
 
     public void setOutgoingForecast(Forecast forecast) {

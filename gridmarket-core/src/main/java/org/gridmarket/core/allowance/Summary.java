@@ -127,11 +127,14 @@ public final class Summary {
         /** The sender's running slot, counted from the epoch. */
         public static final int PRESENT_EPOCH_SLOT = UNCONFIRMED + 1;
 
-        /** For that slot and the next, the {@linkplain Allocator#getPresentImportWatts import} that meters expect of the subtree's fills. */
-        public static final int PRESENT_IMPORT_WATTS = PRESENT_EPOCH_SLOT + 1;
+        /** The time at which the sender will replace the following values, even without a trade. */
+        public static final int PRESENT_STEP_SECOND = PRESENT_EPOCH_SLOT + 1;
+
+        /** By row of that slot and the next, the {@linkplain PresentFlows flow} that meters expect. */
+        public static final int PRESENT_WATTS = PRESENT_STEP_SECOND + 1;
 
         /** The largest minimum power of the subtree's orders with fills, by which a curtailment can exceed its target. */
-        public static final int MAX_MINIMUM_WATTS = PRESENT_IMPORT_WATTS + 2;
+        public static final int MAX_MINIMUM_WATTS = PRESENT_WATTS + Capacity.MEASURED_ROW_COUNT;
 
         public static final int LENGTH = MAX_MINIMUM_WATTS + 1;
 

@@ -3,6 +3,7 @@ package org.gridmarket.core.book;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.IntToLongFunction;
 import org.gridmarket.core.allowance.Allocator;
 import org.gridmarket.core.allowance.AllowanceState;
 import org.gridmarket.core.allowance.Link;
@@ -52,6 +53,7 @@ public final class Feeder implements Allocator {
     private final DeviceChanges deviceChanges;
     private final Enrolment enrolment;
     private final BookQueries queries;
+    private final IntToLongFunction getPresentWatts = this::getPresentWatts;
 
     /** The objects that nearly every command reads, for the {@link CommandPrefetcher}. */
     final Object[] hotObjects;
@@ -349,9 +351,9 @@ public final class Feeder implements Allocator {
         reportPresentFlow();
     }
 
-    private void reportPresentFlow() {
-        PresentFlows.writeHeader(
-                book.allowanceState.getLink(), horizon, getPresentImportWatts(0), getPresentImportWatts(1));
+    @Override
+    public void reportPresentFlow() {
+        PresentFlows.writeHeader(book.allowanceState, getPresentWatts, book.partSlotFlow.getNextStepSecond());
     }
 
     /** The parent needs the new position at once. A falling capacity curtails hundreds of feeders, so their queues may have to wait. */
@@ -462,10 +464,12 @@ public final class Feeder implements Allocator {
     }
 
     @Override
-    public long getPresentImportWatts(int slot) {
-        return book.positions.getReliefWatts(Horizon.toRow(slot, Direction.IMPORT))
-                - book.positions.getReliefWatts(Horizon.toRow(slot, Direction.EXPORT))
-                + book.partSlotFlow.getImportWatts(slot);
+    public long getPresentWatts(int row) {
+        return PresentFlows.isOutdated(book.partSlotFlow.getNextStepSecond(), horizon)
+                ? getPosition(row)
+                : book.positions.getReliefWatts(row)
+                        - book.positions.getReliefWatts(Horizon.toOppositeRow(row))
+                        + book.partSlotFlow.getWatts(row);
     }
 
     @Override

@@ -1,63 +1,75 @@
 package org.gridmarket.core.book;
 
-import org.gridmarket.core.InputBounds;
+import java.util.Arrays;
+import org.gridmarket.core.allowance.Capacity;
+import org.gridmarket.core.allowance.PresentFlows;
+import org.gridmarket.core.network.Direction;
 import org.gridmarket.core.order.Schedule;
 import org.gridmarket.core.state.Codec;
 import org.gridmarket.core.time.Horizon;
 
 /**
- * The net import of a feeder's part-slot fills at the first remaining second of the running and of the next slot. A position counts such a
- * fill for its whole slot and in one direction, so a meter cannot use it. Trades update the sums, and a scan follows each start or end.
+ * The highest net flow of a feeder's part-slot fills in the {@linkplain PresentFlows lookahead} from the first remaining second of the running
+ * and of the next slot. A position counts such a fill for its whole slot and in one direction, so a meter cannot use it. Trades update the
+ * sums, and a scan follows each start or end that enters or leaves the lookahead.
  */
 final class PartSlotFlow {
-    private static final long NO_STEP_SECOND = InputBounds.MAX_TIME_MILLIS / 1000;
-
     private final Book book;
-    private long runningWatts;
-    private long nextWatts;
+    private long[] wattsByRow = new long[Capacity.MEASURED_ROW_COUNT];
 
-    /** No such fill starts or ends inside the two slots before this second. */
-    private long nextStepSecond = NO_STEP_SECOND;
+    /** Without a trade, the sums hold until this second. */
+    private long nextStepSecond = PresentFlows.NO_STEP_SECOND;
 
     PartSlotFlow(Book book) {
         this.book = book;
     }
 
-    long getImportWatts(int slot) {
-        return slot == 0 ? runningWatts : slot == 1 ? nextWatts : 0;
+    long getWatts(int row) {
+        return wattsByRow[row];
     }
 
     long getNextStepSecond() {
         return nextStepSecond;
     }
 
-    /** Adds {@code importWatts} in {@code [startSecond, endSecond)}, which lies inside {@code slot}. */
-    void addChange(int slot, long startSecond, long endSecond, long importWatts) {
+    /** Adds {@code watts}, which are negative for a cut, to the fills of {@code order} in {@code [startSecond, endSecond)} of {@code slot}. */
+    void addChange(int order, int slot, long startSecond, long endSecond, long watts) {
+        if (slot > 1) {
+            return;
+        }
         Horizon horizon = book.horizon;
         long tradingSecond = horizon.getTradingSecond();
-        if (slot > 1 || endSecond <= tradingSecond) {
+        long firstSecond = Math.max(tradingSecond, horizon.getStartSecond(slot));
+        if (endSecond <= tradingSecond || (nextStepSecond <= tradingSecond && firstSecond == tradingSecond)) {
+            // In the second case the sums may lack the changed fill, and a scan is due.
             return;
         }
-        if (startSecond > Math.max(tradingSecond, horizon.getStartSecond(slot))) {
-            nextStepSecond = Math.min(nextStepSecond, startSecond);
-            return;
+        long lastSecond = firstSecond + PresentFlows.LOOKAHEAD_SECONDS;
+        boolean endsInSlot = endSecond < horizon.getEndSecond(slot);
+        Direction direction = book.orders.getDirection(order);
+        if (startSecond <= lastSecond) {
+            wattsByRow[Horizon.toRow(slot, direction)] += watts;
         }
-        if (startSecond <= tradingSecond && nextStepSecond <= tradingSecond) {
-            // The sum may lack the changed fill, and a scan is due.
-            return;
+        if (startSecond <= firstSecond && (endSecond > lastSecond || !endsInSlot)) {
+            wattsByRow[Horizon.toRow(slot, direction.getOpposite())] -= watts;
         }
-        runningWatts += slot == 0 ? importWatts : 0;
-        nextWatts += slot == 1 ? importWatts : 0;
-        if (endSecond < horizon.getEndSecond(slot)) {
-            nextStepSecond = Math.min(nextStepSecond, endSecond);
+        addSteps(startSecond, firstSecond);
+        if (endsInSlot) {
+            addSteps(endSecond, firstSecond);
+        }
+    }
+
+    private void addSteps(long edgeSecond, long firstSecond) {
+        if (edgeSecond > firstSecond) {
+            long entrySecond = edgeSecond - PresentFlows.LOOKAHEAD_SECONDS;
+            nextStepSecond = Math.min(nextStepSecond, entrySecond > firstSecond ? entrySecond : edgeSecond);
         }
     }
 
     /** Starts a scan, which must pass each live order to {@link #addOrder}. */
     void clear() {
-        runningWatts = 0;
-        nextWatts = 0;
-        nextStepSecond = NO_STEP_SECOND;
+        Arrays.fill(wattsByRow, 0);
+        nextStepSecond = PresentFlows.NO_STEP_SECOND;
     }
 
     void addOrder(int order, Schedule schedule) {
@@ -65,24 +77,24 @@ final class PartSlotFlow {
         for (int fill = 0; fill < schedule.size() && schedule.getStart(fill) < endSecond; fill++) {
             if (!schedule.givesRelief(fill)) {
                 addChange(
+                        order,
                         book.horizon.getSlot(schedule.getStart(fill)),
                         schedule.getStart(fill),
                         schedule.getEnd(fill),
-                        (long) book.orders.getDirection(order).getSign() * schedule.getWatts(fill));
+                        schedule.getWatts(fill));
             }
         }
     }
 
     /** The scan after the slot's close reads the slot that becomes the next one. */
     void closeSlot() {
-        runningWatts = nextWatts;
-        nextWatts = 0;
+        System.arraycopy(wattsByRow, Horizon.ROWS_PER_SLOT, wattsByRow, 0, Horizon.ROWS_PER_SLOT);
+        Arrays.fill(wattsByRow, Horizon.ROWS_PER_SLOT, wattsByRow.length, 0);
     }
 
     void readOrWriteFields(Codec codec) {
         if (codec.hasFieldsOf(5)) {
-            runningWatts = codec.readOrWriteField(runningWatts);
-            nextWatts = codec.readOrWriteField(nextWatts);
+            wattsByRow = codec.readOrWriteField(wattsByRow);
             nextStepSecond = codec.readOrWriteField(nextStepSecond);
             return;
         }

@@ -191,13 +191,12 @@ final class ScheduleUpdater {
                 amount,
                 amount - value);
         orders.addFilledWh(order, energyWh);
-        long cutSecond = schedule.getStart(fill) + seconds;
         if (schedule.givesRelief(fill)) {
             movePosition(order, slot, -watts, true);
-            book.partSlotFlow.addChange(slot, schedule.getStart(fill), cutSecond, (long) sign * watts);
         } else {
-            book.partSlotFlow.addChange(slot, cutSecond, schedule.getEnd(fill), (long) -sign * watts);
+            book.partSlotFlow.addChange(order, slot, schedule.getStart(fill), schedule.getEnd(fill), -watts);
         }
+        book.partSlotFlow.addChange(order, slot, schedule.getStart(fill), schedule.getStart(fill) + seconds, watts);
         int oldPartSlotWatts = getPartSlotWatts(slot);
         schedule.shorten(fill, seconds, schedule.getAmount(fill) - paidAmount);
         movePosition(order, slot, getPartSlotWatts(slot) - oldPartSlotWatts, false);
@@ -419,7 +418,7 @@ final class ScheduleUpdater {
         boolean givesRelief = schedule.givesRelief(fill);
         int oldPartSlotWatts = givesRelief ? 0 : getPartSlotWatts(slot);
         if (!givesRelief) {
-            book.partSlotFlow.addChange(slot, schedule.getStart(fill), schedule.getEnd(fill), (long) sign * watts);
+            book.partSlotFlow.addChange(order, slot, schedule.getStart(fill), schedule.getEnd(fill), watts);
         }
         schedule.update(fill, newWatts, schedule.getAmount(fill) + paidAmount);
         movePosition(order, slot, givesRelief ? watts : getPartSlotWatts(slot) - oldPartSlotWatts, givesRelief);

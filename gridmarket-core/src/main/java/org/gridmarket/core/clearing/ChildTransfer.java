@@ -11,7 +11,6 @@ import org.gridmarket.core.allowance.PresentFlows;
 import org.gridmarket.core.allowance.ReliefMessage;
 import org.gridmarket.core.allowance.Signal;
 import org.gridmarket.core.allowance.SlotValues;
-import org.gridmarket.core.allowance.Summary;
 import org.gridmarket.core.allowance.SupplySignal;
 import org.gridmarket.core.state.Codec;
 import org.gridmarket.core.time.Horizon;
@@ -57,9 +56,9 @@ public final class ChildTransfer {
     /** Returns the base flow plus the present flow that the child has last reported for {@code row}. */
     public long getReportedFlowWatts(String childId, int row) {
         Child child = clearing.getChild(childId);
-        return child.getForecast().getFlowWatts(horizon.getStartMillis(Horizon.toSlot(row)), Horizon.toDirection(row))
-                + Horizon.toDirection(row).getSign()
-                        * PresentFlows.readIncoming(child.getLink(), horizon, Horizon.toSlot(row));
+        return child.getForecast()
+                        .getPublishedWatts(horizon.getStartMillis(Horizon.toSlot(row)), Horizon.toDirection(row))
+                + PresentFlows.readIncoming(child.getLink(), horizon, row);
     }
 
     public boolean hasReliefParticipants() {

@@ -450,6 +450,7 @@ public final class Clearing implements Allocator {
             headerChanged = false;
             summaries.writeHeader();
         }
+        reportPresentFlow();
         if (periodReportsChanged) {
             periodReportsChanged = false;
             List<PeriodReport> reports = Arrays.stream(children)
@@ -457,6 +458,11 @@ public final class Clearing implements Allocator {
                     .toList();
             allowanceState.getLink().setPeriodReport(PeriodReport.sumReports(reports));
         }
+    }
+
+    @Override
+    public void reportPresentFlow() {
+        summaries.writePresentFlow();
     }
 
     private boolean awaitsCurtailment(int row) {
@@ -586,8 +592,16 @@ public final class Clearing implements Allocator {
     }
 
     @Override
-    public long getPresentImportWatts(int slot) {
-        return PresentFlows.readOutgoing(allowanceState.getLink(), horizon, slot);
+    public long getPresentWatts(int row) {
+        if (!allowanceState.getLink().getOutgoingForecast().hasOutage()) {
+            return PresentFlows.readOutgoing(allowanceState.getLink(), horizon, row);
+        }
+        // The summary may include this market's own outage, which its meter does not presume.
+        long watts = 0;
+        for (Child child : children) {
+            watts += PresentFlows.readIncoming(child.getLink(), horizon, row);
+        }
+        return watts;
     }
 
     @Override

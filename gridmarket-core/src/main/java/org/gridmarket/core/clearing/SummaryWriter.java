@@ -1,12 +1,14 @@
 package org.gridmarket.core.clearing;
 
+import java.util.Arrays;
 import org.gridmarket.core.allowance.AllowanceState;
+import org.gridmarket.core.allowance.Capacity;
 import org.gridmarket.core.allowance.Curve;
 import org.gridmarket.core.allowance.PresentFlows;
 import org.gridmarket.core.allowance.Summary;
 import org.gridmarket.core.time.Horizon;
 
-/** Turns a parent's summed curves into its own summary and releases. It holds no state. */
+/** Turns a parent's summed curves into its own summary and releases. It holds scratch space only. */
 final class SummaryWriter {
     /** Only views read a root's bands, and cutting them visits every child. A wider root shows its queue as one band. */
     private static final int MAX_BANDED_ROOT_CHILD_COUNT = 1000;
@@ -16,6 +18,7 @@ final class SummaryWriter {
     private final Child[] children;
     private final CurveSums sums;
     private final Escrow escrow;
+    private final long[] presentWatts = new long[Capacity.MEASURED_ROW_COUNT];
 
     SummaryWriter(AllowanceState allowanceState, Child[] children, CurveSums sums, Escrow escrow) {
         this.allowanceState = allowanceState;
@@ -99,11 +102,7 @@ final class SummaryWriter {
         allowanceState.getLink().setOutgoingHeader(Summary.Header.MAX_MINIMUM_WATTS, maxMinimumWatts);
         long[] totals = new long[Summary.Header.HAS_UNREPORTED_FLOW];
         totals[Summary.Header.FINAL_SECOND] = horizon.getStartSecond(0);
-        long runningWatts = 0;
-        long nextWatts = 0;
         for (Child child : children) {
-            runningWatts += PresentFlows.readIncoming(child.getLink(), horizon, 0);
-            nextWatts += PresentFlows.readIncoming(child.getLink(), horizon, 1);
             long finalSecond = child.getLink().getIncomingHeader(Summary.Header.FINAL_SECOND);
             totals[Summary.Header.FINAL_SECOND] = Math.min(totals[Summary.Header.FINAL_SECOND], finalSecond);
             for (int field = Summary.Header.DEVICE_COUNT; field < totals.length; field++) {
@@ -113,6 +112,19 @@ final class SummaryWriter {
         for (int field = Summary.Header.FINAL_SECOND; field < totals.length; field++) {
             allowanceState.getLink().setOutgoingHeader(field, totals[field]);
         }
-        PresentFlows.writeHeader(allowanceState.getLink(), horizon, runningWatts, nextWatts);
+    }
+
+    /** A child's values expire with time, so each report sums them. */
+    void writePresentFlow() {
+        Arrays.fill(presentWatts, 0);
+        long stepSecond = PresentFlows.NO_STEP_SECOND;
+        for (Child child : children) {
+            for (int row = 0; row < presentWatts.length; row++) {
+                presentWatts[row] += PresentFlows.readIncoming(child.getLink(), horizon, row);
+            }
+            long childSecond = child.getLink().getIncomingHeader(Summary.Header.PRESENT_STEP_SECOND);
+            stepSecond = PresentFlows.isOutdated(childSecond, horizon) ? stepSecond : Math.min(stepSecond, childSecond);
+        }
+        PresentFlows.writeHeader(allowanceState, row -> presentWatts[row], stepSecond);
     }
 }

@@ -5,7 +5,6 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.BiConsumer;
-import java.util.function.IntConsumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.gridmarket.core.InvalidInputException;
@@ -63,8 +62,6 @@ final class Market {
     private final ReliefCoordinator relief;
     private final BiConsumer<String, Update> network;
     private final AllowanceState.PriceListener priceListener = this::applyPriceChange;
-
-    private final IntConsumer invalidateRow = row -> getAllocator().invalidate(row);
 
     private boolean open;
 
@@ -333,7 +330,7 @@ final class Market {
         boolean wasHeld = allowanceState.isHeld();
         allowanceState.getCapacity().setBaseLoad(loads);
         applyForecastChange(CauseKind.BASE_LOAD);
-        allowanceState.updateWithholding(invalidateRow);
+        allowanceState.updateWithholding(allocator::invalidate);
         if (wasHeld && !allowanceState.isHeld()) {
             allocator.recomputeAllSlots();
         }
@@ -378,13 +375,8 @@ final class Market {
 
     private void recordExpectedFlow(long sinceMillis) {
         for (int row = 0; row < Horizon.ROWS_PER_SLOT; row++) {
-            allowanceState.getCapacity().recordExpectedFlow(row, getPresentWatts(row), sinceMillis);
+            allowanceState.getCapacity().recordExpectedFlow(row, allocator, sinceMillis);
         }
-    }
-
-    /** Returns the net flow of the fills in the direction of {@code row}, at the first remaining second of its slot. */
-    long getPresentWatts(int row) {
-        return Horizon.toDirection(row).getSign() * allocator.getPresentImportWatts(Horizon.toSlot(row));
     }
 
     Supply getSupply() {
@@ -425,6 +417,8 @@ final class Market {
         allowanceState
                 .getLink()
                 .setOutgoingForecast(allowanceState.getCapacity().getSubtreeForecast());
+        // In an outage the present flow cancels the forecast, so both must leave in one summary.
+        allocator.reportPresentFlow();
         applyCapacityChange(kind);
     }
 
@@ -437,11 +431,19 @@ final class Market {
     /** Sends the forecast again if the outages now remove another part of it. */
     void reportOutages() {
         Capacity capacity = allowanceState.getCapacity();
-        Forecast oldForecast = allowanceState.getLink().getOutgoingForecast();
         Forecast forecast = capacity.getSubtreeForecast();
-        boolean isWider = !oldForecast.covers(forecast);
+        boolean isWider = !allowanceState.getLink().getOutgoingForecast().covers(forecast);
         capacity.requestOutageReservation(isWider);
-        if (isWider || !forecast.covers(oldForecast)) {
+        if (isWider) {
+            allowanceState.getLink().setOutgoingForecast(forecast);
+        } else {
+            reportEndedOutages();
+        }
+    }
+
+    private void reportEndedOutages() {
+        Forecast forecast = allowanceState.getCapacity().getSubtreeForecast();
+        if (!forecast.covers(allowanceState.getLink().getOutgoingForecast())) {
             allowanceState.getLink().setOutgoingForecast(forecast);
         }
     }
@@ -535,6 +537,9 @@ final class Market {
         if (allocator instanceof Clearing clearing) {
             collectForecasts(clearing);
         }
+        if (allowanceState.getLink().getOutgoingForecast().hasOutage()) {
+            reportEndedOutages();
+        }
         allocator.report();
         corrections.settleEndedPeriods();
         updateSupply();
@@ -549,7 +554,7 @@ final class Market {
         if (!allowanceState.isRoot() && (forecastComplete || link.hasSent())) {
             link.flush(network);
         }
-        allowanceState.updateWithholding(invalidateRow);
+        allowanceState.updateWithholding(allocator::invalidate);
     }
 
     private void collectForecasts(Clearing clearing) {
@@ -664,7 +669,8 @@ final class Market {
                 || quotes.hasChanges()
                 || (!allowanceState.isRoot() && allowanceState.getLink().hasUnsentChanges());
         nextHeartbeatMillis = 0;
-        wakeMillis = busy ? 0 : allocator.getIdleUntilMillis();
+        long stepMillis = allowanceState.getLink().getOutgoingHeader(Summary.Header.PRESENT_STEP_SECOND) * 1000;
+        wakeMillis = busy ? 0 : Math.min(allocator.getIdleUntilMillis(), stepMillis);
         nextScanMillis = allocator instanceof Feeder feeder ? feeder.getNextScanMillis() : Long.MAX_VALUE;
         urgent = isChangePending
                 || relief.isInRound()

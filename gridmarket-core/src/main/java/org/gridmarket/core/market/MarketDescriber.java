@@ -84,7 +84,7 @@ final class MarketDescriber {
                 link.getOutgoingHeader(Summary.Header.QUEUED_ORDER_COUNT),
                 allocator instanceof Feeder feeder ? feeder.getQueries().sumQueuedWh() : 0,
                 capacity.getBaseWatts(importRow)
-                        + market.getPresentWatts(importRow)
+                        + allocator.getPresentWatts(importRow)
                         + capacity.getSwitchedWatts(importRow),
                 capacity.getLimitWatts(importRow),
                 capacity.getLimitWatts(Horizon.toOppositeRow(importRow)),

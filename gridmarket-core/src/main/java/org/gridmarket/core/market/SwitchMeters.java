@@ -6,6 +6,7 @@ import java.util.function.IntToLongFunction;
 import org.gridmarket.core.allowance.AllowanceState;
 import org.gridmarket.core.allowance.Capacity;
 import org.gridmarket.core.allowance.MeteredFeeder;
+import org.gridmarket.core.allowance.PresentFlows;
 import org.gridmarket.core.clearing.ChildTransfer;
 import org.gridmarket.core.clearing.Clearing;
 import org.gridmarket.core.network.Direction;
@@ -52,9 +53,8 @@ final class SwitchMeters {
 
     private static long sumFlowWatts(Market feeder, int row) {
         AllowanceState allowanceState = feeder.getAllowanceState();
-        long millis = allowanceState.getHorizon().getStartMillis(Horizon.toSlot(row));
-        return allowanceState.getLink().getOutgoingForecast().getFlowWatts(millis, Horizon.toDirection(row))
-                + feeder.getPresentWatts(row);
+        return allowanceState.getCapacity().getBaseWatts(row)
+                + PresentFlows.readOutgoing(allowanceState.getLink(), allowanceState.getHorizon(), row);
     }
 
     private static void updateMeter(

@@ -75,7 +75,8 @@ final class SwitchReservations {
             Market feeder = feeders.get(index);
             if (!bounds.get(index).equals(feeder.getSwitches().getOwnFlow().wattsByRowId())) {
                 feeder.prepareForChange();
-                // The ancestor has waited already. The cut needs no grant, because the feeder's opposite flow is bounded too.
+                // The ancestor has waited already. The cut needs no grant, because the feeder's opposite flow is
+                // bounded too.
                 feeder.getAllowanceState().getCapacity().skipCurtailmentDelay();
                 setBounds(feeder, bounds.get(index));
                 feeder.takeTurn();
@@ -88,7 +89,8 @@ final class SwitchReservations {
     private long[] planTargets(int row) {
         long[] upperBounds = listCurtailedFlows(row, 0);
         // The capacity lacks the reserved flow of the feeders.
-        long limitWatts = capacity.getWatts(row) + Arrays.stream(upperBounds, 0, feeders.size()).sum();
+        long limitWatts = capacity.getWatts(row)
+                + Arrays.stream(upperBounds, 0, feeders.size()).sum();
         long[] targets = upperBounds;
         for (int cutLevelCount = 1;
                 cutLevelCount <= Summary.SERVICE_LEVEL_COUNT && Apportionment.sum(targets) > limitWatts;
@@ -122,7 +124,8 @@ final class SwitchReservations {
 
     /** The ancestor reserves nothing for flow that the feeder's base load offsets, so a cut ends there. */
     private long computeCurtailedFlow(Market feeder, int row, int cutLevelCount) {
-        FeederFlow flow = ancestor.getSwitches().getReservedFlow(feeder.getNode().id());
+        FeederFlow flow =
+                ancestor.getSwitches().getReservedFlow(feeder.getNode().id());
         long watts = flow.wattsByRowId().getOrDefault(horizon.toRowId(row), 0L);
         long baseWatts =
                 flow.baseLoad().getFlowWatts(horizon.getStartMillis(Horizon.toSlot(row)), Horizon.toDirection(row));

@@ -15,6 +15,7 @@ import org.gridmarket.core.network.BaseLoad;
 import org.gridmarket.core.network.MeasuredFlow;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A meter expects the fills that flow now, and each half hour's own forecast. */
@@ -78,6 +79,43 @@ class ExpectedFlowTest {
 
         assertThat(reportFlow(grid, "substation", 22_000).importReductionWatts())
                 .isEqualTo(12_000);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"left, false", "substation, false", "gsp, false", "substation, true", "gsp, true"})
+    void scheduledStartCausesNoReductionBeforeItsSummary(String nodeId, boolean isCutOff) {
+        TestGrid grid = createTree();
+        long startMillis = toSlotMillis(1) + 24 * MINUTE_MILLIS;
+        grid.place("b", buy(1000).withWindow(startMillis, toSlotMillis(2)));
+        advanceToMinute(grid, 0);
+        if (isCutOff) {
+            grid.getNetwork().isolateMarket("left");
+        }
+        advanceToMinute(grid, 20);
+        grid.advanceTo(startMillis - 2000);
+
+        grid.advanceClocks(2000, 0);
+
+        assertThat(reportFlow(grid, nodeId, 10_000).importReductionWatts()).isZero();
+    }
+
+    @Test
+    void generationIsExpectedExceptDuringItsOutage() {
+        TestGrid grid = createTree();
+        setForecast(grid, 0, 6, -30_000);
+        advanceToMinute(grid, 0);
+        advanceToMinute(grid, 2);
+        reportFlow(grid, "substation", -15_000);
+        long outageMillis = toSlotMillis(1) + 10 * MINUTE_MILLIS;
+        grid.apply(new Operation.AddLimit("left", "work", outageMillis, outageMillis + 10 * MINUTE_MILLIS, 0, 0));
+
+        for (int minute = 3; minute < 30; minute++) {
+            advanceToMinute(grid, minute);
+            long watts = minute >= 10 && minute < 20 ? 15_000 : -15_000;
+            assertThat(reportFlow(grid, "substation", watts).importReductionWatts())
+                    .as("in minute %d", minute)
+                    .isEqualTo(15_000);
+        }
     }
 
     @Test

@@ -159,6 +159,7 @@ final class CheckedGrid {
         accounts.markDerated(true);
         accounts.beginPeriod(accounts.getTranches(), ledger.getRoot().sumBaseWatts(slot), /* exact= */ false);
         node.changeKinds.add(CauseKind.BASE_LOAD);
+        node.markRevised(slot);
         grid.apply(MixedWorkload.toForecast(node, baseWatts));
     }
 

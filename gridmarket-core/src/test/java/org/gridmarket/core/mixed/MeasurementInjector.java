@@ -76,7 +76,7 @@ record MeasurementInjector(
     private boolean hasOutageInSwitch(int slot) {
         return ledger.nodes.stream()
                 .anyMatch(
-                        node -> node.isInSwitch && !node.isFeeder() && node.path.size() > 1 && node.hasOutageIn(slot));
+                        node -> node.isInSwitch && !node.isFeeder() && node.path.size() > 1 && node.hadOutageIn(slot));
     }
 
     /** Returns the base import that a measurement of {@code watts} shows, whichever fills the devices follow, or null if it is unknown. */

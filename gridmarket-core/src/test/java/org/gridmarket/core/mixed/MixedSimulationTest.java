@@ -231,8 +231,6 @@ class MixedSimulationTest {
     }
 
     @Test
-    @ExpectedFailure(
-            "gold is crossed for a limit inside the slot before silver's part-slot fill there, which must go too")
     void partSlotFillGoesBeforeAHigherLevelIsCrossedForALimitInsideTheSlot() {
         assertAllChecksHold(TIGHT_FEATURES, 5_104_495);
     }

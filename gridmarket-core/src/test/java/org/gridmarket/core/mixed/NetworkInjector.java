@@ -121,6 +121,7 @@ final class NetworkInjector {
         findings.addCount("retired markets");
         node.isRetired = true;
         requestRating(node, 0, 0, Collections.nCopies(Slots.COUNT, 0L));
+        node.markRevised(Slots.toSlot(grid.getMarketMillis()));
         beginInexactPeriods();
         grid.apply(new Operation.RetireMarket(node.id, /* cancelOrders= */ true));
         ledger.devicesById.values().stream()

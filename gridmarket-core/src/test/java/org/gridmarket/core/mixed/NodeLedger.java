@@ -3,6 +3,7 @@ package org.gridmarket.core.mixed;
 import static org.gridmarket.core.fixture.TestGrid.toSlotMillis;
 
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
@@ -123,6 +124,9 @@ final class NodeLedger {
     /** The effective version first, and the latest last. */
     private final List<Version> versions = new ArrayList<>();
 
+    private final BitSet outageSlots = new BitSet();
+    private final BitSet revisedSlots = new BitSet();
+
     NodeLedger(String id, NodeLedger parent) {
         this.id = id;
         if (parent != null) {
@@ -178,6 +182,7 @@ final class NodeLedger {
         Limit limit = settings.limits.get(settings.limits.size() - 1);
         addStep(limit.startMillis);
         addStep(limit.endMillis);
+        IntStream.range(0, Slots.COUNT).filter(this::hasOutageIn).forEach(outageSlots::set);
     }
 
     /** Takes the market's reported versions, and returns whether later settings have become effective. */
@@ -224,7 +229,12 @@ final class NodeLedger {
         return watts;
     }
 
-    boolean hasOutageIn(int slot) {
+    /** Returns whether any version of the settings has had an outage in {@code slot}. */
+    boolean hadOutageIn(int slot) {
+        return outageSlots.get(slot);
+    }
+
+    private boolean hasOutageIn(int slot) {
         return listStepsMillis(slot).stream().anyMatch(getSettings()::isOutage);
     }
 
@@ -257,13 +267,30 @@ final class NodeLedger {
     /** Returns whether the reduction is the part of {@link #measuredLoad} that the latest forecast lacks. */
     boolean hasPlausibleReduction(Direction direction) {
         boolean isImport = direction == Direction.IMPORT;
-        long baseWatts = direction.getSign() * sumBaseWatts(measuredLoad.slot);
         long lowestWatts = (isImport ? measuredLoad.lowestWatts : -measuredLoad.highestWatts)
-                - sumHighestBaseWatts(measuredLoad.slot, direction, child -> child.hasOutageIn(measuredLoad.slot));
-        long highestWatts = (isImport ? measuredLoad.highestWatts : -measuredLoad.lowestWatts) - baseWatts;
+                - computeHighestMeteredWatts(direction);
+        long highestWatts = (isImport ? measuredLoad.highestWatts : -measuredLoad.lowestWatts)
+                + computeHighestMeteredWatts(direction.getOpposite());
         long watts = getReductionWatts(toSlotMillis(measuredLoad.slot), direction);
-        return watts >= lowestWatts - measuredLoad.sumExplainedWatts()
-                && watts <= Math.max(0, highestWatts) + measuredLoad.ignoredFallWatts;
+        return (watts >= lowestWatts - measuredLoad.sumExplainedWatts()
+                        && watts <= Math.max(0, highestWatts) + measuredLoad.ignoredFallWatts)
+                || children.stream().anyMatch(child -> child.hasRevisedOutage(measuredLoad.slot, false));
+    }
+
+    void markRevised(int slot) {
+        revisedSlots.set(slot);
+    }
+
+    /** Returns whether base load in an outage has changed in the subtree. A meter cannot tell whether it had measured that load. */
+    private boolean hasRevisedOutage(int slot, boolean isBelowOutage) {
+        boolean isRemoved = isBelowOutage || hadOutageIn(slot);
+        return (isRemoved && revisedSlots.get(slot))
+                || children.stream().anyMatch(child -> child.hasRevisedOutage(slot, isRemoved));
+    }
+
+    /** Returns the highest base flow that the meter may have expected, depending on which outages of the slot were in force. */
+    private long computeHighestMeteredWatts(Direction direction) {
+        return sumHighestBaseWatts(measuredLoad.slot, direction, child -> child.hadOutageIn(measuredLoad.slot));
     }
 
     long computeLowestCapacityWatts(int slot, Direction direction) {

@@ -106,7 +106,10 @@ final class ProgressChecker {
                 for (Direction direction : Direction.BOTH) {
                     long expectedWatts = grid.getNode(marketId)
                             .computeLowestCapacityWatts(
-                                    slot.startMillis(), slot.startMillis() + grid.getSlotMillis(), direction);
+                                    grid.getMarketMillis(),
+                                    slot.startMillis(),
+                                    slot.startMillis() + grid.getSlotMillis(),
+                                    direction);
                     Invariant.CHANGES_BECOME_EFFECTIVE.check(
                             slot.getFlow(direction).capacityWatts() == expectedWatts,
                             () -> "expected a " + direction + " capacity of " + expectedWatts + " W at '" + marketId
