@@ -87,6 +87,8 @@ public final class OperationCodec {
                     .setIsUnconfirmed(measurement.isUnconfirmed())
                     .setTimeMillis(measurement.timeMillis())
                     .setWatts(measurement.watts());
+        } else if (operation instanceof Operation.EndMetering) {
+            message.setEndMetering(OperationProto.EndMetering.getDefaultInstance());
         } else if (operation instanceof Operation.SetMargin margin) {
             message.getSetMarginBuilder().setMarginWatts(margin.marginWatts());
         } else {
@@ -133,6 +135,7 @@ public final class OperationCodec {
             case REMOVE_LIMIT ->
                 new Operation.RemoveLimit(marketId, message.getRemoveLimit().getLimitId());
             case SET_LIMIT -> decodeSetLimit(marketId, message.getSetLimit());
+            case END_METERING -> new Operation.EndMetering(marketId);
             case SET_MARGIN ->
                 new Operation.SetMargin(marketId, message.getSetMargin().getMarginWatts());
             case SET_RATING -> decodeSetRating(marketId, message.getSetRating());

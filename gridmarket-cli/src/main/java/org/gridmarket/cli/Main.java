@@ -64,6 +64,7 @@ public final class Main implements Invocation {
             UploadCommands.SetBaseLoad.class,
             UploadCommands.PublishSupply.class,
             MeasureCommand.class,
+            MarketCommands.EndMetering.class,
             NetworkCommands.AddMarket.class,
             NetworkCommands.SetRating.class,
             NetworkCommands.RetireMarket.class,

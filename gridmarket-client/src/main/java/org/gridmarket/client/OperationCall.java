@@ -226,6 +226,7 @@ final class OperationCall {
     private boolean needsVersion(Operation operation) {
         return !header.hasSeenVersion()
                 && (operation instanceof Operation.SetMargin
+                        || operation instanceof Operation.EndMetering
                         || (operation instanceof Operation.AddLimit limit && limit.aboveRating() && !limit.replace())
                         || operation instanceof Operation.NetworkChange
                         || operation instanceof Operation.EnrolDevices

@@ -104,6 +104,7 @@ class MessageCodecTest {
                 new Operation.ConfirmSwitch("f", 5),
                 new Operation.AbandonSwitch("f"),
                 new Operation.ReportMeasurement("f", 5, -6),
+                new Operation.EndMetering("f"),
                 new Operation.SetMargin("f", 0),
                 new Operation.SetMargin("f", 5));
         Operation configure =

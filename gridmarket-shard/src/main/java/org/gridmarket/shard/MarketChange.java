@@ -74,6 +74,7 @@ public final class MarketChange {
         return switch (action) {
             case ADD_LIMIT, REMOVE_LIMIT -> ChangeKind.LIMIT;
             case SET_MARGIN -> ChangeKind.MARGIN;
+            case END_METERING -> ChangeKind.METERING;
             case BEGIN_SWITCH, CONFIRM_SWITCH, ABANDON_SWITCH -> ChangeKind.SWITCH;
             case SET_RATING, RETIRE_MARKET -> ChangeKind.RATING;
             case SET_BASE_LOAD -> ChangeKind.BASE_LOAD;
@@ -111,6 +112,8 @@ public final class MarketChange {
             return ChangeRecord.Action.ADD_LIMIT;
         } else if (operation instanceof Operation.RemoveLimit) {
             return ChangeRecord.Action.REMOVE_LIMIT;
+        } else if (operation instanceof Operation.EndMetering) {
+            return ChangeRecord.Action.END_METERING;
         } else if (operation instanceof Operation.SetMargin) {
             return ChangeRecord.Action.SET_MARGIN;
         } else if (operation instanceof Operation.SetRating) {

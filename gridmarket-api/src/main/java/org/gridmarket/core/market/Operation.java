@@ -511,6 +511,9 @@ public sealed interface Operation {
         }
     }
 
+    /** Discards a market's stale measurement and its reductions. It is refused while the meter reports, so it lifts no later reduction. */
+    record EndMetering(String marketId) implements OnMarket {}
+
     /** A step of a {@link FeederSwitch}. The ancestors that it involves must be on the feeder's shard. */
     sealed interface SwitchStep extends NetworkChange {}
 

@@ -84,6 +84,21 @@ public final class MarketCommands {
         }
     }
 
+    @Command(
+            name = "end-metering",
+            description = "Discards the reduction and the alert of a meter that has been silent for 60 s.")
+    public static final class EndMetering extends CapacityCommand {
+        @Parameters(paramLabel = "MARKET", description = "The market id.")
+        private String marketId;
+
+        @Override
+        boolean execute(ApiClient api) throws InterruptedException {
+            String path = ApiClient.formatPath("markets", marketId, "measurement");
+            return awaitEffective(
+                    api, marketId, sendChange(api, "DELETE", path, null, readMarketVersion(api, marketId)));
+        }
+    }
+
     @Command(name = "margin", description = "Sets the headroom that a market keeps unsold in each direction.")
     public static final class SetMargin extends CapacityCommand {
         @Parameters(index = "0", paramLabel = "MARKET", description = "The market id.")

@@ -1,5 +1,6 @@
 package org.gridmarket.core.allowance;
 
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -9,6 +10,7 @@ import java.util.function.IntConsumer;
 import java.util.function.IntToLongFunction;
 import org.gridmarket.core.InputBounds;
 import org.gridmarket.core.IntegerMath;
+import org.gridmarket.core.InvalidInputException;
 import org.gridmarket.core.config.Parameter;
 import org.gridmarket.core.migration.DiscardedTurns;
 import org.gridmarket.core.migration.ForecastWithZeros;
@@ -239,6 +241,17 @@ public final class Capacity {
         return row < MEASURED_ROW_COUNT
                 ? meter.getReductionWatts(Horizon.toDirection(row), horizon.getStartMillis(Horizon.toSlot(row)))
                 : 0;
+    }
+
+    /** See {@link org.gridmarket.core.market.Operation.EndMetering}. The caller must {@link #recomputeMeasuredRows}. */
+    public void endMetering() {
+        MeasuredFlow measurement = describeMeasurement();
+        if (measurement != null && !measurement.stale()) {
+            throw new InvalidInputException("market '" + node.id() + "' has a measurement from "
+                    + Instant.ofEpochMilli(measurement.timeMillis())
+                    + "; stop reporting, and end its metering once that is a minute old");
+        }
+        meter.discardMeasurement();
     }
 
     public boolean hasReduction() {

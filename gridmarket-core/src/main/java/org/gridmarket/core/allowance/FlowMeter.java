@@ -245,6 +245,19 @@ public final class FlowMeter {
         return changed;
     }
 
+    /** Keeps only the expected flows, which a new meter needs. */
+    void discardMeasurement() {
+        timeMillis = NO_MEASUREMENT;
+        deviationMillis = NO_MEASUREMENT;
+        for (DirectionState state : states) {
+            state.discardRevisions(0);
+            state.deviationWatts = 0;
+            state.reductionWatts = 0;
+            state.measuredSwitchedWatts = 0;
+            state.departedWatts = 0;
+        }
+    }
+
     long getReductionWatts(Direction direction, long millis) {
         return states[direction.getIndex()].getReductionWatts(millis);
     }

@@ -13,7 +13,8 @@ public enum ChangeKind {
     REPLACEMENT_DELAY(4),
     RECOVERY(4),
     RATING(16),
-    SWITCH(16);
+    SWITCH(16),
+    METERING(4);
 
     /** Each kind has its own budget in a {@link ChangeLog}, so that daily forecasts do not evict the changes of limits. */
     final int retainedBytes;

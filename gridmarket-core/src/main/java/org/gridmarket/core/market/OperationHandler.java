@@ -68,6 +68,9 @@ final class OperationHandler {
             context.deferScheduledRelief();
         } else if (operation instanceof Operation.NetworkChange change) {
             NetworkChanges.applyChange(markets, market, change);
+        } else if (operation instanceof Operation.EndMetering) {
+            market.getAllowanceState().getCapacity().endMetering();
+            market.applyMeasuredExcess();
         } else if (operation instanceof Operation.EnrolDevices enrol) {
             devices.enrolDevices(market, enrol.devices());
         } else if (operation instanceof Operation.RemoveDevices remove) {

@@ -157,6 +157,8 @@ public final class SettingQueries {
             };
         } else if (operation instanceof Operation.NetworkChange) {
             return () -> new SettingValues.NodeValue(getNode());
+        } else if (operation instanceof Operation.EndMetering) {
+            return () -> new SettingValues.MeterValue(capacity.describeMeasurement());
         } else if (operation instanceof Operation.SetMargin) {
             return () -> new SettingValues.MarginValue(capacity.getMarginWatts());
         } else if (operation instanceof Operation.SetBaseLoad forecast) {

@@ -5,6 +5,7 @@ import java.util.Map;
 import org.gridmarket.core.network.BaseLoad;
 import org.gridmarket.core.network.Device;
 import org.gridmarket.core.network.Direction;
+import org.gridmarket.core.network.MeasuredFlow;
 import org.gridmarket.core.network.NetworkNode;
 import org.gridmarket.core.network.ScheduledLimit;
 import org.gridmarket.core.pricing.SlotSupply;
@@ -24,6 +25,8 @@ public sealed interface SettingValues {
 
     /** The confirmed parent, and the destination of the open switch, if any. */
     record ParentValue(String parentId, @Nullable String newParentId) implements SettingValues {}
+
+    record MeterValue(@Nullable MeasuredFlow measurement) implements SettingValues {}
 
     record MarginValue(long watts) implements SettingValues {}
 

@@ -1,6 +1,7 @@
 package org.gridmarket.core.market;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.gridmarket.core.fixture.TestGrid.MINUTE_MILLIS;
 import static org.gridmarket.core.fixture.TestGrid.toSlotMillis;
 import static org.gridmarket.core.fixture.TestOrder.buy;
@@ -153,6 +154,19 @@ class ExpectedFlowTest {
                 .limit(2)
                 .map(slot -> slot.importFlow().capacityWatts())
                 .toList();
+    }
+
+    @Test
+    void meteringEndsOnlyOnceTheMeasurementIsStale() {
+        TestGrid grid = createMeasuredTree(GridBuilder.describeTree(100_000, 100_000, 40_000), 25_000);
+
+        grid.apply(new Operation.EndMetering("left"));
+        assertThat(grid.getMarket("left").overview().measurement()).isNull();
+        assertThat(listCapacities(grid)).containsExactly(30_000L, 30_000L);
+
+        reportFlow(grid, "left", 20_000);
+        assertThatThrownBy(() -> grid.apply(new Operation.EndMetering("left"))).hasMessageContaining("stop reporting");
+        assertThat(listCapacities(grid)).containsExactly(20_000L, 20_000L);
     }
 
     @Test

@@ -89,7 +89,7 @@ record ChangeJson(
                                 .toList());
             case ENROL_DEVICES, REMOVE_DEVICES ->
                 members.put("enrolledDeviceIds", List.copyOf(value.getEnrolledDeviceIdsList()));
-            case CHANGE_DEVICE ->
+            case CHANGE_DEVICE, END_METERING ->
                 members.replaceAll((name, text) -> name.endsWith("Kw") ? new BigDecimal(text.toString()) : text);
             default -> {}
         }

@@ -37,6 +37,7 @@ final class OperatorRoutes {
                 HttpMethod.GET,
                 "/v1/markets/{marketId}/limits",
                 (request, client) -> describeMarket(request, client, market -> LimitsJson.of(null, market)));
+        gateway.addChange(HttpMethod.DELETE, "/v1/markets/{marketId}/measurement", OperatorRoutes::endMetering);
         gateway.addChange(HttpMethod.POST, "/v1/markets/{marketId}/margin", OperatorRoutes::setMargin);
         gateway.addChange(
                 HttpMethod.POST, "/v1/markets/{marketId}/base-load", createPublisher(RequestBodies::readBaseLoad));
@@ -65,6 +66,13 @@ final class OperatorRoutes {
         return client.getOperations()
                 .apply(new Operation.RemoveLimit(request.getPathId("marketId"), request.getPathId("limitId")))
                 .thenCompose(applied -> describeMarket(request, client, market -> LimitsJson.of(null, market)));
+    }
+
+    private static CompletableFuture<Response> endMetering(Request request, Field body, GridClient client) {
+        body.asObject();
+        return client.getOperations()
+                .apply(new Operation.EndMetering(request.getPathId("marketId")))
+                .thenCompose(applied -> describeMarket(request, client, OperatorRoutes::describeChange));
     }
 
     private static CompletableFuture<Response> setMargin(Request request, Field body, GridClient client) {

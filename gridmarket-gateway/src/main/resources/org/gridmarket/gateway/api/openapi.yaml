@@ -592,6 +592,22 @@ paths:
           content:
             application/json: {schema: {$ref: "#/components/schemas/PublicationStatus"}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/markets/{marketId}/measurement:
+    parameters:
+      - {name: marketId, in: path, required: true, schema: {type: string}}
+    delete:
+      operationId: endMetering
+      summary: Discards a stale measurement and its reductions. It is refused while the measurement is under a minute old.
+      parameters:
+        - {name: reason, in: query, schema: {type: string}, description: "As in the body."}
+        - {$ref: "#/components/parameters/IdempotencyKey"}
+        - {$ref: "#/components/parameters/IfMatch"}
+      responses:
+        "200":
+          description: Success.
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/ChangeStatus"}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/measurements:
     post:
       operationId: reportMeasurements
@@ -1392,7 +1408,7 @@ components:
       type: string
       enum: [add_limit, remove_limit, set_margin, set_base_load, publish_supply, enrol_devices, remove_devices, change_device, add_market,
              set_parameters, create_token, revoke_token, set_rating, retire_market, begin_switch, confirm_switch, abandon_switch,
-             set_replacement_delay, confirm_recovery]
+             set_replacement_delay, confirm_recovery, end_metering]
     Change:
       type: object
       required: [time, caller, reason, action, version, oldValue, newValue]

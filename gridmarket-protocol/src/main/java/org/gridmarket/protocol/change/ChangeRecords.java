@@ -49,6 +49,16 @@ public final class ChangeRecords {
         } else if (values instanceof SettingValues.ParentValue value) {
             message.putAttributes("parentId", value.parentId());
             Optional.ofNullable(value.newParentId()).ifPresent(id -> message.putAttributes("newParentId", id));
+        } else if (values instanceof SettingValues.MeterValue meter) {
+            Optional.ofNullable(meter.measurement())
+                    .ifPresent(measurement -> message.putAttributes(
+                                    "importReductionKw",
+                                    Units.toKilo(measurement.importReductionWatts())
+                                            .toPlainString())
+                            .putAttributes(
+                                    "exportReductionKw",
+                                    Units.toKilo(measurement.exportReductionWatts())
+                                            .toPlainString()));
         } else if (values instanceof SettingValues.MarginValue margin) {
             message.setMarginWatts(margin.watts());
         } else if (values instanceof SettingValues.BaseLoadValues forecast) {

@@ -78,11 +78,13 @@ public record LiftGuard(Supplier<CompletableFuture<?>> callerConfirmer) {
                 || operation.hasConfirmSwitch()
                 || operation.hasAbandonSwitch()
                 || operation.hasChangeDevice()
+                || operation.hasEndMetering()
                 || operation.hasSetMargin();
     }
 
     private static boolean liftsRestriction(OperationProto.Operation message, ShardQueries queries) {
         if (message.hasRemoveLimit()
+                || message.hasEndMetering()
                 || message.hasRetireMarket()
                 || message.hasConfirmSwitch()
                 || message.hasAbandonSwitch()

@@ -34,7 +34,7 @@ final class OperationAccess {
 
     private static Permission findPermission(OperationProto.Operation operation) {
         return switch (operation.getKindCase()) {
-            case ADD_LIMIT, REMOVE_LIMIT, SET_LIMIT, SET_MARGIN, SET_RATING -> Permission.LIMITS;
+            case ADD_LIMIT, REMOVE_LIMIT, SET_LIMIT, SET_MARGIN, SET_RATING, END_METERING -> Permission.LIMITS;
             case SET_BASE_LOAD, PUBLISH_SUPPLY, REPORT_MEASUREMENT -> Permission.FORECASTS;
             default -> Permission.ADMINISTRATION;
         };

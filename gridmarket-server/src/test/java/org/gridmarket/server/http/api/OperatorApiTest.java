@@ -77,6 +77,20 @@ class OperatorApiTest {
     }
 
     @Test
+    void endOfMeteringDiscardsAStaleMeasurement() {
+        api.post(
+                "/v1/measurements",
+                "{'measurements': [{'marketId': '%s', 'time': '2030-01-15T00:00:00Z', 'powerKw': 5}]}"
+                        .formatted(feederId));
+        assertThat(api.get(market).has("measurement")).isTrue();
+
+        api.call(200, "DELETE", market + "/measurement", "");
+
+        assertThat(api.get(market).has("measurement")).isFalse();
+        assertThat(api.get("/v1/changes?marketId=" + feederId).toString()).contains("end_metering");
+    }
+
+    @Test
     void versionOfAnEarlierTimePrecedesAChange() {
         long changedVersion = api.post(market + "/margin", "{'marginKw': 30}")
                 .get("requestedVersion")
