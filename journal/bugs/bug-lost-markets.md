@@ -16,7 +16,8 @@
   - A recovered root resumed while its recovered child still waited for a cut-off feeder, and resold that feeder's headroom. It now waits for its descendants.
   - A recovering feeder gave a cancelled fill's headroom, which its parent had not reserved, to a new order. It now fills nothing.
   - An intact parent freed the base load of a feeder that its recovered child had lost.
+- **Regression:** a tester of the fix found that every new substation waited for all shards, and kept its ancestors' changes pending while an unrelated cell was down. Only one that awaits a confirmation now does.
 - **Rejected:** creating the lost substation automatically. Its rating is unknown: 0 kW would curtail firm fills, and any other value is a guess.
 - **Tests:** `TreeStructureTest` and `LostMarketTest`.
-- **Cost:** the recovered ancestors of a lost market neither trade nor curtail until it is added again. After any recovery, a new substation trades only once every shard has answered.
+- **Cost:** the recovered ancestors of a lost market neither trade nor curtail until it is added again. After any recovery, a new supply point trades only once every shard has answered.
   The log has two new operations.

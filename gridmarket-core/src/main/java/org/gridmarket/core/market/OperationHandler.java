@@ -106,6 +106,10 @@ final class OperationHandler {
         if (context.clock.getRecoveryEpoch() > 0) {
             // Its peers may still have the totals and versions of a lost market with this id.
             MarketRecovery.beginRecovery(market);
+            // A substation with surviving children is known to its parent, or was lost with that parent's entries. Both
+            // hold it.
+            market.mayLackChildren &= market.getAllowanceState().isRoot()
+                    || market.getAllowanceState().getUnconfirmedEpoch() != 0;
         }
     }
 

@@ -235,6 +235,18 @@ class TreeStructureTest {
     }
 
     @Test
+    void newSubstationWaitsForNoOtherShardAfterAConfirmedRecovery() {
+        prepareRollback(1).run();
+        confirmRecoveries();
+
+        addMarket("east", NodeKind.SUBSTATION, List.of("gsp"), 1, 0);
+        grid.setLimits("gsp", LIMIT_WATTS / 2, LIMIT_WATTS);
+        grid.runTicks(80);
+
+        assertThat(grid.getChangeStatus("gsp").isPending()).isFalse();
+    }
+
+    @Test
     void repeatedOpeningDoesNotDeclareTheChildrenComplete() {
         prepareRollback(0).run();
 

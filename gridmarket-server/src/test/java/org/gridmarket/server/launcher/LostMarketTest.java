@@ -68,12 +68,15 @@ class LostMarketTest {
         assertThatThrownBy(() -> addMarket("east", "north", MarketDefinition.Kind.SUBSTATION))
                 .hasMessageContaining("already in the network");
         addMarket("north-2", "north", MarketDefinition.Kind.FEEDER);
-        assertThat(ClusterMonitor.listProblems(maintenance.readStatus()))
-                .contains("shard 1: 1 markets are reconciling their allowances");
+        awaitCondition()
+                .during(Duration.ofSeconds(5))
+                .until(() -> ClusterMonitor.listProblems(maintenance.readStatus())
+                        .contains("shard 1: 1 markets are reconciling their allowances"));
 
         addMarket("east", "gsp", MarketDefinition.Kind.SUBSTATION);
 
         cluster.awaitHealthy();
+        assertThat(readMarket("east").unconfirmedEpoch()).isPositive();
         assertThat(readMarket("gsp").childIds()).contains("east");
         assertThat(readMarket("east").childIds()).containsExactly("east-1");
         cluster.close();
