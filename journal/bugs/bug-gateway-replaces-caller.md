@@ -15,3 +15,13 @@
   `RequiredOwnerTest` and the cases for the revocation and for the blocked device failed before their fixes.
 - **Cost.** A gateway has a stream for each token and shard, where it had one for each shard. [Gateways](../gateways.md) had rejected that for its cost,
   before Java clients moved to the relay. `NodeRequest.gateway_node_id` is gone, so a gateway of 0.3.0 cannot reach a newer leader; the upgrade pauses trading anyway.
+
+The load was 100 tokens with a gateway stream and its events each, and 7,500 cancels/s in batches of three. Three nodes and the generator shared four cores of a busy machine.
+Each run measured 15 s after 25 s, and the builds alternated. The later build also has TLS between peers and other fixes, so this is not the cost of this fix alone.
+
+| Build | Cores used by the nodes | p50, ms | p99, ms |
+|---|---|---|---|
+| 0.3.0 | 2.54, 2.14, 2.51 | 21, 14, 20 | 60, 54, 66 |
+| 13dacb40 | 2.78, 2.77, 2.94 | 35, 34, 31 | 92, 100, 104 |
+
+It was not measured with many cells, where the streams of a gateway grow with its tokens times the shards. Sending through each cell's relay is the untried remedy.

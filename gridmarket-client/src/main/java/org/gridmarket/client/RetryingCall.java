@@ -22,6 +22,7 @@ final class RetryingCall<Q, R> {
     private long attemptTimeoutNanos;
     private long backoffNanos = MIN_BACKOFF_NANOS;
     private String lastFailure = "";
+    private String lastRefusal = "";
 
     private RetryingCall(Connections connections, Target target, UnaryRequest<Q, R> request, Duration attemptTimeout) {
         this.connections = connections;
@@ -76,8 +77,14 @@ final class RetryingCall<Q, R> {
     private void handleFailure(String address, Status status) {
         if (status.getCode() == Status.Code.DEADLINE_EXCEEDED) {
             attemptTimeoutNanos *= 2;
-        }
-        if (ClientException.isUnavailable(status)) {
+            target.reportFailure(address);
+            // The last attempt may have only milliseconds left, so an earlier one says more.
+            Status timeout = status.withDescription(ClientException.describe(status) + lastRefusal)
+                    .withCause(null);
+            lastFailure = "; the last attempt failed: " + timeout.getDescription();
+            retry(timeout);
+        } else if (ClientException.isUnavailable(status)) {
+            lastRefusal = "; an earlier attempt failed: " + ClientException.describe(status);
             lastFailure = "; the last attempt failed: " + ClientException.describe(status);
             target.reportFailure(address);
             retry(status);
