@@ -461,7 +461,7 @@ final class Matcher {
     private long computeMaxWatts(int order, int segment) {
         int row = getSegmentRow(order);
         long headroom = Math.max(0, book.availability.getHeadroom(row, orders.getLevel(order)));
-        int unusedWatts = computeUsableWatts(row, segment);
+        int unusedWatts = computeUsableWatts(order, row, segment);
         int heldWatts = segments.getHeldWatts(segment);
         int sharedWatts = getSharedWatts(segment);
         long maxWatts = heldWatts + Math.min(unusedWatts, headroom + sharedWatts);
@@ -475,7 +475,7 @@ final class Matcher {
     }
 
     /** Returns the power that the order's maximum and the limits inside the slot let the segment add. */
-    private int computeUsableWatts(int row, int segment) {
+    private int computeUsableWatts(int order, int row, int segment) {
         int unusedWatts = homeBookings.getMaxWatts(segments.getSlot()) - getPeakWatts(segment);
         if (book.partSlotLimits.getLimits(row).isEmpty()) {
             return unusedWatts;
@@ -485,8 +485,7 @@ final class Matcher {
         if (book.partSlotLimits.isOffsetInfeasible(row, start, end)) {
             return 0;
         }
-        long capacityWatts = book.partSlotLimits.getCapacityWatts(row, start, end);
-        long headroom = capacityWatts - book.positions.getFloor(row) + getSharedWatts(segment);
+        long headroom = book.partSlotLimits.computeHeadroom(order, row, start, end) + getSharedWatts(segment);
         if (headroom < unusedWatts) {
             book.availability.watchHeadroom(row);
         }
@@ -576,7 +575,7 @@ final class Matcher {
         List<PartSlotLimit> limits = book.partSlotLimits.getLimits(row);
         for (int index = 0; index < limits.size(); index++) {
             PartSlotLimit limit = limits.get(index);
-            long headroom = limit.capacityWatts() - book.positions.getFloor(row);
+            long headroom = book.partSlotLimits.computeHeadroom(order, row, index);
             if (limit.overlaps(gapStart, end)
                     && headroom < homeBookings.getMaxWatts(segments.getSlot())
                     && segments.canSplit()) {
@@ -699,7 +698,7 @@ final class Matcher {
         collectSegments(order, slot);
         long usableWatts = 0;
         for (int segment = 0; segment < segments.size(); segment++) {
-            int segmentWatts = computeUsableWatts(row, segment);
+            int segmentWatts = computeUsableWatts(order, row, segment);
             if (segments.getSeconds(segment) >= MIN_REQUEST_SECONDS
                     && !orders.isBelowMinimum(order, segments.getHeldWatts(segment) + segmentWatts)) {
                 usableWatts = Math.max(usableWatts, segmentWatts);

@@ -10,14 +10,23 @@ import org.gridmarket.core.time.Horizon;
 
 /**
  * Keeps a feeder's flow within the limits that start or end inside a slot. The position counts every fill for its whole slot, so it
- * bounds the flow in such a period, and new trades use that bound. A curtailment first deducts the fills that lie <i>outside</i> the
- * period, which takes a scan of the orders.
+ * bounds the flow in such a period, and releases and relief use that bound. A fill and a curtailment first deduct the fills that lie
+ * <i>outside</i> the period, which takes a scan of the orders.
  */
 final class PartSlotLimits {
     private final Book book;
 
     /** During a curtailment, by row and then by limit, the part of the position that lies outside the limit's period. */
     private final Int2ObjectMap<long[]> outsideWattsByRow = new Int2ObjectOpenHashMap<>(0);
+
+    /** The same for the rows in which orders have been matched during {@link #cachedSecond}. No output depends on which rows it has. */
+    private final Int2ObjectMap<Measurement> measurementsByRow = new Int2ObjectOpenHashMap<>(0);
+
+    private long cachedSecond;
+    private long cachedSlotStartSecond;
+
+    @SuppressWarnings("ArrayRecordComponent") // Transactions update the array in place.
+    private record Measurement(List<PartSlotLimit> limits, long[] outsideWatts) {}
 
     PartSlotLimits(Book book) {
         this.book = book;
@@ -41,6 +50,52 @@ final class PartSlotLimits {
     /** Does the same for the rest of the slot. */
     long getCapacityWatts(int row) {
         return getCapacityWatts(row, book.horizon.getTradingSecond(), Long.MAX_VALUE);
+    }
+
+    /** Returns the least {@linkplain #computeHeadroom(int, int, int) headroom} in {@code [startSecond, endSecond)}, or one that no flow reaches. */
+    long computeHeadroom(int order, int row, long startSecond, long endSecond) {
+        long watts = Integer.MAX_VALUE;
+        List<PartSlotLimit> limits = getLimits(row);
+        for (int index = 0; index < limits.size(); index++) {
+            if (limits.get(index).overlaps(startSecond, endSecond)) {
+                watts = Math.min(watts, computeHeadroom(order, row, index));
+            }
+        }
+        return watts;
+    }
+
+    /**
+     * Returns what the order's level may still book under one limit, or a lower bound that suffices for the order. Its own fills count
+     * for the whole slot.
+     */
+    long computeHeadroom(int order, int row, int limitIndex) {
+        long capacityWatts = getLimits(row).get(limitIndex).capacityWatts();
+        long watts = book.policy.applyHoldback(capacityWatts, Horizon.toSlot(row), book.orders.getLevel(order))
+                - book.positions.getFloor(row);
+        if (watts >= book.orders.getUsableWatts(order)
+                || book.positions.sumSoldWatts(row) == book.positions.getReliefWatts(row)) {
+            return watts;
+        }
+        removeOutdatedMeasurements();
+        Measurement measurement = measurementsByRow.get(row);
+        if (measurement == null) {
+            measurement = new Measurement(getLimits(row), measureOutsideWatts(row));
+            measurementsByRow.put(row, measurement);
+        }
+        book.orders.loadSchedule(order, book.scratch.otherSchedule);
+        return watts + measurement.outsideWatts()[limitIndex] - computeOutsideWatts(row, limitIndex);
+    }
+
+    private void removeOutdatedMeasurements() {
+        if (cachedSecond != book.horizon.getTradingSecond()
+                || cachedSlotStartSecond != book.horizon.getStartSecond(0)) {
+            cachedSecond = book.horizon.getTradingSecond();
+            cachedSlotStartSecond = book.horizon.getStartSecond(0);
+            measurementsByRow.clear();
+        }
+        measurementsByRow
+                .int2ObjectEntrySet()
+                .removeIf(entry -> !entry.getValue().limits().equals(getLimits(entry.getIntKey())));
     }
 
     /** Applies {@link Positions#isOffsetInfeasible} to the lowest capacities in {@code [startSecond, endSecond)}. */
@@ -100,10 +155,25 @@ final class PartSlotLimits {
     /** Stores the scratch schedule as that of {@code order}, so that the measurement matches the position again. */
     void storeSchedule(int order) {
         if (!outsideWattsByRow.isEmpty()) {
-            outsideWattsByRow.forEach((row, outsideWatts) -> addOutsideWatts(order, row, outsideWatts, -1));
-            book.orders.storeSchedule(order, book.scratch.schedule);
-            outsideWattsByRow.forEach((row, outsideWatts) -> addOutsideWatts(order, row, outsideWatts, 1));
+            commitSchedule(order);
         }
+    }
+
+    /** Stores the scratch schedule at the end of the order's transaction. */
+    void commitSchedule(int order) {
+        if (outsideWattsByRow.isEmpty() && measurementsByRow.isEmpty()) {
+            book.orders.storeSchedule(order, book.scratch.schedule);
+            return;
+        }
+        removeOutdatedMeasurements();
+        addToMeasurements(order, -1);
+        book.orders.storeSchedule(order, book.scratch.schedule);
+        addToMeasurements(order, 1);
+    }
+
+    private void addToMeasurements(int order, int sign) {
+        outsideWattsByRow.forEach((row, outsideWatts) -> addOutsideWatts(order, row, outsideWatts, sign));
+        measurementsByRow.forEach((row, measurement) -> addOutsideWatts(order, row, measurement.outsideWatts(), sign));
     }
 
     private long computeExcessWatts(int row, long[] outsideWatts, long startSecond, long endSecond, long addedWatts) {
@@ -132,16 +202,19 @@ final class PartSlotLimits {
         if (!book.orders.isLive(order) || book.orders.getDirection(order) != Horizon.toDirection(row)) {
             return;
         }
-        Schedule schedule = book.scratch.otherSchedule;
-        book.orders.loadSchedule(order, schedule);
-        int slot = Horizon.toSlot(row);
-        int slotWatts = schedule.getPeakWatts(book.horizon.getStartSecond(slot), book.horizon.getEndSecond(slot));
+        book.orders.loadSchedule(order, book.scratch.otherSchedule);
         for (int index = 0; index < outsideWatts.length; index++) {
-            PartSlotLimit limit = getLimits(row).get(index);
-            long startSecond = Math.max(limit.startSecond(), book.horizon.getTradingSecond());
-            int insideWatts =
-                    startSecond < limit.endSecond() ? schedule.getPeakWatts(startSecond, limit.endSecond()) : 0;
-            outsideWatts[index] += (long) sign * (slotWatts - insideWatts);
+            outsideWatts[index] += (long) sign * computeOutsideWatts(row, index);
         }
+    }
+
+    /** Returns the part of an order's position that lies outside one limit's period. The scratch buffers must hold it as the other schedule. */
+    private int computeOutsideWatts(int row, int limitIndex) {
+        Schedule schedule = book.scratch.otherSchedule;
+        int slot = Horizon.toSlot(row);
+        PartSlotLimit limit = getLimits(row).get(limitIndex);
+        long startSecond = Math.max(limit.startSecond(), book.horizon.getTradingSecond());
+        int insideWatts = startSecond < limit.endSecond() ? schedule.getPeakWatts(startSecond, limit.endSecond()) : 0;
+        return schedule.getPeakWatts(book.horizon.getStartSecond(slot), book.horizon.getEndSecond(slot)) - insideWatts;
     }
 }

@@ -435,6 +435,12 @@ final class ScheduleUpdater {
         book.availability.refresh(slot);
         book.markRowChanged(row);
         book.markRowChanged(oppositeRow);
+        if (watts <= 0
+                && orders.getQueuedCount(orders.getDirection(order)) > 0
+                && !book.partSlotLimits.getLimits(row).isEmpty()) {
+            // The headroom of a limit's period can rise although the position does not fall.
+            book.availability.markImproved(slot, slot + 1, ScanPriority.PROMPT);
+        }
         if (watts < 0 && !book.hasReportedQueue(row)) {
             // Only another feeder can use this headroom.
             book.urgentRows.set(row);
@@ -461,7 +467,7 @@ final class ScheduleUpdater {
     /** Stores the schedule, and puts the order in the queue or takes it out. */
     void commit(int order) {
         book.excludeFromCache(order);
-        orders.storeSchedule(order, schedule);
+        book.partSlotLimits.commitSchedule(order);
         book.fillCloser.trackFills(schedule);
         if (schedule.size() > 0) {
             book.maxMinimumWatts = Math.max(book.maxMinimumWatts, orders.getMinWatts(order));

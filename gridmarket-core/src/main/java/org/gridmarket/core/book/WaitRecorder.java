@@ -125,7 +125,7 @@ final class WaitRecorder {
         int level = orders.getLevel(order);
         return !book.availability.isOpenTo(row, level)
                 || book.availability.getHeadroom(row, level) < watts
-                || getPartSlotCapacityWatts(order, row) - Math.max(0, book.positions.getFloor(row))
+                || book.partSlotLimits.computeHeadroom(order, row, getWaitStart(order), getWaitEnd(order))
                         < Math.max(1, watts);
     }
 

@@ -4,6 +4,7 @@ import java.util.Collections;
 import java.util.List;
 import org.gridmarket.core.IntegerMath;
 import org.gridmarket.core.InvalidInputException;
+import org.gridmarket.core.Units;
 import org.gridmarket.core.allowance.AllowanceState;
 import org.gridmarket.core.config.Parameter;
 import org.gridmarket.core.config.Rules;
@@ -108,9 +109,37 @@ public final class FairSharePolicy implements AllocationPolicy {
         // The minimum stays below the share that the level is served, or early orders would take everything in a deep
         // shortage.
         long minAdvancePpm = level == ServiceLevel.BRONZE.ordinal() ? 0 : Math.max(0, MIN_ADVANCE_PPM - thresholdPpm);
-        // The share is taken of the feasible, capped energy, or a larger request would book more.
+        long withheldPpm = Math.min(deferredPpm, IntegerMath.PPM - minAdvancePpm);
+        long limitWh = computeAdvanceShareWh(order, withheldPpm);
+        return orders.hasSiblings(order) ? Math.max(0, limitWh - sumRoundedUpWh(order, withheldPpm)) : limitWh;
+    }
+
+    /** The share is taken of the feasible, capped energy, or a larger request would book more. */
+    private long computeAdvanceShareWh(int order, long withheldPpm) {
         long feasibleWh = Math.min(computeCountedWh(order), orders.computeWindowWh(order, 0));
-        return feasibleWh - feasibleWh * Math.min(deferredPpm, IntegerMath.PPM - minAdvancePpm) / IntegerMath.PPM;
+        return feasibleWh - feasibleWh * withheldPpm / IntegerMath.PPM;
+    }
+
+    /**
+     * An order may round its share up to one slot at its minimum power. Returns what its siblings of the same level have gained by
+     * that, less what the others have left of their shares, so that a device rounds up only once.
+     */
+    private long sumRoundedUpWh(int order, long withheldPpm) {
+        long totalWh = 0;
+        for (int other = orders.getFirstSibling(order);
+                other != OrderTable.NONE;
+                other = orders.getNextSibling(other)) {
+            if (other != order && orders.getMinWatts(other) > 0 && orders.getLevel(other) == orders.getLevel(order)) {
+                long stepWh = Units.computeEnergyWh(orders.getMinWatts(other), horizon.getSlotSeconds());
+                // An order that its limit price keeps from booking has left nothing.
+                boolean canBook = orders.isQueued(other) && orders.getMaxCost(other) >= orders.getMaxCost(order);
+                totalWh += IntegerMath.clamp(
+                        orders.getFilledWh(other) - computeAdvanceShareWh(other, withheldPpm),
+                        canBook ? -stepWh : 0,
+                        stepWh);
+            }
+        }
+        return Math.max(0, totalWh);
     }
 
     @Override

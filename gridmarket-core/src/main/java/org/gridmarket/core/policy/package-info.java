@@ -30,7 +30,8 @@
  *       then expired unserved. Its <b>scarcity</b> is the share of devices that waited, relative to the day's worst
  *       slot. The share falls by 25% a day.
  *   <li><b>Advance share.</b> In short slots, an order may book only {@code 1 − 12 × (2 × level mean − shortfall)} of
- *       its energy. Gold and silver may always book {@code 0.5 − 2 × level mean}.
+ *       its energy. Gold and silver may always book {@code 0.5 − 2 × level mean}. The share is rounded up
+ *       to one slot at the minimum power, once for all orders of a device and level.
  *   <li><b>Shadow price.</b> An order compares slots by {@code price + £200/MWh × scarcity}, and pays only the price.
  *       It may therefore take a more expensive slot that few others can use, within its limit price.
  *   <li><b>Part slots.</b> An order yields a short or congested slot that its window covers only in part. If it ends
