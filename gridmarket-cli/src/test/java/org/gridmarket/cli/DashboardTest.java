@@ -139,7 +139,7 @@ class DashboardTest {
     }
 
     @Test
-    void homeShowsWhyAnEndedOrderFellShort() {
+    void homeShowsWhyALiveAndAnEndedOrderFellShort() {
         placeOrder("ev-2", "short", OrderTerms.NO_LIMIT_PRICE);
         Browser.retryUntilPassing(() -> assertThat(client.getQueries()
                         .explainOrder("ev-2", "short")
@@ -158,8 +158,12 @@ class DashboardTest {
                             .order()
                             .filledWh())
                     .isZero());
-            client.submitNext(CommandRequest.cancel("ev-2", "short")).join();
+            openAsOperator();
+            browser.enterText("#search", "home-2", Keys.ENTER);
+            browser.waitForText(
+                    "#market article:has(.chart)", "order short", "Outage south Add limit by operator", "cable fault");
         } finally {
+            client.submitNext(CommandRequest.cancel("ev-2", "short")).join();
             client.getOperations()
                     .apply(new Operation.RemoveLimit("south", "fault"))
                     .join();
@@ -474,6 +478,10 @@ class DashboardTest {
         openAsOperator();
 
         browser.waitForText("#alerts", "south has no measurement since", "south-1 measures 150 kW, beyond its limit");
+        browser.enterText("#search", "south-1", Keys.ENTER);
+        browser.waitForText("#market", "south-1 Feeder", "Measured import 150 kW", "Scheduled import");
+        browser.enterText("#search", "south", Keys.ENTER);
+        browser.waitForText("#market", "south Substation", "Measured import 0 kW stale");
     }
 
     @Test

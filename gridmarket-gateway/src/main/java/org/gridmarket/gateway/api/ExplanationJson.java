@@ -18,9 +18,12 @@ record ExplanationJson(
         BigDecimal levelShortfallPercent,
         BigDecimal advanceLimitKwh,
         BigDecimal countedKwh,
-        List<Slot> slots) {
+        List<Slot> slots,
+        List<EndedOrderJson.Shortfall> shortfalls,
+        List<ChangeJson> changes) {
 
-    static ExplanationJson of(Explanation explanation) {
+    /** @param history the sum of the order's events, or null if none is retained */
+    static ExplanationJson of(Explanation explanation, @Nullable EndedOrderJson history) {
         return new ExplanationJson(
                 explanation.feederId(),
                 OrderJson.of(explanation.order()),
@@ -30,7 +33,9 @@ record ExplanationJson(
                 toPercent(explanation.levelShortfallPpm()),
                 Units.toKilo(explanation.advanceLimitWh()),
                 Units.toKilo(explanation.countedWh()),
-                explanation.slots().stream().map(Slot::of).toList());
+                explanation.slots().stream().map(Slot::of).toList(),
+                history == null ? List.of() : history.shortfalls(),
+                history == null ? List.of() : history.changes());
     }
 
     static BigDecimal toPercent(int partsPerMillion) {

@@ -21,7 +21,7 @@ import org.gridmarket.protocol.change.ChangeRecords;
 import org.gridmarket.protocol.v1.ChangeRecord;
 import org.gridmarket.protocol.v1.ListChangesRequest;
 
-/** Explains a live order from its feeder's state, and an ended one from its events and the record of changes. */
+/** Explains an order from its events and the record of changes, and a live one also from its feeder's state. */
 final class ExplanationRoutes {
     private static final int DEFAULT_ORDER_COUNT = 5;
     private static final int MAX_ORDER_COUNT = 100;
@@ -49,31 +49,38 @@ final class ExplanationRoutes {
         String orderId = request.getPathId("orderId");
         long atMillis = request.getQueryParameter("at").asTimeMillisOrElse(InputBounds.MAX_TIME_MILLIS);
         return client.getQueries().getDevice(deviceId).thenCompose(device -> {
-            if (device.orders().stream().anyMatch(order -> order.orderId().equals(orderId))
-                    && atMillis == InputBounds.MAX_TIME_MILLIS) {
-                return explainLiveOrder(client, deviceId, orderId);
-            }
+            boolean isLive = atMillis == InputBounds.MAX_TIME_MILLIS
+                    && device.orders().stream()
+                            .anyMatch(order -> order.orderId().equals(orderId));
             OrderHistory history = new OrderHistory(
                     event -> event.getOrderId().equals(orderId) && event.getTimeMillis() <= atMillis, 1);
             return history.readEndedOrders(client.getQueries(), device).thenCompose(orders -> {
-                if (history.isEmpty()) {
+                if (!isLive && history.isEmpty()) {
                     throw HttpException.notFound("device '" + deviceId + "' has no live order '" + orderId
                             + "', and no retained event of one"
                             + (atMillis == InputBounds.MAX_TIME_MILLIS
                                     ? ""
                                     : " that was placed by " + Instant.ofEpochMilli(atMillis)));
                 }
-                return orders.isEmpty()
-                        ? explainLiveOrder(client, deviceId, orderId)
+                return isLive || orders.isEmpty()
+                        ? explainLiveOrder(request, client, history)
                         : describeOrders(request, client, orders).thenApply(ended -> Response.json(ended.get(0)));
             });
         });
     }
 
-    private static CompletableFuture<Response> explainLiveOrder(GridClient client, String deviceId, String orderId) {
+    private static CompletableFuture<Response> explainLiveOrder(
+            Request request, GridClient client, OrderHistory history) {
+        String orderId = request.getPathId("orderId");
         return client.getQueries()
-                .explainOrder(deviceId, orderId)
-                .thenApply(explanation -> Response.json(ExplanationJson.of(explanation)));
+                .explainOrder(request.getPathId("deviceId"), orderId)
+                .thenCombine(
+                        describeOrders(
+                                request,
+                                client,
+                                history.findLatestOrder(orderId).stream().toList()),
+                        (explanation, described) -> Response.json(
+                                ExplanationJson.of(explanation, described.isEmpty() ? null : described.get(0))));
     }
 
     private static CompletableFuture<Response> listEndedOrders(Request request, GridClient client) {

@@ -9,7 +9,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.ToLongFunction;
-import org.gridmarket.client.RoutingTable;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.gridmarket.core.network.NodeKind;
 import org.gridmarket.core.view.ChangeStatus;
 import org.gridmarket.core.view.MarketOverview;
@@ -40,6 +41,7 @@ final class MarketSearch {
         MISSING_FORECAST,
         STALE_MEASUREMENT,
         MEASURED_OVERLOAD,
+        SWITCHING,
         RETIRED,
         ROOT
     }
@@ -78,8 +80,7 @@ final class MarketSearch {
     }
 
     Page createPage(MarketCache.Listing listing) {
-        RoutingTable table = listing.table();
-        Set<String> pathIds = pathEndId == null ? Set.of() : Set.copyOf(table.listPathIds(pathEndId));
+        Set<String> pathIds = pathEndId == null ? Set.of() : collectPathIds(listing, pathEndId);
         // A market that has just moved may be in the cached lists of two shards.
         Set<String> matchedIds = new HashSet<>();
         List<MarketOverview> matches = listing.marketsByShardId().values().stream()
@@ -112,6 +113,18 @@ final class MarketSearch {
                 unavailableMarkets);
     }
 
+    /** During a switch, the routing table has the feeder's new parent, and its listing has the confirmed one. */
+    private static Set<String> collectPathIds(MarketCache.Listing listing, String marketId) {
+        return listing.marketsByShardId().values().stream()
+                .flatMap(List::stream)
+                .filter(market -> market.node().id().equals(marketId))
+                .flatMap(market -> Stream.ofNullable(market.openSwitch()))
+                .findFirst()
+                .map(open -> Stream.concat(open.oldAncestorIds().stream(), Stream.of(marketId)))
+                .orElseGet(() -> listing.table().listPathIds(marketId).stream())
+                .collect(Collectors.toSet());
+    }
+
     private static Map<String, Long> sumQueuedWhBySubtree(MarketCache.Listing listing) {
         Map<String, Long> queuedWh = new HashMap<>();
         listing.marketsByShardId().values().stream()
@@ -136,6 +149,7 @@ final class MarketSearch {
         boolean isListed = !market.retired() || market.changeStatus().isPending() || pathEndId != null;
         return (state == State.RETIRED ? market.retired() : isListed)
                 && (state != State.PENDING || market.changeStatus().isPending())
+                && (state != State.SWITCHING || market.openSwitch() != null)
                 && (state != State.CUT_OFF || market.cutOff())
                 && (state != State.STALE_MEASUREMENT || market.hasStaleMeasurement())
                 && (state != State.MEASURED_OVERLOAD || market.hasMeasuredOverload())

@@ -5,6 +5,7 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
@@ -86,6 +87,11 @@ final class OrderHistory {
                 .thenApply(done -> listEndedOrders(device.orders().stream()
                         .map(DeviceDetail.Order::orderId)
                         .collect(Collectors.toSet())));
+    }
+
+    /** Returns the latest order with {@code orderId} that has a retained event. */
+    Optional<Order> findLatestOrder(String orderId) {
+        return Optional.ofNullable(latestOrdersById.get(orderId));
     }
 
     List<Order> listEndedOrders(Set<String> liveOrderIds) {

@@ -275,7 +275,7 @@ paths:
         - name: state
           in: query
           description: Selects markets with a pending change, with an overdue parent, or with no parent. Retired markets are listed only by `retired`.
-          schema: {type: string, enum: [overloaded, missing_forecast, measured_overload, stale_measurement, pending, cut_off, retired, root]}
+          schema: {type: string, enum: [overloaded, missing_forecast, measured_overload, stale_measurement, pending, cut_off, switching, retired, root]}
         - name: sort
           in: query
           description: Ids ascend (default); figures descend. `overload` puts the earliest overload first.
@@ -1103,7 +1103,7 @@ components:
     Explanation:
       type: object
       required: [feederId, order, rank, queuedAheadCount, homeShortfallPercent, levelShortfallPercent, advanceLimitKwh,
-        countedKwh, slots]
+        countedKwh, slots, shortfalls, changes]
       properties:
         feederId: {type: string}
         order: {$ref: "#/components/schemas/Order"}
@@ -1114,6 +1114,8 @@ components:
         advanceLimitKwh: {type: number, description: "What the order may book ahead of an expected shortage."}
         countedKwh: {type: number, description: "The part of the order's energy that is within its home's demand cap, and so earns rank."}
         slots: {type: array, items: {$ref: "#/components/schemas/ExplainedSlot"}}
+        shortfalls: {$ref: "#/components/schemas/Shortfalls"}
+        changes: {type: array, items: {$ref: "#/components/schemas/Change"}, description: "Empty for an aggregator."}
     Cause:
       type: string
       description: Why a curtailed or expired event happened.
@@ -1136,20 +1138,21 @@ components:
             amountGbp: {type: number}
         homeShortfallPercent: {type: number, description: "At the last of the shortfalls."}
         levelShortfallPercent: {type: number}
-        shortfalls:
-          type: array
-          description: The last 100 curtailments and the expiry.
-          items:
-            type: object
-            required: [time, type]
-            properties:
-              time: {type: string, format: date-time}
-              type: {$ref: "#/components/schemas/EventType"}
-              energyKwh: {type: number}
-              cause: {$ref: "#/components/schemas/Cause"}
-              bindingMarketId: {type: string}
-              changeVersion: {type: integer, format: int64, description: "The version of the binding market's entry in changes."}
+        shortfalls: {$ref: "#/components/schemas/Shortfalls"}
         changes: {type: array, items: {$ref: "#/components/schemas/Change"}, description: "Empty for an aggregator."}
+    Shortfalls:
+      type: array
+      description: The last 100 curtailments and the expiry.
+      items:
+        type: object
+        required: [time, type]
+        properties:
+          time: {type: string, format: date-time}
+          type: {$ref: "#/components/schemas/EventType"}
+          energyKwh: {type: number}
+          cause: {$ref: "#/components/schemas/Cause"}
+          bindingMarketId: {type: string}
+          changeVersion: {type: integer, format: int64, description: "The version of the binding market's entry in changes."}
     ExplainedSlot:
       type: object
       allOf: [{$ref: "#/components/schemas/SlotPrice"}]

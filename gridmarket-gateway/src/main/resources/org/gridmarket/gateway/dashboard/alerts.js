@@ -1,6 +1,6 @@
-// Failed nodes, unavailable shards, overloaded or cut-off markets and pending changes of limit.
+// Failed nodes, unavailable shards, overloaded or cut-off markets, open switches and pending changes of limit.
 
-import { getJson, searchMarkets } from "./api.js";
+import { encodePath, getJson, searchMarkets } from "./api.js";
 import { createMarketLink } from "./components.js";
 import { createElement } from "./dom.js";
 import { formatDateTime, formatNumber, formatPower } from "./format.js";
@@ -10,17 +10,28 @@ const MAX_ALERTS_PER_KIND = 4;
 const MAX_EXPANDED_ALERTS = 1000;
 const MAX_LISTED_IDS = 5;
 
+const ALERT_STATES = [
+  "overloaded",
+  "cut_off",
+  "pending",
+  "switching",
+  "missing_forecast",
+  "measured_overload",
+  "stale_measurement",
+];
+
 export async function loadAlerts() {
-  const [overloaded, cutOff, pending, missingForecast, measuredOverload, staleMeasurement] = await Promise.all(
-    ["overloaded", "cut_off", "pending", "missing_forecast", "measured_overload", "stale_measurement"].map((state) =>
-      searchMarkets({
-        state,
-        // A present overload comes before any that is planned.
-        sort: state === "overloaded" ? "overload" : "loading",
-        limit: state === readRoute().alerts ? MAX_EXPANDED_ALERTS : MAX_ALERTS_PER_KIND,
-      }),
-    ),
-  );
+  const [overloaded, cutOff, pending, switching, missingForecast, measuredOverload, staleMeasurement] =
+    await Promise.all(
+      ALERT_STATES.map((state) =>
+        searchMarkets({
+          state,
+          // A present overload comes before any that is planned.
+          sort: state === "overloaded" ? "overload" : "loading",
+          limit: state === readRoute().alerts ? MAX_EXPANDED_ALERTS : MAX_ALERTS_PER_KIND,
+        }),
+      ),
+    );
   const alerts = [
     ...(await loadClusterAlerts()),
     cutOff.unavailableShardIds.length > 0 && createShardAlert(cutOff),
@@ -32,6 +43,8 @@ export async function loadAlerts() {
     createOverflowLink(cutOff, "cut_off", "cut off"),
     ...pending.markets.map(createPendingAlert),
     createOverflowLink(pending, "pending", "pending"),
+    ...(await Promise.all(switching.markets.map(({ marketId }) => loadSwitchAlert(marketId)))),
+    createOverflowLink(switching, "switching", "with an open switch"),
     ...missingForecast.markets.map(createForecastAlert),
     createOverflowLink(missingForecast, "missing_forecast", "without a forecast"),
     ...staleMeasurement.markets.map(createMeasurementAlert),
@@ -53,6 +66,25 @@ async function loadClusterAlerts() {
     failedNodeIds.length > 0 && createAlert("critical", `No answer from ${formatIds(failedNodeIds)}.`),
     degradedShardIds.length > 0 && createAlert("high", `Degraded shards: ${formatIds(degradedShardIds)}.`),
   ];
+}
+
+/**
+ * The status also reads the feeder's ancestors, whose failure must not hide the rest of a panel.
+ * @param {string} feederId
+ */
+export async function loadSwitchAlert(feederId) {
+  /** @type {Switch | undefined} */
+  const open = await getJson(encodePath`/v1/markets/${feederId}/switch`).catch(() => undefined);
+  return (
+    open &&
+    open.status !== "none" &&
+    createAlert(
+      "warning",
+      createMarketLink(feederId),
+      ` has an open switch from ${open.parentId} to ${open.newParentId}, which is ${open.status}. It makes no fill until`,
+      " the switch ends. Once it is transferred, its devices and orders count below the new parent.",
+    )
+  );
 }
 
 /** @param {Market} market */
@@ -117,7 +149,7 @@ function createMeasurementAlert({ marketId, measurement, importLimitKw, exportLi
     return createAlert(
       "warning",
       link,
-      ` has no measurement since ${formatDateTime(time)}. It withholds ${reductions}.`,
+      ` has no measurement since ${formatPower(powerKw)} on ${formatDateTime(time)}. It withholds ${reductions}.`,
     );
   }
   return (

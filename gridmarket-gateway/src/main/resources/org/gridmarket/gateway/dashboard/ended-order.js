@@ -21,6 +21,12 @@ export function createEndedOrderSection({ order, homeShortfallPercent, levelShor
     homeShortfallPercent !== undefined && createFigure("Home's shortfall then", formatPercent(homeShortfallPercent)),
     levelShortfallPercent !== undefined && createFigure("Mean of its level", formatPercent(levelShortfallPercent)),
   );
+  const table = createShortfallTable({ shortfalls, changes });
+  return createElement("article", { class: "stack order" }, heading, figures, table);
+}
+
+/** @param {Pick<EndedOrder, "shortfalls" | "changes">} order */
+export function createShortfallTable({ shortfalls, changes }) {
   const rows = shortfalls.map(({ time, type, energyKwh, cause, bindingMarketId, changeVersion }) => {
     const change = changes.find(({ marketId, version }) => marketId === bindingMarketId && version === changeVersion);
     return [
@@ -31,8 +37,7 @@ export function createEndedOrderSection({ order, homeShortfallPercent, levelShor
       change ? formatChange(change) : "–",
     ];
   });
-  const table = rows.length > 0 && createTable(["Time", "Event", "Cause", "Binding market", "Change"], rows);
-  return createElement("article", { class: "stack order" }, heading, figures, table);
+  return rows.length > 0 && createTable(["Time", "Event", "Cause", "Binding market", "Change"], rows);
 }
 
 /** @param {number | undefined} energyKwh */

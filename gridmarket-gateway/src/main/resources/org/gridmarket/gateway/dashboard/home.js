@@ -1,10 +1,11 @@
 // One home's devices, with the reasons for each live order's schedule and each ended order's shortfall.
 
+import { loadSwitchAlert } from "./alerts.js";
 import { encodePath, getJson, ignoreNotFound } from "./api.js";
 import { createChart } from "./chart.js";
 import { createBadge, createFigure, createMarketLink, createNote, createPanel, createTable } from "./components.js";
 import { createElement } from "./dom.js";
-import { createEndedOrderSection } from "./ended-order.js";
+import { createEndedOrderSection, createShortfallTable } from "./ended-order.js";
 import { formatDateTime, formatLabel, formatMoney, formatNumber, formatPercent, formatPower } from "./format.js";
 import { createPriceChart, createSlotColumns } from "./market-charts.js";
 
@@ -34,7 +35,7 @@ export async function loadHome(route) {
     createNote("on feeder"),
     createMarketLink(route.market),
   );
-  return [heading, ...(await Promise.all(devices.map(loadDevice)))];
+  return [heading, ...(await Promise.all([loadSwitchAlert(route.market), ...devices.map(loadDevice)]))];
 }
 
 /** @param {Device} device */
@@ -83,7 +84,14 @@ function createOrderSection(explanation) {
           ),
           createConstraintTable(explanation),
         ];
-  return createElement("article", { class: "stack order" }, heading, createOrderFigures(explanation), ...details);
+  return createElement(
+    "article",
+    { class: "stack order" },
+    heading,
+    createOrderFigures(explanation),
+    createShortfallTable(explanation),
+    ...details,
+  );
 }
 
 /** @param {Explanation} explanation */

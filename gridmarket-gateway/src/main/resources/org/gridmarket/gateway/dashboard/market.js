@@ -1,6 +1,6 @@
 // The selected market: its figures and charts, and its children or devices.
 
-import { createMarketAlerts } from "./alerts.js";
+import { createMarketAlerts, loadSwitchAlert } from "./alerts.js";
 import { encodePath, getJson, searchMarkets } from "./api.js";
 import {
   classifyLoading,
@@ -43,6 +43,7 @@ export async function loadMarket(route, caller) {
   const selectedSlot = slots.find((slot) => slot.start === route.slot) ?? slots[0];
   return [
     createHeading(market, caller, direction),
+    market.kind === "feeder" && (await loadSwitchAlert(market.marketId)),
     createTiles(market),
     createFlowPanel(slots, direction, selectedSlot, market.marginKw),
     createElement(
@@ -156,8 +157,9 @@ function createTiles(market) {
   return createElement(
     "dl",
     { class: "figures tiles" },
-    createFigure(exporting ? "Export now" : "Import now", formatPower(Math.abs(market.flowKw)), limit, "panel"),
-    createFigure("Peak loading", formatLoading(market.peakLoadingPercent), "over the horizon", loadingClass),
+    createFigure(`Scheduled ${exporting ? "export" : "import"}`, formatPower(Math.abs(market.flowKw)), limit, "panel"),
+    createMeasurementTile(market),
+    createFigure("Peak loading", formatLoading(market.peakLoadingPercent), "as scheduled", loadingClass),
     createFigure("Price now", formatMoney(market.slots[0].pricePerMwh), "per MWh", "panel"),
     createFigure(
       "Queued orders",
@@ -166,6 +168,21 @@ function createTiles(market) {
       "panel",
     ),
     createFigure("Devices", formatNumber(market.deviceCount), "enrolled", "panel"),
+  );
+}
+
+/** @param {Market} market */
+function createMeasurementTile({ measurement, importLimitKw, exportLimitKw }) {
+  if (!measurement) {
+    return undefined;
+  }
+  const { powerKw, stale } = measurement;
+  const limitKw = powerKw < 0 ? exportLimitKw : importLimitKw;
+  return createFigure(
+    `Measured ${powerKw < 0 ? "export" : "import"}`,
+    formatPower(Math.abs(powerKw)),
+    stale ? "stale" : `limit ${formatPower(limitKw)}`,
+    Math.abs(powerKw) > limitKw ? "panel critical" : "panel",
   );
 }
 

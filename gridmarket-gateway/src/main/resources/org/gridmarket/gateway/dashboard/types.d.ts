@@ -39,6 +39,12 @@ interface ChangeStatus {
   overload?: { direction: Direction; slotStart: string; excessKw: number };
 }
 
+interface Switch {
+  status: "none" | "pending" | "reserved" | "returning";
+  parentId?: string;
+  newParentId?: string;
+}
+
 interface Limits extends ChangeStatus {
   requestedVersion: number;
   normalImportLimitKw: number;
@@ -140,7 +146,7 @@ interface ExplainedSlot extends PricedSlot {
   bindingMarketId?: string;
 }
 
-interface Explanation {
+interface Explanation extends Pick<EndedOrder, "shortfalls" | "changes"> {
   order: Order;
   queuedAheadCount: number;
   homeShortfallPercent: number;

@@ -38,8 +38,8 @@ public record AssetLoading(
                         .map(direction -> new AssetLoading(
                                 node,
                                 direction,
-                                LimitUsage.compute(run, node, direction, node::getFlowWatts),
-                                LimitUsage.compute(run, node, direction, node::getUnmanagedFlowWatts),
+                                LimitUsage.compute(run, node, direction, node.importJoules),
+                                LimitUsage.compute(run, node, direction, node.unmanagedImportJoules),
                                 unserved.getUnservedWh(node, direction),
                                 unserved.getRecoverableWh(node, direction))))
                 .sorted(RANKING)

@@ -28,11 +28,9 @@ final class FeederRecord {
 
     final String id;
 
-    /** Power times duration, which is exact, whereas each change rounds its energy to whole Wh. */
-    final SlotSeries importJoules;
-
+    final EnergySeries importJoules;
     final SlotSeries bookedImportWatts;
-    final SlotSeries unmanagedImportJoules;
+    final EnergySeries unmanagedImportJoules;
     private final Map<OrderClass, ServiceTally> talliesByClass = new HashMap<>();
     private final List<OrderRecord> orders = new ArrayList<>();
 
@@ -42,9 +40,9 @@ final class FeederRecord {
 
     FeederRecord(String id, SlotGrid grid) {
         this.id = id;
-        this.importJoules = new SlotSeries(grid);
+        this.importJoules = new EnergySeries(grid);
         this.bookedImportWatts = new SlotSeries(grid);
-        this.unmanagedImportJoules = new SlotSeries(grid);
+        this.unmanagedImportJoules = new EnergySeries(grid);
     }
 
     void addOrder(OrderRecord order) {

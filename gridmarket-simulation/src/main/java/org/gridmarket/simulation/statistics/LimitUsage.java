@@ -1,15 +1,14 @@
 package org.gridmarket.simulation.statistics;
 
 import com.google.common.collect.Comparators;
-import java.util.function.IntToLongFunction;
 import org.gridmarket.core.Units;
 import org.gridmarket.core.network.Direction;
 
 /**
  * How a node's flow compared with its limit in one direction, over a whole run.
  *
- * @param peak the slot with the least headroom or the largest excess
- * @param atLimitMillis the duration of the slots that were at or over the limit
+ * @param peak the period with the least headroom or the largest excess
+ * @param atLimitMillis the duration of the periods that were at or over the limit
  * @param excessWh the energy that flowed beyond the limit
  */
 public record LimitUsage(
@@ -19,7 +18,7 @@ public record LimitUsage(
         long atLimitMillis,
         long overloadedMillis,
         long excessWh) {
-    /** The flow and the limit of one slot. The flow is positive in the limit's direction. */
+    /** The mean flow and the limit of a slot, or of its part with one limit. The flow is positive in the limit's direction. */
     public record Sample(long startMillis, long flowWatts, long limitWatts) {
         public long getHeadroomWatts() {
             return limitWatts - flowWatts;
@@ -35,55 +34,51 @@ public record LimitUsage(
         }
     }
 
-    /** Compares {@code importWattsAtSlot}, a net import, with the limits of {@code node}. */
-    static LimitUsage compute(
-            RunStatistics run, NodeLoading node, Direction direction, IntToLongFunction importWattsAtSlot) {
+    /** Compares base load plus {@code importJoules} with the limits of {@code node}. */
+    static LimitUsage compute(RunStatistics run, NodeLoading node, Direction direction, EnergySeries importJoules) {
         SlotGrid grid = run.getGrid();
         Sample peak = new Sample(grid.startMillis(), 0, node.getRatingWatts(direction));
         OverloadCause cause = OverloadCause.NONE;
         double maxLoadingPercent = 0;
-        long atLimitCount = 0;
-        long overloadedCount = 0;
+        long atLimitMillis = 0;
+        long overloadedMillis = 0;
         long excessJoules = 0;
         for (int slotIndex = 0; slotIndex < run.getSlotCount(); slotIndex++) {
-            long startMillis = grid.getSlotStartMillis(slotIndex);
-            long flowWatts = direction.getSign() * importWattsAtSlot.applyAsLong(slotIndex);
             long baseWatts = direction.getSign() * node.getBaseWatts(slotIndex);
-            NodeLoading.SlotLimit limit = node.computeLimit(slotIndex, direction);
-            Sample sample = new Sample(startMillis, flowWatts, limit.meanWatts());
-            maxLoadingPercent = Math.max(maxLoadingPercent, sample.getLoadingPercent());
-            long meanExcessWatts = sample.getExcessWatts();
-            // The mean limit hides a derating that is shorter than the slot, although base load flows throughout.
-            if (flowWatts >= baseWatts && baseWatts - limit.lowestWatts() > meanExcessWatts) {
-                sample = new Sample(startMillis, baseWatts, limit.lowestWatts());
-                meanExcessWatts = Math.max(meanExcessWatts, limit.permittedWatts() - limit.meanWatts());
+            long assumedWatts = node.assumedWatts.get(direction.getIndex()).get(slotIndex);
+            for (NodeLoading.Period period : node.listPeriods(slotIndex, direction)) {
+                long periodMillis = period.endMillis() - period.startMillis();
+                long permittedWatts = Math.max(period.limitWatts(), baseWatts);
+                long flowWatts = Math.min(
+                        baseWatts
+                                + direction.getSign()
+                                        * importJoules.getMeanWatts(period.startMillis(), period.endMillis()),
+                        period.isCurtailing() ? permittedWatts : Long.MAX_VALUE);
+                Sample sample = new Sample(period.startMillis(), flowWatts, period.limitWatts());
+                maxLoadingPercent = Math.max(maxLoadingPercent, sample.getLoadingPercent());
+                if (period.startMillis() == grid.startMillis() || sample.getHeadroomWatts() < peak.getHeadroomWatts()) {
+                    peak = sample;
+                }
+                boolean isOverloaded = sample.getExcessWatts() > 0;
+                if (isOverloaded) {
+                    OverloadCause baseCause = baseWatts > node.getRatingWatts(direction)
+                            ? OverloadCause.BASE_LOAD
+                            : OverloadCause.DERATING;
+                    cause = Comparators.max(
+                            cause, flowWatts > permittedWatts ? OverloadCause.FLEXIBLE_LOAD : baseCause);
+                    overloadedMillis += periodMillis;
+                    excessJoules += sample.getExcessWatts() * periodMillis / 1000;
+                }
+                long countedWatts = flowWatts + assumedWatts;
+                boolean isDerated = period.limitWatts() < node.getRatingWatts(direction);
+                if (isOverloaded
+                        || ((countedWatts > 0 || isDerated) && node.isAtLimit(countedWatts, period.limitWatts()))) {
+                    atLimitMillis += periodMillis;
+                }
             }
-            maxLoadingPercent = Math.max(maxLoadingPercent, sample.getLoadingPercent());
-            if (slotIndex == 0 || sample.getHeadroomWatts() < peak.getHeadroomWatts()) {
-                peak = sample;
-            }
-            boolean isOverloaded = sample.getExcessWatts() > 0;
-            if (isOverloaded) {
-                OverloadCause baseCause =
-                        baseWatts > node.getRatingWatts(direction) ? OverloadCause.BASE_LOAD : OverloadCause.DERATING;
-                cause = Comparators.max(
-                        cause, flowWatts > limit.permittedWatts() ? OverloadCause.FLEXIBLE_LOAD : baseCause);
-                overloadedCount++;
-                excessJoules += meanExcessWatts * (grid.slotMillis() / 1000);
-            }
-            long countedWatts =
-                    flowWatts + node.assumedWatts.get(direction.getIndex()).get(slotIndex);
-            boolean isDerated = limit.meanWatts() < node.getRatingWatts(direction);
-            atLimitCount +=
-                    isOverloaded || ((countedWatts > 0 || isDerated) && node.isAtLimit(countedWatts, limit)) ? 1 : 0;
         }
         return new LimitUsage(
-                peak,
-                maxLoadingPercent,
-                cause,
-                atLimitCount * grid.slotMillis(),
-                overloadedCount * grid.slotMillis(),
-                excessJoules / Units.SECONDS_PER_HOUR);
+                peak, maxLoadingPercent, cause, atLimitMillis, overloadedMillis, excessJoules / Units.SECONDS_PER_HOUR);
     }
 
     public boolean isOverloaded() {

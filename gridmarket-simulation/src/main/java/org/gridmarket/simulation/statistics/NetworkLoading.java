@@ -65,6 +65,23 @@ public final class NetworkLoading {
         }
     }
 
+    /** Announces a limit that arrives at {@code arrivalMillis}. It must precede all operations, because fills precede the limit. */
+    public void expectLimit(Operation.SetLimit limit, long arrivalMillis) {
+        NodeLoading node = nodesById.get(limit.marketId());
+        if (node != null && limit.endMillis() > arrivalMillis) {
+            node.expectLimit(limit, arrivalMillis);
+        }
+    }
+
+    FeederRecord createFeeder(String feederId) {
+        FeederRecord feeder = new FeederRecord(feederId, grid);
+        for (NodeLoading node : listPath(feederId)) {
+            feeder.importJoules.addEdges(node.edgesMillis);
+            feeder.unmanagedImportJoules.addEdges(node.edgesMillis);
+        }
+        return feeder;
+    }
+
     void addFeeder(FeederRecord feeder) {
         listPath(feeder.id).forEach(node -> {
             node.deviceCount += feeder.deviceCount;

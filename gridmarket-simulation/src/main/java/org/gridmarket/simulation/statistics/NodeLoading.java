@@ -4,6 +4,10 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.LongSummaryStatistics;
+import java.util.NavigableSet;
+import java.util.Objects;
+import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.gridmarket.core.market.Operation.SetLimit;
 import org.gridmarket.core.network.Direction;
 import org.gridmarket.core.network.NetworkNode;
@@ -13,18 +17,23 @@ public final class NodeLoading {
     /** A full node's mean flow is slightly below its limit, because windows begin and end inside slots. */
     private static final double AT_LIMIT_SHARE = 0.98;
 
-    /**
-     * The limit in one slot and direction.
-     *
-     * @param permittedWatts the most flow that is not an overload by flexible load: the mean of the limit, or of the
-     *     base load where that is more
-     */
-    public record SlotLimit(long meanWatts, long lowestWatts, long permittedWatts) {}
+    /** The time after a limit's arrival in which the markets curtail. A flow beyond the limit is no overload by flexible load yet. */
+    private static final long CURTAILMENT_MILLIS = 5000;
 
+    /** The limit in one slot and direction. */
+    public record SlotLimit(long meanWatts, long lowestWatts) {}
+
+    /** A slot, or a part of it, with a constant limit. */
+    record Period(long startMillis, long endMillis, long limitWatts, boolean isCurtailing) {}
+
+    /** The times inside slots at which a period ends. */
+    final NavigableSet<Long> edgesMillis = new TreeSet<>();
+
+    private final NavigableSet<Long> limitArrivalsMillis = new TreeSet<>();
     final List<SetLimit> limitChanges = new ArrayList<>();
     final SlotSeries baseWatts;
-    final SlotSeries importJoules;
-    final SlotSeries unmanagedImportJoules;
+    final EnergySeries importJoules;
+    final EnergySeries unmanagedImportJoules;
 
     /** The net import of the fills as the markets book them: for the whole slot, however short they are. */
     final SlotSeries bookedImportWatts;
@@ -51,8 +60,8 @@ public final class NodeLoading {
         this.node = node;
         this.grid = grid;
         this.baseWatts = new SlotSeries(grid);
-        this.importJoules = new SlotSeries(grid);
-        this.unmanagedImportJoules = new SlotSeries(grid);
+        this.importJoules = new EnergySeries(grid);
+        this.unmanagedImportJoules = new EnergySeries(grid);
         this.bookedImportWatts = new SlotSeries(grid);
         this.assumedWatts = List.of(new SlotSeries(grid), new SlotSeries(grid));
         this.supplyPrices = new SupplyPrices(grid);
@@ -82,12 +91,12 @@ public final class NodeLoading {
 
     /** Returns base load plus the firm schedules. */
     public long getFlowWatts(int slotIndex) {
-        return baseWatts.get(slotIndex) + grid.toMeanWatts(importJoules.get(slotIndex));
+        return baseWatts.get(slotIndex) + importJoules.getMeanWatts(slotIndex);
     }
 
     /** Returns base load plus every order at full power from the start of its window. */
     public long getUnmanagedFlowWatts(int slotIndex) {
-        return baseWatts.get(slotIndex) + grid.toMeanWatts(unmanagedImportJoules.get(slotIndex));
+        return baseWatts.get(slotIndex) + unmanagedImportJoules.getMeanWatts(slotIndex);
     }
 
     /** Returns the limit that applies without events. */
@@ -95,9 +104,9 @@ public final class NodeLoading {
         return direction == Direction.IMPORT ? node.importLimitWatts() : node.exportLimitWatts();
     }
 
-    /** Returns whether {@code flowWatts}, which is positive in the direction of {@code limit}, leaves nothing to sell. */
-    boolean isAtLimit(long flowWatts, SlotLimit limit) {
-        return flowWatts >= AT_LIMIT_SHARE * limit.lowestWatts() - marginWatts;
+    /** Returns whether {@code flowWatts}, which is positive in the direction of {@code limitWatts}, leaves nothing to sell. */
+    boolean isAtLimit(long flowWatts, long limitWatts) {
+        return flowWatts >= AT_LIMIT_SHARE * limitWatts - marginWatts;
     }
 
     /** Returns the flow that the market counted against the limit. It is positive in {@code direction}. */
@@ -112,30 +121,51 @@ public final class NodeLoading {
         return Math.max(0, computeLimit(slotIndex, direction).lowestWatts() - marginWatts - flowWatts);
     }
 
-    public SlotLimit computeLimit(int slotIndex, Direction direction) {
-        long directedBaseWatts = direction.getSign() * getBaseWatts(slotIndex);
-        boolean isImport = direction == Direction.IMPORT;
+    void expectLimit(SetLimit limit, long arrivalMillis) {
+        long startMillis = Math.max(limit.startMillis(), arrivalMillis);
+        boolean isImmediate = startMillis < arrivalMillis + CURTAILMENT_MILLIS;
+        if (isImmediate) {
+            limitArrivalsMillis.add(arrivalMillis);
+        }
+        List<Long> newEdgesMillis = Stream.of(
+                        startMillis, isImmediate ? arrivalMillis + CURTAILMENT_MILLIS : startMillis, limit.endMillis())
+                .filter(millis -> millis % grid.slotMillis() != 0)
+                .toList();
+        edgesMillis.addAll(newEdgesMillis);
+        importJoules.addEdges(newEdgesMillis);
+        unmanagedImportJoules.addEdges(newEdgesMillis);
+    }
+
+    List<Period> listPeriods(int slotIndex, Direction direction) {
+        List<Period> periods = new ArrayList<>(1);
         long slotEndMillis = grid.getSlotStartMillis(slotIndex + 1);
-        double meanWatts = 0;
-        double permittedWatts = 0;
-        long lowestWatts = Long.MAX_VALUE;
         for (long fromMillis = grid.getSlotStartMillis(slotIndex); fromMillis < slotEndMillis; ) {
+            long toMillis =
+                    Math.min(slotEndMillis, Objects.requireNonNullElse(edgesMillis.higher(fromMillis), slotEndMillis));
             long watts = getRatingWatts(direction);
-            long toMillis = slotEndMillis;
             for (SetLimit change : limitChanges) {
-                if (change.startMillis() > fromMillis) {
-                    toMillis = Math.min(toMillis, change.startMillis());
-                } else if (change.endMillis() > fromMillis) {
-                    toMillis = Math.min(toMillis, change.endMillis());
-                    watts = isImport ? change.importLimitWatts() : change.exportLimitWatts();
+                if (change.startMillis() <= fromMillis && fromMillis < change.endMillis()) {
+                    watts = direction == Direction.IMPORT ? change.importLimitWatts() : change.exportLimitWatts();
                 }
             }
-            double share = (double) (toMillis - fromMillis) / grid.slotMillis();
-            meanWatts += share * watts;
-            permittedWatts += share * Math.max(watts, directedBaseWatts);
-            lowestWatts = Math.min(lowestWatts, watts);
+            Long arrivalMillis = limitArrivalsMillis.floor(fromMillis);
+            periods.add(new Period(
+                    fromMillis,
+                    toMillis,
+                    watts,
+                    arrivalMillis != null && toMillis <= arrivalMillis + CURTAILMENT_MILLIS));
             fromMillis = toMillis;
         }
-        return new SlotLimit(Math.round(meanWatts), lowestWatts, Math.round(permittedWatts));
+        return periods;
+    }
+
+    public SlotLimit computeLimit(int slotIndex, Direction direction) {
+        double meanWatts = 0;
+        long lowestWatts = Long.MAX_VALUE;
+        for (Period period : listPeriods(slotIndex, direction)) {
+            meanWatts += (double) (period.endMillis() - period.startMillis()) / grid.slotMillis() * period.limitWatts();
+            lowestWatts = Math.min(lowestWatts, period.limitWatts());
+        }
+        return new SlotLimit(Math.round(meanWatts), lowestWatts);
     }
 }

@@ -90,7 +90,7 @@ final class OrderRecord {
      *
      * @param usedWh the energy of the orders added so far, which share their device's rating
      */
-    void addUnmanagedImport(SlotSeries importJoules, SlotGrid grid, long untilMillis, Map<DeviceSlot, Long> usedWh) {
+    void addUnmanagedImport(EnergySeries importJoules, SlotGrid grid, long untilMillis, Map<DeviceSlot, Long> usedWh) {
         long watts = getMaxWatts();
         long endMillis = Math.min(untilMillis, Math.min(terms.deadlineMillis(), cancelledMillis));
         long remainingWh = terms.energyWh();
@@ -99,9 +99,14 @@ final class OrderRecord {
             long energyWh = Math.min(remainingWh, Units.computeEnergyWh(watts, (toMillis - fromMillis) / 1000));
             DeviceSlot slot = new DeviceSlot(device, terms.side(), grid.getSlotIndex(fromMillis));
             long ratingWh = Units.computeEnergyWh(getRatingWatts(), grid.slotMillis() / 1000);
+            long flowMillis =
+                    Math.min(toMillis - fromMillis, remainingWh * Units.SECONDS_PER_HOUR * 1000 / Math.max(1, watts));
             energyWh = Math.min(energyWh, ratingWh - usedWh.getOrDefault(slot, 0L));
             usedWh.merge(slot, energyWh, Long::sum);
-            importJoules.add(fromMillis, terms.side().getDirection().getSign() * energyWh * Units.SECONDS_PER_HOUR);
+            importJoules.addEnergy(
+                    fromMillis,
+                    fromMillis + flowMillis,
+                    terms.side().getDirection().getSign() * energyWh * Units.SECONDS_PER_HOUR);
             remainingWh -= energyWh;
             fromMillis = toMillis;
         }

@@ -38,7 +38,7 @@ public final class ShardStatistics {
     public void addOperation(Operation operation, long marketMillis) {
         loading.addOperation(operation, marketMillis);
         if (operation instanceof Operation.EnrolDevices enrolment) {
-            FeederRecord feeder = feedersById.computeIfAbsent(enrolment.marketId(), id -> new FeederRecord(id, grid));
+            FeederRecord feeder = feedersById.computeIfAbsent(enrolment.marketId(), loading::createFeeder);
             Map<String, Integer> homeIndexes =
                     homeIndexesByFeederId.computeIfAbsent(feeder.id, id -> new Object2IntOpenHashMap<>());
             for (Device device : enrolment.devices()) {
@@ -79,7 +79,8 @@ public final class ShardStatistics {
             order.amount += event.getChangeAmount(index);
             long startMillis = event.getChangeStartMillis(index);
             long seconds = (event.getChangeEndMillis(index) - startMillis) / 1000;
-            device.feeder.importJoules.add(startMillis, event.getChangePowerWatts(index) * seconds);
+            device.feeder.importJoules.addEnergy(
+                    startMillis, event.getChangeEndMillis(index), event.getChangePowerWatts(index) * seconds);
             device.feeder.bookedImportWatts.add(startMillis, event.getChangePowerWatts(index));
         }
     }

@@ -66,7 +66,7 @@ final class UnservedEnergy {
                 .mapToObj(slotIndex -> path.stream()
                         .filter(node -> node.isAtLimit(
                                         node.computeCountedWatts(slotIndex, direction),
-                                        node.computeLimit(slotIndex, direction))
+                                        node.computeLimit(slotIndex, direction).lowestWatts())
                                 || node.computeUnsoldWatts(slotIndex, direction) < minWatts)
                         .findFirst())
                 .toList();

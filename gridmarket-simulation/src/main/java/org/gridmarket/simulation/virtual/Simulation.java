@@ -73,6 +73,11 @@ public final class Simulation {
         startMillis = computeStartMillis(scenario);
         submittedUntilMillis = startMillis;
         statistics = new RunStatistics(scenario.getNetwork(), parameters, startMillis);
+        for (TimedOperation entry : scenario.getTimedOperations()) {
+            if (entry.operation() instanceof Operation.SetLimit limit) {
+                statistics.getLoading().expectLimit(limit, Math.max(startMillis, entry.timeMillis()));
+            }
+        }
         this.skippedRows = skippedRows.andThen(statistics::addSkippedRow);
     }
 

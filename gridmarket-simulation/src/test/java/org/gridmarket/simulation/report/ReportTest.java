@@ -99,7 +99,7 @@ class ReportTest {
                                 "12"));
 
         assertThat(renderAssets(runScenario()).get(0))
-                .isEqualTo("1,f,feeder,import,0,2,2,19:00:00Z,0.5,0.5,0.2,0,derating,2,0");
+                .isEqualTo("1,f,feeder,import,0,2,2,19:00:00Z,0.1,0.1,0.2,0,derating,2,0");
     }
 
     @Test

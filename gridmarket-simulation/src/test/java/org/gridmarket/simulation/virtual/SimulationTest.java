@@ -25,12 +25,16 @@ import org.gridmarket.scenario.generator.GeneratedScenario;
 import org.gridmarket.scenario.generator.GeneratorOptions;
 import org.gridmarket.scenario.generator.ScenarioKind;
 import org.gridmarket.simulation.SmallScenario;
+import org.gridmarket.simulation.statistics.AssetLoading;
 import org.gridmarket.simulation.statistics.NodeLoading;
+import org.gridmarket.simulation.statistics.OverloadCause;
 import org.gridmarket.simulation.statistics.RunStatistics;
 import org.gridmarket.simulation.statistics.Summary;
 import org.gridmarket.simulation.statistics.SummaryFormat;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class SimulationTest {
     /** The index of 18:00 in a run that starts at 16:00. */
@@ -164,6 +168,37 @@ class SimulationTest {
         assertThat(feeder.getFlowWatts(FIRST_SUPPLIED_SLOT)).isBetween(3_000L, 7_000L);
         assertThat(feeder.getUnmanagedFlowWatts(FIRST_SUPPLIED_SLOT)).isEqualTo(22_000);
         assertThat(run.computeSummary().curtailment().energyWh()).isGreaterThanOrEqualTo(2_490);
+    }
+
+    /** The base load is 2 kW. Unmanaged, the vehicle draws 10 kW from 18:00 until it has its energy. */
+    @ParameterizedTest
+    @CsvSource({"17:30, 10, 12000", "18:15, 10, 12000", "17:30, 2, 2000"})
+    void comparesTheFlowWithALimitInsideASlotInThatPeriod(String arrivalTime, int energyKwh, long expectedExcessWatts)
+            throws IOException {
+        Files.writeString(
+                directory.resolve("events.csv"),
+                "time,action,node_id,start,end,import_limit_kw,export_limit_kw\n"
+                        + String.join(
+                                ",",
+                                formatTime(arrivalTime),
+                                "set_limit",
+                                SmallScenario.FEEDER_ID,
+                                formatTime("18:15"),
+                                formatTime("18:45"),
+                                "0",
+                                "0"));
+
+        RunStatistics run = runOrders(formatOrder("17:00", "place", "ev0", energyKwh, "19:00"));
+
+        AssetLoading asset = run.getRankedAssets().stream()
+                .filter(other ->
+                        other.getNodeId().equals(SmallScenario.FEEDER_ID) && other.direction() == Direction.IMPORT)
+                .findFirst()
+                .orElseThrow();
+        assertThat(asset.unmanagedUsage().peak().getExcessWatts()).isEqualTo(expectedExcessWatts);
+        assertThat(asset.usage().cause()).isEqualTo(OverloadCause.DERATING);
+        assertThat(asset.usage().overloadedMillis()).isEqualTo(1_800_000);
+        assertThat(asset.usage().peak().limitWatts()).isZero();
     }
 
     @Test
