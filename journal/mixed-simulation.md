@@ -96,7 +96,7 @@ Forcing features into every seed found more. These failures are the checks', and
 | `SWITCH` | 2,012,441, with `SWITCHES,MEASUREMENTS,NETWORK_CHANGES,RECOVERIES,TRANCHES` | A later change that overloads the old path may block a switch, and the check knew only pending versions. It now also accepts a measured reduction that the flow there exceeds |
 | `SUPPLIER`, `SOLVENCY` | 2,420,092, and 2,314,450 with `SWITCHES,TRANCHES,NETWORK_CHANGES,RECOVERIES,SELLS` | Over 4 s passed between two fills, so the network counted as idle. The second had the curve from before a publication, which had not reached its feeder |
 | `RENT` | 2,405,170 | A recovery prevented a purchase of relief. The check excuses the premium, but not the documented loss on the energy, which was posted after the confirmation |
-| `CURTAILMENT_ORDER` | 2,503,262, with `DEVICE_CHANGES,SELLS,MINIMUM_POWERS,AMENDMENTS` | Gold's minimum power exceeded the new capacity, so it lost all, and silver kept its last 197 W. Why that cut came late was not traced |
+| `CURTAILMENT_ORDER` | 2,503,262, with `DEVICE_CHANGES,SELLS,MINIMUM_POWERS,AMENDMENTS` | Gold's minimum power exceeded the new capacity, so it lost all, and silver kept its last 197 W. Silver had pledged those, and before the pledge was back, the loss of gold had ended the excess. The engine was right. Excepting such orders from the check would also have hidden seed 3,014,891, so it stays as it is |
 
 ### Planted faults
 

@@ -10,7 +10,9 @@ import static org.gridmarket.core.order.ServiceLevel.GOLD;
 import static org.gridmarket.core.order.ServiceLevel.SILVER;
 
 import java.util.List;
+import org.gridmarket.core.fixture.ExpectedFailure;
 import org.gridmarket.core.fixture.GridBuilder;
+import org.gridmarket.core.fixture.RecordedEvent;
 import org.gridmarket.core.fixture.TestGrid;
 import org.gridmarket.core.fixture.TestOrder;
 import org.gridmarket.core.market.Operation;
@@ -86,6 +88,28 @@ class CurtailmentOrderTest {
 
         assertNeverCurtailed(grid, "gold");
         assertThat(List.of("a", "b")).map(grid::sumEnergyWh).containsExactly(0L, -500L);
+    }
+
+    /** Both sells must lose 2 kW in the first half of the slot once the buyer has gone. */
+    @Test
+    @ExpectedFailure(
+            "gold is crossed for a limit inside the slot before silver's part-slot fill there, which must go too")
+    void partSlotSilverGoesBeforeGoldIsCrossedForALimitInsideTheSlot() {
+        TestGrid grid = describeFeeder(20_000).build();
+        grid.place("a", buy(5000));
+        grid.place("gold", sell(3000).withLevel(GOLD));
+        grid.place("b", toHalfSlot(sell(500), 2000));
+        grid.apply(
+                new Operation.SetLimit("feeder", toSlotMillis(1), toSlotMillis(1) + 15 * MINUTE_MILLIS, 200_000, 4000));
+        grid.runPriceRounds();
+
+        grid.apply(new Operation.RemoveDevices("feeder", List.of("a")));
+        grid.runPriceRounds();
+
+        assertThat(grid.getEvents())
+                .filteredOn(event -> event.type() == EventType.CURTAILED)
+                .extracting(RecordedEvent::deviceId)
+                .containsExactly("b", "gold");
     }
 
     /** Every link is fresh, but the request and the grant cross eight links, which takes over 3 s. */

@@ -142,6 +142,21 @@ class CurtailmentExtentTest {
         assertThat(grid.sumEnergyWh("a")).isEqualTo(2500);
     }
 
+    @Test
+    @ExpectedFailure("a parent does not count the cut that a child's own limit is about to make")
+    void cutThatAFeederNeedsItselfSparesItsSibling() {
+        TestGrid grid = GridBuilder.describeTree(1_000_000, 100_000, 100_000).build();
+        grid.place("a", buy(5000).withLevel(ServiceLevel.GOLD));
+        grid.place("c", buy(5000));
+        grid.runPriceRounds();
+
+        grid.setLimits("left", 5000, 100_000);
+        grid.setLimits("substation", 15_000, 100_000);
+        grid.runPriceRounds();
+
+        assertThat(sumCurtailedWh(grid)).isEqualTo(2500);
+    }
+
     private static long toMillis(int minute) {
         return toSlotMillis(1) + minute * MINUTE_MILLIS;
     }

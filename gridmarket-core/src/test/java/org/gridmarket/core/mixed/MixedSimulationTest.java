@@ -230,11 +230,6 @@ class MixedSimulationTest {
         assertAllChecksHold(TIGHT_FEATURES, 5_100_954, 5_101_388, 5_104_359, 5_105_468, 5_204_831);
     }
 
-    @Test
-    void partSlotFillGoesBeforeAHigherLevelIsCrossedForALimitInsideTheSlot() {
-        assertAllChecksHold(TIGHT_FEATURES, 5_104_495);
-    }
-
     private static void assertAllChecksHold(long... seeds) {
         assertAllChecksHold(Set.of(), seeds);
     }
