@@ -42,7 +42,7 @@ netting at the common ancestor, and so the confirmation that would have ended th
 |---|---|
 | Before the transfer, curtail the feeder until it relies on no sibling | It costs firm fills in every such switch, and a later derating of the old path that netting satisfies leads to the same state |
 | Let the old path curtail the feeder for any excess | An outage that is planned for the old parent would take fills that are about to leave it |
-| In rows where the reservation makes the capacity negative, let it follow the feeder's fills down, and lower the feeder's bound by what a curtailment below waits for | Chosen. It runs in a tick, since it changes no rent account |
+| In rows where the reservation makes the capacity negative, let it follow the feeder's fills down, and lower the feeder's bound by what a curtailment below waits for | Chosen. It runs in a tick, since it changes no rent account. The second option has since [replaced it](bugs/bug-switch-suspends-rules.md) |
 
 ## Allowance that a new ancestor has no room for
 
@@ -63,7 +63,8 @@ The control shard could have removed the child instead, but it learns each paren
 
 - **Another supply point.** The fills were bought from the old supplier, on its curve. They would have to be sold back there and bought again, and somebody must bear the difference. The switch is refused.
 - **Another depth.** The ledger has one rent account for each depth, and a signal names the binding market by depth. The switch is refused.
-- **A derating of the old path** cannot reach the transferred feeder. It stays pending, as it does for a child that is cut off, unless it must curtail a fill on which the feeder relies.
+- **Netting at the common ancestor.** The switch returns the feeder's pledge, and so curtails fills that only the common ancestor nets against it. Keeping it needs a pledge on both paths that the common ancestor counts once.
+- **Opposite netting above the old parent** keeps the transfer waiting. Lowering the feeder's bound would end that, but curtails a firm fill where the market above has unsold headroom. Neither was built, and `OpenSwitchTest` shows both.
 
 ## Tests
 

@@ -24,7 +24,7 @@ The lowest flow counts from the last rise only, or orders that were placed in th
 | A stale reading that shows an excess | It changes nothing | The committed flow of that time is no longer known, so a late meter would curtail again with each reading |
 | A version or a record for each | None. The time orders them, and only the log has them | 80 million records a day in a history that keeps operations for ever. Changes would also be pending all the time |
 | Ancestors | Each has its own meter | Passing the excess up as base load moves the supply curve, which reprices the whole tree with each reading |
-| Sampling the committed flow | At ticks, scans and readings | In each command it would read two more rows. A fill that is made and cancelled between two samples is missed, which can reduce the capacity by its power until the next readings |
+| Sampling the committed flow | At ticks, scans and readings, and [now](bugs/bug-meter-expects-wrong-flow.md) at commands that change the running slot | In each command it would read two more rows. A fill that is made and cancelled between two samples is missed, which can reduce the capacity by its power until the next readings |
 | The forecast in the window | Part of the sampled flow | With the present forecast alone, a lagging meter curtails at each slot boundary where the forecast falls |
 
 ## A new forecast

@@ -7,10 +7,13 @@ import static org.gridmarket.core.fixture.TestOrder.sell;
 
 import java.util.List;
 import java.util.stream.Stream;
+import org.gridmarket.core.fixture.ExpectedFailure;
 import org.gridmarket.core.fixture.GridBuilder;
 import org.gridmarket.core.fixture.TestGrid;
 import org.gridmarket.core.network.BaseLoad;
 import org.gridmarket.core.network.Direction;
+import org.gridmarket.core.network.FeederSwitch;
+import org.gridmarket.core.order.EventType;
 import org.gridmarket.core.order.ServiceLevel;
 import org.gridmarket.core.view.ChangeStatus;
 import org.junit.jupiter.api.Test;
@@ -161,6 +164,44 @@ class OpenSwitchTest {
         assertThat(grid.getChangeStatus("old").isPending()).isFalse();
         assertThat(grid.sumEnergyWh("a")).isZero();
         grid.finishAudit();
+    }
+
+    @Test
+    @ExpectedFailure("a switch returns the feeder's pledge, although only the common ancestor relies on it")
+    void switchKeepsAFillThatOnlyTheCommonAncestorNets() {
+        TestGrid grid = describeNetwork().build();
+        grid.setLimits("gsp", 1000, 100_000);
+        grid.place("a", sell(5000));
+        grid.place("e", buy(5000));
+        grid.runPriceRounds();
+
+        beginSwitch(grid);
+        runTransfers(grid);
+
+        assertThat(grid.listEvents("e")).noneMatch(event -> event.type() == EventType.CURTAILED);
+    }
+
+    /** Below "old", the buy of "a" relies on the sell of "c". Below "gsp", the sell of "e" relies on the buy of "f". */
+    @Test
+    @ExpectedFailure("the old parent cannot pass a pledge to a market that nets in the opposite direction")
+    void feederIsTransferredWhileTheMarketAboveNetsTheOtherWay() {
+        TestGrid grid = describeNetwork()
+                .addNode("other", "gsp", 100_000)
+                .addDevices("other", "f")
+                .build();
+        grid.setLimits("old", 1000, 100_000);
+        grid.place("c", sell(5000));
+        grid.place("a", buy(5000));
+        grid.runPriceRounds();
+        grid.setLimits("gsp", 100_000, 1000);
+        grid.place("f", buy(5000));
+        grid.place("e", sell(5000));
+        grid.runPriceRounds();
+
+        beginSwitch(grid);
+        runTransfers(grid);
+
+        assertThat(grid.getMarket("moving").overview().openSwitch().phase()).isEqualTo(FeederSwitch.Phase.TRANSFERRED);
     }
 
     @Test
