@@ -9,6 +9,7 @@ import org.gridmarket.core.order.EventType;
 import org.gridmarket.core.order.OrderTable;
 import org.gridmarket.core.order.OrderTerms;
 import org.gridmarket.core.order.RefusalReason;
+import org.gridmarket.core.order.Schedule;
 import org.jspecify.annotations.Nullable;
 
 /** Decides a device's command, and emits the decision as one event. */
@@ -50,11 +51,12 @@ final class CommandHandler {
                     terms.side(),
                     book.horizon.getClock().getMarketMillis());
         }
+        long oldAdvanceLimitWh = command.action() == Action.AMEND ? book.policy.computeAdvanceLimitWh(order) : 0;
         long quotedAdvanceLimitWh = terms == null || command.quoteVersion() == Command.NO_QUOTE
                 ? 0
-                : checkQuote(order, terms, command.quoteVersion());
+                : checkQuote(order, terms, command.quoteVersion(), oldAdvanceLimitWh);
         if (quotedAdvanceLimitWh != UNFILLABLE) {
-            accept(order, command, quotedAdvanceLimitWh);
+            accept(order, command, oldAdvanceLimitWh, quotedAdvanceLimitWh);
             return;
         }
         if (command.action() == Action.PLACE) {
@@ -134,12 +136,15 @@ final class CommandHandler {
      * @return the advance limit with which the order fills whole, or {@link #UNFILLABLE}. The fill must use that limit, because the
      *     amendment itself may change the policy's.
      */
-    private long checkQuote(int order, OrderTerms terms, long quoteVersion) {
+    private long checkQuote(int order, OrderTerms terms, long quoteVersion, long oldAdvanceLimitWh) {
         book.excludeFromCache(order);
         int[] savedRow = orders.copyRow(order);
+        Schedule schedule = book.readSchedule(order);
+        int oldExcludedWh = orders.computeUndeliveredExcludedWh(order, schedule);
         setTerms(order, terms);
+        orders.excludeEnergy(order, orders.sumEnergyOutsideWindowWh(order, schedule) - oldExcludedWh);
         long advanceLimitWh = book.policy.computeAdvanceLimitWh(order);
-        long keptWh = releaser.previewRelease(order, quoteVersion);
+        long keptWh = releaser.previewRelease(order, quoteVersion, oldAdvanceLimitWh);
         boolean fillable = keptWh >= 0 && matcher.planAtQuote(order, keptWh, quoteVersion, advanceLimitWh);
         orders.restoreRow(order, savedRow);
         return fillable ? advanceLimitWh : UNFILLABLE;
@@ -155,7 +160,7 @@ final class CommandHandler {
 
     /** Cancels an order of a removed device. No command is decided, so the event is a release. */
     void cancelForRemoval(int order) {
-        applyTerms(order, null, true);
+        applyTerms(order, null, true, 0, () -> true);
         scheduleUpdater.commit(order);
         scheduleUpdater.emit(order, EventType.RELEASED, null);
         closer.closeIfReleased(order);
@@ -170,16 +175,17 @@ final class CommandHandler {
                 order,
                 orders.getTerms(order),
                 true,
+                0,
                 () -> orders.getUsableWatts(order) < oldUsableWatts || orders.getMinWatts(order) > oldMinWatts);
     }
 
-    /** Begins the order's transaction, and releases what no longer fits. Null {@code terms} cancel the order. */
-    private void applyTerms(int order, @Nullable OrderTerms terms, boolean isRevision) {
-        applyTerms(order, terms, isRevision, () -> true);
-    }
-
-    /** @param mayRelease is evaluated with the new terms */
-    private void applyTerms(int order, @Nullable OrderTerms terms, boolean isRevision, BooleanSupplier mayRelease) {
+    /**
+     * Begins the order's transaction, and releases what no longer fits. Null {@code terms} cancel the order.
+     *
+     * @param mayRelease is evaluated with the new terms
+     */
+    private void applyTerms(
+            int order, @Nullable OrderTerms terms, boolean isRevision, long oldAdvanceLimitWh, BooleanSupplier mayRelease) {
         book.reliefReservations.markChanged(order);
         scheduleUpdater.begin(order);
         long oldClaimedWh = isRevision ? book.policy.beginRevision(order) : 0;
@@ -189,12 +195,13 @@ final class CommandHandler {
         } else {
             scheduleUpdater.moveToLevel(order, terms.serviceLevel().ordinal());
             setTerms(order, terms);
+            scheduleUpdater.excludeEnergyOutsideWindow(order);
             orders.setDeferred(order, false);
             orders.getWaits().setVoluntary(order, false);
         }
         book.scratch.admittedFillCount += (terms == null ? 0 : estimateFillCount(order)) - oldFillCount;
         if (mayRelease.getAsBoolean()) {
-            releaser.releaseExcess(order);
+            releaser.releaseExcess(order, oldAdvanceLimitWh);
         }
         if (isRevision) {
             book.policy.finishRevision(order, oldClaimedWh);
@@ -203,10 +210,10 @@ final class CommandHandler {
         }
     }
 
-    private void accept(int order, Command command, long quotedAdvanceLimitWh) {
+    private void accept(int order, Command command, long oldAdvanceLimitWh, long quotedAdvanceLimitWh) {
         OrderTerms terms = command.terms();
         book.scratch.homeBookings.setInCommand(true);
-        applyTerms(order, terms, command.action() != Action.PLACE);
+        applyTerms(order, terms, command.action() != Action.PLACE, oldAdvanceLimitWh, () -> true);
         if (!book.horizon.getClock().isCurrentQuoteValid()) {
             book.markWindowImproved(order, ScanPriority.PROMPT);
         } else if (terms != null && command.quoteVersion() != Command.NO_QUOTE) {

@@ -1,21 +1,37 @@
 package org.gridmarket.core.book;
 
+import java.util.function.IntPredicate;
 import org.gridmarket.core.Units;
 import org.gridmarket.core.order.OrderTable;
 import org.gridmarket.core.order.Schedule;
 
 /** How much of each fill still fits an order's terms. It is scratch space. */
 final class ReleasePlan {
+    private static final IntPredicate ALL_FILLS = fill -> true;
+
+    /** The part of each fill that fits the window and the power range. */
+    private final long[] keptStarts = new long[Schedule.MAX_SIZE];
+
+    private final int[] fittingWatts = new int[Schedule.MAX_SIZE];
+    private final int[] fittingSeconds = new int[Schedule.MAX_SIZE];
+
+    /** The part of that which also fits the limit price and the energy. */
     private final int[] keptWatts = new int[Schedule.MAX_SIZE];
+
     private final int[] keptSeconds = new int[Schedule.MAX_SIZE];
 
     /** Plans for the order's undelivered {@code schedule}, and returns whether anything is to be released. */
     boolean compute(OrderTable orders, int order, Schedule schedule) {
-        long excessWh = (long) orders.getFilledWh(order) - orders.getEnergyWh(order);
+        long excessWh = (long) orders.getFilledWh(order)
+                + orders.computeUndeliveredExcludedWh(order, schedule)
+                - orders.getEnergyWh(order);
         boolean releasing = false;
         if (keepFittingPower(orders, order, schedule) || orders.hasLimitPrice(order)) {
             // A fill can be shortened only once the fills on top of it are planned.
             for (int fill = schedule.size() - 1; fill >= 0; fill--) {
+                if (isShortened(schedule, fill) && keepsFillOnTop(schedule, fill)) {
+                    keptWatts[fill] = 0;
+                }
                 if (orders.hasLimitPrice(order)) {
                     keepAcceptableEnergy(schedule, fill, orders.getMaxCost(order), orders.getMinWatts(order));
                 }
@@ -25,13 +41,21 @@ final class ReleasePlan {
                 }
             }
         }
+        return releaseDearestEnergy(schedule, excessWh, orders.getMinWatts(order), ALL_FILLS) || releasing;
+    }
+
+    /** Adds the dearest {@code energyWh} of the fills that match {@code filter} to the plan, and returns whether it added any. */
+    boolean releaseDearestEnergy(Schedule schedule, long energyWh, int minWatts, IntPredicate filter) {
+        long excessWh = energyWh;
+        boolean releasing = false;
         while (excessWh > 0) {
-            int fill = findCostliestKeptFill(schedule, orders.getMinWatts(order));
+            int fill = findCostliestKeptFill(schedule, minWatts, filter);
             if (fill < 0) {
                 break;
             }
             long keptWh = getKeptWh(fill);
-            keepEnergy(schedule, fill, Math.max(0, keptWh - excessWh), orders.getMinWatts(order), keptWatts[fill]);
+            long cheaperWh = schedule.getPrices().computeCheaperWh(fill, keptWh);
+            keepEnergy(schedule, fill, Math.max(cheaperWh, keptWh - excessWh), minWatts);
             excessWh -= keptWh - getKeptWh(fill);
             releasing = true;
         }
@@ -49,15 +73,19 @@ final class ReleasePlan {
         boolean exceeds = false;
         for (int fill = 0; fill < schedule.size(); fill++) {
             long start = schedule.getStart(fill);
-            int seconds = schedule.getSeconds(fill);
+            int seconds = schedule.countSecondsInside(fill, earliestStart, deadline);
+            boolean isInside = seconds == schedule.getSeconds(fill);
             int heldWatts = schedule.getWatts(fill);
             int watts = Math.min(heldWatts, start < reliefEnd ? usableWatts - reliefWatts : usableWatts);
-            watts = start >= earliestStart && start + seconds <= deadline && watts >= minWatts ? watts : 0;
+            watts = watts >= minWatts && (isInside || Units.computeEnergyWh(watts, seconds) > 0) ? watts : 0;
             if (schedule.givesRelief(fill)) {
-                reliefEnd = start + seconds;
-                reliefWatts = watts;
+                reliefEnd = schedule.getEnd(fill);
+                reliefWatts = isInside ? watts : 0;
             }
-            exceeds |= watts != heldWatts;
+            exceeds |= watts != heldWatts || !isInside;
+            keptStarts[fill] = Math.max(start, earliestStart);
+            fittingWatts[fill] = watts;
+            fittingSeconds[fill] = seconds;
             keptWatts[fill] = watts;
             keptSeconds[fill] = seconds;
         }
@@ -67,7 +95,7 @@ final class ReleasePlan {
     private void keepAcceptableEnergy(Schedule schedule, int fill, int maxCost, int minWatts) {
         long acceptableWh = schedule.getPrices().computeAcceptableWh(fill, maxCost);
         if (acceptableWh < getKeptWh(fill)) {
-            keepEnergy(schedule, fill, acceptableWh, minWatts, keptWatts[fill]);
+            keepEnergy(schedule, fill, acceptableWh, minWatts);
             // Under another fill, the minimum power would hold energy beyond the limit price.
             keptWatts[fill] = getKeptWh(fill) > acceptableWh ? 0 : keptWatts[fill];
         }
@@ -78,13 +106,13 @@ final class ReleasePlan {
     }
 
     /** Keeps {@code energyWh} of a fill at a lower power or, below {@code minWatts}, for a shorter time. Under another fill it keeps {@code minWatts}. */
-    private void keepEnergy(Schedule schedule, int fill, long energyWh, int minWatts, int maxWatts) {
-        keptSeconds[fill] = schedule.getSeconds(fill);
+    private void keepEnergy(Schedule schedule, int fill, long energyWh, int minWatts) {
+        keptSeconds[fill] = fittingSeconds[fill];
         keptWatts[fill] = (int) Units.computePowerWatts(energyWh, keptSeconds[fill]);
         if (keptWatts[fill] > 0 && keptWatts[fill] < minWatts) {
             ShortFill kept = keepsFillOnTop(schedule, fill)
                     ? new ShortFill(minWatts, keptSeconds[fill])
-                    : ShortFill.of(energyWh, minWatts, maxWatts, keptSeconds[fill]);
+                    : ShortFill.of(energyWh, minWatts, fittingWatts[fill], keptSeconds[fill]);
             keptWatts[fill] = kept.watts();
             keptSeconds[fill] = kept.seconds();
         }
@@ -106,12 +134,12 @@ final class ReleasePlan {
         return fill + 1 == schedule.size() || schedule.getStart(fill + 1) >= schedule.getEnd(fill);
     }
 
-    private int findCostliestKeptFill(Schedule schedule, int minWatts) {
+    private int findCostliestKeptFill(Schedule schedule, int minWatts, IntPredicate filter) {
         int costliestFill = -1;
         long highestCost = Long.MIN_VALUE;
         for (int fill = 0; fill < schedule.size(); fill++) {
-            if (keptWatts[fill] > (keepsFillOnTop(schedule, fill) ? minWatts : 0)) {
-                long cost = schedule.getAmount(fill) / Math.max(1, schedule.getEnergyWh(fill));
+            if (keptWatts[fill] > (keepsFillOnTop(schedule, fill) ? minWatts : 0) && filter.test(fill)) {
+                long cost = schedule.getPrices().getMarginalCost(fill, getKeptWh(fill));
                 if (cost >= highestCost) {
                     highestCost = cost;
                     costliestFill = fill;
@@ -123,6 +151,10 @@ final class ReleasePlan {
 
     int getKeptWatts(int fill) {
         return keptWatts[fill];
+    }
+
+    long getKeptStart(int fill) {
+        return keptStarts[fill];
     }
 
     int getKeptSeconds(int fill) {
@@ -150,7 +182,7 @@ final class ReleasePlan {
         return schedule.getEnergyWh(fill) - getKeptWh(fill);
     }
 
-    private long getKeptWh(int fill) {
+    long getKeptWh(int fill) {
         return Units.computeEnergyWh(keptWatts[fill], keptSeconds[fill]);
     }
 }

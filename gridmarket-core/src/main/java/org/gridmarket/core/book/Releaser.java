@@ -3,6 +3,7 @@ package org.gridmarket.core.book;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.IntPredicate;
 import org.gridmarket.core.allowance.AllowanceState;
 import org.gridmarket.core.order.FillKind;
 import org.gridmarket.core.order.OrderTable;
@@ -39,14 +40,47 @@ final class Releaser {
 
     /** Releases what it can in the open transaction. A release is a trade, so it too waits for a valid quote. */
     void releaseExcess(int order) {
+        releaseExcess(order, 0);
+    }
+
+    /** @param oldAdvanceLimitWh the order's advance limit before the amendment that is being decided, or 0 */
+    void releaseExcess(int order, long oldAdvanceLimitWh) {
         boolean pending = plan.compute(orders, order, schedule);
+        boolean exceedsAdvanceLimit = planAdvanceRelease(order, oldAdvanceLimitWh);
         if (pending && !book.horizon.getClock().isCurrentQuoteValid()) {
             retryAll();
-        } else if (pending) {
+        } else if ((pending || exceedsAdvanceLimit) && book.horizon.getClock().isCurrentQuoteValid()) {
             prefetchReleasedSlots();
-            pending = !releaseFills(order);
+            // A fill above the advance limit fits the terms, so its release does not wait.
+            pending = !releaseFills(order) && (!exceedsAdvanceLimit || plan.compute(orders, order, schedule));
         }
         orders.setReleasePending(order, pending);
+    }
+
+    /**
+     * Adds to the plan what the order holds in short slots above its advance limit, up to the fall of that limit in the amendment.
+     * Returns whether there is any.
+     */
+    private boolean planAdvanceRelease(int order, long oldAdvanceLimitWh) {
+        if (oldAdvanceLimitWh == 0) {
+            return false;
+        }
+        long limitWh = book.policy.computeAdvanceLimitWh(order);
+        if (limitWh >= oldAdvanceLimitWh || limitWh >= orders.getEnergyWh(order)) {
+            return false;
+        }
+        IntPredicate isLimited =
+                fill -> book.availability.isLimitedByAdvanceShare(Horizon.toOppositeRow(getReleaseRow(order, fill)));
+        long heldWh = 0;
+        long keptWh = 0;
+        for (int fill = 0; fill < schedule.size(); fill++) {
+            if (isLimited.test(fill)) {
+                heldWh += schedule.getEnergyWh(fill);
+                keptWh += plan.getKeptWh(fill);
+            }
+        }
+        long maxKeptWh = limitWh + Math.max(0, heldWh - oldAdvanceLimitWh);
+        return plan.releaseDearestEnergy(schedule, keptWh - maxKeptWh, orders.getMinWatts(order), isLimited);
     }
 
     /** Returns whether all of the plan has executed. */
@@ -64,14 +98,18 @@ final class Releaser {
     /** Returns whether the headroom allowed all of the planned release. */
     private boolean releaseFill(int order, int fill) {
         boolean shortened = plan.isShortened(schedule, fill);
+        if (shortened
+                && scheduleUpdater.shorten(
+                        order, fill, plan.getKeptStart(fill), plan.getKeptSeconds(fill), plan.getKeptWatts(fill))) {
+            return true;
+        }
         int watts = schedule.getWatts(fill) - plan.getKeptWatts(fill);
         int releasedWatts = scheduleUpdater.reduce(order, fill, watts, FillKind.RELEASE);
         if (releasedWatts > 0 && releasedWatts < watts) {
             // This release can use any free power, even the amount that was too little for an earlier one.
             insufficientWatts = UNEQUAL_WATTS;
         }
-        return releasedWatts >= watts
-                && (!shortened || scheduleUpdater.shorten(order, fill, plan.getKeptSeconds(fill)));
+        return releasedWatts >= watts && !shortened;
     }
 
     private long computeValue(int row, long releasedWh, long energyWh) {
@@ -96,7 +134,7 @@ final class Releaser {
         int row = getReleaseRow(order, fill);
         if (!awaitedRows.get(row)) {
             awaitedRows.set(row);
-            insufficientWatts += book.availability.getFreeWatts(row);
+            insufficientWatts += getFreeWatts(row);
         }
         if (!book.hasReportedQueue(row)) {
             book.curveTimer.request(ScanPriority.PROMPT);
@@ -147,10 +185,14 @@ final class Releaser {
         return freeWatts > 0 && freeWatts != insufficientWatts;
     }
 
+    private long getFreeWatts(int row) {
+        return Math.min(book.availability.getFreeWatts(row), book.availability.getReleasableWatts(row));
+    }
+
     private long sumAwaitedFreeWatts() {
         long watts = 0;
         for (int row = awaitedRows.nextSetBit(0); row >= 0; row = awaitedRows.nextSetBit(row + 1)) {
-            watts += book.availability.getFreeWatts(row);
+            watts += getFreeWatts(row);
         }
         return watts;
     }
@@ -171,14 +213,17 @@ final class Releaser {
     }
 
     /**
-     * Leaves the scratch schedule as {@link #releaseExcess} would, without trading.
+     * Leaves the scratch schedule, which must hold the order's undelivered fills, as {@link #releaseExcess} would, without trading.
      *
      * @return the filled energy that would remain, or -1 if a release would have to wait or be priced outside
      *     {@code quoteVersion}
      */
-    long previewRelease(int order, long quoteVersion) {
-        plan.compute(orders, order, book.readSchedule(order));
-        long filledWh = orders.getFilledWh(order) - plan.sumReleasedWh(schedule);
+    long previewRelease(int order, long quoteVersion, long oldAdvanceLimitWh) {
+        plan.compute(orders, order, schedule);
+        planAdvanceRelease(order, oldAdvanceLimitWh);
+        long filledWh = (long) orders.getFilledWh(order)
+                + orders.computeUndeliveredExcludedWh(order, schedule)
+                - plan.sumReleasedWh(schedule);
         int previousRow = -1;
         long releasedWh = 0;
         for (int fill = schedule.size() - 1; fill >= 0; fill--) {
@@ -189,30 +234,27 @@ final class Releaser {
             int row = getReleaseRow(order, fill);
             releasedWh = row == previousRow ? releasedWh : 0;
             previousRow = row;
+            long energyWh = plan.getReleasedWh(schedule, fill);
+            long paidAmount = schedule.getPrices().removeDearestEnergy(fill, energyWh);
             if (watts > scheduleUpdater.getReducibleWatts(order, fill, FillKind.RELEASE)
-                    || !canReleaseAtQuote(order, row, fill, releasedWh, quoteVersion)) {
+                    || computeValue(row, releasedWh, energyWh)
+                            > Math.max(computeQuotedValue(row, energyWh, quoteVersion), -paidAmount)) {
                 return -1;
             }
-            releasedWh += plan.getReleasedWh(schedule, fill);
-            schedule.getPrices().beginTrade(fill, plan.getReleasedWh(schedule, fill), orders.getMaxCost(order));
+            releasedWh += energyWh;
             if (plan.isShortened(schedule, fill)) {
-                schedule.shorten(fill, plan.getKeptSeconds(fill), 0);
+                schedule.shorten(fill, plan.getKeptStart(fill), plan.getKeptSeconds(fill));
             }
-            schedule.update(fill, plan.getKeptWatts(fill), 0);
+            schedule.update(fill, plan.getKeptWatts(fill), schedule.getAmount(fill) - paidAmount);
         }
         return filledWh;
     }
 
-    /** Returns whether the release executes no worse than at the fill's own price or the quote's. */
-    private boolean canReleaseAtQuote(int order, int row, int fill, long releasedWh, long quoteVersion) {
-        long energyWh = plan.getReleasedWh(schedule, fill);
+    private long computeQuotedValue(int row, long energyWh, long quoteVersion) {
         int price = book.quotes.getPrice(quoteVersion, Horizon.toSlot(row));
-        long quotedValue = price == AllowanceState.NO_PRICE
+        return price == AllowanceState.NO_PRICE
                 ? Long.MIN_VALUE
                 : energyWh * Horizon.toDirection(row).getSign() * price;
-        return computeValue(row, releasedWh, energyWh)
-                <= Math.max(
-                        quotedValue, -schedule.getPrices().computePaidAmount(fill, energyWh, orders.getMaxCost(order)));
     }
 
     void readOrWriteFields(Codec codec) {

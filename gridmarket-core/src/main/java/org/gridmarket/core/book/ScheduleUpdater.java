@@ -19,6 +19,8 @@ import org.jspecify.annotations.Nullable;
  * #begin}, any number of {@link #increase} and {@link #reduce}, {@link #commit}, and usually {@link #emit}.
  */
 final class ScheduleUpdater {
+    private static final int NO_EXCLUDED_ENERGY = -1;
+
     private final Book book;
     private final OrderTable orders;
     private final Horizon horizon;
@@ -34,6 +36,9 @@ final class ScheduleUpdater {
     private int oldMinWatts;
     private int oldLevel;
     private boolean oldReleasePending;
+
+    /** The {@linkplain OrderTable#getExcludedWh excluded energy} that the schedule holds, or {@link #NO_EXCLUDED_ENERGY}. */
+    private int excludedWh;
 
     ScheduleUpdater(Book book) {
         this.book = book;
@@ -68,6 +73,23 @@ final class ScheduleUpdater {
                 movePosition(order, slot, watts, false);
                 wakeSiblings(order, slot);
             }
+        }
+        int undeliveredWh = orders.computeUndeliveredExcludedWh(order, schedule);
+        excludedWh = undeliveredWh == 0 ? NO_EXCLUDED_ENERGY : undeliveredWh;
+    }
+
+    /** Must follow a change of the order's window in the open transaction. */
+    void excludeEnergyOutsideWindow(int order) {
+        int outsideWh = orders.sumEnergyOutsideWindowWh(order, schedule);
+        if (outsideWh > 0 || excludedWh > 0) {
+            orders.excludeEnergy(order, outsideWh - Math.max(0, excludedWh));
+            excludedWh = outsideWh;
+        }
+    }
+
+    private void updateExcludedEnergy(int order) {
+        if (excludedWh != NO_EXCLUDED_ENERGY) {
+            excludeEnergyOutsideWindow(order);
         }
     }
 
@@ -139,7 +161,7 @@ final class ScheduleUpdater {
         }
         long amount = IntegerMath.scale(paidAmount, energyWh, paidWh);
         long value = postTrade(order, slot, energyWh, amount, amount, false, 0);
-        recordUniformCost(order, fill, energyWh, amount);
+        recordUniformCost(fill, energyWh, amount);
         updateFill(order, slot, fill, newWatts, FillKind.FILL, amount, amount - value, amount);
     }
 
@@ -170,38 +192,66 @@ final class ScheduleUpdater {
         return (int) reducedWatts;
     }
 
-    /** Releases all of a fill after its first {@code seconds}, and returns whether the headroom and the fills on top allowed that. */
-    boolean shorten(int order, int fill, int seconds) {
-        int watts = schedule.getWatts(fill);
-        if (getReducibleWatts(order, fill, FillKind.RELEASE) < watts || !ReleasePlan.canShorten(schedule, fill)) {
+    /**
+     * Releases all of a fill but {@code watts} in a shorter interval, as one trade. Returns whether the headroom and the fills on top
+     * allowed that.
+     */
+    boolean shorten(int order, int fill, long startSecond, int seconds, int watts) {
+        int oldWatts = schedule.getWatts(fill);
+        if (getReducibleWatts(order, fill, FillKind.RELEASE) < oldWatts || !ReleasePlan.canShorten(schedule, fill)) {
             return false;
         }
-        int slot = horizon.getSlot(schedule.getStart(fill));
-        int energyWh = (int) Units.computeEnergyWh(watts, seconds) - schedule.getEnergyWh(fill);
-        long paidAmount = removePaidEnergy(order, fill, -energyWh);
-        long value = postTrade(order, slot, energyWh, -paidAmount, Long.MAX_VALUE, false, 0);
-        long amount = Math.max(value, -paidAmount);
+        long oldStart = schedule.getStart(fill);
+        long oldEnd = schedule.getEnd(fill);
+        long endSecond = startSecond + seconds;
+        int slot = horizon.getSlot(oldStart);
         int sign = orders.getDirection(order).getSign();
-        event.addChange(
-                FillKind.RELEASE,
-                schedule.getStart(fill) + seconds,
-                schedule.getEnd(fill),
-                -sign * watts,
-                sign * energyWh,
-                amount,
-                amount - value);
-        orders.addFilledWh(order, energyWh);
+        int oldWh = schedule.getEnergyWh(fill);
+        int loweredWh = -computeChangeWh(fill, watts);
+        int loweredAndLeadingWh = oldWh - (int) Units.computeEnergyWh(watts, oldEnd - startSecond);
+        int releasedWh = oldWh - (int) Units.computeEnergyWh(watts, seconds);
+        long paidAmount = schedule.getPrices().removeDearestEnergy(fill, releasedWh);
+        long value = postTrade(order, slot, -releasedWh, -paidAmount, Long.MAX_VALUE, false, 0);
+        Release release = new Release(sign, releasedWh, Math.max(value, -paidAmount), value);
+        addReleasePart(release, oldStart, oldEnd, oldWatts - watts, 0, loweredWh);
+        addReleasePart(release, oldStart, startSecond, watts, loweredWh, loweredAndLeadingWh);
+        addReleasePart(release, endSecond, oldEnd, watts, loweredAndLeadingWh, releasedWh);
+        orders.addFilledWh(order, -releasedWh);
         if (schedule.givesRelief(fill)) {
-            movePosition(order, slot, -watts, true);
+            movePosition(order, slot, -oldWatts, true);
         } else {
-            book.partSlotFlow.addChange(order, slot, schedule.getStart(fill), schedule.getEnd(fill), -watts);
+            book.partSlotFlow.addChange(order, slot, oldStart, oldEnd, -oldWatts);
         }
-        book.partSlotFlow.addChange(order, slot, schedule.getStart(fill), schedule.getStart(fill) + seconds, watts);
+        book.partSlotFlow.addChange(order, slot, startSecond, endSecond, watts);
         int oldPartSlotWatts = getPartSlotWatts(slot);
-        schedule.shorten(fill, seconds, schedule.getAmount(fill) - paidAmount);
+        schedule.shorten(fill, startSecond, seconds);
+        schedule.update(fill, watts, schedule.getAmount(fill) - paidAmount);
+        updateExcludedEnergy(order);
         movePosition(order, slot, getPartSlotWatts(slot) - oldPartSlotWatts, false);
         wakeSiblings(order, slot);
         return true;
+    }
+
+    /** One trade that an event shows as several changes, among which its amount and value are divided by energy. */
+    private record Release(int sign, int energyWh, long amount, long value) {
+        long prorate(long total, int fromWh, int toWh) {
+            return fromWh == toWh
+                    ? 0
+                    : IntegerMath.scale(total, toWh, energyWh) - IntegerMath.scale(total, fromWh, energyWh);
+        }
+    }
+
+    private void addReleasePart(Release release, long startSecond, long endSecond, int watts, int fromWh, int toWh) {
+        if (startSecond < endSecond && watts > 0) {
+            event.addChange(
+                    FillKind.RELEASE,
+                    startSecond,
+                    endSecond,
+                    -release.sign * watts,
+                    -release.sign * (toWh - fromWh),
+                    release.prorate(release.amount, fromWh, toWh),
+                    release.prorate(release.amount - release.value, fromWh, toWh));
+        }
     }
 
     /**
@@ -240,7 +290,10 @@ final class ScheduleUpdater {
         long partSlotWatts = kind == FillKind.CURTAILMENT
                 ? book.partSlotLimits.getUnwindWatts(row)
                 : book.partSlotLimits.getCapacityWatts(row) - book.positions.getWatts(row);
-        return Math.max(0, Math.min(limit - book.positions.getWatts(row), partSlotWatts));
+        long watts = Math.max(0, Math.min(limit - book.positions.getWatts(row), partSlotWatts));
+        return kind == FillKind.CURTAILMENT || book.positions.getWatts(row) + schedule.getWatts(fill) <= 0 || book.hasForcedRelease(order)
+                ? watts
+                : Math.min(watts, book.availability.getReleasableWatts(row));
     }
 
     /** Returns whether a sibling or an opposite order of the same home may be queued. It reads none of them. */
@@ -263,7 +316,7 @@ final class ScheduleUpdater {
         int energyWh = computeChangeWh(fill, newWatts);
         long minAmount = kind == FillKind.FILL
                 ? (long) book.scratch.homeBookings.getCostFloor(slot) * energyWh
-                : -removePaidEnergy(order, fill, -energyWh);
+                : -removePaidEnergy(fill, -energyWh, kind);
         if (kind == FillKind.FILL && !crossed) {
             recordMarginalCosts(order, slot, fill, energyWh);
         }
@@ -271,22 +324,24 @@ final class ScheduleUpdater {
         long value = postTrade(order, slot, energyWh, minAmount, maxAmount, crossed, surplusWh);
         long amount = IntegerMath.clamp(value, minAmount, maxAmount);
         if (kind == FillKind.FILL && crossed) {
-            recordUniformCost(order, fill, energyWh, amount);
+            recordUniformCost(fill, energyWh, amount);
         }
         updateFill(
                 order, slot, fill, newWatts, kind, amount, amount - value, kind == FillKind.FILL ? amount : minAmount);
     }
 
     /** Takes {@code energyWh} out of the fill's prices, and returns what the device paid for it. */
-    private long removePaidEnergy(int order, int fill, int energyWh) {
-        long amount = schedule.getPrices().computePaidAmount(fill, energyWh, orders.getMaxCost(order));
-        schedule.getPrices().beginTrade(fill, energyWh, orders.getMaxCost(order));
-        return amount;
+    private long removePaidEnergy(int fill, int energyWh, FillKind kind) {
+        if (kind == FillKind.RELEASE) {
+            return schedule.getPrices().removeDearestEnergy(fill, energyWh);
+        }
+        schedule.getPrices().beginTrade(fill, 0);
+        return schedule.prorateAmount(fill, energyWh);
     }
 
     /** Records the costs at which {@code energyWh} is about to trade. A new fill at one cost needs no parts. */
     private void recordMarginalCosts(int order, int slot, int fill, int energyWh) {
-        schedule.getPrices().beginTrade(fill, 0, orders.getMaxCost(order));
+        schedule.getPrices().beginTrade(fill, 0);
         int row = Horizon.toRow(slot, orders.getDirection(order));
         for (long startWh = 0; startWh < energyWh; ) {
             int cost = Math.max(book.maker.computeCost(row, startWh), book.scratch.homeBookings.getCostFloor(slot));
@@ -299,8 +354,8 @@ final class ScheduleUpdater {
         }
     }
 
-    private void recordUniformCost(int order, int fill, int energyWh, long amount) {
-        schedule.getPrices().beginTrade(fill, 0, orders.getMaxCost(order));
+    private void recordUniformCost(int fill, int energyWh, long amount) {
+        schedule.getPrices().beginTrade(fill, 0);
         schedule.getPrices().addEnergy(fill, (int) (amount / Math.max(1, energyWh)), energyWh);
     }
 
@@ -347,7 +402,7 @@ final class ScheduleUpdater {
         }
         book.ledger.postReleaseMargin(slot, amount - value);
         book.emitPosting(slot, oldAccounts, importWh, true);
-        recordUniformCost(order, fill, energyWh, amount);
+        recordUniformCost(fill, energyWh, amount);
         updateFill(order, slot, fill, newWatts, FillKind.FILL, amount, amount - value, amount);
         orders.extendUnsettledUntil(order, horizon.getEndSecond(slot));
     }
@@ -421,6 +476,7 @@ final class ScheduleUpdater {
             book.partSlotFlow.addChange(order, slot, schedule.getStart(fill), schedule.getEnd(fill), watts);
         }
         schedule.update(fill, newWatts, schedule.getAmount(fill) + paidAmount);
+        updateExcludedEnergy(order);
         movePosition(order, slot, givesRelief ? watts : getPartSlotWatts(slot) - oldPartSlotWatts, givesRelief);
         if (watts < 0) {
             wakeSiblings(order, slot);
@@ -539,7 +595,7 @@ final class ScheduleUpdater {
         event.setOrder(
                 command == null ? orders.getId(order) : command.orderId(),
                 type == EventType.EXPIRED ? OrderStatus.EXPIRED : book.getStatus(order),
-                orders.getFilledWh(order),
+                orders.getTotalFilledWh(order),
                 orders.isQueued(order) && type != EventType.EXPIRED ? orders.getUnfilledWh(order) : 0,
                 pending ? Math.max(1, plan.sumReleasedWh(schedule)) : 0);
         event.emit(book, orders.getDevice(order), type, command);

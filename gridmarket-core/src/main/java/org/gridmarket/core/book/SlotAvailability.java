@@ -11,6 +11,7 @@ import org.gridmarket.core.allowance.Capacity;
 import org.gridmarket.core.allowance.Row;
 import org.gridmarket.core.network.Direction;
 import org.gridmarket.core.order.OrderTable;
+import org.gridmarket.core.order.ServiceLevel;
 import org.gridmarket.core.policy.AllocationPolicy;
 import org.gridmarket.core.pricing.MarketMaker;
 import org.gridmarket.core.pricing.QuoteHistory;
@@ -271,6 +272,20 @@ final class SlotAvailability {
     /** Returns the headroom of {@code row} without holdback. */
     long getFreeWatts(int row) {
         return Math.max(0, allowanceState.getTradingLimit(row) - positions.getFloor(row));
+    }
+
+    /**
+     * Returns the power by which releases may raise {@code row} under the holdback of the feeder's own limit, for the lowest level that
+     * holds fills there. Otherwise a cancelled sale would leave its buyers more than they could book.
+     */
+    long getReleasableWatts(int row) {
+        int level = ServiceLevel.BRONZE.ordinal();
+        while (level >= 0 && positions.getSoldWatts(row, level) == 0) {
+            level--;
+        }
+        long limit = allowanceState.getOwnLimit(row);
+        long openWatts = level < 0 ? limit : policy.applyHoldback(limit, Horizon.toSlot(row), level);
+        return openWatts == limit ? Integer.MAX_VALUE : Math.max(0, openWatts - positions.getWatts(row));
     }
 
     /** Returns the first slot from {@code slot} on with almost no headroom in either direction, or -1. */

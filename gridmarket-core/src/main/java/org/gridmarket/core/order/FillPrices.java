@@ -1,11 +1,10 @@
 package org.gridmarket.core.order;
 
 import it.unimi.dsi.fastutil.ints.IntArrays;
-import org.gridmarket.core.IntegerMath;
 
 /**
- * Divides each fill of a {@link Schedule} that traded at several costs into <i>parts</i> of one cost, so that a new limit price
- * releases only the parts beyond it. A fill without parts has its mean cost. Any other loss of energy shrinks all parts in proportion.
+ * Divides each fill of a {@link Schedule} that traded at several costs into <i>parts</i> of one cost, so that a release takes the
+ * dearest first. A fill without parts has its mean cost. Delivery and curtailment shrink all parts in proportion.
  */
 public final class FillPrices {
     /** No two fills of a schedule end together. */
@@ -53,16 +52,39 @@ public final class FillPrices {
         return part < start ? 0 : scalePart(part, end, energyWh);
     }
 
-    /** Returns what the device paid for the next {@code energyWh} that the fill loses, which is first that above {@code maxCost}. */
-    public long computePaidAmount(int fill, long energyWh, int maxCost) {
-        long acceptableWh = computeAcceptableWh(fill, maxCost);
-        long totalWh = schedule.getEnergyWh(fill);
-        if (acceptableWh == totalWh || acceptableWh == 0 || energyWh == 0) {
-            return schedule.prorateAmount(fill, energyWh);
+    /**
+     * Removes the dearest {@code energyWh} from the fill's parts, and returns what the device paid for them. The fill's {@link
+     * Schedule#update} must follow.
+     */
+    public long removeDearestEnergy(int fill, long energyWh) {
+        long keptWh = schedule.getEnergyWh(fill) - energyWh;
+        long amount = schedule.prorateAmount(fill, energyWh);
+        if (keptWh > 0 && energyWh > 0 && findStart(fill) < cellCount) {
+            // Parts are rounded, so their sum can differ from the fill's amount.
+            long maxAmount = energyWh * getMarginalCost(fill, schedule.getEnergyWh(fill));
+            amount = Math.max(amount, Math.min(maxAmount, schedule.getAmount(fill) - sumCheapestAmount(fill, keptWh)));
         }
-        long keptWh = totalWh - energyWh;
-        long cheapestWh = Math.max(keptWh, acceptableWh);
-        return schedule.getAmount(fill) - IntegerMath.scale(sumCheapestAmount(fill, cheapestWh), keptWh, cheapestWh);
+        beginTrade(fill, energyWh);
+        return amount;
+    }
+
+    /** Returns the highest cost among the fill's cheapest {@code energyWh}. */
+    public long getMarginalCost(int fill, long energyWh) {
+        int start = findStart(fill);
+        if (start == cellCount) {
+            return schedule.getAmount(fill) / Math.max(1, schedule.getEnergyWh(fill));
+        }
+        int end = findEnd(start);
+        int part = start;
+        while (part + STRIDE < end && scalePart(part, end, schedule.getEnergyWh(fill)) < energyWh) {
+            part += STRIDE;
+        }
+        return cells[part + COST];
+    }
+
+    /** Returns the fill's energy that cost less than the {@linkplain #getMarginalCost marginal cost} of {@code energyWh}. */
+    public long computeCheaperWh(int fill, long energyWh) {
+        return findStart(fill) == cellCount ? 0 : computeAcceptableWh(fill, (int) getMarginalCost(fill, energyWh) - 1);
     }
 
     private long sumCheapestAmount(int fill, long energyWh) {
@@ -122,19 +144,15 @@ public final class FillPrices {
         }
     }
 
-    /**
-     * Must precede each trade of the fill. It removes the delivered energy, and the part of {@code releasedWh} that {@link
-     * #computePaidAmount} takes from above {@code maxCost}.
-     */
-    public void beginTrade(int fill, long releasedWh, int maxCost) {
+    /** Must precede each trade of the fill. It removes the delivered energy, and the dearest {@code releasedWh}. */
+    public void beginTrade(int fill, long releasedWh) {
         int start = findStart(fill);
         int end = findEnd(start);
         if (start == end) {
             return;
         }
         long totalWh = schedule.getEnergyWh(fill);
-        long acceptableWh = computeAcceptableWh(fill, maxCost);
-        long keptWh = acceptableWh == 0 ? totalWh : Math.max(totalWh - releasedWh, acceptableWh);
+        long keptWh = totalWh - releasedWh;
         int newEnd = start;
         long summedWh = 0;
         for (int part = start; part < end; part += STRIDE) {

@@ -49,7 +49,8 @@ public final class OrderTable {
     /** The first column that format versions 2 to 4 lack. */
     private static final int WAIT = MIN_WATTS + 1;
 
-    private static final int COLUMN_COUNT = WAIT + WaitColumns.COLUMN_COUNT;
+    private static final int EXCLUDED_WH = WAIT + WaitColumns.COLUMN_COUNT;
+    private static final int COLUMN_COUNT = EXCLUDED_WH + 1;
 
     /** The unit of an arrival stamp, with which 32 bits cover over a year. */
     private static final int ARRIVAL_STAMP_MILLIS = 10;
@@ -396,6 +397,7 @@ public final class OrderTable {
         return orders.get(order, ENERGY_WH);
     }
 
+    /** Returns the energy of the order's fills, delivered or not, without the {@linkplain #getExcludedWh excluded energy}. */
     public int getFilledWh(int order) {
         return orders.get(order, FILLED_WH);
     }
@@ -409,6 +411,34 @@ public final class OrderTable {
         if (getDeniedWh(order) > getUnfilledWh(order) && hasSiblings(order)) {
             setDeniedWh(order, getDeniedWh(order));
         }
+    }
+
+    /**
+     * Returns the energy that an amendment has left outside the window, because others rely on it. It does not count towards the
+     * order's energy, even once it is delivered.
+     */
+    public int getExcludedWh(int order) {
+        return orders.get(order, EXCLUDED_WH);
+    }
+
+    /** Returns the undelivered part of that energy. {@code schedule} must hold the order's undelivered fills. */
+    public int computeUndeliveredExcludedWh(int order, Schedule schedule) {
+        return getExcludedWh(order) == 0 ? 0 : Math.min(getExcludedWh(order), sumEnergyOutsideWindowWh(order, schedule));
+    }
+
+    public int sumEnergyOutsideWindowWh(int order, Schedule schedule) {
+        return schedule.sumEnergyOutsideWh(getEarliestStart(order), getDeadline(order));
+    }
+
+    /** Moves {@code energyWh} from the filled to the excluded energy. */
+    public void excludeEnergy(int order, int energyWh) {
+        orders.add(order, FILLED_WH, -energyWh);
+        orders.add(order, EXCLUDED_WH, energyWh);
+    }
+
+    /** Returns the energy of all the order's fills, as its events report it. */
+    public long getTotalFilledWh(int order) {
+        return (long) getFilledWh(order) + getExcludedWh(order);
     }
 
     public long getEarliestStart(int order) {

@@ -164,11 +164,29 @@ public final class Schedule {
         }
     }
 
-    /** Cuts a fill to its first {@code seconds}, so that it gives no relief. No other fill may lie on top of it. */
-    public void shorten(int fill, int seconds, long amount) {
-        prices.moveEnd(fill, getStart(fill) + seconds);
+    /** Cuts a fill to a part of its interval, so that it gives no relief. No other fill may lie on top of it. */
+    public void shorten(int fill, long startSecond, int seconds) {
+        prices.moveEnd(fill, startSecond + seconds);
+        cells[fill * STRIDE + START_SECOND] = (int) startSecond;
         cells[fill * STRIDE + WATTS] = getWatts(fill);
-        setAmountAndDuration(fill, amount, seconds);
+        setAmountAndDuration(fill, getAmount(fill), seconds);
+    }
+
+    /** Returns the seconds of the fill that lie in {@code [startSecond, endSecond)}. */
+    public int countSecondsInside(int fill, long startSecond, long endSecond) {
+        return (int) Math.max(0, Math.min(getEnd(fill), endSecond) - Math.max(getStart(fill), startSecond));
+    }
+
+    /** Returns the energy of all fills that lies outside {@code [startSecond, endSecond)}. */
+    public int sumEnergyOutsideWh(long startSecond, long endSecond) {
+        long energyWh = 0;
+        for (int fill = 0; fill < size; fill++) {
+            int seconds = countSecondsInside(fill, startSecond, endSecond);
+            if (seconds < getSeconds(fill)) {
+                energyWh += getEnergyWh(fill) - Units.computeEnergyWh(getWatts(fill), seconds);
+            }
+        }
+        return (int) energyWh;
     }
 
     /** Drops what lies before {@code second}: it is delivered and can no longer change. */

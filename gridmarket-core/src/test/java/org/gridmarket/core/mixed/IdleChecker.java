@@ -137,7 +137,7 @@ final class IdleChecker {
                         order.cancelled ? order.summarizePower(slot, nowMillis).getMax() : 0;
                 if (watts > 0) {
                     boolean fits =
-                            flows.fitsPath(order.feeder, watts, expectsNetting, node -> computeDeadbandWatts(slot));
+                            flows.fitsPath(order.feeder, watts, expectsNetting, node -> computeDeadbandWatts(slot) + (node.equals(order.feeder) ? computeHoldbackWatts(node, slot, direction) : 0));
                     results.add(new Result(Check.PENDING_RELEASE, !fits, description));
                 }
                 continue;
@@ -160,6 +160,26 @@ final class IdleChecker {
                 }
             }
         }
+    }
+
+    /** Returns the holdback of the feeder's capacity for the lowest level that has fills in {@code direction}. */
+    private long computeHoldbackWatts(NodeLedger feeder, int slot, Direction direction) {
+        if (!isBeforeGate(slot) || !features.contains(Feature.HOLDBACK)) {
+            return 0;
+        }
+        int levelCount = ledger.ordersById.values().stream()
+                .filter(order -> order.feeder.equals(feeder)
+                        && order.getDirection() == direction
+                        && order.summarizePower(slot, nowMillis).getMax() > 0)
+                .mapToInt(order -> ServiceLevel.ALL.indexOf(order.terms.serviceLevel()) + 1)
+                .reduce(0, Math::max);
+        long leadMillis = toSlotMillis(slot) - Slots.GATE_MILLIS - nowMillis + REVIEW_LAG_MILLIS;
+        return Math.max(0, feeder.computeLowestCapacityWatts(slot, direction))
+                * MixedWorkload.HOLDBACK_PERCENT
+                * levelCount
+                * Math.min(leadMillis, HOLDBACK_RAMP_MILLIS)
+                / HOLDBACK_RAMP_MILLIS
+                / 100;
     }
 
     /** Returns whether {@code order} may wait for headroom in {@code direction}, for a fill or a release. */

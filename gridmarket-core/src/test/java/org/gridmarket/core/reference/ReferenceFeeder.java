@@ -6,13 +6,14 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.stream.LongStream;
 import org.gridmarket.core.fixture.TestOrder;
 import org.gridmarket.core.order.OrderTerms;
+import org.gridmarket.core.order.ServiceLevel;
 import org.gridmarket.core.order.Side;
 import org.gridmarket.core.view.DeviceDetail;
 
@@ -23,6 +24,7 @@ final class ReferenceFeeder {
     private final List<Fill> fills = new ArrayList<>();
     private final Map<String, Long> paymentsByDeviceId = new HashMap<>();
     private final Map<String, Long> queuedWhByDeviceId = new HashMap<>();
+    private final Map<String, ServiceLevel> levelsByDeviceId = new HashMap<>();
     private final long nowSecond;
 
     private static final class Fill {
@@ -61,18 +63,18 @@ final class ReferenceFeeder {
     /** Places or amends the device's order; zero energy cancels it. Returns false if a release has to wait. */
     boolean applyOrder(String deviceId, TestOrder order) {
         boolean released = true;
-        Map<Fill, Long> keptWatts = planKeptWatts(deviceId, order);
+        levelsByDeviceId.put(deviceId, order.level());
+        Map<Fill, Fill> keptParts = planKeptParts(deviceId, order);
         List<Fill> latestFirst = listFills(deviceId);
         Collections.reverse(latestFirst);
         for (Fill fill : latestFirst) {
-            releaseFill(fill, keptWatts.get(fill), countAcceptableWh(fill, order));
-            released &= fill.watts == keptWatts.get(fill);
+            released &= releaseFill(fill, keptParts.get(fill));
         }
         fills.removeIf(fill -> fill.watts == 0);
         ReferenceSlot previousSlot = null;
         long waitingWh = 0;
         for (Fill fill : listCheapestFirst(deviceId, order)) {
-            if (order.energyWh() - sumFilledWh(deviceId) <= waitingWh) {
+            if (order.energyWh() - sumCountedWh(deviceId, order) <= waitingWh) {
                 break;
             }
             waitingWh = fill.slot == previousSlot ? waitingWh : computeWaitingWh(fill, order);
@@ -86,7 +88,7 @@ final class ReferenceFeeder {
 
     /** Counts the order's unfilled energy as queued. All queued orders must have one side. */
     void queueOrder(String deviceId, TestOrder order) {
-        queuedWhByDeviceId.put(deviceId, Math.max(0, order.energyWh() - sumFilledWh(deviceId)));
+        queuedWhByDeviceId.put(deviceId, Math.max(0, order.energyWh() - sumCountedWh(deviceId, order)));
     }
 
     /** Returns the energy that waits for cheaper held-back headroom instead of {@code next}, while dearer slots could take the queue. */
@@ -128,53 +130,70 @@ final class ReferenceFeeder {
     }
 
     /** Keeps what fits the window and the power, then drops the most expensive energy until the rest fits the order's. */
-    private Map<Fill, Long> planKeptWatts(String deviceId, TestOrder order) {
-        Map<Fill, Long> keptWatts = new HashMap<>();
-        List<Fill> fillsByDescendingCost = listFills(deviceId);
-        fillsByDescendingCost.forEach(fill -> keptWatts.put(
-                fill, order.energyWh() > 0 && isInWindow(fill, order) ? computeAcceptableWatts(fill, order) : 0));
-        fillsByDescendingCost.sort(Comparator.comparingLong(fill -> fill.amount / Math.max(1, fill.getEnergyWh())));
-        Collections.reverse(fillsByDescendingCost);
-        for (Fill fill : fillsByDescendingCost) {
-            long excessWh = fillsByDescendingCost.stream()
-                            .mapToLong(kept -> kept.toEnergyWh(keptWatts.get(kept)))
-                            .sum()
-                    - order.energyWh();
-            if (excessWh > 0) {
-                keptWatts.put(fill, fill.toWatts(Math.max(0, fill.toEnergyWh(keptWatts.get(fill)) - excessWh)));
-            }
+    private Map<Fill, Fill> planKeptParts(String deviceId, TestOrder order) {
+        Map<Fill, Fill> keptParts = new LinkedHashMap<>();
+        for (Fill fill : listFills(deviceId)) {
+            Fill kept = clipToWindow(fill, order);
+            kept.watts = order.energyWh() == 0 ? 0 : Math.min(fill.watts, order.watts());
+            kept.watts = isInWindow(fill, order) || kept.getEnergyWh() > 0 ? kept.watts : 0;
+            long acceptableWh = countAcceptableWh(fill, order);
+            kept.watts = acceptableWh < kept.getEnergyWh() ? kept.toWatts(acceptableWh) : kept.watts;
+            keptParts.put(fill, kept);
         }
-        return keptWatts;
+        long excessWh = keptParts.values().stream().mapToLong(Fill::getEnergyWh).sum() - order.energyWh();
+        keptParts.keySet().forEach(fill -> Collections.sort(fill.costs));
+        for (; excessWh > 0; excessWh--) {
+            Fill dearest = null;
+            long highestCost = Long.MIN_VALUE;
+            for (Map.Entry<Fill, Fill> entry : keptParts.entrySet()) {
+                int keptWh = (int) entry.getValue().getEnergyWh();
+                if (keptWh > 0 && entry.getKey().costs.get(keptWh - 1) >= highestCost) {
+                    highestCost = entry.getKey().costs.get(keptWh - 1);
+                    dearest = entry.getValue();
+                }
+            }
+            dearest.watts = dearest.toWatts(dearest.getEnergyWh() - 1);
+        }
+        return keptParts;
     }
 
-    /** A release is a reverse trade. The device gets the worse of its value now and what was paid for it. */
-    private void releaseFill(Fill fill, long keptWatts, long acceptableWh) {
+    private static Fill clipToWindow(Fill fill, TestOrder order) {
+        Fill clipped = new Fill();
+        clipped.startSecond = Math.max(fill.startSecond, order.startMillis() / 1000);
+        clipped.endSecond = Math.max(clipped.startSecond, Math.min(fill.endSecond, order.endMillis() / 1000));
+        clipped.watts = fill.watts;
+        return clipped;
+    }
+
+    /**
+     * A release is a reverse trade of the dearest Wh. The device gets the worse of its value now and what was paid for it. Returns
+     * whether the headroom allowed all of it.
+     */
+    private boolean releaseFill(Fill fill, Fill kept) {
         Side reverseSide = fill.side == Side.BUY ? Side.SELL : Side.BUY;
+        long openWatts = fills.stream()
+                .filter(other -> other.slot == fill.slot && other.side == reverseSide && other.watts > 0)
+                .mapToLong(other -> fill.slot.computeOpenWatts(reverseSide, levelsByDeviceId.get(other.deviceId)))
+                .reduce(fill.slot.getLimitWatts(reverseSide), Math::min);
         long headroomWatts = givesRelief(fill)
-                ? fill.slot.getLimitWatts(reverseSide) - sumUsedWatts(fill.slot, reverseSide)
+                ? Math.max(0, openWatts - sumUsedWatts(fill.slot, reverseSide))
                 : fill.watts;
         long oldWh = fill.getEnergyWh();
-        fill.watts = Math.max(keptWatts, fill.watts - headroomWatts);
+        if (kept.watts > 0 && headroomWatts >= fill.watts) {
+            fill.startSecond = kept.startSecond;
+            fill.endSecond = kept.endSecond;
+        }
+        fill.watts = Math.max(kept.watts, fill.watts - headroomWatts);
         long value = 0;
+        long paid = 0;
         for (long energyWh = fill.getEnergyWh(); energyWh < oldWh; energyWh++) {
             value += fill.slot.tradeOneWh(reverseSide);
+            paid += fill.costs.remove(fill.costs.size() - 1);
         }
-        long paid = oldWh == 0 ? 0 : Math.floorDiv(fill.amount * (oldWh - fill.getEnergyWh()), oldWh);
-        // The Wh beyond the limit price go first, and then a proportional sample of the others.
-        boolean partlyAcceptable = acceptableWh > 0 && acceptableWh < oldWh;
-        long newWh = fill.getEnergyWh();
-        List<Long> cheapest = fill.costs.stream()
-                .sorted()
-                .limit(partlyAcceptable ? Math.max(newWh, acceptableWh) : oldWh)
-                .toList();
-        if (partlyAcceptable && newWh < oldWh) {
-            paid = fill.amount - Math.floorDiv(cheapest.stream().reduce(0L, Long::sum) * newWh, cheapest.size());
-        }
-        fill.costs = LongStream.rangeClosed(1, newWh)
-                .mapToObj(count -> cheapest.get((int) ((count * cheapest.size() - 1) / newWh)))
-                .collect(Collectors.toCollection(ArrayList::new));
         fill.amount -= paid;
         paymentsByDeviceId.merge(fill.deviceId, Math.max(value, -paid), Long::sum);
+        return fill.watts == kept.watts
+                && (kept.watts == 0 || (fill.startSecond == kept.startSecond && fill.endSecond == kept.endSecond));
     }
 
     /** Returns the order's fills, and empty fills for the gaps between them, in the slots that have an offer. */
@@ -230,7 +249,7 @@ final class ReferenceFeeder {
         long maxWatts = Math.min(order.watts() - pendingWatts, heldWatts + computeHeadroomWatts(fill.slot, order));
         long maxWh = Math.min(
                 fill.toEnergyWh(maxWatts),
-                fill.getEnergyWh() + order.energyWh() - waitingWh - sumFilledWh(fill.deviceId));
+                fill.getEnergyWh() + order.energyWh() - waitingWh - sumCountedWh(fill.deviceId, order));
         long maxCost = getMaxCost(order);
         while (fill.getEnergyWh() < maxWh && fill.slot.computeNextCost(order.side()) <= maxCost) {
             long cost = fill.slot.tradeOneWh(order.side());
@@ -265,12 +284,6 @@ final class ReferenceFeeder {
         return fill.costs.stream().filter(cost -> getMaxCost(order) >= cost).count();
     }
 
-    private static long computeAcceptableWatts(Fill fill, TestOrder order) {
-        long watts = Math.min(fill.watts, order.watts());
-        long acceptableWh = countAcceptableWh(fill, order);
-        return acceptableWh < fill.toEnergyWh(watts) ? fill.toWatts(acceptableWh) : watts;
-    }
-
     private static long getMaxCost(TestOrder order) {
         return order.limitPrice() == OrderTerms.NO_LIMIT_PRICE
                 ? Long.MAX_VALUE
@@ -286,6 +299,12 @@ final class ReferenceFeeder {
                 .filter(fill -> fill.deviceId.equals(deviceId))
                 .sorted(Comparator.comparingLong(fill -> fill.startSecond))
                 .collect(Collectors.toCollection(ArrayList::new));
+    }
+
+    private long sumCountedWh(String deviceId, TestOrder order) {
+        return listFills(deviceId).stream()
+                .mapToLong(fill -> clipToWindow(fill, order).getEnergyWh())
+                .sum();
     }
 
     long sumFilledWh(String deviceId) {

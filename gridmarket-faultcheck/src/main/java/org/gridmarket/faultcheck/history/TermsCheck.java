@@ -7,6 +7,8 @@ import com.google.common.collect.Table;
 import com.google.common.collect.TreeRangeMap;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.gridmarket.core.Units;
 import org.gridmarket.core.audit.EventAudit;
 import org.gridmarket.core.order.Command;
 import org.gridmarket.core.order.EventType;
@@ -23,6 +25,18 @@ final class TermsCheck implements Consumer<Observation> {
                     Map.copyOf(wattsByMillis.subRangeMap(period).asMapOfRanges());
             wattsByMillis.put(period, watts);
             oldPowers.forEach((part, oldWatts) -> wattsByMillis.put(part, oldWatts + watts));
+        }
+
+        /** Returns the energy outside the window, which a pending release can leave. Each fill is rounded up. */
+        long sumOutsideWh() {
+            return Stream.of(Range.lessThan(terms.earliestStartMillis()), Range.atLeast(terms.deadlineMillis()))
+                    .flatMap(period -> wattsByMillis.subRangeMap(period).asMapOfRanges().entrySet().stream())
+                    .filter(step -> step.getValue() > 0)
+                    .mapToLong(step -> 1
+                            + Units.computeEnergyWh(
+                                    step.getValue(),
+                                    (step.getKey().upperEndpoint() - step.getKey().lowerEndpoint()) / 1000))
+                    .sum();
         }
     }
 
@@ -86,7 +100,7 @@ final class TermsCheck implements Consumer<Observation> {
                                 .encloses(period)
                         && Range.closed(terms.minPowerWatts(), terms.maxPowerWatts())
                                 .containsAll(powers.asMapOfRanges().values())
-                        && event.getFilledWh() <= terms.energyWh()
+                        && event.getFilledWh() - order.sumOutsideWh() <= terms.energyWh()
                         && (!terms.hasLimitPrice() || amount <= energyWh * terms.limitPrice()),
                 () -> EventAudit.describeEvent(event) + " fills " + energyWh + " Wh for " + amount + ", and leaves "
                         + event.getFilledWh() + " Wh and the powers " + powers + ", outside " + terms);

@@ -79,7 +79,7 @@ record EndedOrderJson(
 
     private static @Nullable BigDecimal computeLostKwh(DeviceEvent event, @Nullable OrderTerms terms) {
         if (event.getType() == EventType.EXPIRED) {
-            return terms == null ? null : Units.toKilo(terms.energyWh() - event.getFilledWh());
+            return terms == null ? null : Units.toKilo(Math.max(0, terms.energyWh() - event.getFilledWh()));
         }
         return Units.toKilo(Math.abs(IntStream.range(0, event.getChangeCount())
                 .mapToLong(event::getChangeEnergyWh)

@@ -951,7 +951,7 @@ components:
         reason: {$ref: "#/components/schemas/RefusalReason"}
         cause: {$ref: "#/components/schemas/Cause"}
         bindingMarketId: {type: string, description: "With a cause, the market that lacked the headroom, if any did."}
-        filledKwh: {type: number}
+        filledKwh: {type: number, description: "Includes a pending release, so it can exceed the order's energy."}
         queuedKwh: {type: number}
         pendingReleaseKwh: {type: number, description: "Stays firm for now, because others rely on it."}
         quoteVersion: {type: integer, format: int64}

@@ -84,6 +84,11 @@ final class OrderAudit {
         long filledWh;
         boolean isQueued;
 
+        /** The pending release of the latest event, and what has been delivered of earlier ones. */
+        long pendingReleaseWh;
+
+        long deliveredReleaseWh;
+
         /** The hull of the windows with which the order was queued when a command changed it. The deadline is 0 if there is none. */
         long withdrawnStartMillis = Long.MAX_VALUE;
 
@@ -142,6 +147,8 @@ final class OrderAudit {
         } else if (command != null) {
             order.energyWh = 0;
         }
+        order.deliveredReleaseWh += computeDeliveredReleaseWh(event, order);
+        order.pendingReleaseWh = event.getPendingReleaseWh();
         checkEnergy(event, order, applyChanges(event, order));
         checkPower(event, order, device);
         if (order.energyWh == 0
@@ -164,6 +171,15 @@ final class OrderAudit {
                 Total.FIRM_WH.addTo(totals, Math.min(order.filledWh, order.energyWh));
             }
         }
+    }
+
+    /** Returns the fall of the pending release that the event's changes do not explain. */
+    private static long computeDeliveredReleaseWh(DeviceEvent event, Order order) {
+        long energyWh = order.pendingReleaseWh - event.getPendingReleaseWh();
+        for (int index = 0; energyWh > 0 && index < event.getChangeCount(); index++) {
+            energyWh += Math.min(0, (long) order.sign * event.getChangeEnergyWh(index));
+        }
+        return Math.max(0, energyWh);
     }
 
     /** Returns whether any change is a fill. */
@@ -210,7 +226,7 @@ final class OrderAudit {
                 && !order.schedule.isWithin(0, 0, event.getTimeMillis() + NOTICE_MILLIS)) {
             report(Check.SCHEDULE, event, "keeps cancelled power without reporting a pending release");
         }
-        if (hasFill && (order.energyWh == 0 || order.filledWh > order.energyWh + event.getPendingReleaseWh())) {
+        if (hasFill && (order.energyWh == 0 || order.filledWh > order.energyWh + order.pendingReleaseWh + order.deliveredReleaseWh)) {
             report(Check.SCHEDULE, event, "overfills: " + order.filledWh + " Wh of " + order.energyWh + " Wh");
         }
     }

@@ -1,0 +1,20 @@
+# An amendment or a cancel bypassed rationing
+
+**Found by** an independent test of the market rules.
+
+- A vehicle ordered 12 kWh and amended to 6. It kept the advance share of 12, and got 6 kWh against its neighbours' 2.4 to 3.6.
+- A home sold 4.5 kW, bought 10 kW at bronze and cancelled the sale. It held all of a 10 kW feeder ten hours ahead, and gold got nothing.
+
+**Cause.** Only a fill checked the advance share and the holdback.
+
+**Fix.** An amendment releases what the order holds in short slots above its new advance limit, but no more than the amendment has lowered that limit. A limit that has fallen for other reasons
+thus takes no firm energy. The rule also covers a lower service level.
+
+A release raises the opposite flow only up to the holdback of the feeder's own limit, for the lowest level that has fills there. The holdback of the allowance was rejected on paper: a cancel on an
+idle network would wait for a grant that no demand requests. A forced release is exempt.
+
+**Test.** `RevisedOrderRationingTest`.
+
+**Cost.** On a feeder that is booked beyond the holdback, a cancel can stay pending until the holdback opens, at the latest at the gate.
+
+**Open.** A cancel can still pass the holdback of an ancestor's limit.
