@@ -270,7 +270,7 @@ final class ReliefTrader implements ReliefExecutor {
             selling = request.step().isSellerStep();
             listsCandidates = request.exact() && request.step().isReserving();
             lots =
-                    ReliefLot.mapWatts(request.lots(), lot -> Math.min(lot.watts(), computeHeadroomWatts(getRow(lot))))
+                    ReliefLot.mapWatts(request.lots(), this::limitByHeadroom)
                             .stream()
                             .map(lot -> selling ? lot.withSaleSecond(getSaleSecond(lot)) : lot)
                             .sorted(Comparator.comparingInt(lot -> selling ? 0 : lot.cost()))
@@ -280,6 +280,12 @@ final class ReliefTrader implements ReliefExecutor {
             remainingLimits = lots.stream()
                     .map(lot -> !selling && request.step().isReserving() ? lot.bidLimits() : BidLimits.NONE)
                     .toArray(BidLimits[]::new);
+        }
+
+        /** Other homes may have taken the headroom of a committed sale. A part of that could be below a buyer's minimum power. */
+        private long limitByHeadroom(ReliefLot lot) {
+            long watts = Math.min(lot.watts(), computeHeadroomWatts(getRow(lot)));
+            return request.step() == ReliefStep.SELL && watts < lot.watts() ? 0 : watts;
         }
 
         private long getSaleSecond(ReliefLot lot) {
