@@ -235,7 +235,7 @@ final class Book {
     void reviewMinimumPowers() {
         maxMinimumWatts = 0;
         for (int order = 0; order < orders.getRowCount(); order++) {
-            if (orders.isLive(order) && orders.getFilledWh(order) > 0) {
+            if (orders.isLive(order) && orders.getTotalFilledWh(order) > 0) {
                 maxMinimumWatts = Math.max(maxMinimumWatts, orders.getMinWatts(order));
             }
         }

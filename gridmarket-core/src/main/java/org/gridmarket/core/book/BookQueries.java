@@ -76,7 +76,11 @@ public final class BookQueries {
                     schedule.getAmount(fill)));
         }
         return new DeviceDetail.Order(
-                orders.getId(order), orders.getTerms(order), book.getStatus(order), orders.getTotalFilledWh(order), fills);
+                orders.getId(order),
+                orders.getTerms(order),
+                book.getStatus(order),
+                orders.getTotalFilledWh(order),
+                fills);
     }
 
     public @Nullable Explanation findExplanation(int device, String orderId) {

@@ -185,7 +185,11 @@ final class CommandHandler {
      * @param mayRelease is evaluated with the new terms
      */
     private void applyTerms(
-            int order, @Nullable OrderTerms terms, boolean isRevision, long oldAdvanceLimitWh, BooleanSupplier mayRelease) {
+            int order,
+            @Nullable OrderTerms terms,
+            boolean isRevision,
+            long oldAdvanceLimitWh,
+            BooleanSupplier mayRelease) {
         book.reliefReservations.markChanged(order);
         scheduleUpdater.begin(order);
         long oldClaimedWh = isRevision ? book.policy.beginRevision(order) : 0;

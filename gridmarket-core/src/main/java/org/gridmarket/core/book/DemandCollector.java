@@ -346,7 +346,9 @@ final class DemandCollector {
 
     /** A release takes its headroom for the whole slot, so the lowest limit inside the slot bounds it. */
     private long computeMaxReleaseWatts(int row) {
-        return Math.min(book.partSlotLimits.getCapacityWatts(row) - book.positions.getWatts(row), book.availability.getReleasableWatts(row));
+        return Math.min(
+                book.partSlotLimits.getCapacityWatts(row) - book.positions.getWatts(row),
+                book.availability.getReleasableWatts(row));
     }
 
     /** Releases that the {@link OppositeOrderMatcher} can pair with opposite ones need headroom only for the difference. */

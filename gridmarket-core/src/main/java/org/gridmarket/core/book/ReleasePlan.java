@@ -7,8 +7,6 @@ import org.gridmarket.core.order.Schedule;
 
 /** How much of each fill still fits an order's terms. It is scratch space. */
 final class ReleasePlan {
-    private static final IntPredicate ALL_FILLS = fill -> true;
-
     /** The part of each fill that fits the window and the power range. */
     private final long[] keptStarts = new long[Schedule.MAX_SIZE];
 
@@ -41,7 +39,7 @@ final class ReleasePlan {
                 }
             }
         }
-        return releaseDearestEnergy(schedule, excessWh, orders.getMinWatts(order), ALL_FILLS) || releasing;
+        return releaseDearestEnergy(schedule, excessWh, orders.getMinWatts(order), fill -> true) || releasing;
     }
 
     /** Adds the dearest {@code energyWh} of the fills that match {@code filter} to the plan, and returns whether it added any. */

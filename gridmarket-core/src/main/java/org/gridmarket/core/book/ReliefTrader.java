@@ -269,12 +269,10 @@ final class ReliefTrader implements ReliefExecutor {
             local = request.depth() == allowanceState.getDepth();
             selling = request.step().isSellerStep();
             listsCandidates = request.exact() && request.step().isReserving();
-            lots =
-                    ReliefLot.mapWatts(request.lots(), this::limitByHeadroom)
-                            .stream()
-                            .map(lot -> selling ? lot.withSaleSecond(getSaleSecond(lot)) : lot)
-                            .sorted(Comparator.comparingInt(lot -> selling ? 0 : lot.cost()))
-                            .toList();
+            lots = ReliefLot.mapWatts(request.lots(), this::limitByHeadroom).stream()
+                    .map(lot -> selling ? lot.withSaleSecond(getSaleSecond(lot)) : lot)
+                    .sorted(Comparator.comparingInt(lot -> selling ? 0 : lot.cost()))
+                    .toList();
             rows = quoter.toRows(lots.stream().map(ReliefLot::rowId));
             remainingWatts = lots.stream().mapToLong(ReliefLot::watts).toArray();
             remainingLimits = lots.stream()

@@ -423,7 +423,9 @@ public final class OrderTable {
 
     /** Returns the undelivered part of that energy. {@code schedule} must hold the order's undelivered fills. */
     public int computeUndeliveredExcludedWh(int order, Schedule schedule) {
-        return getExcludedWh(order) == 0 ? 0 : Math.min(getExcludedWh(order), sumEnergyOutsideWindowWh(order, schedule));
+        return getExcludedWh(order) == 0
+                ? 0
+                : Math.min(getExcludedWh(order), sumEnergyOutsideWindowWh(order, schedule));
     }
 
     public int sumEnergyOutsideWindowWh(int order, Schedule schedule) {

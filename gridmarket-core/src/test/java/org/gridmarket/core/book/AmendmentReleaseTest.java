@@ -71,8 +71,9 @@ class AmendmentReleaseTest {
         RecordedEvent decision =
                 grid.amend("a", order.withWindow(toSlotMillis(1) + 20 * MINUTE_MILLIS, toSlotMillis(2)));
 
-        assertThat(decision.changes()).singleElement().satisfies(change -> assertThat(change.endMillis())
-                .isEqualTo(toSlotMillis(1) + 20 * MINUTE_MILLIS));
+        assertThat(decision.changes())
+                .singleElement()
+                .satisfies(change -> assertThat(change.endMillis()).isEqualTo(toSlotMillis(1) + 20 * MINUTE_MILLIS));
         grid.finishAudit();
     }
 
@@ -104,7 +105,8 @@ class AmendmentReleaseTest {
         long highWh = Math.min(1500, releasedWh);
         long middleWh = Math.min(3500, releasedWh - highWh);
         assertThat(decision.sumAmounts())
-                .isEqualTo(-highWh * HIGH_PRICE - middleWh * middlePrice - (releasedWh - highWh - middleWh) * LOW_PRICE);
+                .isEqualTo(
+                        -highWh * HIGH_PRICE - middleWh * middlePrice - (releasedWh - highWh - middleWh) * LOW_PRICE);
         grid.finishAudit();
     }
 

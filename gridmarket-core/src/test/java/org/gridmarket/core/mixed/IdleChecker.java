@@ -136,8 +136,12 @@ final class IdleChecker {
                 long watts =
                         order.cancelled ? order.summarizePower(slot, nowMillis).getMax() : 0;
                 if (watts > 0) {
-                    boolean fits =
-                            flows.fitsPath(order.feeder, watts, expectsNetting, node -> computeDeadbandWatts(slot) + (node.equals(order.feeder) ? computeHoldbackWatts(node, slot, direction) : 0));
+                    boolean fits = flows.fitsPath(
+                            order.feeder,
+                            watts,
+                            expectsNetting,
+                            node -> computeDeadbandWatts(slot)
+                                    + (node.equals(order.feeder) ? computeHoldbackWatts(node, slot, direction) : 0));
                     results.add(new Result(Check.PENDING_RELEASE, !fits, description));
                 }
                 continue;

@@ -175,9 +175,8 @@ final class ReferenceFeeder {
                 .filter(other -> other.slot == fill.slot && other.side == reverseSide && other.watts > 0)
                 .mapToLong(other -> fill.slot.computeOpenWatts(reverseSide, levelsByDeviceId.get(other.deviceId)))
                 .reduce(fill.slot.getLimitWatts(reverseSide), Math::min);
-        long headroomWatts = givesRelief(fill)
-                ? Math.max(0, openWatts - sumUsedWatts(fill.slot, reverseSide))
-                : fill.watts;
+        long headroomWatts =
+                givesRelief(fill) ? Math.max(0, openWatts - sumUsedWatts(fill.slot, reverseSide)) : fill.watts;
         long oldWh = fill.getEnergyWh();
         if (kept.watts > 0 && headroomWatts >= fill.watts) {
             fill.startSecond = kept.startSecond;

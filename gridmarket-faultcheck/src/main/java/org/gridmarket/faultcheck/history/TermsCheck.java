@@ -35,7 +35,9 @@ final class TermsCheck implements Consumer<Observation> {
                     .mapToLong(step -> 1
                             + Units.computeEnergyWh(
                                     step.getValue(),
-                                    (step.getKey().upperEndpoint() - step.getKey().lowerEndpoint()) / 1000))
+                                    (step.getKey().upperEndpoint()
+                                                    - step.getKey().lowerEndpoint())
+                                            / 1000))
                     .sum();
         }
     }

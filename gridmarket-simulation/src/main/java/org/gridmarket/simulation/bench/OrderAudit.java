@@ -226,7 +226,9 @@ final class OrderAudit {
                 && !order.schedule.isWithin(0, 0, event.getTimeMillis() + NOTICE_MILLIS)) {
             report(Check.SCHEDULE, event, "keeps cancelled power without reporting a pending release");
         }
-        if (hasFill && (order.energyWh == 0 || order.filledWh > order.energyWh + order.pendingReleaseWh + order.deliveredReleaseWh)) {
+        if (hasFill
+                && (order.energyWh == 0
+                        || order.filledWh > order.energyWh + order.pendingReleaseWh + order.deliveredReleaseWh)) {
             report(Check.SCHEDULE, event, "overfills: " + order.filledWh + " Wh of " + order.energyWh + " Wh");
         }
     }
