@@ -16,6 +16,8 @@ A home that enrolled a replacement paid for both schedules.
 The curtailer already removes what is left of a fill below its minimum power, dependents first. It treats every fill of a removed device as such a remainder, so the removal
 needs no new message, and waits for no other shard.
 
+The price of a cancel now applies only if the owner removes the device: see [the later bug](bugs/bug-forced-release-moved-money.md).
+
 An upgrade leaves the orders of devices that were removed earlier, because cancelling them would curtail other homes without an operator's action. A second removal cancels them.
 
 ## What a removed device keeps

@@ -174,7 +174,7 @@ public final class DeviceCommand {
             description = "Changes a device's rating, minimum power or owner. A new owner cancels its orders.",
             footer = """
 
-            Power above a new rating, and fills below a new minimum power, are released at the present price and \
+            Power above a new rating, and fills below a new minimum power, are refunded what was paid, and \
             queue again. The latest order gives way first. A rating of 0 cancels the orders of that side. Fills that \
             rely on the released power are curtailed first.
 

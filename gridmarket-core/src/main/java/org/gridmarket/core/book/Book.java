@@ -47,6 +47,7 @@ final class Book {
     final ReliefReservations reliefReservations = new ReliefReservations(this);
     final UnconfirmedSales unconfirmedSales = new UnconfirmedSales(this);
     final RatingChanges ratingChanges = new RatingChanges(this);
+    final ForcedReleases forcedReleases = new ForcedReleases(this);
     final PartSlotLimits partSlotLimits = new PartSlotLimits(this);
     final LowestFloors lowestFloors = new LowestFloors(this);
     final FillCloser fillCloser = new FillCloser(this);

@@ -63,8 +63,10 @@ final class Curtailer {
         }
         book.partSlotLimits.beginCurtailment();
         book.causes.beginCurtailment();
+        book.forcedReleases.beginCurtailment();
         curtailRows();
         book.partSlotLimits.finishCurtailment();
+        book.forcedReleases.finishCurtailment(scheduleUpdater);
         return true;
     }
 

@@ -250,7 +250,11 @@ final class CurveBuilder {
             queuedWatts += demand.getPriceLimitedWatts(slot, rentLevel);
             // The lowest point sets no rent, so it can cover a minimum power above the mean powers.
             long startingWatts = rentLevel == 0 && !horizon.hasReachedGate(slot)
-                    ? Math.max(stepWatts, curve.get(Summary.GOLD_CLAIM) + curve.get(Summary.SILVER_CLAIM))
+                    ? Math.max(
+                            stepWatts,
+                            curve.get(Summary.GOLD_CLAIM)
+                                    + curve.get(Summary.SILVER_CLAIM)
+                                    + demand.getAwaitedWatts(slot))
                     : 0;
             curve.add(
                     Summary.RENT_POINTS + rentLevel,

@@ -203,6 +203,11 @@ final class DemandCollector {
         } else {
             demand.addAtLevel(slot, runEndSlot, orders.getLevel(order), watts);
             int level = watts == 0 ? QueuedDemand.UNCLAIMED : getClaimingLevel(order, slot);
+            if (level == QueuedDemand.UNCLAIMED
+                    && watts > 0
+                    && orders.getWaits().isVoluntary(order)) {
+                demand.addAwaited(slot, runEndSlot, computeClaimWatts(order, unusedWatts));
+            }
             long claimWatts = level == QueuedDemand.UNCLAIMED ? 0 : computeClaimWatts(order, unusedWatts);
             demand.addClaim(
                     slot,

@@ -68,6 +68,11 @@ public final class DeviceChanges {
         return transfersByDevice.getOrDefault((long) device, List.of());
     }
 
+    /** Must precede each removal or change of the device, except its restoration. */
+    public void setRemovedByOwner(int device, boolean isByOwner) {
+        book.forcedReleases.setRemovedByOwner(device, isByOwner);
+    }
+
     /** Gives the device all of {@code attributes} but the ids of the device, its home and its feeder. */
     public void changeDevice(int device, Device attributes) {
         Device previous = getRequestedAttributes(device);
@@ -82,7 +87,10 @@ public final class DeviceChanges {
             histories.recordFormerRating(device, previous);
             devices.setEquipment(device, attributes);
             book.policy.countDevice(device, deviceCount);
-            for (int sideKey : reapplyTerms(device, previous)) {
+            book.forcedReleases.setChangingDevice(true);
+            int[] sideKeys = reapplyTerms(device, previous);
+            book.forcedReleases.setChangingDevice(false);
+            for (int sideKey : sideKeys) {
                 book.ratingChanges.pendingSides.set(sideKey);
                 releaseExcess(sideKey);
             }
@@ -208,6 +216,7 @@ public final class DeviceChanges {
 
     void readOrWriteFields(Codec codec) {
         histories.readOrWriteFields(codec);
+        book.forcedReleases.readOrWriteFields(codec);
         if (codec.hasFieldsOf(4)) {
             book.ratingChanges.readOrWriteFields(codec);
             codec.readOrWriteMap(pendingOwnersByDevice, "", codec::readOrWriteField);

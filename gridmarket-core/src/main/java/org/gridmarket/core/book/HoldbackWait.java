@@ -5,9 +5,9 @@ import org.gridmarket.core.order.OrderTable;
 import org.gridmarket.core.time.Horizon;
 
 /**
- * Computes the energy that an order leaves queued for held-back headroom, instead of booking a dearer slot. The held-back headroom
- * must cover the feeder's whole queue. So must the free headroom of the dearer slots, because a new order may take the former.
- * The scratch buffers must hold the order's schedule and home bookings.
+ * Computes the energy that an order leaves queued for held-back headroom, or for a grant of what its ancestors have unsold, instead of
+ * booking a dearer slot. That headroom must cover the feeder's whole queue. So must the headroom of the dearer slots, because a new order
+ * may take the former. The scratch buffers must hold the order's schedule and home bookings.
  */
 final class HoldbackWait {
     private final Book book;
@@ -46,14 +46,14 @@ final class HoldbackWait {
         return heldWh <= 0 ? 0 : Math.max(0, Math.min(heldWh, computeFallbackWh(order, cost, otherQueuedWh)));
     }
 
-    /** Returns the energy that the order can get below {@code cost} only when the holdback has ended. */
+    /** Returns the energy that the order can get below {@code cost} only after a grant, or when the holdback has ended. */
     private long computeHeldWh(int order, int cost, long otherQueuedWh) {
         long energyWh = 0;
         long totalWh = 0;
         int endSlot = book.getEndSlot(order);
         for (int slot = book.getFirstSlot(order); slot < endSlot; slot++) {
             int row = Horizon.toRow(slot, orders.getDirection(order));
-            if (book.availability.getCost(row) >= cost || !room.isHeldBack(slot)) {
+            if (book.availability.getCost(row) >= cost) {
                 continue;
             }
             int bookedWatts = getBookedWatts(slot);
@@ -61,9 +61,11 @@ final class HoldbackWait {
             if (unusedWatts > 0
                     && book.allowanceState.isOpen(row)
                     && book.scratch.homeBookings.getCostFloor(slot) < cost) {
-                long freeWatts = book.availability.getFreeWatts(row);
+                long freeWatts = getReachableWatts(row);
                 long watts = Math.min(unusedWatts, freeWatts);
-                long bookableWatts = computeBookableWatts(order, row);
+                long bookableWatts = room.isHeldBack(slot)
+                        ? computeBookableWatts(order, row)
+                        : Math.min(unusedWatts, book.availability.getFreeWatts(row));
                 if (watts > bookableWatts && !orders.isBelowMinimum(order, bookedWatts + watts)) {
                     long bookableWh = computeEnergyWh(order, slot, bookedWatts + bookableWatts);
                     energyWh += computeEnergyWh(order, slot, bookedWatts + watts) - bookableWh;
@@ -85,12 +87,31 @@ final class HoldbackWait {
                     && rowCost >= cost
                     && rowCost <= orders.getMaxCost(order)
                     && book.allowanceState.isOpen(row)) {
-                long watts = computeBookableWatts(order, row);
+                long watts = Math.max(computeBookableWatts(order, row), computeGrantedWatts(order, row));
                 energyWh += computeEnergyWh(order, slot, watts);
-                totalWh += watts == 0 ? 0 : computeEnergyWh(order, slot, book.availability.getFreeWatts(row));
+                totalWh += watts == 0 ? 0 : computeEnergyWh(order, slot, getReachableWatts(row));
             }
         }
         return Math.min(energyWh, totalWh - otherQueuedWh);
+    }
+
+    private long getReachableWatts(int row) {
+        return Math.max(book.availability.getFreeWatts(row), book.availability.getReachableWatts(row));
+    }
+
+    /** Returns the power that the order can add in {@code row} after a grant, or 0 if the feeder can get none. */
+    private long computeGrantedWatts(int order, int row) {
+        long reachableWatts = book.availability.getReachableWatts(row);
+        if (reachableWatts <= book.availability.getFreeWatts(row)) {
+            return 0;
+        }
+        int slot = Horizon.toSlot(row);
+        long floor = book.positions.getFloor(row);
+        int bookedWatts = getBookedWatts(slot);
+        long watts = Math.min(
+                book.scratch.homeBookings.getMaxWatts(slot) - bookedWatts,
+                book.policy.applyHoldback(floor + reachableWatts, slot, orders.getLevel(order)) - floor);
+        return watts <= 0 || orders.isBelowMinimum(order, bookedWatts + watts) ? 0 : watts;
     }
 
     /** Returns the power that the order can add in {@code row} now. */

@@ -30,11 +30,14 @@ final class QueuedDemand {
     private static final int OVERSIZED = CLAIMED + UNCLAIMED;
     private static final int UNSTARTED = OVERSIZED + 1;
 
+    /** The power that orders without a claim could book, while they wait for a slot that is cheaper than their others. */
+    private static final int AWAITED = UNSTARTED + 1;
+
     /** By rent level below the top one, the demand that accepts that rent and no more. */
     private final long[][] priceLimitedWatts = new long[RentCurve.TOP_LEVEL][Horizon.MAX_SLOT_COUNT];
 
     /** By slot. Until {@link #finish}, each is the change from the slot before. */
-    private final long[][] powersByKind = new long[UNSTARTED + 1][Horizon.MAX_SLOT_COUNT + 1];
+    private final long[][] powersByKind = new long[AWAITED + 1][Horizon.MAX_SLOT_COUNT + 1];
 
     /** By ranked slot, the requests that their orders can book now. */
     private final long[] rankedBookableWatts = new long[Horizon.MAX_SLOT_COUNT];
@@ -134,6 +137,14 @@ final class QueuedDemand {
     /** Returns the {@link Summary#OVERSIZED} power. */
     long getOversizedWatts(int slot) {
         return powersByKind[OVERSIZED][slot];
+    }
+
+    void addAwaited(int firstSlot, int endSlot, long watts) {
+        addPower(AWAITED, firstSlot, endSlot, watts);
+    }
+
+    long getAwaitedWatts(int slot) {
+        return powersByKind[AWAITED][slot];
     }
 
     void addGoldStep(int firstSlot, int endSlot, int watts) {

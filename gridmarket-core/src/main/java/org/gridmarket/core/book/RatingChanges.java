@@ -26,6 +26,10 @@ final class RatingChanges {
                 + book.orders.getDirection(order).getIndex();
     }
 
+    boolean isPending(int order) {
+        return !pendingSides.isEmpty() && pendingSides.get(toKey(order));
+    }
+
     boolean isBlocked(int order) {
         return !blockedSides.isEmpty() && blockedSides.get(toKey(order));
     }

@@ -211,8 +211,9 @@ final class ScheduleUpdater {
         int loweredAndLeadingWh = oldWh - (int) Units.computeEnergyWh(watts, oldEnd - startSecond);
         int releasedWh = oldWh - (int) Units.computeEnergyWh(watts, seconds);
         long paidAmount = schedule.getPrices().removeDearestEnergy(fill, releasedWh);
-        long value = postTrade(order, slot, -releasedWh, -paidAmount, Long.MAX_VALUE, false, 0);
-        Release release = new Release(sign, releasedWh, Math.max(value, -paidAmount), value);
+        long maxAmount = book.forcedReleases.isForcedByOperator(order, fill) ? -paidAmount : Long.MAX_VALUE;
+        long value = postTrade(order, slot, -releasedWh, -paidAmount, maxAmount, false, 0);
+        Release release = new Release(sign, releasedWh, IntegerMath.clamp(value, -paidAmount, maxAmount), value);
         addReleasePart(release, oldStart, oldEnd, oldWatts - watts, 0, loweredWh);
         addReleasePart(release, oldStart, startSecond, watts, loweredWh, loweredAndLeadingWh);
         addReleasePart(release, endSecond, oldEnd, watts, loweredAndLeadingWh, releasedWh);
@@ -322,11 +323,15 @@ final class ScheduleUpdater {
         if (kind == FillKind.FILL && !crossed) {
             recordMarginalCosts(order, slot, fill, energyWh);
         }
-        long maxAmount = kind == FillKind.CURTAILMENT ? minAmount : Long.MAX_VALUE;
+        boolean refundsPaidAmount = kind == FillKind.CURTAILMENT
+                || (kind == FillKind.RELEASE && book.forcedReleases.isForcedByOperator(order, fill));
+        long maxAmount = refundsPaidAmount ? minAmount : Long.MAX_VALUE;
         long value = postTrade(order, slot, energyWh, minAmount, maxAmount, crossed, surplusWh);
         long amount = IntegerMath.clamp(value, minAmount, maxAmount);
         if (kind == FillKind.FILL && crossed) {
             recordUniformCost(fill, energyWh, amount);
+        } else if (kind != FillKind.FILL) {
+            book.forcedReleases.recordMargin(order, slot, kind, amount - value);
         }
         updateFill(
                 order, slot, fill, newWatts, kind, amount, amount - value, kind == FillKind.FILL ? amount : minAmount);
@@ -417,11 +422,30 @@ final class ScheduleUpdater {
         int slot = Horizon.toSlot(congestedRow);
         long amount = postUnboughtRelief(congestedRow, energyWh, lot, request, true);
         if (amount > 0) {
-            long endSecond = horizon.getEndSecond(slot);
-            event.addChange(
-                    FillKind.RELEASE, endSecond - horizon.getRemainingSeconds(slot), endSecond, 0, 0, amount, 0);
-            orders.extendUnsettledUntil(order, endSecond);
+            addCharge(order, slot, amount, 0);
         }
+    }
+
+    /** Charges the order {@code amount} for the release margin of {@code slot}, as a release of no power. */
+    void chargeReleaseMargin(int order, int slot, long amount) {
+        long[] oldAccounts = book.beginPosting(slot);
+        book.ledger.postDevice(slot, Direction.IMPORT, amount);
+        book.ledger.postReleaseMargin(slot, amount);
+        book.emitPosting(slot, oldAccounts, 0, false);
+        addCharge(order, slot, amount, amount);
+    }
+
+    private void addCharge(int order, int slot, long amount, long releaseMargin) {
+        long endSecond = horizon.getEndSecond(slot);
+        event.addChange(
+                FillKind.RELEASE,
+                endSecond - horizon.getRemainingSeconds(slot),
+                endSecond,
+                0,
+                0,
+                amount,
+                releaseMargin);
+        orders.extendUnsettledUntil(order, endSecond);
     }
 
     /**

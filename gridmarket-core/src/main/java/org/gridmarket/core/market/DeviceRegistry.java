@@ -80,6 +80,9 @@ final class DeviceRegistry {
         Feeder feeder = requireFeeder(market);
         Device next = change.applyTo(feeder.getDeviceChanges().getRequestedAttributes(row));
         markIfDerated(feeder, row, next);
+        if (!next.equals(feeder.getDeviceChanges().getRequestedAttributes(row))) {
+            feeder.getDeviceChanges().setRemovedByOwner(row, false);
+        }
         feeder.getDeviceChanges().changeDevice(row, next);
     }
 
@@ -129,6 +132,7 @@ final class DeviceRegistry {
         for (int row : removal.deviceIds().stream()
                 .mapToInt(deviceId -> findRow(market, deviceId))
                 .toArray()) {
+            feeder.getDeviceChanges().setRemovedByOwner(row, removal.isByOwner());
             feeder.getEnrolment().setRemoved(row, true);
             if (!removal.isByOwner()) {
                 feeder.getDevices().setRemovedByOperator(row, true);

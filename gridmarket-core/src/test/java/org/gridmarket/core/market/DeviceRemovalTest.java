@@ -166,7 +166,7 @@ class DeviceRemovalTest {
         grid.finishAudit();
     }
 
-    /** A curtailment would refund exactly what was paid, so a removal would be a free way out of a sale. */
+    /** A curtailment would refund exactly what was paid, so an owner's removal would be a free way out of a sale. */
     @Test
     void reliedOnSaleIsBoughtBackAtTheCurrentPrice() {
         TestGrid grid = GridBuilder.describeFeeder(10_000).build();
@@ -175,7 +175,7 @@ class DeviceRemovalTest {
         grid.setPrice("feeder", 1, 3 * ENERGY_PRICE);
         grid.runPriceRounds();
 
-        removeDevice(grid, "c");
+        grid.apply(new Operation.RemoveDevices("feeder", List.of("c"), true));
         grid.runPriceRounds();
 
         assertThat(sumAmounts(grid, "c")).isEqualTo(4000L * 2 * ENERGY_PRICE);

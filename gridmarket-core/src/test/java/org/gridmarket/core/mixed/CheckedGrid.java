@@ -175,6 +175,7 @@ final class CheckedGrid {
         }
         findings.trace(() -> "REMOVE " + device.id());
         for (OrderLedger order : ledger.ordersById.values()) {
+            order.isRestricted |= order.device.equals(device);
             for (int slot = 0; order.device.equals(device) && slot < Slots.COUNT; slot++) {
                 ledger.slots.get(slot).markDerated(order.hasFilled[slot]);
             }

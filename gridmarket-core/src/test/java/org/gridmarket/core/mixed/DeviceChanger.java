@@ -38,6 +38,7 @@ record DeviceChanger(RandomChoices random, TestGrid grid, GridLedger ledger, Fin
         order.cancelled |= order.getRatingWatts() == 0 || hasNewOwner;
         if (hasNewOwner || order.getRatingWatts() < oldRatingWatts || order.getMinWatts() > oldMinWatts) {
             order.changed = true;
+            order.isRestricted = true;
             for (int slot = 0; slot < Slots.COUNT; slot++) {
                 ledger.slots.get(slot).markDerated(order.summarizePower(slot, 0).getMax() > 0);
             }

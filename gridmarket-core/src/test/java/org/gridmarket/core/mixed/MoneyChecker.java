@@ -39,7 +39,8 @@ final class MoneyChecker {
             accounts.total = accounts.total.plus(total);
             accounts.totalsByHomeId.merge(order.device.homeId(), total, SlotAccounts.Total::plus);
             accounts.changeCount++;
-            accounts.hasCurtailment |= change.kind() == FillKind.CURTAILMENT;
+            accounts.hasCurtailment |= change.kind() == FillKind.CURTAILMENT
+                    || (change.kind() == FillKind.RELEASE && (order.isRestricted || order.feeder.isRetired));
 
             mayAddMargin[slot] |= change.kind() != FillKind.FILL || ledger.hasOppositeHomeFill(order, slot);
             if (change.kind() == FillKind.FILL) {

@@ -50,6 +50,9 @@ final class OrderLedger {
     /** Whether it was amended or cancelled, or has released anything. */
     boolean changed;
 
+    /** Whether an operator has removed its device, or changed it in a way that the order may not fit. */
+    boolean isRestricted;
+
     OrderLedger(Device device, String id, NodeLedger feeder) {
         this.device = device;
         this.id = id;

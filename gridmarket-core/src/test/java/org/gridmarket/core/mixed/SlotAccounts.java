@@ -37,6 +37,7 @@ final class SlotAccounts {
     /** Whether that has happened since the network was last idle. */
     boolean isNewlyDerated;
 
+    /** A release that an operator forces counts too, because both refund what was paid. */
     boolean hasCurtailment;
 
     /** The network rent when the network was last idle, or the lowest during a later unconfirmed recovery. */

@@ -1,0 +1,141 @@
+package org.gridmarket.core.book;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.gridmarket.core.fixture.TestGrid.ENERGY_PRICE;
+import static org.gridmarket.core.fixture.TestGrid.toSlotMillis;
+import static org.gridmarket.core.fixture.TestOrder.buy;
+import static org.gridmarket.core.fixture.TestOrder.sell;
+
+import java.util.List;
+import org.gridmarket.core.fixture.ExpectedFailure;
+import org.gridmarket.core.fixture.GridBuilder;
+import org.gridmarket.core.fixture.RecordedEvent;
+import org.gridmarket.core.fixture.TestGrid;
+import org.gridmarket.core.fixture.TestOrder;
+import org.gridmarket.core.market.Operation;
+import org.gridmarket.core.order.Side;
+import org.gridmarket.core.pricing.Tranche;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Who pays for the releases and curtailments that the removal or the change of a device forces. */
+class ForcedReleaseTest {
+    private static final int LOW_PRICE = 5000;
+    private static final int HIGH_PRICE = 30_000;
+
+    private TestGrid grid;
+
+    private long sumAmounts(String... deviceIds) {
+        return grid.getEvents().stream()
+                .filter(event -> List.of(deviceIds).contains(event.deviceId()))
+                .mapToLong(RecordedEvent::sumAmounts)
+                .sum();
+    }
+
+    /** The dependent buy pays the high price, and is worth the low one when the seller is removed. No net flow remains. */
+    private void removeSeller(String dependentFeederId, long dependentMillis, boolean isByOwner) {
+        grid = new GridBuilder()
+                .addNode("gsp", null, 400_000)
+                .addNode("substation", "gsp", dependentFeederId.equals("export") ? 100_000 : 1, 100_000)
+                .addNode("export", "substation", 1, 100_000)
+                .addNode("sibling", "substation", 100_000)
+                .addNode("other", "gsp", 100_000)
+                .addDevices("export", "seller")
+                .addDevices(dependentFeederId, "dependent")
+                .addDevices("other", "first", "last")
+                .build();
+        grid.publishSupply(
+                "gsp",
+                toSlotMillis(1),
+                toSlotMillis(2),
+                new Tranche(LOW_PRICE, 4000),
+                new Tranche(HIGH_PRICE, 400_000));
+        grid.runPriceRounds();
+        placeAndFill("seller", sell(2000));
+        placeAndFill("first", buy(4000));
+        long dependentWh = 2000 * dependentMillis / grid.getSlotMillis();
+        placeAndFill("dependent", buy(dependentWh).withWindow(toSlotMillis(1), toSlotMillis(1) + dependentMillis));
+        placeAndFill("last", sell(4000));
+
+        grid.apply(new Operation.RemoveDevices("export", List.of("seller"), isByOwner));
+        grid.runPriceRounds();
+        grid.cancel("dependent");
+        grid.runPriceRounds();
+    }
+
+    private void placeAndFill(String deviceId, TestOrder order) {
+        grid.place(deviceId, order);
+        grid.runPriceRounds();
+        assertThat(Math.abs(grid.sumEnergyWh(deviceId))).isEqualTo(order.energyWh());
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {1_800_000, 900_000})
+    void ownerPaysTheRefundOfDependentFillsAboveTheirValue(long dependentMillis) {
+        removeSeller("export", dependentMillis, true);
+
+        assertThat(sumAmounts("dependent")).isZero();
+        assertThat(sumAmounts("seller", "first", "last")).isZero();
+        grid.finishAudit();
+    }
+
+    @Test
+    @ExpectedFailure("a removed device pays only for the dependent fills of its own feeder")
+    void ownerPaysTheRefundOfADependentFillOnAnotherFeeder() {
+        removeSeller("sibling", 1_800_000, true);
+
+        assertThat(sumAmounts("seller", "dependent", "first", "last")).isNotNegative();
+    }
+
+    @Test
+    void deviceThatTheOperatorRemovesPaysNothingForDependentFills() {
+        removeSeller("export", 1_800_000, false);
+
+        assertThat(sumAmounts("seller")).isZero();
+        assertThat(sumAmounts("dependent")).isZero();
+        grid.finishAudit();
+    }
+
+    private void fillAndLowerValue(Side side) {
+        grid = GridBuilder.describeFeeder(100_000).build();
+        grid.place("a", TestOrder.of(side, 4000));
+        grid.setPrice("feeder", 1, side == Side.BUY ? 0 : 2 * ENERGY_PRICE);
+        grid.runPriceRounds();
+    }
+
+    @ParameterizedTest
+    @EnumSource(Side.class)
+    void operatorsRemovalRefundsWhatWasPaid(Side side) {
+        fillAndLowerValue(side);
+
+        grid.apply(new Operation.RemoveDevices("feeder", List.of("a")));
+
+        assertThat(sumAmounts("a")).isZero();
+        grid.finishAudit();
+    }
+
+    @ParameterizedTest
+    @EnumSource(Side.class)
+    void ownersRemovalHasThePriceOfACancel(Side side) {
+        fillAndLowerValue(side);
+
+        grid.apply(new Operation.RemoveDevices("feeder", List.of("a"), true));
+
+        assertThat(sumAmounts("a")).isEqualTo(4000L * ENERGY_PRICE);
+        grid.finishAudit();
+    }
+
+    @Test
+    void lowerRatingAndNewOwnerRefundWhatWasPaid() {
+        fillAndLowerValue(Side.BUY);
+
+        grid.apply(new Operation.ChangeDevice("feeder", "a", 2000L, null, null, null));
+        assertThat(sumAmounts("a")).isEqualTo(1000L * ENERGY_PRICE);
+
+        grid.apply(new Operation.ChangeDevice("feeder", "a", null, null, null, "next"));
+        assertThat(sumAmounts("a")).isZero();
+        grid.finishAudit();
+    }
+}

@@ -1,0 +1,14 @@
+# An order booked a dear slot on an idle network
+
+**Found by** an independent test of the market rules. The only order below a substation with 20 feeders paid £5.35 instead of £1.10. A new feeder's first order had the same known problem.
+
+**Cause.** An order waited only for the held-back part of its feeder's own allowance. It booked dear slots at once, so the parent never saw demand for the cheap ones.
+
+**Fix.** `HoldbackWait` counts the headroom that the feeder can reach by a grant, both in the cheap slots and in the dearer ones that must cover the queue. A feeder that is cut off reaches only its allowance.
+
+That sufficed for gold and silver, which claim their full power. A bronze order requests only its mean power, and had 10.8 of 22 kWh after 10 s. A waiting order without a claim now adds its power
+to the lowest point of the curve, which moves idle allowance and cannot make an ancestor bind.
+
+**Test.** `GrantWaitTest`.
+
+**Cost.** Such an order is `partial` in its decision, and fills after the grant.
