@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.gridmarket.core.fixture.ExpectedFailure;
 import org.gridmarket.core.market.MemoryModel;
 import org.gridmarket.core.market.Operation;
 import org.gridmarket.core.network.BaseLoad;
@@ -111,11 +112,22 @@ class FullDiskTest {
 
     @Test
     void ownerThatHoldsTheMemoryIsRefusedBeforeTheOthers(@TempDir Path directory) throws IOException {
+        assertLargeFleetIsRefusedFirst(directory, "large");
+    }
+
+    @Test
+    @ExpectedFailure(
+            "devices without an aggregator id count as one owner, so one prefix token can fill the memory for the others")
+    void prefixThatHoldsTheMemoryIsRefusedBeforeTheOthers(@TempDir Path directory) throws IOException {
+        assertLargeFleetIsRefusedFirst(directory, Device.NO_AGGREGATOR);
+    }
+
+    private static void assertLargeFleetIsRefusedFirst(Path directory, String aggregatorId) throws IOException {
         try (ShardCluster cluster = new ShardCluster(directory)) {
             TestClient client = TestClient.loadGrid(cluster);
             List<Device> devices = IntStream.rangeClosed(0, 1000)
                     .mapToObj(index -> new Device("far-large-" + index, "large-" + index, "far", DeviceKind.EV, 7000, 0)
-                            .withAggregatorId("large"))
+                            .withAggregatorId(aggregatorId))
                     .toList();
             assertThat(client.applyOperations(FAR_SHARD, List.of(new Operation.EnrolDevices("far", devices)))
                             .getError())
