@@ -15,6 +15,7 @@ import org.gridmarket.client.ClientOptions;
 import org.gridmarket.client.Futures;
 import org.gridmarket.client.GridClient;
 import org.gridmarket.control.ControlView;
+import org.gridmarket.core.fixture.ExpectedFailure;
 import org.gridmarket.files.DurableFiles;
 import org.gridmarket.protocol.control.AddFeederRequest;
 import org.gridmarket.protocol.control.ControlGrpc;
@@ -73,6 +74,48 @@ class LostCellTest {
                 newCell.awaitHealthy();
                 assertThat(new ControlView(maintenance.readState()).getMarketShardIds())
                         .hasSize(6);
+            }
+        }
+    }
+
+    @Test
+    @ExpectedFailure("a survivor whose disk predates a cell keeps its copies of the markets that moved there")
+    void survivorFromBeforeACellDropsTheMarketsThatMovedThere(@TempDir Path directory) throws Exception {
+        LocalClusterOptions options =
+                TestClusters.createOptions(directory).withBasePort(LoopbackPorts.findFreeRange(18));
+        try (LocalCluster cluster = LocalCluster.start(options, TestClusters.SCENARIO);
+                GridClient client = GridClient.create(cluster.getClusterFile())) {
+            int oldShardId = client.getQueries().getRoutingTable().join().getShardId("north-1");
+            Path survivorDisk = directory.resolve("nodes/node-1/data");
+            TestClusters.stopCurrentSurvivor(cluster);
+            copyDirectory(survivorDisk, directory.resolve("old-disk"));
+            cluster.startNode("node-1");
+            ClusterMaintenance maintenance = new ClusterMaintenance(client);
+            maintenance.addNodes(
+                    new ClusterDirectory(directory), Collections.nCopies(3, LoopbackPorts.HOST), List.of(), 0, true);
+            try (LocalCluster newCell = new LocalCluster(options)) {
+                startNodes(newCell, NEW_NODE_IDS);
+                newCell.awaitHealthy();
+                TestClusters.moveMarkets(client, List.of("north-1"), 4);
+                for (String nodeId : NEW_NODE_IDS) {
+                    newCell.stopNode(nodeId);
+                }
+                List<String> lostNodeIds = List.of("node-1", "node-2", "node-3");
+                for (String nodeId : lostNodeIds) {
+                    cluster.stopNode(nodeId);
+                    DurableFiles.deleteRecursively(directory.resolve("nodes/" + nodeId + "/data"));
+                }
+                Files.move(directory.resolve("old-disk"), survivorDisk);
+
+                TestClusters.forceRecovery(directory);
+                startNodes(cluster, lostNodeIds);
+                TestClusters.confirmTokens(cluster);
+                maintenance.readRecovery(Duration.ofSeconds(10));
+                startNodes(newCell, NEW_NODE_IDS);
+
+                awaitCondition().until(() -> maintenance.readState().getShardsCount() == 7);
+                assertThat(client.getQueries().getShard(oldShardId).join().marketIds())
+                        .doesNotContain("north-1");
             }
         }
     }
