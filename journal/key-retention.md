@@ -24,7 +24,11 @@ A file spans markets, so its key has no version, and relies on the 24 hours.
 
 ## A later change with equal values
 
-Such a change was ignored, so that two fleets can send the same publication, and the late call then executed again. Refusing it would break those fleets. It now succeeds without executing, which RFC 9110 allows for `If-Match`.
+Such a change was ignored, so that two fleets can send the same publication, and the late call then executed again.
+
+The first fix let the late call succeed without executing, which RFC 9110 allows for `If-Match`. That was wrong twice, as an independent test of it showed. The call was acknowledged but had no version,
+so a still later, delayed call overwrote it. And the second of two equal `token create` calls got a secret that nobody had stored. The late call is now refused.
+Only a publication whose version a program read still executes and is recorded beside an equal one. `RepeatedChangeTest` has both cases.
 
 ## During an upgrade
 

@@ -200,7 +200,8 @@ class OperatorCommandsTest {
         runCommand(0, "base-load south-2 18:00=10 18:30=-4 --wait-seconds 60");
         assertThat(runCommand(0, "markets south-2")).containsPattern("south-2 +feeder .* 50.0 +effective");
         String output = runCommand(0, "limit south-2 --import-kw 4 --wait-seconds 60 --reason=fault");
-        assertThat(output).containsPattern("excessKw +6");
+        // 10 kW of base load and the margin of 2 kW.
+        assertThat(output).containsPattern("excessKw +8");
         String limitId = output.lines()
                 .filter(line -> line.startsWith("limitId"))
                 .findFirst()

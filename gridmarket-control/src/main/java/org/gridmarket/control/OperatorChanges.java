@@ -46,10 +46,10 @@ public final class OperatorChanges {
         ChangeHeader header = completeHeader(ChangeHeaders.getCurrent());
         Change change = createChange(write, header);
         ControlView latest = proposer.commitChanges(view -> planChange(view, write, header, change, planner));
-        ChangeLog log = latest.readChangeLog();
-        ChangeLog.Entry execution = Objects.requireNonNullElseGet(
-                log.findExecution(change), () -> log.findEqualChange(change, header.getSeenVersion()));
-        return new Execution(latest, execution.getVersion());
+        return new Execution(
+                latest,
+                Objects.requireNonNull(latest.readChangeLog().findExecution(change))
+                        .getVersion());
     }
 
     /** Returns whether an earlier call with the present idempotency key has committed {@code write}. */
@@ -106,9 +106,6 @@ public final class OperatorChanges {
                     .withDescription(
                             ChangeHeaders.describeConflict(header, write.describeSubjects(), view.getVersion()))
                     .asRuntimeException();
-        }
-        if (log.findEqualChange(change, header.getSeenVersion()) != null) {
-            return ControlChanges.NONE;
         }
         ControlChange.Builder planned = planner.apply(view).toBuilder().setBaseVersion(view.getVersion());
         ChangeRecord record = write.startRecord()

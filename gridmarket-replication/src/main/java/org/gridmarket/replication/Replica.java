@@ -205,7 +205,7 @@ final class Replica<C> implements ReplicatedLog<C> {
 
     @Override
     public void reportCorruption(String reason, @Nullable Throwable readFailure) {
-        run.terminate(new CorruptDataException(config.directory(), reason, readFailure));
+        run.reportDamage(new CorruptDataException(config.directory(), reason, readFailure));
     }
 
     @Override

@@ -4,12 +4,14 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicReference;
 import org.gridmarket.replication.proto.ProbeReport;
 import org.gridmarket.replication.proto.ProbeRequest;
 import org.gridmarket.replication.raft.ReplicaContext;
@@ -47,15 +49,18 @@ final class ReplicaRun<C> {
     /**
      * Damage that a run must repair.
      *
-     * @param lastPosition the end of the damaged log
+     * @param lastPosition the end of the damaged log, or null if it cannot be read
      */
-    record Damage(CorruptDataException cause, LogPosition lastPosition) {
+    record Damage(CorruptDataException cause, @Nullable LogPosition lastPosition) {
         /**
          * A damaged log may still hold the only copy of an acknowledged entry. Running peers soon pass it, in a new term. Peers
-         * that have restarted without its last entries wait with it for an operator.
+         * that have restarted without its last entries wait with it for an operator. A log of unknown length waits until the
+         * peers run without it, because their leader then has every committed entry.
          */
         boolean isRepairable(PeerLogStates reports) {
-            return reports.computeTarget().position().isAtLeast(lastPosition);
+            return lastPosition == null
+                    ? reports.findRunningMember(true) != null && reports.findRunningMember(false) != null
+                    : reports.computeTarget().position().isAtLeast(lastPosition);
         }
     }
 
@@ -86,6 +91,7 @@ final class ReplicaRun<C> {
     private volatile @Nullable ReplicaContext raftContext;
     private @Nullable SnapshotArchiver archiver;
     private volatile boolean overrideRequested;
+    private final AtomicReference<@Nullable CorruptDataException> reportedReadFailure = new AtomicReference<>();
     private volatile List<String> missingMembers = List.of();
     private volatile String archiveProblem = "";
     private volatile String waitingFor = "its log to load";
@@ -127,6 +133,15 @@ final class ReplicaRun<C> {
 
     void terminate(Throwable cause) {
         termination.complete(cause);
+    }
+
+    /** Ends the run. After a failed read, which returned nothing wrong, it does so only if the group can spare this replica. */
+    void reportDamage(CorruptDataException cause) {
+        if (cause.isReadFailure()) {
+            reportedReadFailure.set(cause);
+        } else {
+            terminate(cause);
+        }
     }
 
     void overrideRejoinGate() {
@@ -356,12 +371,42 @@ final class ReplicaRun<C> {
         while (!waitForTermination(delayMillis)) {
             raftNode.releaseIdleSnapshot();
             if (System.nanoTime() - nextScrubNanos >= 0) {
-                long scrubDelayNanos = scrubber.verifyNextFile().toNanos();
+                long scrubDelayNanos = verifyNextFile(scrubber).toNanos();
                 nextScrubNanos = System.nanoTime() + scrubDelayNanos;
             }
+            repairReadFailure();
             delayMillis = Math.min(
                     IDLE_SNAPSHOT_CHECK_INTERVAL_MILLIS,
                     1 + TimeUnit.NANOSECONDS.toMillis(nextScrubNanos - System.nanoTime()));
+        }
+    }
+
+    /** Returns the time until the next file is due. */
+    private Duration verifyNextFile(SnapshotScrubber scrubber) throws IOException {
+        try {
+            return scrubber.verifyNextFile();
+        } catch (CorruptDataException e) {
+            reportDamage(e);
+            return config.options().electionTimeout().multipliedBy(ELECTION_TIMEOUTS_PER_READ_RETRY);
+        }
+    }
+
+    /** A repair needs every peer. If one is absent, the replica runs on, and the next failed read tries again. */
+    private void repairReadFailure() {
+        CorruptDataException failure = reportedReadFailure.getAndSet(null);
+        if (failure == null) {
+            return;
+        }
+        PeerLogStates reports = new PeerLogStates(nodeId, PeerLogStates.createReport(storage));
+        new PeerProber(config.transport(), config.groupId()).collectReports(reports, List.of(), termination);
+        if (reports.listMissingMembers().isEmpty()) {
+            terminate(failure);
+        } else {
+            LOG.warn(
+                    "Group {} cannot repair {} without {}",
+                    config.groupId(),
+                    failure.getMessage(),
+                    reports.listMissingMembers());
         }
     }
 

@@ -82,7 +82,7 @@ public interface ReplicatedLog<C> extends AutoCloseable {
         reportCorruption(reason, null);
     }
 
-    /** As {@link #reportCorruption(String)}. With a {@code readFailure}, the replica loads its data again unless its peers replace it soon. */
+    /** As {@link #reportCorruption(String)}. With a {@code readFailure}, the replica runs on while a peer is absent, and otherwise loads its data again unless its peers replace it soon. */
     void reportCorruption(String reason, @Nullable Throwable readFailure);
 
     /** Stops the replica and waits for its threads. Must not be called from a {@link StateMachine} callback. */

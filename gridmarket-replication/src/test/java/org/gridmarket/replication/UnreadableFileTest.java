@@ -5,6 +5,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -31,26 +32,73 @@ class UnreadableFileTest extends ClusterFixture {
     }
 
     @Test
-    void groupResumesAfterATransientReadFailureOfAllReplicas() throws IOException {
+    void readFailureStopsAReplicaOnlyWhileAllItsPeersRun() throws IOException {
         startMembers();
-        cluster.stopNodes("a", "b", "c");
+        cluster.commitValues(1);
+        cluster.stopNodes("c");
+
+        cluster.getNode("a").log().reportCorruption("bad sector", new IOException("EIO"));
+
+        cluster.commitValues(1);
+        cluster.startNodes("c");
+        cluster.waitFor(() -> cluster.getStatus("c").state() == ReplicaStatus.State.FOLLOWER);
+        cluster.getNode("a").log().reportCorruption("bad sector", new IOException("EIO"));
+        cluster.waitFor(() -> Files.exists(cluster.getDirectory("a").resolve("quarantine")));
+        cluster.assertNoValueLost("a", "b", "c");
+    }
+
+    @Test
+    void onlyCompleteLogIsKeptWhileItIsUnreadable() throws IOException, InterruptedException {
+        startMembers();
+        cluster.stopNodes("c");
+        cluster.commitValues(5);
+        cluster.stopNodes("a", "b");
+        cluster.emptyDisk("b");
+        Map<Path, byte[]> contentsByFile = makeUnreadable(TestFiles.findFiles(cluster.getDirectory("a"), ".log"));
+        // A directory does not open for writing, so the load must fail before it reaches the log.
+        contentsByFile.putAll(makeUnreadable(List.of(cluster.getDirectory("a").resolve("current/vote"))));
+
+        cluster.startNodes("a", "b", "c");
+        cluster.waitFor(() -> cluster.getStatus("a").waitingFor().contains("is unreadable"));
+        // Ten election timeouts, in which both peers report.
+        Thread.sleep(10 * TestCluster.OPTIONS.electionTimeout().toMillis());
+        restoreFiles(contentsByFile);
+
+        cluster.commitValues(1);
+        cluster.assertNoValueLost("a", "b", "c");
+    }
+
+    private static Map<Path, byte[]> makeUnreadable(List<Path> files) throws IOException {
         Map<Path, byte[]> contentsByFile = new HashMap<>();
-        for (String nodeId : TestCluster.MEMBERS) {
-            Path file = cluster.getDirectory(nodeId).resolve("current/vote");
+        for (Path file : files) {
             contentsByFile.put(file, Files.readAllBytes(file));
             Files.delete(file);
             // Unlike a directory, a link to one can be replaced atomically.
             Files.createSymbolicLink(file, file.getParent());
         }
+        return contentsByFile;
+    }
+
+    private static void restoreFiles(Map<Path, byte[]> contentsByFile) throws IOException {
+        for (Map.Entry<Path, byte[]> file : contentsByFile.entrySet()) {
+            Path copy = Files.write(file.getKey().resolveSibling("copy"), file.getValue());
+            Files.move(copy, file.getKey(), StandardCopyOption.ATOMIC_MOVE);
+        }
+    }
+
+    @Test
+    void groupResumesAfterATransientReadFailureOfAllReplicas() throws IOException {
+        startMembers();
+        cluster.stopNodes("a", "b", "c");
+        Map<Path, byte[]> contentsByFile = makeUnreadable(TestCluster.MEMBERS.stream()
+                .map(nodeId -> cluster.getDirectory(nodeId).resolve("current/vote"))
+                .toList());
         cluster.startNodes("a", "b", "c");
         for (String nodeId : TestCluster.MEMBERS) {
             cluster.waitFor(() -> cluster.getStatus(nodeId).waitingFor().contains("is unreadable"));
         }
 
-        for (Map.Entry<Path, byte[]> file : contentsByFile.entrySet()) {
-            Path copy = Files.write(file.getKey().resolveSibling("copy"), file.getValue());
-            Files.move(copy, file.getKey(), StandardCopyOption.ATOMIC_MOVE);
-        }
+        restoreFiles(contentsByFile);
 
         cluster.commitValues(1);
         cluster.assertNoValueLost("a", "b", "c");

@@ -161,8 +161,6 @@ public final class MarketChange {
                     "the " + outdatedKind.get().name().toLowerCase(Locale.ROOT).replace('_', ' ')
                             + " settings of market '" + operation.marketId() + "'";
             result.setSuperseded(true).setError(ChangeHeaders.describeConflict(header, subject, settings.getVersion()));
-        } else if (hasEqualChange()) {
-            return false;
         } else if (operation instanceof Operation.RemoveLimit removal && !settings.hasLimit(removal.limitId())) {
             result.setNotFound(true).setError(removal.describeUnknownId());
         } else if (operation instanceof Operation.AddLimit limit && limit.replace() && !hasSeenVersion) {
@@ -194,20 +192,20 @@ public final class MarketChange {
                 || operation instanceof Operation.NetworkChange;
     }
 
-    private boolean hasEqualChange() {
-        return header.hasSeenVersion()
-                && settings.getChangeLog().findEqualChange(change, header.getSeenVersion()) != null;
-    }
-
     /** Returns a kind of setting that the change overrides, and that has changed since the caller's version. */
     private Optional<ChangeKind> findOutdatedKind() {
         boolean overridesRating = operation instanceof Operation.AddLimit limit && limit.aboveRating();
         return (overridesRating ? Stream.of(kind, ChangeKind.RATING) : Stream.of(kind))
-                .filter(overridden -> header.hasSeenVersion()
-                        && settings.getChangeLog()
-                                .isOutdated(
-                                        change.withKind(overridden), header.getSeenVersion(), settings.getVersion()))
+                .filter(overridden -> header.hasSeenVersion() && isOutdated(change.withKind(overridden)))
                 .findFirst();
+    }
+
+    /** Several programs, such as the partitions of a fleet, may send one publication at the same time. */
+    private boolean isOutdated(Change overriding) {
+        ChangeLog log = settings.getChangeLog();
+        return (operation instanceof Operation.Publication && header.getIsVersionImplicit())
+                ? log.isOutdatedByOtherValues(overriding, header.getSeenVersion(), settings.getVersion())
+                : log.isOutdated(overriding, header.getSeenVersion(), settings.getVersion());
     }
 
     private Optional<String> findAggregatorDenial() {
@@ -246,7 +244,7 @@ public final class MarketChange {
         // Without a subject, the record would conflict with every change of a device.
         boolean hasNoDevice = kind == ChangeKind.DEVICE
                 && SettingQueries.listDeviceIds(operation).isEmpty();
-        Operation.OnMarket current = hasNoDevice || hasEqualChange() ? null : settings.removeOutdatedValues(operation);
+        Operation.OnMarket current = hasNoDevice ? null : settings.removeOutdatedValues(operation);
         if (current == null) {
             markets.recordKey(operation.marketId(), change, result);
         } else {

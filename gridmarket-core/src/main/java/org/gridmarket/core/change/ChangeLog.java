@@ -6,6 +6,7 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.gridmarket.core.InvalidInputException;
 import org.gridmarket.core.state.Codec;
@@ -154,31 +155,29 @@ public final class ChangeLog {
 
     /**
      * Returns whether {@code change} could overwrite a change that a caller at {@code seenVersion} has not seen. Another write
-     * of the same call or of the same values does not count, nor does an evicted change of another aggregator.
+     * of the same call does not count, nor does an evicted change of another aggregator.
      */
     public boolean isOutdated(Change change, long seenVersion, long currentVersion) {
+        return isOutdated(change, seenVersion, currentVersion, unseen -> true);
+    }
+
+    /** As {@link #isOutdated(Change, long, long)}, but a write of the same values does not count either. */
+    public boolean isOutdatedByOtherValues(Change change, long seenVersion, long currentVersion) {
+        return isOutdated(change, seenVersion, currentVersion, unseen -> unseen.fingerprint != change.fingerprint);
+    }
+
+    private boolean isOutdated(Change change, long seenVersion, long currentVersion, Predicate<Change> counts) {
         long completeSinceVersion =
                 Math.max(getCompleteSinceVersion(change), getCompleteSinceVersion(change.toOperatorScope()));
         return seenVersion > currentVersion
                 || (seenVersion < completeSinceVersion && !continuesCall(change))
-                || streamUnseenEntries(change, seenVersion)
-                        .anyMatch(unseen -> unseen.change.fingerprint != change.fingerprint);
-    }
-
-    /** Returns a write of the same values by another call after {@code seenVersion}, or null. It leaves {@code change} nothing to do. */
-    public @Nullable Entry findEqualChange(Change change, long seenVersion) {
-        return streamUnseenEntries(change, seenVersion)
-                .filter(unseen -> unseen.change.fingerprint == change.fingerprint)
-                .findFirst()
-                .orElse(null);
-    }
-
-    private Stream<Entry> streamUnseenEntries(Change change, long seenVersion) {
-        return entries.stream()
-                .filter(entry -> entry.version > seenVersion
-                        && entry.change.kind == change.kind
-                        && !entry.change.isFromCallOf(change)
-                        && entry.change.sharesSubjectWith(change));
+                || entries.stream()
+                        .filter(entry -> entry.version > seenVersion)
+                        .map(entry -> entry.change)
+                        .anyMatch(unseen -> unseen.kind == change.kind
+                                && !unseen.isFromCallOf(change)
+                                && unseen.sharesSubjectWith(change)
+                                && counts.test(unseen));
     }
 
     /** Returns a version that precedes every change in {@code (startMillis, endMillis]}, or {@link Long#MAX_VALUE} if there is none. */

@@ -6,6 +6,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import org.gridmarket.files.DurableFiles;
 import org.gridmarket.replication.proto.GroupMembership;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Everything that a replica stores, under {@code current/} in its directory. The getters do no I/O, and still describe
@@ -47,20 +48,20 @@ public record ReplicaStorage(VoteFile vote, SnapshotStore snapshots, SegmentedLo
         return new VoteFile(directory.resolve(VOTE)).getState().getNodeId();
     }
 
-    /** Returns the last position of which a storage that does not load has an intact trace. */
-    public static LogPosition findLastPosition(Path directory) throws IOException {
-        for (Path file : LogFiles.listByIndex(directory.resolve(LOG), Segment.SUFFIX)
-                .descendingMap()
-                .values()) {
-            LogPosition position = Segment.findLastPosition(file);
-            if (position.index() > 0) {
-                return position;
-            }
-        }
+    /** Returns the last position of which a storage that does not load has an intact trace, or null if a read fails. */
+    public static @Nullable LogPosition findLastPosition(Path directory) throws IOException {
         try {
+            for (Path file : LogFiles.listByIndex(directory.resolve(LOG), Segment.SUFFIX)
+                    .descendingMap()
+                    .values()) {
+                LogPosition position = Segment.findLastPosition(file);
+                if (position.index() > 0) {
+                    return position;
+                }
+            }
             return new SnapshotStore(directory.resolve(SNAPSHOTS)).getLatestPosition();
         } catch (CorruptDataException e) {
-            return LogPosition.EMPTY;
+            return e.isReadFailure() ? null : LogPosition.EMPTY;
         }
     }
 

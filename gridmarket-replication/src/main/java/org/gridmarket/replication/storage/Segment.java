@@ -68,12 +68,7 @@ final class Segment implements Closeable {
 
     /** Returns the position in the last intact record header of a file that may be damaged, or {@link LogPosition#EMPTY}. */
     static LogPosition findLastPosition(Path file) throws IOException {
-        ByteBuffer content;
-        try {
-            content = ByteBuffer.wrap(LogFiles.readAllBytes(file));
-        } catch (CorruptDataException unreadable) {
-            return LogPosition.EMPTY;
-        }
+        ByteBuffer content = ByteBuffer.wrap(LogFiles.readAllBytes(file));
         for (int offset = content.limit() - RecordHeader.BYTES; offset >= 0; offset--) {
             RecordHeader header = RecordHeader.decode(content, offset);
             if (header != null) {

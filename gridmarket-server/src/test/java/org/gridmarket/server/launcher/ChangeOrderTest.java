@@ -491,11 +491,11 @@ class ChangeOrderTest {
     @Test
     void nodeThatMissesTheResumeRequestResumesFromTheControlState() throws Exception {
         ClusterMaintenance maintenance = new ClusterMaintenance(operator);
+        cluster.awaitHealthy();
+        maintenance.pauseCluster();
         PauseReference pause = PauseReference.newBuilder()
                 .setResumeCount(maintenance.readState().getResumeCount())
                 .build();
-        cluster.awaitHealthy();
-        maintenance.pauseCluster();
         assertThat(maintenance.readStatus().getShards(1).getProblemsList()).contains(StatusReports.PAUSED_LEADER);
 
         operator.callAnyNode(MaintenanceGrpc.getResumeMethod(), pause).join();

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.gridmarket.client.ChangeOptions;
+import org.gridmarket.client.ChangeOrigin;
 import org.gridmarket.client.Futures;
 import org.gridmarket.client.GridClient;
 import org.gridmarket.client.Operations;
@@ -88,15 +89,27 @@ class RepeatedChangeTest {
     }
 
     @Test
-    void lateChangeOfAnEqualValueDoesNotExecuteAgain() {
+    void lateChangeOfAnEqualValueIsRefused() {
         Operations late = atPresentVersion("south-1");
         Operation margin = new Operation.SetMargin("south-1", 100);
         operator.getOperations().apply(margin).join();
         long version = readVersion("south-1");
 
-        late.apply(margin).join();
+        assertThatThrownBy(() -> Futures.await(late.apply(margin))).hasMessageContaining("did not execute");
 
         assertThat(readVersion("south-1")).isEqualTo(version);
+    }
+
+    @Test
+    void lateCreationOfAnEqualTokenGetsNoSecret() {
+        long version = operator.getChangeQueries()
+                .readControlVersion(ChangeOrigin.LOCAL)
+                .join();
+        GridClient late = operator.withChangeOptions(ChangeOptions.DEFAULTS.withSeenVersion(version));
+        TokenScope.Builder scope = TokenScope.newBuilder().setName("twin").setRole(TokenScope.Role.READ_ONLY);
+        TestClusters.createToken(operator, scope);
+
+        assertThatThrownBy(() -> TestClusters.createToken(late, scope)).hasMessageContaining("did not execute");
     }
 
     @Test
