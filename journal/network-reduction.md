@@ -34,6 +34,22 @@ Assuming that a model without devices gains batteries too made every customer's 
 A loop is contracted to one node with its lowest rating. Opening it at its weakest branch looks conservative and is
 not, because that branch still carries flow.
 
+## Devices that are enrolled later
+
+This is an open bug: batteries beside a merged line and chargers below it can overload that line. The last option above was built as its fix, by giving every customer any import and any export, and was undone.
+
+| Model | Nodes and levels now | With the fix |
+|---|---|---|
+| SimBench `1-LV-rural1` | 12 in 5 | 24 in 7 |
+| IEEE European LV | 3 in 3 | 111 in 25 |
+| `mv_oberrhein` | 26 in 5 | 277 in 31 |
+| SimBench MV1.101 with its low-voltage networks | 785 in 14 | 10,050 in 60 |
+
+On a busy machine, `simulate` of the last took 17 s for its first fifth without the fix, and 214 s with it, when it was stopped. The tree has 4.4 markets for each device, so 4 million devices would need
+17 million markets. By `createMeshSection`, every loop with customers would also get limits of 0.
+
+Not tried: the importer gives each feeder the total rating that its merged lines can take, and enrolment refuses more. That keeps the tree small, but needs a new attribute of a feeder, and a rule for `generate`, which adds batteries to imported networks.
+
 ## The margin
 
 `tools/check_power_flow.py` rebuilds the network in power-grid-model 1.9.68. On SimBench's `1-LV-rural1` it reproduces

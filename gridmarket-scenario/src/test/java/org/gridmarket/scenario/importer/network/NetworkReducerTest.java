@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import org.gridmarket.core.fixture.ExpectedFailure;
 import org.gridmarket.core.network.DeviceKind;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -95,6 +96,16 @@ class NetworkReducerTest {
                 .add(new PowerModel.FlexibleUnit("far", "c", DeviceKind.BATTERY, 1000.0 * importKw, 1000.0 * exportKw));
 
         assertThat(describeTree()).isEqualTo(expectedNodeCount == 0 ? "[ab 300 []]" : "[ab 300 [bc 300 []]]");
+    }
+
+    /** Batteries that are enrolled at b would let 300 kW more flow to vehicles that are enrolled at c. */
+    @Test
+    @ExpectedFailure("the importer merges a line that only the model's own elements cannot overload")
+    void lineBetweenTwoCustomersKeepsItsLimitForLaterDevices() {
+        addLines("ab:300", "bc:300");
+        addInjections("b:10 c:10");
+
+        assertThat(describeTree()).isEqualTo("[ab 300 [bc 300 []]]");
     }
 
     /**
