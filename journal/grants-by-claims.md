@@ -109,7 +109,7 @@ With all of them but the second, seven cases of `tools/evaluate_allocation.py` o
 
 ## What remains
 
-Each has an expected failure, in `QueueDelayTest` or `MixedSimulationTest`.
+Each has an expected failure, in `QueueDelayTest`, `FreedHeadroomTest` or `MixedSimulationTest`.
 
 | Seeds | Cause | Why it is open |
 |---|---|---|

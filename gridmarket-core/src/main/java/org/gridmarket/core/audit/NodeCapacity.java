@@ -46,6 +46,7 @@ final class NodeCapacity implements FlowLimits {
 
     /** The part of the node's measured reduction that it has claimed to fit. */
     private MeasuredReduction reduction = new MeasuredReduction("", 0, 0, 0, 0, true);
+    private long reductionStartMillis;
 
     private record LimitChange(Operation limit, long effectiveMillis) {}
 
@@ -189,22 +190,26 @@ final class NodeCapacity implements FlowLimits {
     /** A fall of the measured reduction applies at once, and a rise from {@code fromMillis} if it is effective. */
     void setReduction(MeasuredReduction reported, long fromMillis) {
         MeasuredReduction bound = reported.isEffective() ? reported : reduction;
+        long nextMillis = bound.endMillis() - 1;
+        reductionStartMillis = Math.max(reported.isEffective() ? reported.startMillis() : reductionStartMillis, fromMillis);
         reduction = new MeasuredReduction(
                 reported.marketId(),
-                Math.max(bound.startMillis(), fromMillis),
+                bound.startMillis(),
                 bound.endMillis(),
-                Math.min(bound.importWatts(), Math.min(reported.importWatts(), reported.nextImportWatts())),
-                Math.min(bound.exportWatts(), Math.min(reported.exportWatts(), reported.nextExportWatts())),
+                Math.min(bound.importWatts(), reported.getImportWatts(bound.startMillis())),
+                Math.min(bound.exportWatts(), reported.getExportWatts(bound.startMillis())),
+                Math.min(bound.nextImportWatts(), reported.getImportWatts(nextMillis)),
+                Math.min(bound.nextExportWatts(), reported.getExportWatts(nextMillis)),
                 true);
     }
 
     /** As {@link #computeBounds}, less the present measured reduction. */
     Bounds computeReducedBounds(long instantMillis) {
         Bounds bounds = computeBounds(instantMillis);
-        return instantMillis >= reduction.startMillis() && instantMillis < reduction.endMillis()
+        return instantMillis >= reductionStartMillis && instantMillis < reduction.endMillis()
                 ? new Bounds(
-                        bounds.minimumWatts() + reduction.exportWatts(),
-                        bounds.maximumWatts() - reduction.importWatts())
+                        bounds.minimumWatts() + reduction.getExportWatts(instantMillis),
+                        bounds.maximumWatts() - reduction.getImportWatts(instantMillis))
                 : bounds;
     }
 

@@ -26,6 +26,18 @@ public record MeasuredReduction(
         this(marketId, startMillis, endMillis, importWatts, exportWatts, importWatts, exportWatts, isEffective);
     }
 
+    public long getImportWatts(long instantMillis) {
+        return isAfterRunningSlot(instantMillis) ? nextImportWatts : importWatts;
+    }
+
+    public long getExportWatts(long instantMillis) {
+        return isAfterRunningSlot(instantMillis) ? nextExportWatts : exportWatts;
+    }
+
+    private boolean isAfterRunningSlot(long instantMillis) {
+        return instantMillis >= (startMillis + endMillis) / 2;
+    }
+
     public boolean isZero() {
         return importWatts == 0 && exportWatts == 0 && nextImportWatts == 0 && nextExportWatts == 0;
     }

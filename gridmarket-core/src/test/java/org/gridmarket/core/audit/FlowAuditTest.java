@@ -280,6 +280,21 @@ class FlowAuditTest {
         assertThat(violations.listExamples()).singleElement().asString().contains("'root'", sign * 90 + " W");
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void holdsEachSlotToItsOwnReduction(boolean reducesNextSlot) {
+        long nextEndMillis = END_MILLIS + 1_800_000;
+        audit.addChange("a", START_MILLIS, END_MILLIS, 80);
+        audit.addChange("a", END_MILLIS, nextEndMillis, 80);
+
+        audit.acceptReduction(
+                new MeasuredReduction("root", START_MILLIS, nextEndMillis, reducesNextSlot ? 0 : 30, 0, reducesNextSlot ? 30 : 0, 0, true),
+                START_MILLIS);
+        audit.checkCommit();
+
+        assertThat(violations.listExamples()).singleElement().asString().contains("'root'", "80 W");
+    }
+
     /** A negative {@code importWatts} reduces the export. */
     private void reportReduction(long importWatts, boolean isEffective) {
         audit.acceptReduction(

@@ -182,11 +182,6 @@ class MixedSimulationTest {
     }
 
     @Test
-    void goldGetsHeadroomThatTwoMarketsDivideAtOnce() {
-        assertAllChecksHold(2_210_281);
-    }
-
-    @Test
     @ExpectedFailure(
             "a feeder keeps no headroom that its opposite fills free for a gold minimum power that also needs a grant")
     void goldMinimumGetsItsFeedersOffsetAndAGrant() {

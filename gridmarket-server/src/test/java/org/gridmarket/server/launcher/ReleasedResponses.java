@@ -15,7 +15,7 @@ import java.util.stream.Stream;
  * Compares the responses of an earlier release, by request target, with those after an upgrade. This release may add fields. It may
  * also fill or curtail an order at once, so each other difference must be the effect of the events since the upgrade.
  */
-record ReleasedResponses(JsonNode responsesByTarget, Api api) {
+record ReleasedResponses(JsonNode responsesByTarget, boolean isRestored, Api api) {
     interface Api {
         JsonNode getJson(String target) throws Exception;
     }
@@ -91,14 +91,16 @@ record ReleasedResponses(JsonNode responsesByTarget, Api api) {
                 && line.get("start").asText().compareTo("2030-01-17") >= 0;
     }
 
-    private static void updateEventPage(ObjectNode expected, JsonNode actual, int newEventCount) {
+    private void updateEventPage(ObjectNode expected, JsonNode actual, int newEventCount) {
         expected.put("lastSequence", expected.get("lastSequence").asLong() + newEventCount);
         JsonNode events = actual.get("events");
         JsonNode sequence = events.isEmpty()
                 ? actual.get("lastSequence")
                 : events.get(events.size() - 1).get("sequence");
-        // A restore begins a new epoch.
-        expected.set("epochId", actual.get("epochId"));
+        if (isRestored) {
+            assertThat(actual.get("epochId").asLong()).as("epochId after a restore").isNotEqualTo(expected.path("epochId").asLong());
+            expected.remove("epochId");
+        }
         expected.put("cursor", sequence + "@" + actual.get("epochId"));
     }
 
