@@ -1,5 +1,6 @@
 package org.gridmarket.replication.storage;
 
+import java.util.function.ToLongFunction;
 import com.github.luben.zstd.util.Native;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -9,16 +10,32 @@ import java.util.List;
 
 /** What a replica needs from its machine only at its first snapshot, when every replica would fail at about the same time. */
 public final class StorageRequirements {
+    /** More than the unpacked Zstandard library needs. With less, a failure is attributed to a full disk. */
+    private static final long MIN_USABLE_BYTES = 4 << 20;
+
     private StorageRequirements() {}
 
-    /** Loads the native code, and returns one sentence for each requirement that is not met for replicas under {@code directory}. */
+    /**
+     * Loads the native code, and returns one sentence for each requirement that is not met for replicas under {@code directory}.
+     *
+     * @throws IOException if the temporary directory is full, so that a later start can succeed without a change of configuration
+     */
     public static List<String> listProblems(Path directory) throws IOException {
+        return listProblems(directory, Native::load, path -> path.toFile().getUsableSpace());
+    }
+
+    static List<String> listProblems(Path directory, Runnable libraryLoader, ToLongFunction<Path> usableBytes)
+            throws IOException {
         List<String> problems = new ArrayList<>();
         try {
-            Native.load();
+            libraryLoader.run();
         } catch (LinkageError e) {
+            Path temporaryDirectory = Path.of(System.getProperty("java.io.tmpdir"));
+            if (Files.isWritable(temporaryDirectory) && usableBytes.applyAsLong(temporaryDirectory) < MIN_USABLE_BYTES) {
+                throw new IOException("java.io.tmpdir, " + temporaryDirectory + ", has no space for the Zstandard library", e);
+            }
             problems.add("the Zstandard library cannot be unpacked to java.io.tmpdir, "
-                    + System.getProperty("java.io.tmpdir")
+                    + temporaryDirectory
                     + ", and loaded. Set -Djava.io.tmpdir in jvm.options to a writable directory that is not mounted"
                     + " with noexec. The cause is: "
                     + String.valueOf(e.getMessage()).lines().findFirst().orElse(""));
@@ -33,7 +50,9 @@ public final class StorageRequirements {
         try {
             Files.delete(Files.createLink(file.resolveSibling(file.getFileName() + ".link"), file));
         } catch (IOException | UnsupportedOperationException e) {
+            if (usableBytes.applyAsLong(directory) >= MIN_USABLE_BYTES) {
             problems.add("the file system of " + directory + " must support hard links: " + e);
+            }
         } finally {
             Files.delete(file);
         }
