@@ -1,5 +1,7 @@
 package org.gridmarket.control;
 
+import java.net.URISyntaxException;
+import java.net.URI;
 import com.google.common.net.HostAndPort;
 import com.google.common.net.InetAddresses;
 import com.google.common.net.InternetDomainName;
@@ -15,9 +17,18 @@ public final class MemberAddresses {
     public static void checkHost(String host) {
         boolean valid = InetAddresses.isInetAddress(host)
                 ? !InetAddresses.forString(host).isAnyLocalAddress()
-                : InternetDomainName.isValid(host);
+                : InternetDomainName.isValid(host) && isUrlHost(host);
         if (!valid) {
-            throw new InvalidInputException("host '" + host + "' is not a machine's name or IP address");
+            throw new InvalidInputException("host '" + host + "' is not a machine's name or IP address; a name consists of ASCII letters, digits, hyphens and dots");
+        }
+    }
+
+    /** DNS allows names, such as those with an underscore, that an HTTP client rejects. */
+    private static boolean isUrlHost(String host) {
+        try {
+            return host.equals(new URI("http://" + host).getHost());
+        } catch (URISyntaxException exception) {
+            return false;
         }
     }
 

@@ -1,5 +1,9 @@
 package org.gridmarket.server.launcher;
 
+import java.nio.file.StandardOpenOption;
+import java.nio.channels.OverlappingFileLockException;
+import java.nio.channels.FileChannel;
+import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -84,10 +88,14 @@ public record ClusterDirectory(Path path) {
         DurableFiles.deleteRecursively(getStagingDirectory());
     }
 
-    public List<NodeBundle> readBundles() {
+    private void requireCluster() {
         if (!hasCluster()) {
             throw new InvalidInputException("directory " + path + " has no cluster");
         }
+    }
+
+    public List<NodeBundle> readBundles() {
+        requireCluster();
         return ClusterFile.read(getClusterFilePath()).nodes().stream()
                 .map(node -> NodeBundle.read(getBundleDirectory(node.id())))
                 .toList();
@@ -123,6 +131,28 @@ public record ClusterDirectory(Path path) {
             new ClusterCertificates(path).certifyNodes(bundles);
         }
         return members;
+    }
+
+    /** Excludes other changes of membership from this directory until the result is closed. Two would choose the same node ids. */
+    Closeable lockMembership() throws IOException {
+        requireCluster();
+        FileChannel channel =
+                FileChannel.open(path.resolve("membership.lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+        boolean isLocked = false;
+        try {
+            isLocked = channel.tryLock() != null;
+        } catch (OverlappingFileLockException exception) {
+            // Another thread of this process holds the lock.
+        } finally {
+            if (!isLocked) {
+                channel.close();
+            }
+        }
+        if (!isLocked) {
+            throw new InvalidInputException(
+                    "another command is adding or removing nodes in " + path + "; repeat this one after it has ended");
+        }
+        return channel;
     }
 
     /** Brings cluster.json and the bundles to the membership in {@code state}. */

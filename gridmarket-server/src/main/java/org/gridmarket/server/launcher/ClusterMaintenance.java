@@ -1,5 +1,6 @@
 package org.gridmarket.server.launcher;
 
+import java.io.Closeable;
 import com.google.common.collect.Maps;
 import io.grpc.MethodDescriptor;
 import java.io.IOException;
@@ -77,6 +78,14 @@ public final class ClusterMaintenance {
     public List<Member> addNodes(
             ClusterDirectory directory, List<String> hosts, List<String> sites, int basePort, boolean formsCells)
             throws IOException {
+        try (Closeable lock = directory.lockMembership()) {
+            return addNodesUnderLock(directory, hosts, sites, basePort, formsCells);
+        }
+    }
+
+    private List<Member> addNodesUnderLock(
+            ClusterDirectory directory, List<String> hosts, List<String> sites, int basePort, boolean formsCells)
+            throws IOException {
         ControlState state = readState();
         List<Member> lastMembers = state.getMembersList()
                 .subList(Math.max(0, state.getMembersCount() - hosts.size()), state.getMembersCount());
@@ -143,10 +152,12 @@ public final class ClusterMaintenance {
     }
 
     public void removeNode(ClusterDirectory directory, String nodeId) throws IOException {
+        try (Closeable lock = directory.lockMembership()) {
         callMethod(
                 MaintenanceGrpc.getRemoveNodeMethod(),
                 NodeReference.newBuilder().setNodeId(nodeId).build());
         directory.updateMembership(readState());
+        }
     }
 
     public void setSites(Map<String, String> sitesByNodeId) {
