@@ -1,5 +1,9 @@
 package org.gridmarket.cli;
 
+import org.gridmarket.protocol.control.FleetRun;
+import org.gridmarket.protocol.control.ControlGrpc;
+import org.gridmarket.client.CommandRequest;
+import org.gridmarket.core.fixture.ExpectedFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
@@ -239,6 +243,55 @@ class FleetRerunTest {
 
             assertThat(client.getQueries().getDevice("ev").join().nextSequence())
                     .isEqualTo(2);
+        }
+    }
+
+    /** The run's record has the start that a node whose clock is an hour ahead of the shard's would have given it. */
+    @Test
+    @ExpectedFailure("a rerun ignores the decisions whose time precedes the clock reading at the run's start")
+    void rerunRepeatsNoCommandOfAShardWhoseClockIsBehind() throws Exception {
+        Scenario scenario = writeScenario();
+        String time = Instant.ofEpochMilli(scenario.getStartMillis()).toString();
+        ClockDefinition clock = new ClockDefinition(true, scenario.getStartMillis(), 1);
+        try (LocalCluster cluster = InProcessCluster.start(directory.resolve("cluster"), 3, scenario, clock);
+                GridClient client = GridClient.create(cluster.getClusterFile())) {
+            String clusterOption = "--cluster=" + cluster.getClusterFilePath();
+            writeOrders("%1$s,cancel,ev,night,,,,,,,\n", time);
+            runFleet(clusterOption, "output", time);
+            FleetRun run = new ClusterMaintenance(client).readState().getLoad().getFleetRuns(0);
+            FleetRun skewedRun = run.toBuilder()
+                    .setId("skewed")
+                    .setStartMillis(run.getStartMillis() + Duration.ofHours(1).toMillis())
+                    .build();
+            client.callAnyNode(ControlGrpc.getRecordFleetRunMethod(), skewedRun).join();
+            runFleet(0, clusterOption, "output", time, "--run-id=skewed");
+            long sequence = client.getQueries().getDevice("ev").join().nextSequence();
+
+            runFleet(0, clusterOption, "output", time, "--run-id=skewed");
+
+            assertThat(client.getQueries().getDevice("ev").join().nextSequence()).as("next sequence").isEqualTo(sequence);
+        }
+    }
+
+    @Test
+    void partitionReportsNoGapForAMovedFeederOutsideTheScenario() throws Exception {
+        Scenario scenario = writeScenario();
+        String time = Instant.ofEpochMilli(scenario.getStartMillis()).toString();
+        ClockDefinition clock = new ClockDefinition(true, scenario.getStartMillis(), 1);
+        try (LocalCluster cluster = InProcessCluster.start(directory.resolve("cluster"), 3, scenario, clock);
+                GridClient client = GridClient.create(cluster.getClusterFile())) {
+            String clusterOption = "--cluster=" + cluster.getClusterFilePath();
+            runCommand(0, "add-market", "added", "--parent=g", "--import-kw=50", "--export-kw=50", clusterOption);
+            runCommand(0, "device", "enrol", "added-ev", "--feeder=added", "--home=added", "--kind=ev", "--max-import-kw=7", clusterOption);
+            for (int shardId : List.of(1, 2, 1, 2)) {
+                runCommand(0, "cluster", "move", "added", "--to-shard", shardId, clusterOption);
+                client.submitNext(CommandRequest.cancel("added-ev", "order")).join();
+            }
+            assertThat(client.getQueries().getDevice("added-ev").join().nextSequence()).isEqualTo(5);
+
+            for (String partition : List.of("1/2", "2/2")) {
+                assertThat(runFleet(0, clusterOption, "output", time, "--partition=" + partition)).doesNotContain("violation");
+            }
         }
     }
 

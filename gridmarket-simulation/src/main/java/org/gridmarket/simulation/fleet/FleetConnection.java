@@ -133,6 +133,7 @@ final class FleetConnection implements AutoCloseable {
      * @param shardListener receives the events that the partition's shards emit, which their settlement covers
      */
     void subscribeEvents(Consumer<DecodedEvent> feederListener, EventListener shardListener) {
+        Set<String> followedFeederIds = Set.copyOf(feederIds);
         subscription = client.subscribeEvents(
                 EventSelection.FROM_START
                         .withFeeders(partition.count() == 1 ? List.of() : feederIds)
@@ -143,7 +144,10 @@ final class FleetConnection implements AutoCloseable {
                                     && ownsMarket(event.getFeederId()))) {
                         synchronized (totals) {
                             totals.add(event);
-                            audit.accept(event);
+                            // The subscription follows only the scenario's feeders to the shards of other partitions.
+                            if (partition.count() == 1 || followedFeederIds.contains(event.getFeederId())) {
+                                audit.accept(event);
+                            }
                         }
                         if (!partition.containsShard(shardId) && event.getCommand() != null) {
                             requiredPositionsByShardId.put(shardId, event.getPosition() + 1);

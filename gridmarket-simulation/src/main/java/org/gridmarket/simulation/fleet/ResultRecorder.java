@@ -24,12 +24,6 @@ import org.jspecify.annotations.Nullable;
  * that request are held until the position is known.
  */
 final class ResultRecorder implements AutoCloseable {
-    /** Shards that answer further apart than this may have passed headroom between them in the meantime. */
-    private static final long MAX_READ_NANOS = 250_000_000;
-
-    private static final int MAX_SLOW_READ_COUNT = 2;
-    private static final int MAX_PAGED_READ_COUNT = 20;
-
     /** Longer than a slot, and than the delay with which a shard closes one. */
     private static final long CLOSED_SLOT_AGE_MILLIS = 86_400_000;
 
@@ -89,20 +83,7 @@ final class ResultRecorder implements AutoCloseable {
                         connection.getClient().getQueries().getSettlement(shardIds, fromMillis, toMillis)),
                 nowMillis - CLOSED_SLOT_AGE_MILLIS,
                 nowMillis + MAX_HORIZON_MILLIS);
-        for (int attempt = 1; ; attempt++) {
-            long startNanos = System.nanoTime();
-            Settlement result = pager.readPeriod(0, InputBounds.MAX_TIME_MILLIS);
-            if (result == null && attempt >= MAX_PAGED_READ_COUNT) {
-                throw new InvalidInputException(
-                        "the open slots need several pages of settlement, and traded during each of " + attempt
-                                + " reads");
-            }
-            boolean isSimultaneous = System.nanoTime() - startNanos <= MAX_READ_NANOS;
-            if (result != null && coversRecordedEvents(result) && (isSimultaneous || attempt >= MAX_SLOW_READ_COUNT)) {
-                return result;
-            }
-            Thread.sleep(FleetConnection.POLL_MILLIS);
-        }
+        return pager.readAllSlots(this::coversRecordedEvents, System::nanoTime);
     }
 
     /** Returns false for the stale answer of a leader that has been replaced. */

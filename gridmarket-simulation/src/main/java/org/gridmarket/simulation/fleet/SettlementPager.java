@@ -1,5 +1,8 @@
 package org.gridmarket.simulation.fleet;
 
+import org.gridmarket.core.InputBounds;
+import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
 import java.util.function.BiFunction;
@@ -14,6 +17,30 @@ import org.jspecify.annotations.Nullable;
  * @param horizonEndMillis the time from which few or no slots have rows
  */
 record SettlementPager(BiFunction<Long, Long, Settlement> query, long closedBeforeMillis, long horizonEndMillis) {
+    /** Shards that answer further apart than this may have passed headroom between them in the meantime. */
+    private static final long MAX_READ_NANOS = 250_000_000;
+
+    private static final int MAX_SLOW_READ_COUNT = 2;
+    private static final int MAX_PAGED_READ_COUNT = 20;
+
+    /** Repeats the read while it is slow, while its pages cover different events, or while {@code isCurrent} rejects it. */
+    Settlement readAllSlots(Predicate<Settlement> isCurrent, LongSupplier nanoTime) throws InterruptedException {
+        for (int attempt = 1; ; attempt++) {
+            long startNanos = nanoTime.getAsLong();
+            Settlement result = readPeriod(0, InputBounds.MAX_TIME_MILLIS);
+            if (result == null && attempt >= MAX_PAGED_READ_COUNT) {
+                throw new InvalidInputException(
+                        "the open slots need several pages of settlement, and traded during each of " + attempt
+                                + " reads");
+            }
+            boolean isSimultaneous = nanoTime.getAsLong() - startNanos <= MAX_READ_NANOS;
+            if (result != null && isCurrent.test(result) && (isSimultaneous || attempt >= MAX_SLOW_READ_COUNT)) {
+                return result;
+            }
+            Thread.sleep(FleetConnection.POLL_MILLIS);
+        }
+    }
+
     /** Returns null if an event came between two pages with open slots. */
     @Nullable
     Settlement readPeriod(long fromMillis, long toMillis) {

@@ -1,5 +1,8 @@
 package org.gridmarket.simulation.fleet;
 
+import java.util.concurrent.TimeUnit;
+import static org.assertj.core.api.Assertions.assertThatCode;
+import org.gridmarket.core.fixture.ExpectedFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -46,6 +49,46 @@ class SettlementPagerTest {
 
         assertThat(settlement.rows()).isEqualTo(ROWS);
         assertThat(queryCount).as("8 pages and their 7 refused periods").isEqualTo(15);
+    }
+
+    @Test
+    @ExpectedFailure("a page cannot be read at the position of an earlier page")
+    void openSlotsOfSeveralPagesAreReadWhileTheyTrade() {
+        eventCountPerQuery = 1;
+        SettlementPager pager = new SettlementPager(this::queryPeriod, 100, 120);
+
+        assertThatCode(() -> pager.readAllSlots(settlement -> true, () -> 0)).doesNotThrowAnyException();
+    }
+
+    @Test
+    void oneSlowReadIsRepeated() throws InterruptedException {
+        assertReadHasTheReleaseOfEachFill(1);
+    }
+
+    @Test
+    @ExpectedFailure("the second slow read is accepted, although its shards have answered at different times")
+    void twoSlowReadsGiveNoFillWithoutItsRelease() throws InterruptedException {
+        assertReadHasTheReleaseOfEachFill(2);
+    }
+
+    /**
+     * The n-th event of shard 1 is a release that frees the headroom for the n-th fill of shard 2. In a slow read, shard 2 answers one
+     * second and one such pair after shard 1.
+     */
+    private void assertReadHasTheReleaseOfEachFill(int slowReadCount) throws InterruptedException {
+        SettlementPager pager = new SettlementPager(
+                (fromMillis, toMillis) -> {
+                    long releaseCount = position;
+                    position += ++queryCount <= slowReadCount ? 1 : 0;
+                    return new Settlement(List.of(), Map.of(1, releaseCount, 2, position), toMillis);
+                },
+                100,
+                120);
+
+        Map<Integer, Long> positions = pager.readAllSlots(settlement -> true, () -> TimeUnit.SECONDS.toNanos(position))
+                .positionsByShardId();
+
+        assertThat(positions.get(2)).as("fills, against releases").isLessThanOrEqualTo(positions.get(1));
     }
 
     private Settlement queryPeriod(long fromMillis, long toMillis) {
