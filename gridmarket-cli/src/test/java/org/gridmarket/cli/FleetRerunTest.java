@@ -1,9 +1,5 @@
 package org.gridmarket.cli;
 
-import org.gridmarket.protocol.control.FleetRun;
-import org.gridmarket.protocol.control.ControlGrpc;
-import org.gridmarket.client.CommandRequest;
-import org.gridmarket.core.fixture.ExpectedFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
@@ -22,12 +18,16 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import java.util.stream.Stream;
+import org.gridmarket.client.CommandRequest;
 import org.gridmarket.client.GridClient;
 import org.gridmarket.client.RoutingTable;
 import org.gridmarket.control.rebalancing.MarketMover;
+import org.gridmarket.core.fixture.ExpectedFailure;
 import org.gridmarket.core.network.Direction;
 import org.gridmarket.core.network.ScheduledLimit;
 import org.gridmarket.core.view.MarketDetail;
+import org.gridmarket.protocol.control.ControlGrpc;
+import org.gridmarket.protocol.control.FleetRun;
 import org.gridmarket.scenario.Cursor;
 import org.gridmarket.scenario.OrderRow;
 import org.gridmarket.scenario.Scenario;
@@ -269,7 +269,9 @@ class FleetRerunTest {
 
             runFleet(0, clusterOption, "output", time, "--run-id=skewed");
 
-            assertThat(client.getQueries().getDevice("ev").join().nextSequence()).as("next sequence").isEqualTo(sequence);
+            assertThat(client.getQueries().getDevice("ev").join().nextSequence())
+                    .as("next sequence")
+                    .isEqualTo(sequence);
         }
     }
 
@@ -282,15 +284,26 @@ class FleetRerunTest {
                 GridClient client = GridClient.create(cluster.getClusterFile())) {
             String clusterOption = "--cluster=" + cluster.getClusterFilePath();
             runCommand(0, "add-market", "added", "--parent=g", "--import-kw=50", "--export-kw=50", clusterOption);
-            runCommand(0, "device", "enrol", "added-ev", "--feeder=added", "--home=added", "--kind=ev", "--max-import-kw=7", clusterOption);
+            runCommand(
+                    0,
+                    "device",
+                    "enrol",
+                    "added-ev",
+                    "--feeder=added",
+                    "--home=added",
+                    "--kind=ev",
+                    "--max-import-kw=7",
+                    clusterOption);
             for (int shardId : List.of(1, 2, 1, 2)) {
                 runCommand(0, "cluster", "move", "added", "--to-shard", shardId, clusterOption);
                 client.submitNext(CommandRequest.cancel("added-ev", "order")).join();
             }
-            assertThat(client.getQueries().getDevice("added-ev").join().nextSequence()).isEqualTo(5);
+            assertThat(client.getQueries().getDevice("added-ev").join().nextSequence())
+                    .isEqualTo(5);
 
             for (String partition : List.of("1/2", "2/2")) {
-                assertThat(runFleet(0, clusterOption, "output", time, "--partition=" + partition)).doesNotContain("violation");
+                assertThat(runFleet(0, clusterOption, "output", time, "--partition=" + partition))
+                        .doesNotContain("violation");
             }
         }
     }

@@ -187,6 +187,11 @@ final class ScriptedCluster implements AutoCloseable {
         electOtherNode();
     }
 
+    /** Makes the leader unreachable for clients. The other node's relay still reaches it. */
+    synchronized void disconnectLeader() {
+        servers.get(leaderIndex).shutdownNow();
+    }
+
     @Override
     public void close() {
         timer.shutdownNow();

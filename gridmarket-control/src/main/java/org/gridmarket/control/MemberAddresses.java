@@ -1,10 +1,10 @@
 package org.gridmarket.control;
 
-import java.net.URISyntaxException;
-import java.net.URI;
 import com.google.common.net.HostAndPort;
 import com.google.common.net.InetAddresses;
 import com.google.common.net.InternetDomainName;
+import java.net.URI;
+import java.net.URISyntaxException;
 import org.gridmarket.core.InvalidInputException;
 import org.gridmarket.protocol.control.Member;
 
@@ -19,7 +19,9 @@ public final class MemberAddresses {
                 ? !InetAddresses.forString(host).isAnyLocalAddress()
                 : InternetDomainName.isValid(host) && isUrlHost(host);
         if (!valid) {
-            throw new InvalidInputException("host '" + host + "' is not a machine's name or IP address; a name consists of ASCII letters, digits, hyphens and dots");
+            throw new InvalidInputException(
+                    "host '" + host
+                            + "' is not a machine's name or IP address; a name consists of ASCII letters, digits, hyphens and dots");
         }
     }
 

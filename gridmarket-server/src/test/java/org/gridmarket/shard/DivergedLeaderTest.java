@@ -102,6 +102,24 @@ class DivergedLeaderTest {
     }
 
     @Test
+    @ExpectedFailure(
+            "Two replicas with different hashes wait for the third, although a replay of their log could decide")
+    void shardServesAgainAfterADivergenceWhileTheThirdReplicaIsDown() throws IOException {
+        cluster.stopNode("c");
+        corruptLeaderState();
+        awaitCondition().until(() -> getReplica("a").isDisputed());
+        // The standby stays down, so only a and b can end the dispute.
+        for (int round = 0; round < 100; round++) {
+            getReplica("a").compareHashes("b", getReplica("b").createHashReport());
+            getReplica("b").compareHashes("a", getReplica("a").createHashReport());
+        }
+
+        assertThat(getReplica("a").isDisputed())
+                .as("disputed after 100 exchanges of hashes")
+                .isFalse();
+    }
+
+    @Test
     void leaderWithAnotherTickCountRecovers() throws IOException {
         applyUnloggedEntry(LogEntry.newBuilder().setTick(true));
 

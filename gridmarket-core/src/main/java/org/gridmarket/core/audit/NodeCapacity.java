@@ -46,6 +46,7 @@ final class NodeCapacity implements FlowLimits {
 
     /** The part of the node's measured reduction that it has claimed to fit. */
     private MeasuredReduction reduction = new MeasuredReduction("", 0, 0, 0, 0, true);
+
     private long reductionStartMillis;
 
     private record LimitChange(Operation limit, long effectiveMillis) {}
@@ -191,7 +192,8 @@ final class NodeCapacity implements FlowLimits {
     void setReduction(MeasuredReduction reported, long fromMillis) {
         MeasuredReduction bound = reported.isEffective() ? reported : reduction;
         long nextMillis = bound.endMillis() - 1;
-        reductionStartMillis = Math.max(reported.isEffective() ? reported.startMillis() : reductionStartMillis, fromMillis);
+        reductionStartMillis =
+                Math.max(reported.isEffective() ? reported.startMillis() : reductionStartMillis, fromMillis);
         reduction = new MeasuredReduction(
                 reported.marketId(),
                 bound.startMillis(),

@@ -288,7 +288,15 @@ class FlowAuditTest {
         audit.addChange("a", END_MILLIS, nextEndMillis, 80);
 
         audit.acceptReduction(
-                new MeasuredReduction("root", START_MILLIS, nextEndMillis, reducesNextSlot ? 0 : 30, 0, reducesNextSlot ? 30 : 0, 0, true),
+                new MeasuredReduction(
+                        "root",
+                        START_MILLIS,
+                        nextEndMillis,
+                        reducesNextSlot ? 0 : 30,
+                        0,
+                        reducesNextSlot ? 30 : 0,
+                        0,
+                        true),
                 START_MILLIS);
         audit.checkCommit();
 

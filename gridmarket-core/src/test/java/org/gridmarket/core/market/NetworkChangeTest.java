@@ -5,8 +5,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.gridmarket.core.fixture.TestGrid.toSlotMillis;
 import static org.gridmarket.core.fixture.TestOrder.buy;
 
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import org.gridmarket.core.InputBounds;
+import org.gridmarket.core.fixture.ExpectedFailure;
 import org.gridmarket.core.fixture.GridBuilder;
 import org.gridmarket.core.fixture.TestGrid;
 import org.gridmarket.core.network.BaseLoad;
@@ -50,6 +53,25 @@ class NetworkChangeTest {
 
         assertThat(grid.sumEnergyWh("a")).isEqualTo(5000);
         grid.finishAudit();
+    }
+
+    @Test
+    @ExpectedFailure("a retired market stays a child of its parent, with its state and its heartbeat")
+    void retiredMarketSendsNothingOnceItsSlotsHaveClosed() {
+        TestGrid grid = GridBuilder.describeTree(100_000, 100_000, 100_000)
+                .assignShards(4)
+                .build();
+        grid.apply(new Operation.RetireMarket("left", false));
+        grid.advanceThroughGates(grid.getQuote("right").slots().size() + 2);
+        List<String> senderIds = new ArrayList<>();
+        grid.getNetwork().setPolicy(message -> {
+            senderIds.add(message.senderId());
+            return List.of(0);
+        });
+
+        grid.runTicks(400);
+
+        assertThat(Set.copyOf(senderIds)).doesNotContain("left");
     }
 
     @Test

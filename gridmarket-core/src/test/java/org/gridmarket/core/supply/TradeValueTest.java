@@ -470,6 +470,20 @@ class TradeValueTest {
         assertThat(deferredMoveCount).isPositive();
     }
 
+    @Test
+    @ExpectedFailure("a move waits for the result of an offer that has no safe division")
+    void feederWithAWideOfferMovesDuringAPartition() {
+        reverseAroundMove(
+                Side.BUY,
+                HIGH_PRICE,
+                2000,
+                new Tranche(LOW_PRICE, 12_000),
+                new Tranche(HIGH_PRICE, 12_008),
+                new Tranche(2 * HIGH_PRICE, 400_000));
+
+        assertThat(deferredMoveCount).as("deferred moves").isZero();
+    }
+
     /** The feeder "right" has not received the publication, and "other" on its shard has. */
     @Test
     void shardTradesOnTheNewestCurveThatAnyOfItsFeedersHas() {

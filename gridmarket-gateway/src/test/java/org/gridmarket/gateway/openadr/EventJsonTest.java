@@ -6,6 +6,7 @@ import java.math.BigDecimal;
 import java.util.List;
 import java.util.Locale;
 import org.gridmarket.core.config.MarketParameters;
+import org.gridmarket.core.fixture.ExpectedFailure;
 import org.gridmarket.core.network.Device;
 import org.gridmarket.core.network.DeviceKind;
 import org.gridmarket.core.network.EnrolmentHistory;
@@ -51,6 +52,22 @@ class EventJsonTest {
                         "1970-01-01T01:00:00Z PT30M 0.0",
                         "1970-01-01T01:30:00Z PT10M -2.0",
                         "1970-01-01T01:40:00Z PT34H40M 0.0");
+    }
+
+    /** OpenADR's payload schema gives {@code DISPATCH_SETPOINT} a minimum of 0. */
+    @Test
+    @ExpectedFailure("an export is a negative DISPATCH_SETPOINT")
+    void exportHasNoNegativeSetpoint() {
+        Device battery = new Device("battery", "home", "feeder", DeviceKind.BATTERY, 5000, 5000);
+        List<DeviceDetail.Order> orders = List.of(createOrder(Side.SELL, createFill(0, 30, -2000)));
+
+        EventJson event = EventJson.ofSchedule(
+                new DeviceDetail(battery, false, 2, 1, 0, orders, List.of(), List.of(), null, EnrolmentHistory.EMPTY),
+                new Quote("feeder", 1, 0, 0, List.of()),
+                MarketParameters.DEFAULTS,
+                0);
+
+        assertThat(event.intervals()).map(EventJsonTest::describeInterval).noneMatch(text -> text.contains(" -"));
     }
 
     @Test

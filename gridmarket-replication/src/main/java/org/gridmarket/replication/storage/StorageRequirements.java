@@ -1,12 +1,12 @@
 package org.gridmarket.replication.storage;
 
-import java.util.function.ToLongFunction;
 import com.github.luben.zstd.util.Native;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.ToLongFunction;
 
 /** What a replica needs from its machine only at its first snapshot, when every replica would fail at about the same time. */
 public final class StorageRequirements {
@@ -31,8 +31,10 @@ public final class StorageRequirements {
             libraryLoader.run();
         } catch (LinkageError e) {
             Path temporaryDirectory = Path.of(System.getProperty("java.io.tmpdir"));
-            if (Files.isWritable(temporaryDirectory) && usableBytes.applyAsLong(temporaryDirectory) < MIN_USABLE_BYTES) {
-                throw new IOException("java.io.tmpdir, " + temporaryDirectory + ", has no space for the Zstandard library", e);
+            if (Files.isWritable(temporaryDirectory)
+                    && usableBytes.applyAsLong(temporaryDirectory) < MIN_USABLE_BYTES) {
+                throw new IOException(
+                        "java.io.tmpdir, " + temporaryDirectory + ", has no space for the Zstandard library", e);
             }
             problems.add("the Zstandard library cannot be unpacked to java.io.tmpdir, "
                     + temporaryDirectory
@@ -51,7 +53,7 @@ public final class StorageRequirements {
             Files.delete(Files.createLink(file.resolveSibling(file.getFileName() + ".link"), file));
         } catch (IOException | UnsupportedOperationException e) {
             if (usableBytes.applyAsLong(directory) >= MIN_USABLE_BYTES) {
-            problems.add("the file system of " + directory + " must support hard links: " + e);
+                problems.add("the file system of " + directory + " must support hard links: " + e);
             }
         } finally {
             Files.delete(file);

@@ -15,7 +15,8 @@ class StorageRequirementsTest {
 
     @Test
     void fullTemporaryDirectoryIsNoConfigurationError() {
-        assertThatThrownBy(() -> StorageRequirements.listProblems(directory, StorageRequirementsTest::failLoad, path -> 0))
+        assertThatThrownBy(
+                        () -> StorageRequirements.listProblems(directory, StorageRequirementsTest::failLoad, path -> 0))
                 .isInstanceOf(IOException.class)
                 .hasMessageContaining("no space");
     }

@@ -1,8 +1,8 @@
 package org.gridmarket.server.launcher;
 
-import java.io.Closeable;
 import com.google.common.collect.Maps;
 import io.grpc.MethodDescriptor;
+import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.time.Duration;
@@ -153,10 +153,10 @@ public final class ClusterMaintenance {
 
     public void removeNode(ClusterDirectory directory, String nodeId) throws IOException {
         try (Closeable lock = directory.lockMembership()) {
-        callMethod(
-                MaintenanceGrpc.getRemoveNodeMethod(),
-                NodeReference.newBuilder().setNodeId(nodeId).build());
-        directory.updateMembership(readState());
+            callMethod(
+                    MaintenanceGrpc.getRemoveNodeMethod(),
+                    NodeReference.newBuilder().setNodeId(nodeId).build());
+            directory.updateMembership(readState());
         }
     }
 

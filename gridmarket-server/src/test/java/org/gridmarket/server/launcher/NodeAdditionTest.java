@@ -50,7 +50,8 @@ class NodeAdditionTest {
                     FileLock lock = channel.lock()) {
                 assertThatThrownBy(() -> maintenance.addNodes(files, hosts, List.of(), 0, false))
                         .hasMessageContaining("another command");
-                assertThatThrownBy(() -> maintenance.removeNode(files, "node-3")).hasMessageContaining("another command");
+                assertThatThrownBy(() -> maintenance.removeNode(files, "node-3"))
+                        .hasMessageContaining("another command");
             }
             assertThat(files.getBundleDirectory("node-4")).doesNotExist();
 
@@ -76,6 +77,7 @@ class NodeAdditionTest {
     }
 
     private static ClusterSpecification createSpecification(String host) {
-        return new ClusterSpecification(List.of(host), ClusterSpecification.DEFAULT_BASE_PORT, 0, TestClusters.CLOCK, false);
+        return new ClusterSpecification(
+                List.of(host), ClusterSpecification.DEFAULT_BASE_PORT, 0, TestClusters.CLOCK, false);
     }
 }

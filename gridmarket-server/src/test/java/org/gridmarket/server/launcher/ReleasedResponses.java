@@ -98,7 +98,9 @@ record ReleasedResponses(JsonNode responsesByTarget, boolean isRestored, Api api
                 ? actual.get("lastSequence")
                 : events.get(events.size() - 1).get("sequence");
         if (isRestored) {
-            assertThat(actual.get("epochId").asLong()).as("epochId after a restore").isNotEqualTo(expected.path("epochId").asLong());
+            assertThat(actual.get("epochId").asLong())
+                    .as("epochId after a restore")
+                    .isNotEqualTo(expected.path("epochId").asLong());
             expected.remove("epochId");
         }
         expected.put("cursor", sequence + "@" + actual.get("epochId"));

@@ -411,7 +411,10 @@ class UpgradeTest {
     private void checkCluster(Path clusterDirectory) throws Exception {
         try (LocalCluster cluster = LocalCluster.start(TestClusters.createOptions(clusterDirectory), null)) {
             TestClusters.confirmRecovery(cluster);
-            new ReleasedResponses(readExpected("responses.json"), clusterDirectory.endsWith("restored"), target -> MAPPER.readTree(getText(cluster, target)))
+            new ReleasedResponses(
+                            readExpected("responses.json"),
+                            clusterDirectory.endsWith("restored"),
+                            target -> MAPPER.readTree(getText(cluster, target)))
                     .checkResponses();
             checkSettlement(getText(cluster, "/v1/settlement?from=2030-01-15T00:00:00Z&to=2030-01-20T00:00:00Z"));
             assertThat(getText(cluster, "/v1/parameters")).contains("\"max_orders_per_device\":17");

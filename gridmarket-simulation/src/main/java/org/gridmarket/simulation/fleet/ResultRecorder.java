@@ -9,8 +9,6 @@ import java.util.Objects;
 import java.util.Set;
 import org.gridmarket.client.Futures;
 import org.gridmarket.client.Settlement;
-import org.gridmarket.core.InputBounds;
-import org.gridmarket.core.InvalidInputException;
 import org.gridmarket.protocol.DecodedEvent;
 import org.gridmarket.scenario.result.FillSink;
 import org.gridmarket.scenario.result.FillsWriter;

@@ -1,12 +1,12 @@
 package org.gridmarket.simulation.fleet;
 
-import org.gridmarket.core.InputBounds;
-import java.util.function.LongSupplier;
-import java.util.function.Predicate;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
 import java.util.function.BiFunction;
+import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import org.gridmarket.client.Settlement;
+import org.gridmarket.core.InputBounds;
 import org.gridmarket.core.InvalidInputException;
 import org.jspecify.annotations.Nullable;
 

@@ -1,15 +1,15 @@
 package org.gridmarket.simulation.fleet;
 
-import java.util.concurrent.TimeUnit;
-import static org.assertj.core.api.Assertions.assertThatCode;
-import org.gridmarket.core.fixture.ExpectedFailure;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.LongStream;
 import org.gridmarket.client.Settlement;
 import org.gridmarket.core.InvalidInputException;
+import org.gridmarket.core.fixture.ExpectedFailure;
 import org.gridmarket.core.settlement.Money;
 import org.gridmarket.core.settlement.SettlementRow;
 import org.junit.jupiter.api.Test;

@@ -1,0 +1,66 @@
+package org.gridmarket.server.grpc;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.gridmarket.core.fixture.ExpectedFailure;
+import org.gridmarket.core.market.Operation;
+import org.gridmarket.core.network.Device;
+import org.gridmarket.core.network.DeviceKind;
+import org.gridmarket.core.network.NetworkNode;
+import org.gridmarket.core.network.NodeKind;
+import org.gridmarket.protocol.OperationCodec;
+import org.gridmarket.protocol.access.Caller;
+import org.gridmarket.protocol.access.Role;
+import org.gridmarket.protocol.v1.ScanOrdersRequest;
+import org.gridmarket.protocol.v1.log.LogEntry;
+import org.gridmarket.protocol.v1.log.OperationBatch;
+import org.gridmarket.shard.ShardObserver;
+import org.gridmarket.shard.UnreplicatedShard;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** One thread serves all scans in turn, so concurrent exports time out if each costs as much as the shard has devices. */
+class OrderScanCostTest {
+    @Test
+    @ExpectedFailure("a scan visits every device of the shard for each token")
+    void scanOfATokenWithOneDeviceTakesOneSlice(@TempDir Path directory) throws IOException {
+        try (UnreplicatedShard shard = new UnreplicatedShard(directory, ShardObserver.NONE)) {
+            applyOperation(
+                    shard,
+                    new Operation.AddMarket(
+                            new NetworkNode("f", "g", NodeKind.FEEDER, 100_000, 0), List.of("g"), List.of()));
+            applyOperation(
+                    shard,
+                    new Operation.EnrolDevices(
+                            "f",
+                            IntStream.range(0, 10_000)
+                                    .mapToObj(index -> createDevice("other-" + index))
+                                    .toList()));
+            applyOperation(shard, new Operation.EnrolDevices("f", List.of(createDevice("own"))));
+            OrderScan scan = new OrderScan(
+                    new Caller("owner", Role.AGGREGATOR, List.of("own")), ScanOrdersRequest.getDefaultInstance());
+
+            int sliceCount = 1;
+            while (!shard.getState().query(scan::readSlice)) {
+                sliceCount++;
+            }
+
+            assertThat(sliceCount).as("slices").isEqualTo(1);
+        }
+    }
+
+    private static Device createDevice(String deviceId) {
+        return new Device(deviceId, deviceId, "f", DeviceKind.EV, 7000, 0);
+    }
+
+    private static void applyOperation(UnreplicatedShard shard, Operation operation) {
+        shard.applyEntry(LogEntry.newBuilder()
+                .setMarketMillis(1_800_000)
+                .addOperationBatches(OperationBatch.newBuilder()
+                        .addOperations(OperationCodec.encode(operation).toByteString())));
+    }
+}
