@@ -6,5 +6,6 @@
 - **Fix.** A prefix token records the market times of its creation and of its expiry or revocation, and the control state keeps the last 10,000 revoked ones. A charge goes to the tokens of its event's time,
   or else to the last one before, since a revoked token's orders still fill.
 - **Test.** `PrefixInvoiceTest` had `expired+first` and then `expired+second` before.
+- **A regression,** found by an independent test of this fix: a replacement token read its predecessor's charges under its own name. It now reads them as `(earlier)`; the same test failed before.
 - **Cost.** Additive fields in the control state. Trades from before any covering token stay `(unassigned)`. A stored token counts from the beginning and until its revocation, so its past invoices do not change.
   On a simulated clock, the market time of an expiry is projected at the token's creation.

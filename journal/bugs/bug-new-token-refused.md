@@ -6,4 +6,5 @@
 - **Fix.** A secret ends with a hash of the cluster's id and the control version that created it. A node with an earlier version answers 503. It needs no request,
   so unknown tokens cannot load the control shard. The hash keeps the 401 for a token of another cluster.
 - **Test.** `NodeAccessTest.nodeThatMissedTheCreationOfATokenDoesNotCallItInvalid` failed before.
-- **Cost.** New secrets are about 12 characters longer. A creation by 0.3.0 that is repeated with its idempotency key after the upgrade returns a secret with a suffix that the token lacks.
+- **Cost.** New secrets are about 12 characters longer. 
+- **A regression,** found by an independent test of this fix: a creation by 0.3.0 that was repeated after the upgrade returned a secret with a suffix that the token lacks. A repeat now returns the form whose hash is stored. No test in the project covers that.

@@ -19,12 +19,16 @@ import org.gridmarket.protocol.v1.ListInvoiceOwnersResponse.PrefixToken;
 /**
  * Names the one invoice of each charge: the device's aggregator id, or else the names of all prefix tokens that covered it at the
  * event's time, joined by {@code +}. Without one, it is the token that covered it last, whose orders can still fill, or else {@link
- * #UNASSIGNED}. An aggregator's own charges are all on one invoice. It is not thread-safe.
+ * #UNASSIGNED}. An aggregator's own charges are all on one invoice, except those from before its prefix token. It is not thread-safe.
  */
 public final class InvoiceOwners {
     public static final String UNASSIGNED = "(unassigned)";
 
+    /** What an aggregator reads in place of the invoice that preceded its token's. */
+    private static final String EARLIER = "(earlier)";
+
     private final String ownInvoiceId;
+    private final long ownStartMillis;
     private final List<Owner> owners = new ArrayList<>();
     private final Map<List<Owner>, LongFunction<String>> timelinesByOwners = new HashMap<>();
     private final Set<String> ambiguousInvoiceIds = new HashSet<>();
@@ -35,6 +39,7 @@ public final class InvoiceOwners {
 
     InvoiceOwners(ListInvoiceOwnersResponse response) {
         ownInvoiceId = response.getOwnInvoiceId();
+        ownStartMillis = response.getOwnStartMillis();
         response.getPrefixTokensList().forEach(this::addOwner);
         response.getRevokedPrefixTokensList().forEach(this::addOwner);
     }
@@ -68,7 +73,7 @@ public final class InvoiceOwners {
 
     private LongFunction<String> createTimeline(List<Owner> deviceOwners) {
         if (!coversAllDevices()) {
-            return millis -> ownInvoiceId;
+            return millis -> millis < ownStartMillis ? EARLIER : ownInvoiceId;
         }
         NavigableMap<Long, Invoice> invoicesByStart =
                 new TreeMap<>(Map.of(Long.MIN_VALUE, new Invoice(UNASSIGNED, false)));

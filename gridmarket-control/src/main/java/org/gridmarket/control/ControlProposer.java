@@ -71,7 +71,7 @@ public final class ControlProposer {
     }
 
     /** A node's own changes have no caller. */
-    private static void requireValidCaller(ControlView view) {
+    public static void requireValidCaller(ControlView view) {
         String secret = TokenInterceptor.SECRET_KEY.get();
         if (secret != null && !view.getCallersBySecretHash().containsKey(Tokens.hashSecret(secret))) {
             throw (view.isUnconfirmedToken(secret) ? Status.UNAVAILABLE : Status.UNAUTHENTICATED)

@@ -215,8 +215,12 @@ public final class ControlService extends ControlGrpc.ControlImplBase implements
                             .stampCreation(ControlChanges.createToken(
                                     view, Tokens.createToken(scope, secrets.apply(view.getVersion() + 1)))));
             proposer.announceVersion(execution.view()).join();
+            // A release before 0.4.0 created the token without a version in its secret.
+            String plainSecret = Tokens.deriveSecret(TokenInterceptor.SECRET_KEY.get(), context + execution.version());
+            Token stored = execution.view().findToken(scope.getName());
+            boolean isPlain = stored != null && stored.getSecretSha256().equals(Tokens.hashSecret(plainSecret));
             return CreateTokenResponse.newBuilder()
-                    .setSecret(secrets.apply(execution.version()))
+                    .setSecret(isPlain ? plainSecret : secrets.apply(execution.version()))
                     .build();
         });
     }

@@ -5,6 +5,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.gridmarket.protocol.access.Caller;
 import org.gridmarket.protocol.access.DeviceScope;
 import org.gridmarket.protocol.control.ControlState;
@@ -32,12 +33,17 @@ public final class InvoiceOwnerService extends InvoiceOwnerServiceGrpc.InvoiceOw
     private ListInvoiceOwnersResponse listOwners(Caller caller) {
         BillingService.checkPermission(caller);
         ListInvoiceOwnersResponse.Builder response = ListInvoiceOwnersResponse.newBuilder();
+        ControlState state = states.get();
         if (!caller.canReadAllDevices()) {
+            Stream.concat(state.getTokensList().stream(), state.getRevokedPrefixTokensList().stream())
+                    .filter(token -> token.getScope().getName().equals(caller.name()))
+                    .mapToLong(Token::getStartMillis)
+                    .min()
+                    .ifPresent(response::setOwnStartMillis);
             DeviceScope scope = caller.getScope();
             return response.setOwnInvoiceId(scope.hasAggregatorId() ? scope.aggregatorId() : caller.name())
                     .build();
         }
-        ControlState state = states.get();
         return response.addAllPrefixTokens(describeTokens(state.getTokensList()))
                 .addAllRevokedPrefixTokens(describeTokens(state.getRevokedPrefixTokensList()))
                 .build();

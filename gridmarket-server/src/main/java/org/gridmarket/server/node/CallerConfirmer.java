@@ -6,30 +6,49 @@ import io.grpc.StatusRuntimeException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import org.gridmarket.control.ControlProposer;
+import org.gridmarket.control.ControlView;
 import org.gridmarket.shard.rpc.CallExecutors;
 import org.gridmarket.shard.rpc.Statuses;
+import org.jspecify.annotations.Nullable;
 
-/** Asks the control shard about the tokens of gRPC calls, on threads of its own, because each request can block for seconds. */
+/** Asks the control shard about the tokens of gRPC calls, on threads of its own, because a read can block for seconds. Concurrent calls share a read. */
 final class CallerConfirmer implements AutoCloseable {
     private static final int THREAD_COUNT = 4;
 
     private final ControlProposer proposer;
     private final ExecutorService executor = CallExecutors.createExecutor("caller-confirmation", THREAD_COUNT);
 
+    /** A read that has not begun, so that it includes every revocation before the calls that join it. */
+    private @Nullable CompletableFuture<ControlView> nextRead;
+
     CallerConfirmer(ControlProposer proposer) {
         this.proposer = proposer;
     }
 
     CompletableFuture<?> confirmCaller() {
-        return CompletableFuture.runAsync(this::confirmOrThrow, Context.currentContextExecutor(executor));
+        return joinNextRead()
+                .thenAcceptAsync(
+                        view -> {
+                            ControlProposer.requireValidCaller(view);
+                            // Its caller may have given up, and have sent a later change.
+                            requireActiveCall();
+                        },
+                        Context.current().fixedContextExecutor(Runnable::run));
     }
 
-    private void confirmOrThrow() {
+    private synchronized CompletableFuture<ControlView> joinNextRead() {
+        if (nextRead == null) {
+            nextRead = CompletableFuture.supplyAsync(this::readLatestView, executor);
+        }
+        return nextRead;
+    }
+
+    private ControlView readLatestView() {
+        synchronized (this) {
+            nextRead = null;
+        }
         try {
-            requireActiveCall();
-            proposer.confirmCaller();
-            // Its caller may have given up, and have sent a later change.
-            requireActiveCall();
+            return proposer.readLatestView();
         } catch (StatusRuntimeException exception) {
             throw exception
                     .getStatus()

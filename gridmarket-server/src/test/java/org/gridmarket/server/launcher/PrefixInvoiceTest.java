@@ -52,10 +52,11 @@ class PrefixInvoiceTest {
             Set<String> invoiceIds = readInvoiceIds(operator, startMillis);
 
             TestClusters.revokeToken(operator, "first");
-            TestClusters.createToken(operator, createScope("second"));
+            GridClient second = TestClusters.createToken(operator, createScope("second"));
 
             assertThat(List.of(invoiceIds, readInvoiceIds(operator, startMillis)))
                     .containsOnly(Set.of("first"));
+            assertThat(readInvoiceIds(second, startMillis)).containsExactly("(earlier)");
         }
     }
 

@@ -18,6 +18,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.awaitility.core.ConditionFactory;
 import org.gridmarket.client.ClientException;
 import org.gridmarket.client.ClientOptions;
@@ -262,6 +263,13 @@ class TokenReachTest {
                             .as(lift.join().body())
                             .isEqualTo(503));
 
+            String staleMeasurement =
+                    "{\"measurements\": [{\"marketId\": \"north-1\", \"time\": \"2020-01-01T00:00:00Z\", \"powerKw\": 1}]}";
+            assertThat(Stream.generate(() -> sendRequest(cluster, "POST", "/v1/measurements", staleMeasurement, secret))
+                            .limit(100)
+                            .toList())
+                    .map(response -> response.join().statusCode())
+                    .containsOnly(200);
             double reductionKw = measureReduction(cluster, 500, secret);
             assertThat(reductionKw).isPositive();
             assertThat(measureReduction(cluster, 0, secret)).isEqualTo(reductionKw);
