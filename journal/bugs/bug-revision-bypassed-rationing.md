@@ -17,4 +17,6 @@ idle network would wait for a grant that no demand requests. A forced release is
 
 **Cost.** On a feeder that is booked beyond the holdback, a cancel can stay pending until the holdback opens, at the latest at the gate.
 
+With all of this round's changes of releases, `CellBenchmark` at 100,000 devices and 4,000 commands/s took 79 ms a second before and 84 after in one pair of runs, and 91 and 87 in another, on a busy machine. A shorter run at 300,000 devices took 96 and 113 before, and 117 after. Its schedule changes rose by about 35%, all from the advance share's releases, and its served share fell from 49 to 47%.
+
 **Open.** A cancel can still pass the holdback of an ancestor's limit.

@@ -14,6 +14,7 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.gridmarket.core.config.MarketParameters;
 import org.gridmarket.core.config.Parameter;
+import org.gridmarket.core.fixture.ExpectedFailure;
 import org.gridmarket.core.fixture.GridBuilder;
 import org.gridmarket.core.fixture.RecordedEvent;
 import org.gridmarket.core.fixture.TestGrid;
@@ -316,6 +317,23 @@ class InterruptedReliefTest {
                 InterruptedReliefTest::createCongestedSupplyPoint,
                 2 * ROUND_TICK_COUNT,
                 grid -> grid.setLimits(nodeId, importWatts, exportWatts));
+    }
+
+    @Test
+    @ExpectedFailure("the decision of a cancel does not state that a premium may still be charged")
+    void cancelWhoseDecisionLeavesNothingOpenCostsNothingMore() {
+        for (int tickCount = 1; tickCount <= ROUND_TICK_COUNT; tickCount++) {
+            TestGrid grid = createCongestedTree();
+            offerRelief(grid, MarketShard.TICK_MILLIS);
+            grid.runTicks(tickCount);
+            boolean isOpen = grid.cancel("buyer").pendingReleaseWh() > 0;
+            long premium = sumPremiums(grid, "buyer");
+            grid.runTicks(TICKS_PER_MINUTE);
+
+            assertThat(isOpen || sumPremiums(grid, "buyer") == premium)
+                    .as("tickCount %d", tickCount)
+                    .isTrue();
+        }
     }
 
     @Test

@@ -8,6 +8,7 @@ import org.gridmarket.core.fixture.RecordedEvent;
 import org.gridmarket.core.order.FillKind;
 import org.gridmarket.core.settlement.Money;
 import org.gridmarket.core.settlement.SettlementRow;
+import org.gridmarket.core.time.ShardClock;
 import org.gridmarket.core.view.Quote;
 
 /** Compares the amounts of each order, each home and the supplier with a merit order of its own. */
@@ -47,8 +48,8 @@ final class MoneyChecker {
                 if (shardCount > 1 && maxPremium > 0 && mayBeReliefSale(event, change, order)) {
                     accounts.reliefSaleWh += Math.abs(change.energyWh());
                 }
-                if (shardCount > 1 && ledger.realMillis - accounts.publicationMillis <= CURVE_DELAY_MILLIS) {
-                    accounts.detectPreviousCurve(change);
+                if (mayHavePreviousCurve(accounts)) {
+                    accounts.detectPreviousCurve(change.energyWh(), change.amount());
                 }
                 checkFillPrice(change, accounts, order);
             } else if (change.watts() == 0 && change.amount() > 0) {
@@ -60,6 +61,12 @@ final class MoneyChecker {
                 .mapToInt(change -> Slots.toSlot(change.startMillis()))
                 .distinct()
                 .forEach(slot -> checkRefund(order, slot));
+    }
+
+    /** On one shard, the next tick applies a publication, and may first serve a queue. */
+    private boolean mayHavePreviousCurve(SlotAccounts accounts) {
+        return ledger.realMillis - accounts.publicationMillis
+                <= (shardCount > 1 ? CURVE_DELAY_MILLIS : ShardClock.TICK_MILLIS);
     }
 
     /** A premium may be zero, so the amount does not identify a sale of relief. */
@@ -123,6 +130,16 @@ final class MoneyChecker {
                     .subtract(accounts.settlement.releaseMargin())
                     .longValueExact();
             boolean changed = !accounts.settlement.equals(totals[slot]);
+            if (mayHavePreviousCurve(accounts)) {
+                // The amount of a release, or of a fill at its cost floor, does not show the curve.
+                accounts.detectPreviousCurve(
+                        accounts.total.energyWh() - accounts.settledWh,
+                        totals[slot]
+                                .paidToSupply()
+                                .subtract(accounts.settlement.paidToSupply())
+                                .longValueExact());
+            }
+            accounts.settledWh = accounts.total.energyWh();
             accounts.settlement = totals[slot];
             if (isIdle) {
                 accounts.reliefSaleWh = 0;

@@ -26,6 +26,10 @@ final class SlotAccounts {
     final Map<String, Total> totalsByHomeId = new HashMap<>();
     Total total = new Total(0, 0);
     Money settlement = Money.ZERO;
+
+    /** The energy of {@link #total} when {@link #settlement} was read. */
+    long settledWh;
+
     int changeCount;
     int periodCount;
     boolean isPeriodExact;
@@ -69,13 +73,20 @@ final class SlotAccounts {
         tranches.forEach(tranche -> publishedPrices.accept(tranche.price()));
     }
 
-    /** Makes the period inexact if {@code fill} has a price that only the previous curve had. */
-    void detectPreviousCurve(RecordedEvent.Change fill) {
-        Predicate<Tranche> hasPrice = tranche -> fill.amount() == fill.energyWh() * tranche.price();
-        if (previousTranches.stream().anyMatch(hasPrice) && tranches.stream().noneMatch(hasPrice)) {
+    /** Makes the period inexact if {@code amount} for {@code energyWh} is a price that only the previous curve had. */
+    void detectPreviousCurve(long energyWh, long amount) {
+        Predicate<Tranche> hasPrice = tranche -> amount == energyWh * tranche.price();
+        if ((previousTranches.stream().anyMatch(hasPrice) && tranches.stream().noneMatch(hasPrice))
+                || (spansPrice(previousTranches, energyWh, amount) && !spansPrice(tranches, energyWh, amount))) {
             isPeriodExact = false;
             areAllPeriodsExact = false;
         }
+    }
+
+    /** Returns whether the mean price lies between the cheapest and the dearest of {@code curve}. */
+    private static boolean spansPrice(List<Tranche> curve, long energyWh, long amount) {
+        return curve.stream().anyMatch(tranche -> energyWh * tranche.price() <= amount)
+                && curve.stream().anyMatch(tranche -> energyWh * tranche.price() >= amount);
     }
 
     void markDerated(boolean derated) {

@@ -5,6 +5,7 @@ import static org.gridmarket.core.fixture.TestOrder.buy;
 import static org.gridmarket.core.fixture.TestOrder.sell;
 
 import org.gridmarket.core.config.Parameter;
+import org.gridmarket.core.fixture.ExpectedFailure;
 import org.gridmarket.core.fixture.GridBuilder;
 import org.gridmarket.core.fixture.TestGrid;
 import org.gridmarket.core.fixture.TestOrder;
@@ -48,6 +49,22 @@ class RevisedOrderRationingTest {
 
         assertThat(grid.amend("ev-0", ORDER).filledWh()).isEqualTo(expectedWh).isLessThan(6000);
         grid.finishAudit();
+    }
+
+    @Test
+    @ExpectedFailure("a release observes only the holdback of its feeder's own limit")
+    void cancelledSaleLeavesTheHoldbackOfAnAncestor() {
+        TestGrid grid = GridBuilder.describeTree(400_000, 10_000, 100_000)
+                .set(Parameter.HOLDBACK_PERMILLE, 150)
+                .build();
+        grid.place("a", sell(2250).withSlots(10, 10).withLevel(ServiceLevel.BRONZE));
+        grid.place("b", buy(5000).withSlots(10, 10).withLevel(ServiceLevel.BRONZE));
+        grid.runPriceRounds();
+
+        grid.cancel("a");
+        grid.runPriceRounds();
+
+        assertThat(grid.getFlowWatts("substation", 10)).isLessThanOrEqualTo(5500);
     }
 
     @Test
