@@ -22,6 +22,9 @@ final class PartSlotLimits {
     /** The same for the rows in which orders have been matched during {@link #cachedSecond}. No output depends on which rows it has. */
     private final Int2ObjectMap<Measurement> measurementsByRow = new Int2ObjectOpenHashMap<>(0);
 
+    /** False if both maps are empty, which saves each command two cache misses. */
+    private boolean mayHaveMeasurements;
+
     private long cachedSecond;
     private long cachedSlotStartSecond;
 
@@ -81,6 +84,7 @@ final class PartSlotLimits {
         if (measurement == null) {
             measurement = new Measurement(getLimits(row), measureOutsideWatts(row));
             measurementsByRow.put(row, measurement);
+            mayHaveMeasurements = true;
         }
         book.orders.loadSchedule(order, book.scratch.otherSchedule);
         return watts + measurement.outsideWatts()[limitIndex] - computeOutsideWatts(row, limitIndex);
@@ -121,6 +125,7 @@ final class PartSlotLimits {
         for (int row = 0; row < book.horizon.getRowCount(); row++) {
             if (!getLimits(row).isEmpty()) {
                 outsideWattsByRow.put(row, measureOutsideWatts(row));
+                mayHaveMeasurements = true;
             }
         }
     }
@@ -161,7 +166,7 @@ final class PartSlotLimits {
 
     /** Stores the scratch schedule at the end of the order's transaction. */
     void commitSchedule(int order) {
-        if (outsideWattsByRow.isEmpty() && measurementsByRow.isEmpty()) {
+        if (!mayHaveMeasurements) {
             book.orders.storeSchedule(order, book.scratch.schedule);
             return;
         }
@@ -169,6 +174,7 @@ final class PartSlotLimits {
         addToMeasurements(order, -1);
         book.orders.storeSchedule(order, book.scratch.schedule);
         addToMeasurements(order, 1);
+        mayHaveMeasurements = !outsideWattsByRow.isEmpty() || !measurementsByRow.isEmpty();
     }
 
     private void addToMeasurements(int order, int sign) {

@@ -8,6 +8,7 @@ import static org.gridmarket.core.fixture.TestOrder.buy;
 
 import java.util.Objects;
 import org.gridmarket.core.config.Parameter;
+import org.gridmarket.core.fixture.ExpectedFailure;
 import org.gridmarket.core.fixture.GridBuilder;
 import org.gridmarket.core.fixture.RecordedEvent;
 import org.gridmarket.core.fixture.TestGrid;
@@ -20,6 +21,7 @@ import org.gridmarket.core.order.EventType;
 import org.gridmarket.core.order.OrderTerms;
 import org.gridmarket.core.order.ServiceLevel;
 import org.gridmarket.core.order.Side;
+import org.gridmarket.core.pricing.Tranche;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -178,6 +180,17 @@ class WaitReasonTest {
 
         assertCause(cause, CauseKind.NO_SUPPLY, null);
         assertThat(cause.homeShortfallPpm()).isZero();
+    }
+
+    @Test
+    @ExpectedFailure("a supply that is sold out is reported as a lack of headroom at the supply point")
+    void soldOutSupplyIsTheCause() {
+        TestGrid grid = GridBuilder.describeTree(400_000, 400_000, 100_000).build();
+        grid.publishSupply("gsp", toSlotMillis(1), toSlotMillis(2), new Tranche(ENERGY_PRICE, 2000));
+        grid.runPriceRounds();
+        grid.place("a", buy(3500).withPower(7000));
+
+        assertCause(awaitExpiry(grid, "a", 2), CauseKind.NO_SUPPLY, null);
     }
 
     @Test
