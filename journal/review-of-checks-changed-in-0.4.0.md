@@ -1,7 +1,6 @@
 # Review of the checks that changed in 0.4.0
 
-A second reader, who wrote none of the changes, compared every existing test, checker and audit with release 0.3.0, up to commit 87c02aee,
-and the pending changes of commit d90f2e03. The review is by reading. Only the restored checks were run.
+A second reader, who wrote none of the changes, compared every existing test, checker and audit with release 0.3.0, up to commit ecf10dc2. The review is by reading. Only the restored checks were run.
 
 ## Weaker without a reason
 
@@ -10,7 +9,7 @@ and the pending changes of commit d90f2e03. The review is by reading. Only the r
 | `audit`, measured reductions | The running and the next slot can now have different reductions. The audit held both to the lower one | **Restored.** Each slot is held to its own. `FlowAuditTest.holdsEachSlotToItsOwnReduction` |
 | `ReleasedResponses` | It copied `epochId` from the actual response, also where nothing was restored | **Restored.** An upgrade must keep the epoch, and a restore must change it |
 | `MixedSimulationTest`, seed 2,210,281 | Its expected failure was removed when the seed shifted, so it passed under the name of an open bug | **Replaced** by a direct expected failure in `FreedHeadroomTest` |
-| `MixedSimulationTest`, seed 3,012,913 | Its expected failure was removed by a commit on the tree's structure, and no entry records a fix | **Not restored.** The seed has probably shifted. In 0.3.0 a republication let a pending release go, and left the supplier 832,480 below the merit-order cost. 4,000 fresh seeds showed no such case. It counts as open, without a test |
+| `MixedSimulationTest`, seed 3,012,913 | Its expected failure was removed by a commit on the tree's structure, and no entry records a fix | **Restored** with seed 7,100,989, one of 3,000 with the same features. The old seed had only shifted. Both fail `SOLVENCY` after a republication, in a run with recoveries |
 
 ## Looser, with a reason
 
@@ -62,5 +61,5 @@ and the pending changes of commit d90f2e03. The review is by reading. Only the r
 | `UpgradeTest`, `write_upgrade_fixture.py` | The data of 0.3.0, and the change log's format | Stricter |
 | `SuspendedLeaderTest` | A third case stops both clocks | Stricter |
 | `rules-digest.txt` | Regenerated with rules version 5 | Equal |
-| `UnreadableFileTest`, `LostMoveTest`, `TestClusters` | Code moved into shared methods | Equal |
+| `UnreadableFileTest`, `FullDiskTest`, `LostMoveTest`, `TestClusters` | Code moved into shared methods | Equal |
 | `MarketClockTest`, `SnapshotStoreTest`, `SequencerTest`, `TokenCheckTest`, `HistoryCheckerTest`, `EventJsonTest`, `ConcurrentWritersTest`, `TradeStreamCostTest`, `GatewayStreamTest`, and the clusters and shards of the fixtures | New arguments, setup or visibility | Equal |
