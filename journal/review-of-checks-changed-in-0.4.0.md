@@ -1,6 +1,6 @@
 # Review of the checks that changed in 0.4.0
 
-A second reader, who wrote none of the changes, compared every existing test, checker and audit with release 0.3.0, up to commit ecf10dc2. The review is by reading. Only the restored checks were run.
+A second reader, who wrote none of the changes, compared every existing test, checker and audit with release 0.3.0, up to commit 204b2132. The review is by reading. Only the restored checks were run.
 
 ## Weaker without a reason
 
@@ -9,7 +9,7 @@ A second reader, who wrote none of the changes, compared every existing test, ch
 | `audit`, measured reductions | The running and the next slot can now have different reductions. The audit held both to the lower one | **Restored.** Each slot is held to its own. `FlowAuditTest.holdsEachSlotToItsOwnReduction` |
 | `ReleasedResponses` | It copied `epochId` from the actual response, also where nothing was restored | **Restored.** An upgrade must keep the epoch, and a restore must change it |
 | `MixedSimulationTest`, seed 2,210,281 | Its expected failure was removed when the seed shifted, so it passed under the name of an open bug | **Replaced** by a direct expected failure in `FreedHeadroomTest` |
-| `MixedSimulationTest`, seed 3,012,913 | Its expected failure was removed by a commit on the tree's structure, and no entry records a fix | **Restored** with seed 7,100,989, one of 3,000 with the same features. The old seed had only shifted. Both fail `SOLVENCY` after a republication, in a run with recoveries |
+| `MixedSimulationTest`, seed 3,012,913 | Its expected failure was removed when the seed shifted, before its cause was known | **Replaced** by seed 7,100,989, one of 3,000 with similar features. The old seed turned out to be [a fault of the check](bugs/bug-supplier-check-missed-the-previous-curve.md). The new one fails `SOLVENCY` with the repaired check too. It is not traced, so it may be another |
 
 ## Looser, with a reason
 
@@ -23,6 +23,8 @@ A second reader, who wrote none of the changes, compared every existing test, ch
 | `OrderChecker`, `TermsCheck` | Fills outside an amended window do not count towards the order's energy | Accepted. It is the documented rule. Without such fills both are exact, and with them the tolerance is 1 Wh a step |
 | `IdleChecker`, `PENDING_RELEASE` | A release may wait for its feeder's holdback | Accepted. It follows the new rule, and applies only with a holdback before the gate |
 | `MoneyChecker` | A release that an operator forces counts as a curtailment | Accepted, as both refund what was paid. It is wider than necessary: an order stays marked, so its owner's later releases count too |
+| Mixed `SUPPLIER` and `SOLVENCY` | Releases and mean prices can show a trade on the previous curve, also for one tick on one shard | Accepted. It applies only just after a publication, to a price that the new curve lacks or does not span |
+| `bench`'s `OrderAudit` | An order may exceed its energy by what was delivered of a pending release | Accepted, by the same rule as `OrderChecker`. It is wider, since it ignores the window |
 | `ReferenceFeeder` | A release gives up the dearest Wh, clips a fill to the window and respects the holdback | Accepted. The comparison is unchanged. One author changed model and engine, so it shows only that they agree |
 | `DeviceRemovalTest` | The removal is the owner's | Accepted. The amounts are unchanged, and an operator's removal has another rule |
 | `ChangeLogTest` | The clock passes the keys' retention before an eviction is expected | Accepted. Keys are now retained by time |
@@ -50,7 +52,7 @@ A second reader, who wrote none of the changes, compared every existing test, ch
 | `DeviceChangeTest` | It reads the same sequence through the owners' periods | Equal |
 | `ClusterCommandTest`, `DashboardTest`, `LimitDialogTest` | Sign-in by a code that works once. More texts are awaited | Stricter |
 | `InvoiceCommandTest` | More devices and bad rows. The misaligned start is relative to the clock | Stricter |
-| `RecoveryCommandsTest`, `TokenReachTest`, `MessageCodecTest` | More assertions and cases | Stricter |
+| `RecoveryCommandsTest`, `TokenReachTest`, `PrefixInvoiceTest`, `MessageCodecTest` | More assertions and cases | Stricter |
 | `AccessApiTest`, bulk enrolment | Another's home gives 403, and a case for 400 is added | Equal. No device may be enrolled |
 | `ChangeOrderTest`, version read | The read starts after a creation has committed | Equal. It still must be waiting, and precede the later change |
 | `ChangeOrderTest`, missed resume | It reads the resume count after the pause | Equal |
