@@ -1,5 +1,6 @@
 package org.gridmarket.control;
 
+import java.util.concurrent.CopyOnWriteArrayList;
 import com.google.common.collect.Maps;
 import com.google.common.util.concurrent.MoreExecutors;
 import io.netty.util.concurrent.DefaultThreadFactory;
@@ -12,7 +13,6 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import org.gridmarket.control.placement.CellLayout;
-import org.gridmarket.control.rebalancing.JointCurtailmentMover;
 import org.gridmarket.core.InvalidInputException;
 import org.gridmarket.protocol.control.ClusterStatus;
 import org.gridmarket.protocol.control.ControlState;
@@ -41,7 +41,7 @@ public final class ControlPlane implements AutoCloseable {
     private final LocalReplicas replicas;
     private final MembershipReconciler membership;
     private final ParameterReconciler parameters;
-    private final JointCurtailmentMover curtailmentMover;
+    private final List<LeaderTask> leaderTasks = new CopyOnWriteArrayList<>();
     private final NodeReplacer replacer;
     private final ControlPeers peers;
     private final LeaderBalancer leaderBalancer;
@@ -76,7 +76,6 @@ public final class ControlPlane implements AutoCloseable {
         replacer = new NodeReplacer(peers, createProposer());
         membership = new MembershipReconciler(peers, createProposer());
         parameters = new ParameterReconciler(peers, createProposer());
-        curtailmentMover = new JointCurtailmentMover(createProposer());
         leaderBalancer = new LeaderBalancer(nodeId, peers);
         upgradeCompleter = new UpgradeCompleter(nodeId, cache, peers);
     }
@@ -193,12 +192,24 @@ public final class ControlPlane implements AutoCloseable {
         }
     }
 
+    /** Periodic work for each shard that this node leads. It may block. */
+    public interface LeaderTask {
+        void run(ShardLeader leader, ControlView view) throws InterruptedException;
+    }
+
+    /** Runs {@code task} on one thread after each reconciliation of a shard's parameters, unless the node is paused. */
+    public void addLeaderTask(LeaderTask task) {
+        leaderTasks.add(task);
+    }
+
     private void reconcileParameters() throws InterruptedException {
         ControlView view = getView();
         for (ShardLeader leader : shardHost.listLeaders()) {
             parameters.reconcileShard(leader, view);
             if (!pause.isPaused()) {
-                curtailmentMover.startDueMove(leader, view);
+                for (LeaderTask task : leaderTasks) {
+                    task.run(leader, view);
+                }
             }
         }
         try {

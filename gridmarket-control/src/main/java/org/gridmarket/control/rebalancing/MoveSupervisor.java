@@ -50,6 +50,7 @@ public final class MoveSupervisor implements AutoCloseable {
         this.cache = cache;
         this.shards = shards;
         peers = new HandoffPeers(cache, control, transport, shards);
+        control.addLeaderTask(new JointCurtailmentMover(control.createProposer())::startDueMove);
         threads.execute(this::pollMoves);
     }
 
