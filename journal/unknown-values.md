@@ -44,3 +44,4 @@ A market counted both the old and the new value until its ancestors had reserved
 During a switch, let the feeder's flow be F. Suppose the old parent's meter falls by F and the new parent's rises by F. Either the feeder has moved, or unforecast load of F has left one parent and appeared below the other.
 The inputs are identical, so any rule that curtails in the second case curtails F in every correctly measured switch. In the second case the measured flow still fits, and the feeder's later arrival is measured like any other load.
 With only the new parent metered, an arrival and unforecast load are identical in the same way, and the safe reading applies.
+A second reader accepted this argument: no rule can treat identical inputs differently.
