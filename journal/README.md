@@ -15,6 +15,9 @@ the [manual](../README.md#documentation) describes the present product. [bugs/](
 | [minimum-power](minimum-power.md) | What happens to a remainder below the minimum power? | It runs at the minimum, for a shorter time | Yes |
 | [limit-schedule](limit-schedule.md) | Which of two overlapping limits applies? | The lowest. Each limit has an id | Yes; ids replaced superseding by period |
 | [limits-inside-a-slot](limits-inside-a-slot.md) | Does a limit cover whole slots? | By instant at a feeder, and by slot above it | Yes |
+| [unknown-values](unknown-values.md) | What does a missing forecast, summary or measurement permit? | No fill and no offset, and it stops no curtailment | Yes |
+| [curtailment-order](curtailment-order.md) | How does a feeder keep the order of levels while it waits for headroom? | It waits for a grant or a denial, not for a timeout | Yes |
+| [wait-reasons](wait-reasons.md) | Why did an order wait? | The matcher records the reason | Yes |
 | [missing-forecasts](missing-forecasts.md) | What does a gap in the forecasts assume? | The extremes of the last seven days. A new feeder waits for a forecast | Yes |
 | [measured-flow](measured-flow.md) | How does a meter reading reduce capacity? | The last reduction, clamped to the range that the reading allows | Yes |
 | [removal-cancels-orders](removal-cancels-orders.md) | What happens to a removed device's fills? | Dependent fills are curtailed, and its own are released as by a cancel | Yes |
@@ -85,6 +88,7 @@ the [manual](../README.md#documentation) describes the present product. [bugs/](
 
 | File | Question | Choice | Stands? |
 |---|---|---|---|
+| [recovery-hold](recovery-hold.md) | What is withheld until a recovery is confirmed? | Every fill below a recovered market, and the headroom of what it may have lost | Yes |
 | [restore](restore.md) | How do markets trade again after lost entries? | Exchange totals, fit the allowances, and resume from the root down | Partly: the two files below extend it |
 | [rebuilding-allowances](rebuilding-allowances.md) | What does a recovered parent reserve? | Each child's committed flow | Yes |
 | [recovery-epoch](recovery-epoch.md) | Who orders two recoveries? | A counter in the cluster's directory. An operator confirms before trading resumes | Yes |
@@ -124,6 +128,7 @@ the [manual](../README.md#documentation) describes the present product. [bugs/](
 
 | File | Question | Choice | Stands? |
 |---|---|---|---|
+| [key-retention](key-retention.md) | How long is a repeat recognized? | For 24 hours, with a budget for each aggregator | Yes |
 | [change-order](change-order.md) | How is a late change kept from reversing a newer one? | Ids for limits, issue times for publications, versions for the rest | Yes; they replaced tickets |
 | [network-changes](network-changes.md) | What do a lower rating and a retirement do? | Limits fall to the rating. A retired market stays a child, with no capacity | Yes |
 | [feeder-switch](feeder-switch.md) | How does a feeder change its parent? | In one input on one shard, with its flow reserved on the old path | Yes |
@@ -177,9 +182,9 @@ These record no decision of their own.
 | [operation-times](operation-times.md) | The times of operator calls and tools |
 | [one-client-figures](one-client-figures.md) | Former figures, with one client for each shard |
 | [former-figures](former-figures.md) | Fuller tables and earlier runs that the manual no longer has |
-| [cost-of-0.2.0](cost-of-0.2.0.md), [cost-of-0.3.0](cost-of-0.3.0.md) | Each release beside its predecessor |
+| [cost-of-0.2.0](cost-of-0.2.0.md), [cost-of-0.3.0](cost-of-0.3.0.md), [cost-of-0.4.0](cost-of-0.4.0.md) | Each release beside its predecessor |
 | [stall-comparison](stall-comparison.md) | Two builds on a saturated machine |
 | [allocation-comparison](allocation-comparison.md) | The policy beside first come, a lottery and fixed allowances |
 | [narrowed-promises](narrowed-promises.md) | Where the manual promised less than the requirements |
 | [leads](leads.md), [independent-tests-of-0.3.0](independent-tests-of-0.3.0.md) | What independent tests tried and found |
-| [review-of-changed-checks](review-of-changed-checks.md), [review-of-later-checks](review-of-later-checks.md), [review-of-operator-checks](review-of-operator-checks.md), [review-of-peak-checks](review-of-peak-checks.md) | Second readings of changed tests and checks, oldest first |
+| [review-of-changed-checks](review-of-changed-checks.md), [review-of-checks-changed-in-0.4.0](review-of-checks-changed-in-0.4.0.md), [review-of-later-checks](review-of-later-checks.md), [review-of-operator-checks](review-of-operator-checks.md), [review-of-peak-checks](review-of-peak-checks.md) | Second readings of changed tests and checks, oldest first |
