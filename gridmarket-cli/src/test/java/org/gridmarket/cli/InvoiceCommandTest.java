@@ -114,14 +114,13 @@ class InvoiceCommandTest {
                 (unassigned),ev-1,A,3.5,0.35000000,0,,,,
                 twin-1+twin-2,twin-ev,A,3.5,0.35000000,0,,,,
                 acme,acme-ev,B,3.5,0.70000000,0,,,,
-                blue,sold-ev,B,0,0.52500000,0,,,,
                 green,sold-ev,B,3.5,0.17500000,0,,,,
                 twin-1+twin-2,twin-ev,B,1.75,0.35000000,1.75,,,,
                 """);
         assertThat(readRows("invoices.csv")).isEqualTo("""
                 (unassigned),3.5,0.35000000,0.00000000,0,0,0
                 acme,7,1.05000000,0.00000000,0,0,0
-                blue,0,0.52500000,0.00000000,0,0,0
+                blue,0,0.00000000,0.00000000,0,0,0
                 green,3.5,0.17500000,0.00000000,0,0,0
                 twin-1+twin-2,5.25,0.70000000,0.00000000,0,0,0
                 """);
@@ -201,7 +200,7 @@ class InvoiceCommandTest {
     @Test
     void aggregatorGetsOnlyTheLinesOfItsOwnership() throws Exception {
         runInvoice(0, " --token " + TOKENS_BY_NAME.get("blue"));
-        assertThat(readRows("lines.csv")).isEqualTo("blue,sold-ev,B,0,0.52500000,0,,,,\n");
+        assertThat(readRows("lines.csv")).isEmpty();
         assertThat(runInvoice(2, writeReadings("acme-ev,A,1") + " --token " + TOKENS_BY_NAME.get("acme")))
                 .contains("permission 'billing'");
 
@@ -215,7 +214,7 @@ class InvoiceCommandTest {
                         .lines()
                         .skip(1))
                 .map(line -> line.replaceFirst(",[^,]*Z,\\d+,", ","))
-                .containsExactly("blue,sold-ev,o,fill,3.500,0.70000000", "blue,sold-ev,o,release,-3.500,-0.17500000");
+                .containsExactly("blue,sold-ev,o,fill,3.500,0.70000000", "blue,sold-ev,o,release,-3.500,-0.70000000");
         assertThat(fetchInvoices("forecaster", "", "text/csv").statusCode()).isEqualTo(403);
     }
 
