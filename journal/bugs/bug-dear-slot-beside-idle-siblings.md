@@ -4,10 +4,13 @@
 
 **Cause.** An order waited only for the held-back part of its feeder's own allowance. It booked dear slots at once, so the parent never saw demand for the cheap ones.
 
-**Fix.** `HoldbackWait` counts the headroom that the feeder can reach by a grant, both in the cheap slots and in the dearer ones that must cover the queue. A feeder that is cut off reaches only its allowance.
+**Fix.** `HoldbackWait` counts the headroom that the feeder can reach by a grant in the cheap slots. A feeder that is cut off reaches only its allowance.
 
 That sufficed for gold and silver, which claim their full power. A bronze order requests only its mean power, and had 10.8 of 22 kWh after 10 s. A waiting order without a claim now adds its power
 to the lowest point of the curve, which moves idle allowance and cannot make an ancestor bind.
+
+The first fix also counted grants in the dearer slots that must cover the queue. An independent test found two regressions. With silent siblings, an order let its own allowance pass, and got 17.6 of 22 kWh.
+Bronze orders of a fixed power waited too long, and paid £26.40 instead of £15.40. An order now waits only for as much as its feeder's own allowance can still take, so on a very small allowance it may book a dear slot.
 
 **Test.** `GrantWaitTest`.
 

@@ -201,6 +201,9 @@ class InvoiceCommandTest {
     void aggregatorGetsOnlyTheLinesOfItsOwnership() throws Exception {
         runInvoice(0, " --token " + TOKENS_BY_NAME.get("blue"));
         assertThat(readRows("lines.csv")).isEmpty();
+        runInvoice(0, " --token " + TOKENS_BY_NAME.get("acme"));
+        assertThat(readRows("lines.csv").lines())
+                .containsExactly("acme,acme-ev,A,3.5,0.35000000,0,,,,", "acme,acme-ev,B,3.5,0.70000000,0,,,,");
         assertThat(runInvoice(2, writeReadings("acme-ev,A,1") + " --token " + TOKENS_BY_NAME.get("acme")))
                 .contains("permission 'billing'");
 

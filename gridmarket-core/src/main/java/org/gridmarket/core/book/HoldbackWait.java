@@ -76,7 +76,7 @@ final class HoldbackWait {
         return Math.min(energyWh, totalWh - otherQueuedWh);
     }
 
-    /** Returns the energy that the order can still book after the next review, at {@code cost} or more. */
+    /** Returns the energy that the order can still book after the next review, at {@code cost} or more. A grant may never come, so none counts. */
     private long computeFallbackWh(int order, int cost, long otherQueuedWh) {
         long energyWh = 0;
         long totalWh = 0;
@@ -87,9 +87,9 @@ final class HoldbackWait {
                     && rowCost >= cost
                     && rowCost <= orders.getMaxCost(order)
                     && book.allowanceState.isOpen(row)) {
-                long watts = Math.max(computeBookableWatts(order, row), computeGrantedWatts(order, row));
+                long watts = computeBookableWatts(order, row);
                 energyWh += computeEnergyWh(order, slot, watts);
-                totalWh += watts == 0 ? 0 : computeEnergyWh(order, slot, getReachableWatts(row));
+                totalWh += watts == 0 ? 0 : computeEnergyWh(order, slot, book.availability.getFreeWatts(row));
             }
         }
         return Math.min(energyWh, totalWh - otherQueuedWh);
@@ -97,21 +97,6 @@ final class HoldbackWait {
 
     private long getReachableWatts(int row) {
         return Math.max(book.availability.getFreeWatts(row), book.availability.getReachableWatts(row));
-    }
-
-    /** Returns the power that the order can add in {@code row} after a grant, or 0 if the feeder can get none. */
-    private long computeGrantedWatts(int order, int row) {
-        long reachableWatts = book.availability.getReachableWatts(row);
-        if (reachableWatts <= book.availability.getFreeWatts(row)) {
-            return 0;
-        }
-        int slot = Horizon.toSlot(row);
-        long floor = book.positions.getFloor(row);
-        int bookedWatts = getBookedWatts(slot);
-        long watts = Math.min(
-                book.scratch.homeBookings.getMaxWatts(slot) - bookedWatts,
-                book.policy.applyHoldback(floor + reachableWatts, slot, orders.getLevel(order)) - floor);
-        return watts <= 0 || orders.isBelowMinimum(order, bookedWatts + watts) ? 0 : watts;
     }
 
     /** Returns the power that the order can add in {@code row} now. */

@@ -15,6 +15,7 @@ import org.gridmarket.core.network.DeviceKind;
 import org.gridmarket.core.network.NetworkNode;
 import org.gridmarket.core.network.NodeKind;
 import org.gridmarket.core.order.ServiceLevel;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -59,6 +60,20 @@ class GrantWaitTest {
         grid.runTicks(40);
 
         assertFilledAtLowPrice(grid, "ev");
+    }
+
+    @Test
+    void orderUsesItsOwnAllowanceWhileSilentSiblingsKeepTheirs() {
+        TestGrid grid = createGrid(22, 9);
+        for (int index = 1; index < 20; index++) {
+            grid.getNetwork().isolateMarket("feeder-" + index);
+        }
+        grid.runPriceRounds();
+
+        grid.place("ev", ORDER.withSlots(1, 10).withLevel(ServiceLevel.GOLD));
+        grid.advanceThroughGates(11);
+
+        assertThat(grid.sumEnergyWh("ev")).isEqualTo(22_000);
     }
 
     @ParameterizedTest
