@@ -20,3 +20,26 @@ gridmarket audit --data-directory data
 | Time for which the host withheld CPU, s | 96; 0; 165 | 3; 0; 33 |
 
 The host disturbed two runs of 0.3.0, so only the second pair compares: 1.02 times the CPU.
+
+## The main job
+
+```sh
+gridmarket bench --tls --devices 1000000 --clients 100 --generator-cores 12 --warm-up-rate 45000 --warm-up-seconds 15 --rate 60000 --duration-seconds 60 --seed 5102
+```
+
+`6186b913` also has the fixes of releases and waits. The rate is 20,000 commands/s per core. No run had a violation.
+
+| | 0.3.0 | `6186b913` |
+|---|---|---|
+| Server CPU per command, µs | 43.7; 41.1; 46.7 | 43.7; 42.2; 43.8 |
+| p50, ms | 32; 28; 33 | 33; 29; 31 |
+| p99, ms | 94; 66; 95 | **106**; 70; **465**, with 532 refusals |
+| Schedule changes per command | 1.17 | **1.62** |
+| Firm share of the ordered energy, % | 50.9 | **47.3** |
+| Filling the book, s | 38; 18; 16 | 31; 21; 22 |
+| Time for which the host withheld CPU, s | 54; 0; 3 | 0; 0; 7 |
+
+The CPU per command is unchanged, but p99 was worse in each pair, and missed 100 ms twice. That is not traced. In `CellBenchmark`, the further schedule changes and the lower firm share came from
+[releasing what exceeds an amended order's advance share](bugs/bug-revision-bypassed-rationing.md). An order's row also grew from 84 to over 100 bytes.
+
+`bench` does not use the gateway stream. With 100 such streams at 7,500 commands/s on a shared machine, the nodes went from 2.1-2.5 to 2.8-2.9 cores, and p99 from 54-66 to 92-104 ms. That includes TLS between peers.

@@ -29,6 +29,7 @@ Such a change was ignored, so that two fleets can send the same publication, and
 The first fix let the late call succeed without executing, which RFC 9110 allows for `If-Match`. That was wrong twice, as an independent test of it showed. The call was acknowledged but had no version,
 so a still later, delayed call overwrote it. And the second of two equal `token create` calls got a secret that nobody had stored. The late call is now refused.
 Only a publication whose version a program read still executes and is recorded beside an equal one. `RepeatedChangeTest` has both cases.
+So does an equal enrolment: refusing it stopped the second of two load machines in `BenchCommandTest`.
 
 ## During an upgrade
 

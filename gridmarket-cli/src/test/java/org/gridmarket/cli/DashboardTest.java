@@ -445,6 +445,11 @@ class DashboardTest {
     @Test
     @Order(Order.DEFAULT + 2)
     void showsReachableMarketsAndPendingDeratingWhileFeedersAreDown() throws Exception {
+        // An earlier test's base load gave the feeder more export allowance than its rating, which is still being
+        // recalled.
+        Browser.retryUntilPassing(
+                () -> assertThat(client.getQueries().getMarket("north").join().slots())
+                        .allMatch(slot -> slot.exportFlow().exposureWatts() <= 100_000));
         List<String> killedNodeIds = killMajorityOf("north-1");
         try {
             openAsOperator();

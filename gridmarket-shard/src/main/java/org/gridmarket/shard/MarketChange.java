@@ -200,10 +200,12 @@ public final class MarketChange {
                 .findFirst();
     }
 
-    /** Several programs, such as the partitions of a fleet, may send one publication at the same time. */
+    /** Several programs, such as the partitions of a fleet, may send one publication or enrolment at the same time. */
     private boolean isOutdated(Change overriding) {
         ChangeLog log = settings.getChangeLog();
-        return (operation instanceof Operation.Publication && header.getIsVersionImplicit())
+        boolean allowsEqualValues = operation instanceof Operation.EnrolDevices
+                || (operation instanceof Operation.Publication && header.getIsVersionImplicit());
+        return allowsEqualValues
                 ? log.isOutdatedByOtherValues(overriding, header.getSeenVersion(), settings.getVersion())
                 : log.isOutdated(overriding, header.getSeenVersion(), settings.getVersion());
     }

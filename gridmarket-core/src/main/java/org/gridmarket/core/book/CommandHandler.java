@@ -141,6 +141,7 @@ final class CommandHandler {
         int[] savedRow = orders.copyRow(order);
         Schedule schedule = book.readSchedule(order);
         int oldExcludedWh = orders.computeUndeliveredExcludedWh(order, schedule);
+        countDeliveredEnergy(order, terms, schedule);
         setTerms(order, terms);
         orders.excludeEnergy(order, orders.sumEnergyOutsideWindowWh(order, schedule) - oldExcludedWh);
         long advanceLimitWh = book.policy.computeAdvanceLimitWh(order);
@@ -148,6 +149,14 @@ final class CommandHandler {
         boolean fillable = keptWh >= 0 && matcher.planAtQuote(order, keptWh, quoteVersion, advanceLimitWh);
         orders.restoreRow(order, savedRow);
         return fillable ? advanceLimitWh : UNFILLABLE;
+    }
+
+    /** Counts the energy that was delivered before the order's window, if {@code terms} start earlier. Must precede {@link #setTerms}. */
+    private void countDeliveredEnergy(int order, OrderTerms terms, Schedule schedule) {
+        if ((terms.earliestStartMillis() + 999) / 1000 < orders.getEarliestStart(order)) {
+            orders.excludeEnergy(
+                    order, orders.computeUndeliveredExcludedWh(order, schedule) - orders.getExcludedWh(order));
+        }
     }
 
     private long estimateFillCount(int order) {
@@ -198,6 +207,9 @@ final class CommandHandler {
             orders.setCancelled(order);
         } else {
             scheduleUpdater.moveToLevel(order, terms.serviceLevel().ordinal());
+            if (orders.getExcludedWh(order) > 0) {
+                countDeliveredEnergy(order, terms, book.scratch.schedule);
+            }
             setTerms(order, terms);
             scheduleUpdater.excludeEnergyOutsideWindow(order);
             orders.setDeferred(order, false);

@@ -151,6 +151,20 @@ class AmendmentReleaseTest {
     }
 
     @Test
+    void windowThatReturnsToADeliveredPendingReleaseCountsIt() {
+        TestOrder order = placeOffsetOrder(Side.BUY);
+        grid.amend("a", order.withSlots(5, 5));
+        grid.advanceThroughGates(4);
+        grid.advanceTo(toSlotMillis(4) + MINUTE_MILLIS);
+
+        RecordedEvent decision = grid.amend("a", order.withSlots(3, 5));
+
+        assertThat(decision.filledWh()).isEqualTo(3500);
+        assertThat(grid.getFlowWatts("feeder", 5)).isZero();
+        grid.finishAudit();
+    }
+
+    @Test
     void windowThatReturnsToAPendingReleaseHoldsItsEnergyOnce() {
         TestOrder order = placeOffsetOrder(Side.BUY);
         grid.amend("a", order.withSlots(1, 1));

@@ -29,7 +29,10 @@ final class TermsCheck implements Consumer<Observation> {
 
         /** Returns the energy outside the window, which a pending release can leave. Each fill is rounded up. */
         long sumOutsideWh() {
-            return Stream.of(Range.lessThan(terms.earliestStartMillis()), Range.atLeast(terms.deadlineMillis()))
+            // The market narrows a window to whole seconds.
+            long startMillis = (terms.earliestStartMillis() + 999) / 1000 * 1000;
+            long endMillis = terms.deadlineMillis() / 1000 * 1000;
+            return Stream.of(Range.lessThan(startMillis), Range.atLeast(endMillis))
                     .flatMap(period -> wattsByMillis.subRangeMap(period).asMapOfRanges().entrySet().stream())
                     .filter(step -> step.getValue() > 0)
                     .mapToLong(step -> 1

@@ -88,6 +88,7 @@ final class OrderAudit {
         long pendingReleaseWh;
 
         long deliveredReleaseWh;
+        long lastEventMillis;
 
         /** The hull of the windows with which the order was queued when a command changed it. The deadline is 0 if there is none. */
         long withdrawnStartMillis = Long.MAX_VALUE;
@@ -142,12 +143,13 @@ final class OrderAudit {
             order.withdrawnDeadlineMillis = Math.max(order.withdrawnDeadlineMillis, order.deadlineMillis);
         }
         order.isQueued = event.getQueuedWh() > 0;
+        order.deliveredReleaseWh += computeDeliveredReleaseWh(event, order);
         if (command != null && command.terms() != null) {
             order.setTerms(command.terms());
         } else if (command != null) {
             order.energyWh = 0;
         }
-        order.deliveredReleaseWh += computeDeliveredReleaseWh(event, order);
+        order.lastEventMillis = event.getTimeMillis();
         order.pendingReleaseWh = event.getPendingReleaseWh();
         checkEnergy(event, order, applyChanges(event, order));
         checkPower(event, order, device);
@@ -173,13 +175,18 @@ final class OrderAudit {
         }
     }
 
-    /** Returns the fall of the pending release that the event's changes do not explain. */
+    /**
+     * Returns the fall of the pending release that the event's changes do not explain. An amendment or another release can hide that fall,
+     * so the result is at least what has flowed before the window's start since the previous event.
+     */
     private static long computeDeliveredReleaseWh(DeviceEvent event, Order order) {
         long energyWh = order.pendingReleaseWh - event.getPendingReleaseWh();
         for (int index = 0; energyWh > 0 && index < event.getChangeCount(); index++) {
             energyWh += Math.min(0, (long) order.sign * event.getChangeEnergyWh(index));
         }
-        return Math.max(0, energyWh);
+        long toMillis = Math.min(event.getTimeMillis(), order.earliestStartMillis) + NOTICE_MILLIS;
+        long earlyWh = order.pendingReleaseWh == 0 ? 0 : order.schedule.sumEnergyWh(order.lastEventMillis, toMillis);
+        return Math.max(Math.min(order.pendingReleaseWh, earlyWh), energyWh);
     }
 
     /** Returns whether any change is a fill. */
@@ -229,7 +236,12 @@ final class OrderAudit {
         if (hasFill
                 && (order.energyWh == 0
                         || order.filledWh > order.energyWh + order.pendingReleaseWh + order.deliveredReleaseWh)) {
-            report(Check.SCHEDULE, event, "overfills: " + order.filledWh + " Wh of " + order.energyWh + " Wh");
+            report(
+                    Check.SCHEDULE,
+                    event,
+                    "overfills: " + order.filledWh + " Wh of " + order.energyWh + " Wh, beside "
+                            + order.pendingReleaseWh + " Wh of pending and " + order.deliveredReleaseWh
+                            + " Wh of delivered releases");
         }
     }
 

@@ -4,6 +4,8 @@ import java.util.Arrays;
 
 /** A step function of power over time, stored as its changes in time order. It suits the few steps of one order. */
 final class PowerSteps {
+    private static final long HOUR_MILLIS = 3_600_000;
+
     /** Pairs of an instant in milliseconds from the benchmark's start and the change in watts at that instant. */
     private int[] steps = new int[12];
 
@@ -31,6 +33,19 @@ final class PowerSteps {
             }
         }
         return true;
+    }
+
+    /** Returns the magnitude of the energy in {@code [fromMillis, toMillis)}, rounded up. */
+    long sumEnergyWh(long fromMillis, long toMillis) {
+        long watts = 0;
+        long wattMillis = 0;
+        for (int index = 0; index + 2 < length; index += 2) {
+            watts += steps[index + 1];
+            long startMillis = Math.max(fromMillis, BenchScenario.START_MILLIS + steps[index]);
+            long endMillis = Math.min(toMillis, BenchScenario.START_MILLIS + steps[index + 2]);
+            wattMillis += Math.abs(watts) * Math.max(0, endMillis - startMillis);
+        }
+        return (wattMillis + HOUR_MILLIS - 1) / HOUR_MILLIS;
     }
 
     private void addStep(int offset, int watts) {
