@@ -8,7 +8,7 @@ A second reader, who wrote none of the changes, compared every existing test, ch
 |---|---|---|
 | `audit`, measured reductions | The running and the next slot can now have different reductions. The audit held both to the lower one | **Restored.** Each slot is held to its own. `FlowAuditTest.holdsEachSlotToItsOwnReduction` |
 | `ReleasedResponses` | It copied `epochId` from the actual response, also where nothing was restored | **Restored.** An upgrade must keep the epoch, and a restore must change it |
-| `MixedSimulationTest`, seed 2,210,281 | Its expected failure was removed when the seed shifted, so it passed under the name of an open bug | **Replaced** by a direct expected failure in `FreedHeadroomTest` |
+| `MixedSimulationTest`, seed 2,210,281 | Its expected failure was removed when the seed shifted, so it passed under the name of an open bug | **Replaced** by a direct expected failure in `ConcurrentDivisionTest` |
 | `MixedSimulationTest`, seed 3,012,913 | Its expected failure was removed when the seed shifted, before its cause was known | **Replaced** by seed 7,100,989, one of 3,000 with similar features. The old seed turned out to be [a fault of the check](bugs/bug-supplier-check-missed-the-previous-curve.md). The new one fails `SOLVENCY` with the repaired check too. It is not traced, so it may be another |
 
 ## Looser, with a reason

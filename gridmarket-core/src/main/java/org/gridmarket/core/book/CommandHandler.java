@@ -151,9 +151,11 @@ final class CommandHandler {
         return fillable ? advanceLimitWh : UNFILLABLE;
     }
 
-    /** Counts the energy that was delivered before the order's window, if {@code terms} start earlier. Must precede {@link #setTerms}. */
+    /** Counts the energy that was delivered outside the order's window, if {@code terms} extend the window towards it. Must precede {@link #setTerms}. */
     private void countDeliveredEnergy(int order, OrderTerms terms, Schedule schedule) {
-        if ((terms.earliestStartMillis() + 999) / 1000 < orders.getEarliestStart(order)) {
+        boolean extendsPastDeadline = orders.getDeadline(order) < book.horizon.getTradingSecond()
+                && terms.deadlineMillis() / 1000 > orders.getDeadline(order);
+        if (extendsPastDeadline || (terms.earliestStartMillis() + 999) / 1000 < orders.getEarliestStart(order)) {
             orders.excludeEnergy(
                     order, orders.computeUndeliveredExcludedWh(order, schedule) - orders.getExcludedWh(order));
         }

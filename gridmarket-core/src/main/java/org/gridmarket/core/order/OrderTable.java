@@ -415,7 +415,7 @@ public final class OrderTable {
 
     /**
      * Returns the energy that an amendment has left outside the window, because others rely on it. It does not count towards the
-     * order's energy, even once it is delivered, until an amendment moves the start back.
+     * order's energy, even once it is delivered, until an amendment extends the window towards it.
      */
     public int getExcludedWh(int order) {
         return orders.get(order, EXCLUDED_WH);

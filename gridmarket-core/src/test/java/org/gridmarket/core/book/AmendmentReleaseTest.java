@@ -151,6 +151,18 @@ class AmendmentReleaseTest {
     }
 
     @Test
+    void deadlineThatReturnsOverADeliveredPendingReleaseCountsIt() {
+        TestOrder order = placeOffsetOrder(Side.BUY);
+        grid.amend("a", order.withSlots(1, 1));
+        grid.advanceThroughGates(3);
+        grid.advanceTo(toSlotMillis(3) + 15 * MINUTE_MILLIS);
+
+        RecordedEvent decision = grid.amend("a", buy(7000).withSlots(1, 5));
+
+        assertThat(decision.filledWh()).isEqualTo(7000);
+    }
+
+    @Test
     void windowThatReturnsToADeliveredPendingReleaseCountsIt() {
         TestOrder order = placeOffsetOrder(Side.BUY);
         grid.amend("a", order.withSlots(5, 5));
