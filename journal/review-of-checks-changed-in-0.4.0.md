@@ -54,7 +54,7 @@ A second reader, who wrote none of the changes, compared every existing test, ch
 | `InvoiceCommandTest` | More devices and bad rows. The misaligned start is relative to the clock | Stricter |
 | `RecoveryCommandsTest`, `TokenReachTest`, `PrefixInvoiceTest`, `MessageCodecTest` | More assertions and cases | Stricter |
 | `AccessApiTest`, bulk enrolment | Another's home gives 403, and a case for 400 is added | Equal. No device may be enrolled |
-| `ChangeOrderTest`, version read | The read starts after a creation has committed | Equal. It still must be waiting, and precede the later change |
+| `ChangeOrderTest`, version read | The read starts after a creation has committed | Equal. It still must be waiting, and precede the later change. It then failed once more, so the setup now repeats until the read waits. That change had no second reader |
 | `ChangeOrderTest`, missed resume | It reads the resume count after the pause | Equal |
 | `RepeatedChangeTest` | A late equal change is refused, instead of acknowledged | Stricter. The version still must stay |
 | `OperatorCommandsTest` | The excess is 8 kW, not 6 kW | Equal. It includes the margin of 2 kW |

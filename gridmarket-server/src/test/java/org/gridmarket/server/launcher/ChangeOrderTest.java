@@ -2,7 +2,6 @@ package org.gridmarket.server.launcher;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.gridmarket.shard.ShardCluster.awaitCondition;
 
 import io.grpc.CallOptions;
 import io.grpc.Channel;
@@ -303,35 +302,37 @@ class ChangeOrderTest {
             client.callNode("node-1", ControlGrpc.getGetVersionMethod(), request)
                     .join();
 
-            // Each creation occupies the node's executor until its announcement to the silent peer times out.
-            List<CompletableFuture<?>> creations =
-                    List.of(createToken(client, "node-1", "first"), createToken(client, "node-1", "second"));
-            // Calls can reach the executor in any order, so the read starts once a creation has committed.
-            ListChangesRequest changes =
-                    ListChangesRequest.newBuilder().setMaxCount(10).build();
-            awaitCondition()
-                    .pollInterval(Duration.ofMillis(10))
-                    .until(
-                            () -> client
-                                    .callNode("node-2", ControlGrpc.getListChangesMethod(), changes)
-                                    .join()
-                                    .getChangesList()
-                                    .stream()
-                                    .anyMatch(change -> change.getAction() == ChangeRecord.Action.CREATE_TOKEN));
-            CompletableFuture<ChangeResponse> read =
-                    client.callNode("node-1", ControlGrpc.getGetVersionMethod(), request);
-            Thread.sleep(2 * ORDERING_INTERVAL.toMillis());
+            // Each creation occupies the node's executor until its announcement to the silent peer times out. That
+            // fails at once
+            // while the transport waits to reconnect, and calls can overtake each other, so the setup repeats until the
+            // read waits.
+            List<CompletableFuture<?>> creations;
+            CompletableFuture<ChangeResponse> read;
+            int attempt = 0;
+            do {
+                creations = List.of(
+                        createToken(client, "node-1", "first-" + attempt),
+                        createToken(client, "node-1", "second-" + attempt));
+                read = client.callNode("node-1", ControlGrpc.getGetVersionMethod(), request);
+                Thread.sleep(2 * ORDERING_INTERVAL.toMillis());
+                if (read.isDone()) {
+                    creations.forEach(CompletableFuture::join);
+                }
+            } while (read.isDone() && ++attempt < 10);
+            CompletableFuture<ChangeResponse> waitingRead = read;
             assertThat(read).isNotDone();
             createToken(client, "node-2", "later").join();
             creations.forEach(CompletableFuture::join);
 
+            ListChangesRequest changes =
+                    ListChangesRequest.newBuilder().setMaxCount(10).build();
             assertThat(client.callNode("node-2", ControlGrpc.getListChangesMethod(), changes)
                             .join()
                             .getChangesList())
                     .filteredOn(change -> change.toString().contains("later"))
                     .singleElement()
-                    .satisfies(
-                            later -> assertThat(read.join().getControlVersion()).isLessThan(later.getVersion()));
+                    .satisfies(later ->
+                            assertThat(waitingRead.join().getControlVersion()).isLessThan(later.getVersion()));
         }
     }
 
