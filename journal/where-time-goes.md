@@ -170,3 +170,79 @@ A profile at 30,000 on a busy host divides the replicas' time as follows.
 | `DecisionIndex`, the memory estimate, messages, history and the rest | 12 |
 
 Young collections take 22 to 33 ms every 2 to 4 s, and so add directly to the p99. Two thirds of that time scan dirty cards. A node allocates 140 MB/s at 22,000 commands/s, and no site has over 4% of it.
+
+## On 48 and 243 machines, at `df5d15db`
+
+**Questions.** Twelve one-core machines miss the peak's p99 of 100 ms. Do more machines cure that? What breaks there under a storm and machine failures?
+Does a cluster of hundreds load, trade and back up? 1,000 machines were not available, so that size remains untested.
+
+**Method.** One core and 4 GiB a node, 4 million devices, 100 clients, TLS, fsync and default settings, through `tools/cluster_benchmark.sh`,
+with `tools/record_time_use.py` beside each node. The network is a tunnel on each node's own core, with a round trip of 1 to 2 ms. Steal time ranged from 1 to 46%.
+**Each column is one run.** The load hosts sent 0.3 to 1.6% of the commands over 10 ms late, by at most 191 ms, and the recorder adds load, so the latencies are overstated.
+
+```sh
+common="--devices 4000000 --rate 40000"
+A: $common --seed 9301 --warm-up-seconds 90 --duration-seconds 150 --herd-start-seconds 70 --herd-seconds 10 --slot-boundary-seconds -1
+B: $common --seed 9302 --warm-up-seconds 60 --duration-seconds 360 --measurements --wind-drop-seconds 40 --storm-start-seconds 90
+C: $common --seed 9303 --warm-up-seconds 90 --duration-seconds 170 --herd-start-seconds 60 --herd-seconds 10 --slot-boundary-seconds -1 --storm-start-seconds 120
+```
+
+### Where the time goes
+
+The limits are counted as above: 4.4 ms for a command's two round trips and one fsync, 2.9 µs of CPU for each command, and a herd's own 10 s.
+The shares are mean percentages of a node's core.
+
+| Phase | Limit | Half finished; 90%; last | Computing: markets; JIT and GC; other | Sending: the node; kernel and tunnel | Disk | Waiting: hypervisor; input |
+|---|---|---|---|---|---|---|
+| A, 48 nodes: fill the book | 0.24 s | 24; 34; 46 s | 21; 22; 9 | 11; 18 | 2 | 8; 9 |
+| A: peak, 830 commands/s a node | 4.4 ms | p50 48 ms, p99 297 ms | 5; 3; 10 | 12; 25 | 3 | 8; 33 |
+| A: herd | 10 s | p50 0.37 s, p99 11.5 s, longest 17.6 s | Not isolated | | | |
+| C, 243 nodes: fill the book | 0.05 s | 16; 19; 37 s | 10; 25; 8 | 14; 23 | 1 | 12; 6 |
+| C: peak, 165 commands/s a node | 4.4 ms | p50 44 ms, p99 176 ms | 3; 3; 9 | 10; 29 | 3 | 5; 37 |
+| C: herd | 10 s | p50 0.16 s, p99 0.94 s, longest 3.3 s | Not isolated | | | |
+
+The peak's figures are those of the median second. "Other" includes the followers' and standbys' own apply threads. `report_time_use.py` gives wrong finishing times for a herd
+when leaders change (79 s for a herd whose last answer came within 28 s), and then fails with a division by zero.
+
+- **Five times the machines saved a node almost nothing.** It was about 66% busy at 830 commands a second, and 62% at 165. The cost follows rounds, ticks and clients, not commands.
+- **The p99 is a tail of slow machines.** At A's peak, a batch waited 6 to 25 ms at 40 of the 48 leaders. The five slowest, at 54 to 230 ms, had 9 to 46% steal time, and four of them were 5 to 11% idle.
+  The first cell, which also hosts the control shard, was 93 to 96% busy in A and 94 to 99% in B.
+- **The last to fill the book** in A had led 203,000 commands against a mean of 83,000, while a peer in its cell led 734, and it had 16% steal time.
+- **Leaders change with no fault:** 12 to 19 times a minute at A's peak, and 9 to 27 at C's. Single entries took up to 18.7 s on followers.
+- **Prices did not refresh every second.** Clients held quotes of up to 3.8, 4.0 and 3.0 s. None over 1 s executed.
+
+### Faults and operator calls
+
+No run had a violation or an undecided command, and all 930 deratings of each storm became effective. The audit of B's backup passed: 20.8 million decisions, in 249 s on eight cores.
+
+| Event | Result |
+|---|---|
+| B (45 nodes and 3 spares), the 150 s before any fault | p99 437 ms in the median second; the longest command took 4.3 s |
+| A node loses power and restarts; another is cut off for 15 s | Commands waited up to 3.4 and 2.3 s |
+| Three nodes of three cells are lost, one of them with the control shard | Up to 4.3 s. **While the spares joined, up to 8.1 s,** and p99 was 1.2 to 1.8 s for 30 s |
+| Their replacement | 83 of 93 membership changes failed with "failed to catch up" and were repeated. The last began 80 s after the loss, and one spare still had a backlog at 128 s |
+| `wait-ready`, after the load had ended | In B, one shard returned to its preferred leader only after four minutes, and others kept leaving theirs. In C, which had no fault, it had not returned after 30 s |
+| C: load; status; a parameter change; backup; pause; resume; settlement | 34; 2; 2; 32; 6; 3; 16 s |
+
+### The fixed cost
+
+Mean points of a core on the 48 machines.
+
+| Part | No commands | 845 commands/s |
+|---|---|---|
+| Kernel, tunnel and recorder | 13 | 25 |
+| Steal time | 6 | 8 |
+| Event loop | 7 | 12 |
+| Three replicas' markets | 7.5 | 11.5 |
+| Raft and log | 4 | 4 |
+| Compilers, still warming up | 9.5 | 3 |
+| Other | 3.5 | 3 |
+| Busy | 50 | 66 |
+
+## Release 0.4.0
+
+**The question for one 32-core machine.** Do the stalls under overload end once no thread starves and each entry's work is bounded, and what does each change gain alone?
+Each load test needs five to eight cores of its own.
+
+**The question for 48 machines.** A model on one machine has a guessed cost for each packet, and no hypervisor. With fewer transfer rules and fewer packets, do real machines keep their leaders,
+use under 40% of a core, and clear the peak with a p99 of 100 ms? Machines differ by a factor of two, so the old and the new build run on the same ones.
