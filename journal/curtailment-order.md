@@ -40,11 +40,11 @@ to release, although its other feeders may.
 |---|---|---|
 | A pledge is always returned, so waiting for it is safe | A parent with a negative capacity keeps it, and counts on the child to cut its part-slot fill: 1 of 2,000 seeds kept a derating pending | A mandatory target below zero bounds the grant that a child expects |
 | A cut may use all the opposite allowance that the feeder holds | It raised the opposite row above its mandatory target, and that new excess went to whichever level the pass had reached: 2 of 6,000 seeds with tight features | A cut stops at the opposite row's curtailment limit |
-| Opposite fills can be crossed first, and their row's part-slot fills cut afterwards | Gold was crossed while a lower part-slot fill stayed until a later pass: 3 of those seeds | The crossing takes both kinds in one order. The order is still wrong if only a limit inside the slot binds |
+| Opposite fills can be crossed first, and their row's part-slot fills cut afterwards | Gold was crossed while a lower part-slot fill stayed until a later pass: 3 of those seeds | The crossing takes both kinds in one order, [also below a limit inside the slot](bugs/bug-crossing-ignored-limit-periods.md) |
 | Only an unreachable market withholds a grant for long | A recovered parent waits for an operator to add a lost child again, with fresh links. An independent test kept 35 kW on a feeder's limit of 5 kW for over 65 s | A parent that has not exchanged its totals, or whose row is closed, sets the flag at once |
 
-## What remains
+## Later changes
 
-- **A child's own cut.** If a feeder and its parent have an excess at once, the parent also cuts a sibling, because a summary does not show the feeder's own excess. That needs a new column, summed up the tree.
-  Delaying the parent while a child reports any excess was rejected, because that excess can be in another slot, or wait for a cut-off market.
-- **Recorded runs.** One run flagged 1 of 1,109 curtailments of silver or gold. Its feeder's export capacity was exhausted, so it is step 3.
+- A parent counts [a child's own cut](bugs/bug-parent-ignored-a-childs-own-cut.md). Delaying the parent while a child reports any excess was rejected, because that excess can be in another slot, or wait for a cut-off market.
+- A recorded run flagged a curtailment of gold on a feeder whose export capacity was exhausted, which I took for step 3. That step is unavoidable only for the feeder's own limit:
+  [an ancestor has other feeders](bugs/bug-part-slot-gold-beside-locked-fills.md).

@@ -7,5 +7,4 @@
 - **Not built:** An event with only the limit's period. Splitting a fill at two edges rounds off up to 3 Wh, where a change may be 1 Wh from its power times its length, and clients identify a fill by its end.
 - **Test:** `CurtailmentExtentTest.fillKeepsItsPowerAndPriceOutsideAFeedersLimit`, which fails without the fix.
 - **Cost:** A `curtailed` event can have changes of the kind `fill`. What lies on top of a remaining whole-slot fill ends one second before it.
-- **Open:** Opposite fills that are curtailed together lose the whole slot, because as part-slot fills both would need headroom that they did not hold. `offsettingFillsKeepTheirPriceOutsideAnOutageInsideTheSlot` is an expected failure.
-  A fill also loses its whole length while its market is held or its order has a pending release.
+- **Open:** A fill loses its whole length while its market is held or its order has a pending release. [Opposite fills](bug-crossing-ignored-limit-periods.md) were fixed later.

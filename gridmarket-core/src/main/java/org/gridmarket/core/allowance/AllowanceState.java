@@ -399,7 +399,7 @@ public final class AllowanceState {
             // The parent serves a release before all other demand, and its end may leave every power unchanged.
             return true;
         }
-        if (link.getOutgoing(row, Summary.REQUIRED) > 0) {
+        if (link.getOutgoing(row, Summary.REQUIRED) > 0 || link.getOutgoing(row, Summary.EXCESS) > 0) {
             // The parent counts on a curtailment still to come, and would order it a second time.
             return true;
         }
@@ -451,7 +451,12 @@ public final class AllowanceState {
             link.addOutgoingLong(row, Summary.RELEASED, releasedWatts);
             copyFromLink(row);
             // An outdated floor above the allowance would read as flow that the parent must reserve.
-            link.setOutgoing(row, Summary.FLOOR, (int) Math.min(link.getOutgoing(row, Summary.FLOOR), keptWatts));
+            long fallWatts = link.getOutgoing(row, Summary.FLOOR) - keptWatts;
+            if (fallWatts > 0) {
+                link.setOutgoing(row, Summary.FLOOR, (int) keptWatts);
+                link.setOutgoing(row, Summary.EXCESS, (int)
+                        Math.max(0, link.getOutgoing(row, Summary.EXCESS) - fallWatts));
+            }
         }
     }
 

@@ -82,7 +82,7 @@ public final class Curve {
             long minWatts = column < Summary.BAND_POINTS ? Math.min(0, watts) : Long.MIN_VALUE;
             columns[column] = Math.max(columns[column + 1], Math.max(minWatts, watts + shiftWatts));
         }
-        for (int column = Summary.BAND_RANKS; column < COLUMN_COUNT; column++) {
+        for (int column = Summary.BAND_RANKS; column <= Summary.BOOKABLE; column++) {
             if (column < Summary.SOLD || column > Summary.LOWEST_FLOOR) {
                 columns[column] = link.getOutgoing(row, column);
             }
@@ -97,7 +97,11 @@ public final class Curve {
 
     /** Caps every point at the market's capacity, or at the floor if that is higher. */
     public void applyCapacity(AllowanceState allowanceState, int row) {
-        long usableWatts = Math.min(allowanceState.getCapacity().getWatts(row), columns[Summary.CAPACITY]);
+        long capacityWatts = allowanceState.getCapacity().getWatts(row);
+        columns[Summary.EXCESS] = Math.max(
+                columns[Summary.EXCESS],
+                columns[Summary.FLOOR] - columns[Summary.REQUIRED] - Math.max(0, capacityWatts));
+        long usableWatts = Math.min(capacityWatts, columns[Summary.CAPACITY]);
         long ceilingWatts = Math.max(usableWatts, columns[Summary.FLOOR]);
         columns[Summary.CAPACITY] = Math.max(0, ceilingWatts);
         columns[Summary.GROSS_POINT] = Math.min(columns[Summary.GROSS_POINT], columns[Summary.CAPACITY]);
@@ -131,6 +135,7 @@ public final class Curve {
     /** Returns whether the powers of a capped curve differ enough from the summary for the parent to need them. */
     public boolean passesDeadband(AllowanceState allowanceState, int row) {
         if (columns[Summary.REQUIRED] != allowanceState.getLink().getOutgoing(row, Summary.REQUIRED)
+                || columns[Summary.EXCESS] != allowanceState.getLink().getOutgoing(row, Summary.EXCESS)
                 || columns[Summary.GOLD_STEP] != allowanceState.getLink().getOutgoing(row, Summary.GOLD_STEP)) {
             return true;
         }

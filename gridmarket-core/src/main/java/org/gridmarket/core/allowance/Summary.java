@@ -30,7 +30,7 @@ public final class Summary {
 
     public static final int TOP_BAND_RANK = BAND_RANKS + BAND_COUNT - 1;
 
-    /** By service level, the sold power, which orders curtailment between children. */
+    /** By service level, the sold power that a cut can reach, which orders curtailment between children. */
     public static final int SOLD = BAND_RANKS + BAND_COUNT;
 
     /** The mean power of the feeders whose net energy flows this way. Prices follow it, not a short fill's power. */
@@ -45,7 +45,7 @@ public final class Summary {
     /** The lowest rent point without netting between feeders. With this allowance, no market in the subtree needs a pledge. */
     public static final int GROSS_POINT = REQUIRED + 1;
 
-    /** The flow, at most 0, to which the subtree can curtail with the opposite headroom that it can expect, without cutting an opposite fill. */
+    /** The flow, at most 0, to which the subtree can curtail with the opposite headroom that it can expect, without cutting an opposite fill or passing a level. */
     public static final int LOWEST_FLOOR = GROSS_POINT + 1;
 
     /** The least allowance above the floor that the first of these can use: releases, gold's claim, silver's, the other {@link #BOOKABLE} demand, and the rest. It is 0 without a queue. */
@@ -72,8 +72,11 @@ public final class Summary {
     /** The queued power in the bands that can trade once it has headroom. The rest is oversized or yields its slot, and ranks last. */
     public static final int BOOKABLE = GOLD_STEP + 1;
 
+    /** The part of {@link #FLOOR} that the subtree is about to curtail for its own limits. */
+    public static final int EXCESS = BOOKABLE + 1;
+
     /** The total allowance that the child has returned, a long. */
-    public static final int RELEASED = BOOKABLE + 1;
+    public static final int RELEASED = EXCESS + 1;
 
     /** The {@link Signal#STOP_VERSION} under which the subtree was found to have no fill in the row and to sell none. */
     public static final int DRAINED_VERSION = RELEASED + 2;

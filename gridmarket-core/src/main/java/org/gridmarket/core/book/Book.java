@@ -282,6 +282,7 @@ final class Book {
     void closeSlot() {
         fillCloser.closeSlot();
         partSlotFlow.closeSlot();
+        positions.closeSlot();
         lowestFloors.closeSlot();
         Bits.shiftDown(changedRows, Horizon.ROWS_PER_SLOT);
         Bits.shiftDown(urgentRows, Horizon.ROWS_PER_SLOT);
@@ -328,6 +329,7 @@ final class Book {
         for (QueueChanges changes : queueChanges) {
             changes.readOrWriteFields(codec);
         }
+        positions.readOrWriteFields(codec, this);
         if (codec.hasFieldsOf(5)) {
             lowestFloors.readOrWriteFields(codec);
             maxMinimumWatts = codec.readOrWriteField(maxMinimumWatts);

@@ -1,11 +1,11 @@
 package org.gridmarket.core.book;
 
+import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.List;
 import java.util.function.IntPredicate;
-import java.util.function.LongUnaryOperator;
 import org.gridmarket.core.InputBounds;
 import org.gridmarket.core.IntegerMath;
-import org.gridmarket.core.order.FillKind;
 import org.gridmarket.core.order.Schedule;
 import org.gridmarket.core.time.Horizon;
 
@@ -23,9 +23,11 @@ final class CrossedCurtailment {
 
     private final Book book;
     private final Curtailer curtailer;
+    private final CurtailmentLimits limits;
     private final ScheduleUpdater scheduleUpdater;
     private final Schedule schedule;
     private final RankedOrders holders;
+    private final List<PeriodCurtailment> cuts = new ArrayList<>();
     private final BitSet crossedSlots = new BitSet();
     private final BitSet emptiedRows = new BitSet();
 
@@ -34,9 +36,6 @@ final class CrossedCurtailment {
 
     /** By row of relying fills, the power that any of them must lose for the limit of the whole slot. */
     private final long[] excessWatts;
-
-    /** Likewise, what its whole-slot fills must lose for every limit, since a part-slot fill may lie outside the period that binds. */
-    private final long[] reliefExcessWatts;
 
     /** @param remainderWatts the power of the remainders by row */
     CrossedCurtailment(
@@ -48,19 +47,19 @@ final class CrossedCurtailment {
         this.book = book;
         this.scheduleUpdater = scheduleUpdater;
         this.curtailer = curtailer;
+        this.limits = limits;
         schedule = book.scratch.schedule;
         holders = book.scratch.rankedOrders;
         forcedWatts = new long[remainderWatts.length];
         excessWatts = new long[remainderWatts.length];
-        reliefExcessWatts = new long[remainderWatts.length];
         for (int row = book.horizon.getFirstTradingRow(); row < remainderWatts.length; row++) {
             if (!crossedSlots.get(Horizon.toSlot(row))) {
-                planRow(row, limits, remainderWatts[row]);
+                planRow(row, remainderWatts[row]);
             }
         }
     }
 
-    private void planRow(int row, CurtailmentLimits limits, long remainderWatts) {
+    private void planRow(int row, long remainderWatts) {
         int oppositeRow = Horizon.toOppositeRow(row);
         long reliefWatts = book.positions.getReliefWatts(row);
         long oppositeReliefWatts = book.positions.getReliefWatts(oppositeRow);
@@ -69,22 +68,17 @@ final class CrossedCurtailment {
         }
         emptiedRows.set(row, limits.mustEmpty(row));
         long watts = emptiedRows.get(row) ? reliefWatts : remainderWatts;
-        LongUnaryOperator boundLimit = limitWatts -> emptiedRows.get(row)
-                ? Math.max(0, limitWatts)
-                : Math.min(book.allowanceState.getCapacity().getWatts(oppositeRow), limitWatts);
-        long slotWatts = book.positions.getWatts(oppositeRow)
-                + watts
-                - boundLimit.applyAsLong(limits.getLimitWatts(oppositeRow));
-        long periodWatts = oppositeReliefWatts
-                - reliefWatts
-                + watts
-                - boundLimit.applyAsLong(limits.getReliefLimitWatts(oppositeRow));
+        long limitWatts = emptiedRows.get(row)
+                ? Math.max(0, limits.getLimitWatts(oppositeRow))
+                : Math.min(book.allowanceState.getCapacity().getWatts(oppositeRow), limits.getLimitWatts(oppositeRow));
+        long slotWatts = book.positions.getWatts(oppositeRow) + watts - limitWatts;
+        long periodWatts =
+                limits.getPeriodExcessWatts(oppositeRow, book.horizon.getTradingSecond(), Long.MAX_VALUE, watts);
         if (watts > 0 && Math.max(slotWatts, periodWatts) > 0) {
             crossedSlots.set(Horizon.toSlot(row));
             forcedWatts[oppositeRow] = Math.min(watts, MAX_STEP_WATTS);
             // Any more is the row's own excess, of which a lower level may take more than can be crossed.
             excessWatts[oppositeRow] = Math.min(slotWatts, forcedWatts[oppositeRow]);
-            reliefExcessWatts[oppositeRow] = periodWatts;
         }
     }
 
@@ -92,8 +86,8 @@ final class CrossedCurtailment {
         return crossedSlots.isEmpty();
     }
 
-    /** Curtails about {@code maxUnits} of the budget on each side, or all that there is. */
-    void curtail(long maxUnits) {
+    /** Curtails about {@code maxUnits} of the budget on each side, or all that there is. Returns the whole-slot cuts in their order. */
+    List<PeriodCurtailment> curtail(long maxUnits) {
         holders.selectByLevel(
                 book,
                 order -> book.orders.isLive(order)
@@ -101,6 +95,7 @@ final class CrossedCurtailment {
         book.scratch.curtailmentBudget.consume(book.orders.getRowCount() / RANKED_ORDERS_PER_UNIT);
         long[] cutWatts = curtailFills(selectRelyingFills(maxUnits), true, maxUnits);
         curtailFills(cutWatts, false, Long.MAX_VALUE);
+        return cuts;
     }
 
     /** Selects the lowest fills that cover the excess. It curtails the part-slot ones at once, and returns the others' power by row. */
@@ -109,22 +104,21 @@ final class CrossedCurtailment {
         long units = 0;
         for (int index = holders.size() - 1; index >= 0 && units < maxUnits; index--) {
             int order = holders.get(index);
-            boolean isCut = hasFill(
-                    order, fill -> !schedule.givesRelief(fill) && excessWatts[curtailer.getRow(order, fill)] > 0);
+            boolean isCut =
+                    hasFill(order, fill -> !schedule.givesRelief(fill) && computeExcessWatts(order, fill, watts) > 0);
             if (isCut) {
-                curtailer.curtailOrder(order, fill -> curtailPartSlotFill(order, fill));
+                curtailer.curtailOrder(order, fill -> curtailPartSlotFill(order, fill, watts));
                 book.readSchedule(order);
             }
             for (int fill = 0; fill < schedule.size(); fill++) {
                 int row = curtailer.getRow(order, fill);
                 if (schedule.givesRelief(fill)) {
                     long cutWatts = IntegerMath.clamp(
-                            Math.max(excessWatts[row], reliefExcessWatts[row]),
+                            computeExcessWatts(order, fill, watts),
                             0,
                             Math.min(schedule.getWatts(fill), forcedWatts[row] - watts[row]));
                     watts[row] += cutWatts;
                     excessWatts[row] -= cutWatts;
-                    reliefExcessWatts[row] -= cutWatts;
                     isCut |= cutWatts > 0;
                 }
             }
@@ -133,15 +127,35 @@ final class CrossedCurtailment {
         return watts;
     }
 
-    /** Only the highest of an order's part-slot fills counts in the position. */
-    private int curtailPartSlotFill(int order, int fill) {
+    /** Returns the excess over any limit in the fill's period, once the forced fills and the {@code selectedWatts} of each row have gone. */
+    private long computeExcessWatts(int order, int fill, long[] selectedWatts) {
         int row = curtailer.getRow(order, fill);
-        if (schedule.givesRelief(fill) || excessWatts[row] <= 0) {
+        long addedWatts = forcedWatts[row] - selectedWatts[row];
+        long startSecond = Math.max(schedule.getStart(fill), book.horizon.getTradingSecond());
+        return addedWatts == 0
+                ? 0
+                : Math.max(
+                        computeSlotExcessWatts(row, fill),
+                        limits.getPeriodExcessWatts(row, startSecond, schedule.getEnd(fill), addedWatts));
+    }
+
+    /** Only the highest of an order's part-slot fills counts in the position. */
+    private long computeSlotExcessWatts(int row, int fill) {
+        long higherWatts = schedule.givesRelief(fill)
+                ? 0
+                : scheduleUpdater.getPartSlotWatts(Horizon.toSlot(row)) - schedule.getWatts(fill);
+        return Math.max(0, excessWatts[row] - higherWatts);
+    }
+
+    private int curtailPartSlotFill(int order, int fill, long[] selectedWatts) {
+        long watts = schedule.givesRelief(fill) ? 0 : computeExcessWatts(order, fill, selectedWatts);
+        if (watts <= 0) {
             return 0;
         }
+        int row = curtailer.getRow(order, fill);
         int oldPeakWatts = scheduleUpdater.getPartSlotWatts(Horizon.toSlot(row));
-        int cutWatts = scheduleUpdater.reduce(
-                order, fill, excessWatts[row] - oldPeakWatts + schedule.getWatts(fill), FillKind.CURTAILMENT);
+        int cutWatts = new PeriodCurtailment(book, scheduleUpdater, order, fill)
+                .curtail(limits, watts, computeSlotExcessWatts(row, fill), forcedWatts[row] - selectedWatts[row]);
         excessWatts[row] -= oldPeakWatts - scheduleUpdater.getPartSlotWatts(Horizon.toSlot(row));
         return cutWatts;
     }
@@ -160,15 +174,19 @@ final class CrossedCurtailment {
             };
             if (hasFill(order, isCut)) {
                 units += Curtailer.countUnits(schedule);
-                curtailer.curtailCrossed(order, fill -> {
-                    int row = curtailer.getRow(order, fill);
-                    long watts = isCut.test(fill)
-                            ? Math.min(
-                                    schedule.getWatts(fill), oppositeWatts[Horizon.toOppositeRow(row)] - cutWatts[row])
-                            : 0;
-                    cutWatts[row] += watts;
-                    return watts;
-                });
+                curtailer.curtailCrossed(
+                        order,
+                        fill -> {
+                            int row = curtailer.getRow(order, fill);
+                            long watts = isCut.test(fill)
+                                    ? Math.min(
+                                            schedule.getWatts(fill),
+                                            oppositeWatts[Horizon.toOppositeRow(row)] - cutWatts[row])
+                                    : 0;
+                            cutWatts[row] += watts;
+                            return watts;
+                        },
+                        cuts::add);
             }
         }
         return cutWatts;

@@ -1,6 +1,7 @@
 package org.gridmarket.core.book;
 
 import java.util.BitSet;
+import java.util.function.Consumer;
 import java.util.function.IntToLongFunction;
 import org.gridmarket.core.IntegerMath;
 import org.gridmarket.core.allowance.CurtailmentCauses;
@@ -79,7 +80,9 @@ final class Curtailer {
                     && book.readSchedule(order).getPeakWatts(horizon.getStartSecond(slot), horizon.getEndSecond(slot))
                             > 0) {
                 curtailCrossed(
-                        order, fill -> horizon.getSlot(schedule.getStart(fill)) == slot ? schedule.getWatts(fill) : 0);
+                        order,
+                        fill -> horizon.getSlot(schedule.getStart(fill)) == slot ? schedule.getWatts(fill) : 0,
+                        cut -> {});
             }
         }
         // The next pass withdraws the requests for headroom, and reports the cuts.
@@ -106,6 +109,7 @@ final class Curtailer {
                 book.availability.refresh(Horizon.toSlot(row));
             }
         }
+        pass.refillCrossedFills();
     }
 
     boolean hasRemainder() {
@@ -169,11 +173,13 @@ final class Curtailer {
     }
 
     /** Curtails the power that {@code getWatts} returns for each of the order's fills, whatever the headroom. */
-    void curtailCrossed(int order, IntToLongFunction getWatts) {
+    void curtailCrossed(int order, IntToLongFunction getWatts, Consumer<PeriodCurtailment> onCut) {
         curtailOrder(order, fill -> {
             int watts = (int) getWatts.applyAsLong(fill);
             if (watts > 0) {
-                scheduleUpdater.curtailCrossed(order, fill, watts);
+                PeriodCurtailment cut = new PeriodCurtailment(book, scheduleUpdater, order, fill);
+                cut.curtailCrossed(watts);
+                onCut.accept(cut);
             }
             return watts;
         });

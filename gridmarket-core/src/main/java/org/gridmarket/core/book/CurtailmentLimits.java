@@ -25,9 +25,12 @@ final class CurtailmentLimits {
     long getExcessWatts(int row, long startSecond, long endSecond, long positionWatts, long addedWatts) {
         return Math.max(
                 getSlotExcessWatts(row, positionWatts + addedWatts),
-                arePartSlotLimitsDue()
-                        ? book.partSlotLimits.getExcessWatts(row, startSecond, endSecond, addedWatts)
-                        : 0);
+                getPeriodExcessWatts(row, startSecond, endSecond, addedWatts));
+    }
+
+    /** Returns the same for the limits inside the slot alone. */
+    long getPeriodExcessWatts(int row, long startSecond, long endSecond, long addedWatts) {
+        return arePartSlotLimitsDue() ? book.partSlotLimits.getExcessWatts(row, startSecond, endSecond, addedWatts) : 0;
     }
 
     /** Returns the excess at {@code positionWatts} over the limit that applies to the whole slot. */
@@ -51,7 +54,7 @@ final class CurtailmentLimits {
     }
 
     /** Returns the limit of the fills that give relief, which cover every part of their slot. */
-    long getReliefLimitWatts(int row) {
+    private long getReliefLimitWatts(int row) {
         return arePartSlotLimitsDue() && !book.partSlotLimits.getLimits(row).isEmpty()
                 ? Math.min(getLimitWatts(row), book.partSlotLimits.getCapacityWatts(row))
                 : getLimitWatts(row);

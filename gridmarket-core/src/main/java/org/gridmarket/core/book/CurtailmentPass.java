@@ -1,7 +1,9 @@
 package org.gridmarket.core.book;
 
+import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Deque;
 import org.gridmarket.core.order.FillKind;
 import org.gridmarket.core.order.OrderTable;
 import org.gridmarket.core.order.Schedule;
@@ -50,6 +52,9 @@ final class CurtailmentPass {
 
     private boolean isInterrupted;
 
+    /** The last cut comes first, so a higher level precedes a lower one. */
+    private final Deque<PeriodCurtailment> crossedCuts = new ArrayDeque<>();
+
     CurtailmentPass(Book book, ScheduleUpdater scheduleUpdater, Curtailer curtailer, CurtailmentLimits limits) {
         this.book = book;
         this.scheduleUpdater = scheduleUpdater;
@@ -75,6 +80,11 @@ final class CurtailmentPass {
             curtailExcess(false);
         }
         return !isInterrupted;
+    }
+
+    /** Must follow the requests for headroom, which a refill may not take. */
+    void refillCrossedFills() {
+        crossedCuts.forEach(PeriodCurtailment::refillCrossed);
     }
 
     /** Returns the opposite headroom for which the excess of {@code row} waits. */
@@ -109,7 +119,8 @@ final class CurtailmentPass {
                     limits,
                     curtailer.hasRemainder() ? curtailer.sumRemainderWatts() : new long[waitingLevels.length]);
             if (!step.isEmpty() && tryContinue()) {
-                step.curtail(Math.max(MIN_UNITS, book.scratch.curtailmentBudget.getRemainingUnits() / 2));
+                step.curtail(Math.max(MIN_UNITS, book.scratch.curtailmentBudget.getRemainingUnits() / 2))
+                        .forEach(crossedCuts::push);
             }
         } while (curtailer.getCurtailedUnits() > stepUnits);
         return curtailer.getCurtailedUnits() > oldUnits;
@@ -163,10 +174,8 @@ final class CurtailmentPass {
     private int reduceFill(int order, int fill, long excessWatts, long addedWatts) {
         int row = curtailer.getRow(order, fill);
         long slotWatts = limits.getSlotExcessWatts(row, getPositionWatts(row, fill) + addedWatts);
-        return excessWatts <= slotWatts
-                ? scheduleUpdater.reduce(order, fill, excessWatts, FillKind.CURTAILMENT)
-                : new PeriodCurtailment(book, scheduleUpdater, order, fill)
-                        .curtail(limits.listExceededPeriods(row, slotWatts, addedWatts), excessWatts, slotWatts);
+        return new PeriodCurtailment(book, scheduleUpdater, order, fill)
+                .curtail(limits, excessWatts, slotWatts, addedWatts);
     }
 
     private void deferCut(int row, long watts, boolean givesRelief) {

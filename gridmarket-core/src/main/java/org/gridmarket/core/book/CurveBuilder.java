@@ -76,7 +76,10 @@ final class CurveBuilder {
         link.setOutgoing(row, Summary.POSITION, book.positions.getWatts(row));
         link.setOutgoing(row, Summary.REQUIRED, book.positions.getRequiredWatts(row));
         for (int level = 0; level < Summary.SERVICE_LEVEL_COUNT; level++) {
-            link.setOutgoing(row, Summary.SOLD + level, IntegerMath.saturate(book.positions.getSoldWatts(row, level)));
+            link.setOutgoing(
+                    row,
+                    Summary.SOLD + level,
+                    IntegerMath.saturate(book.lowestFloors.computeCuttableWatts(row, level)));
         }
         book.queueChanges[Horizon.toDirection(row).getIndex()].record(Horizon.toSlot(row), Horizon.toSlot(row) + 1, 0);
         book.curveTimer.request(ScanPriority.ROUTINE);
@@ -141,7 +144,7 @@ final class CurveBuilder {
                 book.allowanceState.getLink().getOutgoing(row, Summary.LOWEST_FLOOR) != book.computeLowestFloor(row);
         for (int level = 0; level < Summary.SERVICE_LEVEL_COUNT; level++) {
             differs |= book.allowanceState.getLink().getOutgoing(row, Summary.SOLD + level)
-                    != book.positions.getSoldWatts(row, level);
+                    != book.lowestFloors.computeCuttableWatts(row, level);
         }
         return differs;
     }
@@ -221,7 +224,7 @@ final class CurveBuilder {
         curve.add(Summary.LOWEST_FLOOR, book.computeLowestFloor(row));
         curve.add(Summary.MEAN_WATTS, book.maker.getMeanWatts(row));
         for (int level = 0; level < Summary.SERVICE_LEVEL_COUNT; level++) {
-            curve.add(Summary.SOLD + level, book.positions.getSoldWatts(row, level));
+            curve.add(Summary.SOLD + level, book.lowestFloors.computeCuttableWatts(row, level));
         }
     }
 

@@ -23,17 +23,27 @@ final class LowestFloors {
     }
 
     long computeFloor(int row) {
+        return book.positions.isEmpty(Horizon.toOppositeRow(row))
+                ? 0
+                : book.positions.computeLowestFloor(row, computeOppositeLimit(row));
+    }
+
+    /** Returns the {@link Summary#SOLD} power of {@code level}. Whole-slot fills alone can always be cut down to the lowest floor. */
+    long computeCuttableWatts(int row, int level) {
+        return book.positions.sumSoldWatts(row) == book.positions.getReliefWatts(row)
+                        || book.positions.isEmpty(Horizon.toOppositeRow(row))
+                ? book.positions.getSoldWatts(row, level)
+                : book.positions.computeCuttableWatts(row, level, computeOppositeLimit(row));
+    }
+
+    private long computeOppositeLimit(int row) {
         int oppositeRow = Horizon.toOppositeRow(row);
-        if (book.positions.isEmpty(oppositeRow)) {
-            return 0;
-        }
         long limitWatts = getExpectedLimit(oppositeRow);
         if (!deniedLimitsByRowId.isEmpty()) {
             limitWatts = Math.min(limitWatts, deniedLimitsByRowId.getOrDefault(book.horizon.toRowId(row), limitWatts));
         }
         limitWatts = Math.max(limitWatts, book.allowanceState.getTradingLimit(oppositeRow));
-        return book.positions.computeLowestFloor(
-                row, Math.min(limitWatts, book.partSlotLimits.getCapacityWatts(oppositeRow)));
+        return Math.min(limitWatts, book.partSlotLimits.getCapacityWatts(oppositeRow));
     }
 
     private long getExpectedLimit(int row) {

@@ -3,9 +3,11 @@ package org.gridmarket.core.book;
 import java.util.List;
 import org.gridmarket.core.IntegerMath;
 import org.gridmarket.core.allowance.PartSlotLimit;
+import org.gridmarket.core.order.EventType;
 import org.gridmarket.core.order.FillKind;
 import org.gridmarket.core.order.OrderTable;
 import org.gridmarket.core.order.Schedule;
+import org.gridmarket.core.time.Horizon;
 
 /**
  * Curtails a fill for limits that cover only part of it. A fill has one power, so it loses that power for its whole length, and the same
@@ -19,10 +21,12 @@ final class PeriodCurtailment {
     private final int order;
     private final int fill;
     private final int slot;
+    private final int row;
     private final long startSecond;
     private final long endSecond;
     private final long paidAmount;
     private final int paidWh;
+    private int crossedWatts;
 
     /** @param fill an index of the open transaction's schedule */
     PeriodCurtailment(Book book, ScheduleUpdater scheduleUpdater, int order, int fill) {
@@ -35,17 +39,23 @@ final class PeriodCurtailment {
         startSecond = schedule.getStart(fill);
         endSecond = schedule.getEnd(fill);
         slot = book.horizon.getSlot(startSecond);
+        row = Horizon.toRow(slot, orders.getDirection(order));
         paidAmount = schedule.getAmount(fill);
         paidWh = schedule.getEnergyWh(fill);
     }
 
     /**
-     * Lowers the fill by {@code periodWatts} in {@code periods}, and by {@code slotWatts} elsewhere, as far as the opposite headroom allows.
+     * Lowers the fill by {@code periodWatts} in the periods whose limits it exceeds, and by {@code slotWatts} elsewhere, as far as the
+     * opposite headroom allows.
      *
-     * @param periods in the order of time
+     * @param addedWatts the flow that opposite cuts are about to add
      * @return the power that the fill has lost in the periods
      */
-    int curtail(List<PartSlotLimit> periods, long periodWatts, long slotWatts) {
+    int curtail(CurtailmentLimits limits, long periodWatts, long slotWatts, long addedWatts) {
+        if (periodWatts <= slotWatts) {
+            return scheduleUpdater.reduce(order, fill, periodWatts, FillKind.CURTAILMENT);
+        }
+        List<PartSlotLimit> periods = limits.listExceededPeriods(row, slotWatts, addedWatts);
         int heldWatts = schedule.getWatts(fill);
         long outsideWatts = roundToMinimum(heldWatts - slotWatts);
         if (outsideWatts == 0 || !canFill() || !hasTimeOutside(periods)) {
@@ -68,6 +78,29 @@ final class PeriodCurtailment {
         }
         book.partSlotLimits.storeSchedule(order);
         return cutWatts;
+    }
+
+    /** Lowers the whole-slot fill against an opposite one. */
+    void curtailCrossed(int watts) {
+        scheduleUpdater.curtailCrossed(order, fill, watts);
+        crossedWatts = watts;
+    }
+
+    /**
+     * Fills the crossed power again outside the periods that have no room for it, in an event of its own. Part-slot fills offset nothing, so
+     * this takes headroom, and must follow all cuts.
+     */
+    void refillCrossed() {
+        int watts = (int) roundToMinimum(Math.min(crossedWatts, book.availability.getFreeWatts(row)));
+        List<PartSlotLimit> periods = book.partSlotLimits.getLimits(row).stream()
+                .filter(limit -> limit.capacityWatts() < book.positions.getFloor(row) + watts)
+                .toList();
+        if (watts > 0 && periods.stream().anyMatch(limit -> limit.overlaps(startSecond, endSecond)) && canFill()) {
+            scheduleUpdater.begin(order);
+            book.scratch.curtailmentBudget.consume(Curtailer.countUnits(schedule));
+            fillPeriods(periods, 0, watts);
+            scheduleUpdater.commitAndEmitChanges(order, EventType.FILLED);
+        }
     }
 
     private long roundToMinimum(long watts) {

@@ -130,8 +130,11 @@ final class ScheduleUpdater {
             int slot = horizon.getSlot(schedule.getStart(fill));
             int row = Horizon.toRow(slot, orders.getDirection(order));
             int watts = schedule.getPeakWatts(horizon.getStartSecond(slot), horizon.getEndSecond(slot));
-            book.positions.add(row, orders.getLevel(order), -watts, false);
-            book.positions.add(row, level, watts, false);
+            int partSlotWatts = getPartSlotWatts(slot);
+            book.positions.add(row, orders.getLevel(order), -partSlotWatts, false);
+            book.positions.add(row, level, partSlotWatts, false);
+            book.positions.add(row, orders.getLevel(order), partSlotWatts - watts, true);
+            book.positions.add(row, level, watts - partSlotWatts, true);
             book.markRowChanged(row);
             fill = schedule.findFirstEndingAfter(horizon.getEndSecond(slot));
         }

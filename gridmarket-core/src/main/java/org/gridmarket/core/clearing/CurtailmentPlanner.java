@@ -111,8 +111,11 @@ final class CurtailmentPlanner {
         if (child.isTargetMandatory(row)) {
             watts = Math.min(watts, child.getTarget(row));
         }
-        // So is a cut that waits for headroom in the opposite direction.
+        // So is a cut that waits for headroom in the opposite direction, and one that the child's own limits need.
         watts = Math.min(watts, floor - child.getSummary(Horizon.toOppositeRow(row), Summary.REQUIRED));
+        if (child.getLink().isFresh()) {
+            watts = Math.min(watts, floor - child.getSummary(row, Summary.EXCESS));
+        }
         return Math.max(Math.min(watts, getOwedFloor(child, row)), getLowestFloor(child, row));
     }
 }

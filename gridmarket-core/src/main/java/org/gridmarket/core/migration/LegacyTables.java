@@ -7,7 +7,7 @@ import org.gridmarket.core.state.Codec;
 import org.gridmarket.core.state.RowStore;
 import org.gridmarket.core.state.Table;
 
-/** Reads the tables that had other columns before format version 4. */
+/** Reads the tables that had other columns in an earlier format version. */
 public final class LegacyTables {
     /** Receives one home's cost floor. */
     public interface FloorConsumer {
@@ -26,8 +26,8 @@ public final class LegacyTables {
      */
     public static void readSummaries(
             Codec reader, RowStore rows, int releasedColumn, IntFunction<RowStore> createStore) {
-        int columnCount = reader.getVersion() == 3 ? 41 : 34;
-        int storedReleasedColumn = reader.getVersion() == 3 ? 38 : 32;
+        int storedReleasedColumn = reader.getVersion() == 4 ? 41 : reader.getVersion() == 3 ? 38 : 32;
+        int columnCount = storedReleasedColumn + (reader.getVersion() >= 3 ? 3 : 2);
         RowStore stored =
                 reader.getVersion() == 1 ? new Table(rows.getRowCount(), columnCount) : createStore.apply(columnCount);
         copyRows(reader, stored, rows, storedReleasedColumn, releasedColumn - storedReleasedColumn);

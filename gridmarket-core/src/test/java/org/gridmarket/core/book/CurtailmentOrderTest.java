@@ -10,7 +10,6 @@ import static org.gridmarket.core.order.ServiceLevel.GOLD;
 import static org.gridmarket.core.order.ServiceLevel.SILVER;
 
 import java.util.List;
-import org.gridmarket.core.fixture.ExpectedFailure;
 import org.gridmarket.core.fixture.GridBuilder;
 import org.gridmarket.core.fixture.RecordedEvent;
 import org.gridmarket.core.fixture.TestGrid;
@@ -92,8 +91,6 @@ class CurtailmentOrderTest {
 
     /** Both sells must lose 2 kW in the first half of the slot once the buyer has gone. */
     @Test
-    @ExpectedFailure(
-            "gold is crossed for a limit inside the slot before silver's part-slot fill there, which must go too")
     void partSlotSilverGoesBeforeGoldIsCrossedForALimitInsideTheSlot() {
         TestGrid grid = describeFeeder(20_000).build();
         grid.place("a", buy(5000));
@@ -110,6 +107,25 @@ class CurtailmentOrderTest {
                 .filteredOn(event -> event.type() == EventType.CURTAILED)
                 .extracting(RecordedEvent::deviceId)
                 .containsExactly("b", "gold");
+    }
+
+    /** The sells must lose 4 kW in the first half of the slot once the buyer has gone, and bronze has 6 kW. */
+    @Test
+    void partSlotGoldStaysWhileBronzeCanBeCrossedForALimitInsideTheSlot() {
+        TestGrid grid = describeFeeder(20_000).build();
+        grid.place("a", buy(5000));
+        grid.place("b", sell(3000).withLevel(BRONZE));
+        grid.place("gold", toHalfSlot(sell(500).withLevel(GOLD), 2000));
+        grid.apply(
+                new Operation.SetLimit("feeder", toSlotMillis(1), toSlotMillis(1) + 15 * MINUTE_MILLIS, 200_000, 4000));
+        grid.runPriceRounds();
+
+        grid.apply(new Operation.RemoveDevices("feeder", List.of("a")));
+        grid.runPriceRounds();
+
+        assertNeverCurtailed(grid, "gold");
+        assertThat(grid.sumEnergyWh("a")).isZero();
+        grid.finishAudit();
     }
 
     /** Every link is fresh, but the request and the grant cross eight links, which takes over 3 s. */

@@ -10,7 +10,6 @@ import static org.gridmarket.core.fixture.TestOrder.sell;
 
 import java.util.List;
 import java.util.stream.IntStream;
-import org.gridmarket.core.fixture.ExpectedFailure;
 import org.gridmarket.core.fixture.GridBuilder;
 import org.gridmarket.core.fixture.RecordedEvent;
 import org.gridmarket.core.fixture.TestGrid;
@@ -57,6 +56,33 @@ class CurtailmentExtentTest {
                 .map(grid::sumEnergyWh)
                 .containsExactly(goldWh, bronzeWh, -10_000L);
         assertThat(sumCurtailedWh(grid)).isEqualTo(7500);
+    }
+
+    /** The seller's export limit keeps bronze from being cut, and the feeder's net import is below or above zero. */
+    @ParameterizedTest
+    @CsvSource({"1, 21000", "5, 21000", "1, 12000", "5, 12000"})
+    void partSlotGoldBesideLockedBronzeStaysWhileASiblingHasSilver(int shardCount, long sellWatts) {
+        TestGrid grid = describeFeeders()
+                .addDevices("feeder-0", "bronze", "seller", "gold")
+                .addDevices("feeder-1", "silver")
+                .assignShards(shardCount)
+                .build();
+        long netWatts = 13_000 + 30_000 - sellWatts;
+        grid.setLimits("feeder-0", 200_000, sellWatts - 10_000);
+        grid.setLimits("substation", netWatts, 100_000);
+        grid.place("bronze", buy(5000).withLevel(ServiceLevel.BRONZE));
+        grid.place("seller", sell(sellWatts / 2).withPower(sellWatts));
+        grid.place(
+                "gold",
+                buy(750).withPower(3000).withWindow(toMillis(0), toMillis(15)).withLevel(ServiceLevel.GOLD));
+        grid.place("silver", buy(15_000).withPower(30_000));
+        grid.runTicks(200);
+
+        grid.setLimits("substation", netWatts - 4000, 100_000);
+        grid.runTicks(40);
+
+        assertThat(grid.getChangeStatus("substation").isPending()).isFalse();
+        assertThat(List.of("gold", "bronze", "silver")).map(grid::sumEnergyWh).containsExactly(750L, 5000L, 13_000L);
     }
 
     @ParameterizedTest
@@ -128,7 +154,6 @@ class CurtailmentExtentTest {
     }
 
     @Test
-    @ExpectedFailure("opposite fills that a limit inside the slot curtails together lose the whole slot")
     void offsettingFillsKeepTheirPriceOutsideAnOutageInsideTheSlot() {
         TestGrid grid = GridBuilder.describeFeeder(20_000).build();
         grid.place("a", buy(3000).withPower(6000).withLimitPrice(ENERGY_PRICE));
@@ -143,7 +168,6 @@ class CurtailmentExtentTest {
     }
 
     @Test
-    @ExpectedFailure("a parent does not count the cut that a child's own limit is about to make")
     void cutThatAFeederNeedsItselfSparesItsSibling() {
         TestGrid grid = GridBuilder.describeTree(1_000_000, 100_000, 100_000).build();
         grid.place("a", buy(5000).withLevel(ServiceLevel.GOLD));
@@ -155,6 +179,28 @@ class CurtailmentExtentTest {
         grid.runPriceRounds();
 
         assertThat(sumCurtailedWh(grid)).isEqualTo(2500);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, left", "4, left", "1, substation", "4, substation"})
+    void cutBelowOneSubstationSparesAnother(int shardCount, String marketId) {
+        TestGrid grid = GridBuilder.describeTree(1_000_000, 100_000, 100_000)
+                .addNode("other", "gsp", 100_000)
+                .addNode("far", "other", 100_000)
+                .addDevices("far", "silver")
+                .assignShards(shardCount)
+                .build();
+        grid.place("a", buy(5000).withLevel(ServiceLevel.GOLD));
+        grid.place("silver", buy(5000));
+        grid.runPriceRounds();
+
+        grid.setLimits(marketId, 5000, 100_000);
+        grid.setLimits("gsp", 14_000, 100_000);
+        grid.runPriceRounds();
+
+        assertThat(sumCurtailedWh(grid)).isEqualTo(3000);
+        assertThat(grid.sumEnergyWh("a")).isEqualTo(2500);
+        assertThat(grid.getChangeStatus("gsp").isPending()).isFalse();
     }
 
     private static long toMillis(int minute) {
