@@ -17,8 +17,11 @@ public final class ScratchBuffers {
     /** A unit is an order that a crossing reads. */
     private static final int CROSSING_UNITS_PER_MILLISECOND = 300;
 
-    /** A unit is a curtailed order or one of its fills. */
-    private static final int CURTAILMENT_UNITS_PER_MILLISECOND = 500;
+    /** A unit is a curtailed order or one of its fills. With its events, this takes about a fifth of a core; see journal/work-budgets.md. */
+    private static final int CURTAILMENT_UNITS_PER_MILLISECOND = 100;
+
+    /** A book that takes longer than usual to curtail delays quotes, so that its derating still finishes within a minute. */
+    private static final int MAX_CURTAILMENT_UNITS_PER_MILLISECOND = 500;
 
     /** A unit is an order that expires unfilled. Each command adds one, so that steady traffic leaves no backlog. */
     private static final int EXPIRY_UNITS_PER_MILLISECOND = 40;
@@ -59,7 +62,7 @@ public final class ScratchBuffers {
     final ScanBudget queueBudget = new ScanBudget(QUEUE_UNITS_PER_MARKET_AND_SECOND);
     final ScanBudget reliefBudget = new ScanBudget(RELIEF_UNITS_PER_MARKET_AND_SECOND);
     final WorkBudget crossingBudget = new WorkBudget(CROSSING_UNITS_PER_MILLISECOND);
-    final WorkBudget curtailmentBudget = new WorkBudget(CURTAILMENT_UNITS_PER_MILLISECOND);
+    final WorkBudget curtailmentBudget = new WorkBudget(CURTAILMENT_UNITS_PER_MILLISECOND, MAX_CURTAILMENT_UNITS_PER_MILLISECOND);
     final WorkBudget expiryBudget = new WorkBudget(EXPIRY_UNITS_PER_MILLISECOND);
 
     /** Receives the results of prefetch methods, so that the compiler keeps their loads. Nothing depends on it. */
@@ -88,7 +91,7 @@ public final class ScratchBuffers {
         reliefBudget.renew(marketCount, elapsedMillis);
         crossingBudget.renew(elapsedMillis);
         curtailmentBudget.renew(elapsedMillis);
-        // A jump of market time is when most orders expire at once, so it earns no more than a tick.
+        // Expiries change no allocation, so a fast clock needs no more of them.
         expiryBudget.renew(Math.min(elapsedMillis, ShardClock.TICK_MILLIS));
     }
 

@@ -46,6 +46,7 @@ final class PriceRound {
     void runTick() {
         long elapsedMillis = clock.getMarketMillis() - lastTickMarketMillis;
         lastTickMarketMillis = clock.getMarketMillis();
+        long budgetMillis = context.pace.computeBudgetMillis(elapsedMillis, clock.getQuoteAgeMillis());
         clock.issueQuoteVersion();
         context.pace.startTick(markets.listParentsFirst().length - markets.getParentCount());
         if (elapsedMillis == 0) {
@@ -58,8 +59,7 @@ final class PriceRound {
         for (Market market : parentsFirst) {
             market.refreshPrices();
         }
-        // The budget follows market time, so that a fast simulation allocates as well as a real-time market.
-        startPhases(PHASE_COUNT, Math.max(elapsedMillis, ShardClock.TICK_MILLIS));
+        startPhases(PHASE_COUNT, budgetMillis);
         int visitedCount = parentsFirst.length;
         if (context.pace.isDeferring()) {
             visitedCount = markets.getParentCount();

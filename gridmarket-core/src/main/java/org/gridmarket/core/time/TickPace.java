@@ -19,6 +19,9 @@ public final class TickPace {
     /** The time constant of the mean, so that one short tick interval does not end the deferral. */
     private static final int SMOOTHING_TICKS = 8;
 
+    /** A tick interval that ends with the next round of entries is a little longer than planned, and earns its whole budget. */
+    private static final int MAX_BUDGET_MILLIS = ShardClock.TICK_MILLIS * 5 / 4;
+
     public enum Level {
         /** Nothing is deferred. */
         QUIET,
@@ -34,6 +37,20 @@ public final class TickPace {
 
     /** The exponential moving average of the commands per tick, times {@link #SMOOTHING_TICKS}. */
     private long smoothedCommandSum;
+
+    /** What {@link #computeBudgetMillis} would have returned for the previous interval alone. */
+    private long previousBudgetMillis;
+
+    /**
+     * Returns the time for which a tick interval earns the budgets of work. A late tick earns no more, or slow ticks would lengthen each other.
+     * A fast market clock multiplies it, so that a simulation allocates as well as a real-time market. A jump of that clock does not.
+     */
+    public long computeBudgetMillis(long elapsedMarketMillis, long elapsedRealMillis) {
+        long budgetMillis = elapsedMarketMillis * MAX_BUDGET_MILLIS / Math.max(MAX_BUDGET_MILLIS, elapsedRealMillis);
+        long sustainedMillis = Math.min(budgetMillis, Math.max(MAX_BUDGET_MILLIS, previousBudgetMillis));
+        previousBudgetMillis = budgetMillis;
+        return Math.max(ShardClock.TICK_MILLIS, sustainedMillis);
+    }
 
     public void countCommand() {
         commandCount++;
@@ -71,6 +88,9 @@ public final class TickPace {
             minLevel = Level.values()[codec.readOrWriteField(minLevel.ordinal())];
             commandCount = codec.readOrWriteField(commandCount);
             smoothedCommandSum = codec.readOrWriteField(smoothedCommandSum);
+        }
+        if (codec.hasFieldsOf(5)) {
+            previousBudgetMillis = codec.readOrWriteField(previousBudgetMillis);
         }
     }
 }

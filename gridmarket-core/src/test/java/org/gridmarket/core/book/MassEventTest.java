@@ -1,5 +1,6 @@
 package org.gridmarket.core.book;
 
+import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.gridmarket.core.fixture.Capacities.setCapacities;
 import static org.gridmarket.core.fixture.TestGrid.toSlotMillis;
@@ -44,6 +45,32 @@ class MassEventTest {
     @Test
     void deratingOfOneLargeFeederRunsInSteps() {
         assertDeratingRunsInSteps(createGrid(1, ORDER));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"3000, 3000", "60000, 250"})
+    void lateTickOrJumpOfMarketTimeCurtailsNoMore(long elapsedMarketMillis, long elapsedRealMillis) {
+        TestGrid grid = createGrid(100, ORDER);
+        grid.setLimits("gsp", 0, 0);
+        grid.runTicks(8);
+
+        grid.advanceClocks(elapsedMarketMillis, elapsedRealMillis);
+
+        assertThat(countEventsOfTick(grid)).isBetween(1, ORDER_COUNT / 10);
+    }
+
+    @Test
+    void outageIsCurtailedWithinAMinuteOfAFastClock() {
+        int tickMarketMillis = 15_000;
+        TestGrid grid = createGrid(100, ORDER);
+        grid.setLimits("gsp", 0, 0);
+
+        for (int tick = 0; tick < 60_000 / tickMarketMillis; tick++) {
+            grid.advanceClocks(tickMarketMillis, 0);
+            grid.runTicks(1);
+        }
+
+        assertThat(grid.getFlowWatts("gsp", 1)).isLessThan(ORDER_WATTS);
     }
 
     @Test

@@ -101,7 +101,7 @@ final class OperatorScript {
         return new SlotSupply(slot.startMillis(), tranches);
     }
 
-    private static List<Step> listDeratings(BenchScenario scenario, int startSeconds) {
+    static List<Step> listDeratings(BenchScenario scenario, int startSeconds) {
         List<NetworkNode> nodes = new ArrayList<>(scenario.getNetwork().getNodes());
         nodes.removeIf(node -> node.kind() == NodeKind.GSP);
         Collections.shuffle(nodes, new Random(scenario.getSeed()));
