@@ -6,6 +6,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.gridmarket.core.order.Command;
 import org.gridmarket.core.view.Quote;
@@ -39,6 +40,7 @@ public final class GridClient implements AutoCloseable {
     private final String token;
     private final ChangeOptions changeOptions;
     private final @Nullable DeviceScope feedScope;
+    private final BooleanSupplier isAbandoned;
     private final boolean ownsConnections;
 
     private GridClient(
@@ -48,7 +50,9 @@ public final class GridClient implements AutoCloseable {
             String token,
             ChangeOptions changeOptions,
             @Nullable DeviceScope feedScope,
+            BooleanSupplier isAbandoned,
             boolean ownsConnections) {
+        this.isAbandoned = isAbandoned;
         this.feedScope = feedScope;
         this.routing = routing;
         this.locator = locator;
@@ -63,7 +67,14 @@ public final class GridClient implements AutoCloseable {
         Routing routing = new Routing(new Connections(options));
         DeviceLocator locator = new DeviceLocator(routing);
         return new GridClient(
-                routing, locator, new Sessions(routing, locator), options.token, ChangeOptions.DEFAULTS, null, true);
+                routing,
+                locator,
+                new Sessions(routing, locator),
+                options.token,
+                ChangeOptions.DEFAULTS,
+                null,
+                () -> false,
+                true);
     }
 
     /** Creates a client with the operator's token and the default options. */
@@ -73,17 +84,22 @@ public final class GridClient implements AutoCloseable {
 
     /** Returns a view under another token. It shares this client's connections and caches, and needs no closing. */
     public GridClient withToken(String otherToken) {
-        return new GridClient(routing, locator, sessions, otherToken, changeOptions, feedScope, false);
+        return new GridClient(routing, locator, sessions, otherToken, changeOptions, feedScope, isAbandoned, false);
     }
 
     /** Returns a view for a gateway, whose {@link #subscribeEventBatches} cover only {@code scope} and share the command streams. */
     public GridClient withFeedScope(DeviceScope scope) {
-        return new GridClient(routing, locator, sessions, token, changeOptions, scope, false);
+        return new GridClient(routing, locator, sessions, token, changeOptions, scope, isAbandoned, false);
     }
 
     /** Returns a view whose operator changes have the reason and the conditions of {@code options}. */
     public GridClient withChangeOptions(ChangeOptions options) {
-        return new GridClient(routing, locator, sessions, token, options, feedScope, false);
+        return new GridClient(routing, locator, sessions, token, options, feedScope, isAbandoned, false);
+    }
+
+    /** Returns a view for a gateway, whose {@link Queries} fail before their next call to a shard once {@code isCallerGone} is true. */
+    public GridClient withCancellation(BooleanSupplier isCallerGone) {
+        return new GridClient(routing, locator, sessions, token, changeOptions, feedScope, isCallerGone, false);
     }
 
     public ChangeOptions getChangeOptions() {
@@ -168,7 +184,7 @@ public final class GridClient implements AutoCloseable {
     }
 
     public Queries getQueries() {
-        return new Queries(routing, locator, token);
+        return new Queries(routing, locator, token, isAbandoned);
     }
 
     public ChangeQueries getChangeQueries() {

@@ -5,14 +5,16 @@ import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Parser;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.HashMap;
+import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 import org.gridmarket.core.view.DeviceDetail;
 import org.gridmarket.protocol.DeviceViewCodec;
 import org.gridmarket.protocol.v1.ListOrdersResponse;
@@ -26,11 +28,23 @@ public final class OrderSnapshot {
 
     private final List<ShardCopy> shards;
 
+    /** Keeps the encoded devices of a snapshot. */
+    @FunctionalInterface
+    public interface PageStore {
+        PageStore IN_MEMORY = page -> () -> page;
+
+        /** Returns the reader of {@code page}. It may throw to end the call. */
+        Supplier<ByteString> storePage(ByteString page);
+    }
+
     /** The devices of one shard. They stay encoded, which takes a quarter of the memory. */
     static final class ShardCopy {
         private final int shardId;
-        private final List<ByteString> pages = new ArrayList<>();
-        private final Map<String, ByteString> changedDevicesById = new HashMap<>();
+        private final List<Supplier<ByteString>> pages = new ArrayList<>();
+
+        /** The responses of later passes with only their changed devices, newest first. */
+        private final Deque<Supplier<ByteString>> changes = new ArrayDeque<>();
+
         private ScanOrdersResponse.Completion completion = ScanOrdersResponse.Completion.getDefaultInstance();
         private final ScanOrdersRequest.Builder request;
 
@@ -47,37 +61,38 @@ public final class OrderSnapshot {
             return completion.getMoveStamp();
         }
 
-        /** Returns the encoded bytes that {@code response} has added. */
-        long addResponse(ScanOrdersResponse response) {
-            long byteCount = 0;
+        void addResponse(ScanOrdersResponse response, PageStore store) {
             if (response.getIsStart()) {
                 pages.clear();
-                changedDevicesById.clear();
+                changes.clear();
             }
-            for (ByteString page : response.getPagesList()) {
-                pages.add(page);
-                byteCount += page.size();
-            }
-            for (Map.Entry<String, ByteString> device :
-                    response.getChangedDevicesMap().entrySet()) {
-                ByteString previous = changedDevicesById.put(device.getKey(), device.getValue());
-                byteCount += device.getValue().size() - (previous == null ? 0 : previous.size());
+            response.getPagesList().forEach(page -> pages.add(store.storePage(page)));
+            if (response.getChangedDevicesCount() > 0) {
+                changes.addFirst(store.storePage(ScanOrdersResponse.newBuilder()
+                        .putAllChangedDevices(response.getChangedDevicesMap())
+                        .build()
+                        .toByteString()));
             }
             request.setState(response.getState());
             completion = response.getCompletion();
-            return byteCount;
         }
 
+        /** Returns the newest version of each device. The result can be iterated once. */
         private Iterable<ViewProto.DeviceDetail> listDevices() {
             Set<String> marketIds = new HashSet<>(completion.getMarketIdsList());
-            return FluentIterable.from(pages)
-                    .transformAndConcat(
-                            page -> parse(ListOrdersResponse.parser(), page).getDevicesList())
-                    .filter(detail ->
-                            !changedDevicesById.containsKey(detail.getDevice().getId()))
-                    .append(Iterables.transform(
-                            Iterables.filter(changedDevicesById.values(), bytes -> !bytes.isEmpty()),
-                            bytes -> parse(ViewProto.DeviceDetail.parser(), bytes)))
+            Set<String> changedIds = new HashSet<>();
+            return FluentIterable.from(changes)
+                    .transformAndConcat(page -> parse(ScanOrdersResponse.parser(), page.get())
+                            .getChangedDevicesMap()
+                            .entrySet())
+                    .filter(device -> changedIds.add(device.getKey())
+                            && !device.getValue().isEmpty())
+                    .transform(device -> parse(ViewProto.DeviceDetail.parser(), device.getValue()))
+                    .append(FluentIterable.from(pages)
+                            .transformAndConcat(page -> parse(ListOrdersResponse.parser(), page.get())
+                                    .getDevicesList())
+                            .filter(detail ->
+                                    !changedIds.contains(detail.getDevice().getId())))
                     .filter(detail -> marketIds.contains(detail.getDevice().getFeederId()));
         }
     }

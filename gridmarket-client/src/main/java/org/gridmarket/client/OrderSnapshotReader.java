@@ -3,7 +3,6 @@ package org.gridmarket.client;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.LongConsumer;
 import org.gridmarket.client.OrderSnapshot.ShardCopy;
 import org.gridmarket.protocol.v1.OrderScanServiceGrpc;
 import org.gridmarket.protocol.v1.ScanOrdersRequest;
@@ -15,16 +14,16 @@ import org.gridmarket.protocol.v1.ScanOrdersRequest;
 final class OrderSnapshotReader {
     private final Queries queries;
     private final Routing routing;
-    private final LongConsumer memoryAccount;
+    private final OrderSnapshot.PageStore store;
     private final Map<Integer, ShardCopy> copiesByShardId = new TreeMap<>();
 
     /** It counts from the last page of a first pass, so it does not limit the size of a fleet. */
     private volatile long deadlineNanos;
 
-    OrderSnapshotReader(Queries queries, Routing routing, LongConsumer memoryAccount) {
+    OrderSnapshotReader(Queries queries, Routing routing, OrderSnapshot.PageStore store) {
         this.queries = queries;
         this.routing = routing;
-        this.memoryAccount = memoryAccount;
+        this.store = store;
         extendDeadline();
     }
 
@@ -55,7 +54,7 @@ final class OrderSnapshotReader {
         ScanOrdersRequest request = copy.createRequest();
         return queries.callShard(request.getShardId(), OrderScanServiceGrpc.getScanOrdersMethod(), id -> request)
                 .thenCompose(response -> {
-                    memoryAccount.accept(copy.addResponse(response));
+                    copy.addResponse(response, store);
                     if (response.getPagesCount() > 0) {
                         extendDeadline();
                     }

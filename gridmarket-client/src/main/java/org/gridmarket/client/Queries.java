@@ -10,9 +10,9 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.IntFunction;
-import java.util.function.LongConsumer;
 import java.util.function.ToLongFunction;
 import org.gridmarket.core.InputBounds;
 import org.gridmarket.core.InvalidInputException;
@@ -53,11 +53,13 @@ public final class Queries {
     private final Routing routing;
     private final DeviceLocator locator;
     private final String token;
+    private final BooleanSupplier isAbandoned;
 
-    Queries(Routing routing, DeviceLocator locator, String token) {
+    Queries(Routing routing, DeviceLocator locator, String token, BooleanSupplier isAbandoned) {
         this.routing = routing;
         this.locator = locator;
         this.token = token;
+        this.isAbandoned = isAbandoned;
     }
 
     /** Returns the routing table, after asking a node whether the cached one is current. */
@@ -221,12 +223,12 @@ public final class Queries {
 
     /** Returns all of the token's devices with their live orders, and the cursor of the later events. It needs every shard's leader. */
     public CompletableFuture<OrderSnapshot> listOrders() {
-        return listOrders(byteCount -> {});
+        return listOrders(OrderSnapshot.PageStore.IN_MEMORY);
     }
 
-    /** As {@link #listOrders()}. {@code memoryAccount} receives each growth of the snapshot in bytes, and may throw to end the call. */
-    public CompletableFuture<OrderSnapshot> listOrders(LongConsumer memoryAccount) {
-        return new OrderSnapshotReader(this, routing, memoryAccount).readSnapshot();
+    /** As {@link #listOrders()}, with the devices in {@code store}. */
+    public CompletableFuture<OrderSnapshot> listOrders(OrderSnapshot.PageStore store) {
+        return new OrderSnapshotReader(this, routing, store).readSnapshot();
     }
 
     /** Sums, by order, a device's schedule changes that start in {@code [fromMillis, toMillis)}. */
@@ -408,6 +410,10 @@ public final class Queries {
     }
 
     <Q, R> CompletableFuture<R> callShard(int shardId, MethodDescriptor<Q, R> method, IntFunction<Q> requestFactory) {
+        if (isAbandoned.getAsBoolean()) {
+            return CompletableFuture.failedFuture(
+                    new ClientException(ClientException.Kind.UNAVAILABLE, "the caller abandoned the query"));
+        }
         UnaryRequest<Q, R> request = new UnaryRequest<>(token, method, requestFactory.apply(shardId));
         return routing.resolve(token, List.of()).thenCompose(table -> routing.callLeader(shardId, request));
     }

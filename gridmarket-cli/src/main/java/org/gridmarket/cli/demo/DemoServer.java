@@ -5,6 +5,7 @@ import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.URI;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -47,7 +48,7 @@ public final class DemoServer implements AutoCloseable {
         nodeFailure = new NodeFailure(cluster, nodeOutage);
         Router router = new Router();
         Gateway gateway = new Gateway(router, client);
-        HttpApi.addGatewayRoutes(gateway);
+        HttpApi.addGatewayRoutes(gateway, Path.of(System.getProperty("java.io.tmpdir")));
         signInCodes = Dashboard.addRoutes(router, /* demo= */ true);
         addTrigger(gateway, "wind-drop", () -> {
             fleet.triggerWindDrop();

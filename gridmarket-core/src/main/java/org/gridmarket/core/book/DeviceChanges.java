@@ -64,6 +64,11 @@ public final class DeviceChanges {
         return pendingOwnersByDevice.get((long) device);
     }
 
+    /** Adds the devices that have changed their owner to {@code result}. */
+    public void collectTransferredDevices(BitSet result) {
+        transfersByDevice.keySet().forEach(device -> result.set(device.intValue()));
+    }
+
     List<Ownership.Transfer> listTransfers(int device) {
         return transfersByDevice.getOrDefault((long) device, List.of());
     }

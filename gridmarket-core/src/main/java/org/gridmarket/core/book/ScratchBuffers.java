@@ -62,7 +62,8 @@ public final class ScratchBuffers {
     final ScanBudget queueBudget = new ScanBudget(QUEUE_UNITS_PER_MARKET_AND_SECOND);
     final ScanBudget reliefBudget = new ScanBudget(RELIEF_UNITS_PER_MARKET_AND_SECOND);
     final WorkBudget crossingBudget = new WorkBudget(CROSSING_UNITS_PER_MILLISECOND);
-    final WorkBudget curtailmentBudget = new WorkBudget(CURTAILMENT_UNITS_PER_MILLISECOND, MAX_CURTAILMENT_UNITS_PER_MILLISECOND);
+    final WorkBudget curtailmentBudget =
+            new WorkBudget(CURTAILMENT_UNITS_PER_MILLISECOND, MAX_CURTAILMENT_UNITS_PER_MILLISECOND);
     final WorkBudget expiryBudget = new WorkBudget(EXPIRY_UNITS_PER_MILLISECOND);
 
     /** Receives the results of prefetch methods, so that the compiler keeps their loads. Nothing depends on it. */

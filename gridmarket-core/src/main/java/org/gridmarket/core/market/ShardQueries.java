@@ -2,6 +2,7 @@ package org.gridmarket.core.market;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.List;
 import java.util.LongSummaryStatistics;
@@ -275,11 +276,22 @@ public final class ShardQueries {
     /**
      * Passes the devices from {@code firstIndex} on whose last event has at least {@code minPosition} to {@code visitor}. Returns the next
      * index once it returns false, and otherwise {@link #NO_DEVICE}.
+     *
+     * @param ownerId selects the devices of this owner whose id starts with one of {@code idPrefixes}, and those that have had another owner. Null selects all
      */
-    public int visitDevices(String marketId, int firstIndex, long minPosition, Predicate<Device> visitor) {
+    public int visitDevices(
+            String marketId,
+            @Nullable String ownerId,
+            List<String> idPrefixes,
+            int firstIndex,
+            long minPosition,
+            Predicate<Device> visitor) {
         if (markets.get(marketId).getAllocator() instanceof Feeder feeder) {
             DeviceTable devices = feeder.getDevices();
-            for (int device = firstIndex; device < devices.getDeviceCount(); device++) {
+            BitSet selection = selectDevices(feeder, ownerId, idPrefixes);
+            for (int device = selection.nextSetBit(firstIndex);
+                    device >= 0;
+                    device = selection.nextSetBit(device + 1)) {
                 if (devices.getLastPosition(device) >= minPosition
                         && !visitor.test(devices.getAttributes(device, marketId))) {
                     return device + 1;
@@ -287,6 +299,17 @@ public final class ShardQueries {
             }
         }
         return NO_DEVICE;
+    }
+
+    private static BitSet selectDevices(Feeder feeder, @Nullable String ownerId, List<String> idPrefixes) {
+        BitSet devices = new BitSet();
+        if (ownerId == null) {
+            devices.set(0, feeder.getDevices().getDeviceCount());
+        } else {
+            idPrefixes.forEach(prefix -> feeder.getDevices().collectDevices(ownerId, prefix, devices));
+            feeder.getDeviceChanges().collectTransferredDevices(devices);
+        }
+        return devices;
     }
 
     /** Returns the devices that a home has in a market of this shard. It scans every device of that market. */

@@ -1,6 +1,7 @@
 package org.gridmarket.core.order;
 
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
@@ -12,6 +13,7 @@ import org.gridmarket.core.network.Direction;
 import org.gridmarket.core.state.Codec;
 import org.gridmarket.core.state.Table;
 import org.gridmarket.core.state.TextColumn;
+import org.jspecify.annotations.Nullable;
 
 /** The devices and homes of a feeder. Both are identified by their row, which never changes. */
 public final class DeviceTable {
@@ -50,6 +52,9 @@ public final class DeviceTable {
 
     /** Starts with {@link Device#NO_AGGREGATOR}. */
     private List<String> aggregatorIds = List.of(Device.NO_AGGREGATOR);
+
+    /** Built by the first search after a change. */
+    private @Nullable OwnerIndex ownerIndex;
 
     public int getDeviceCount() {
         return devices.getRowCount();
@@ -145,6 +150,15 @@ public final class DeviceTable {
             aggregatorIds.add(aggregatorId);
         }
         setStateBits(device, -1 << OWNER_SHIFT, aggregatorIds.indexOf(aggregatorId) << OWNER_SHIFT);
+        ownerIndex = null;
+    }
+
+    /** Adds the devices of {@code aggregatorId} whose id starts with {@code idPrefix} to {@code result}, without visiting the others. */
+    public void collectDevices(String aggregatorId, String idPrefix, BitSet result) {
+        if (aggregatorIds.contains(aggregatorId)) {
+            ownerIndex = ownerIndex == null ? new OwnerIndex(this) : ownerIndex;
+            ownerIndex.collectDevices(aggregatorId, idPrefix, result);
+        }
     }
 
     public long countDevices(String aggregatorId) {

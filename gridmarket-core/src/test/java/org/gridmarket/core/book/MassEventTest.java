@@ -1,6 +1,5 @@
 package org.gridmarket.core.book;
 
-import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.gridmarket.core.fixture.Capacities.setCapacities;
 import static org.gridmarket.core.fixture.TestGrid.toSlotMillis;
@@ -22,6 +21,7 @@ import org.gridmarket.core.order.ServiceLevel;
 import org.gridmarket.core.order.Side;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Commands and quotes wait for a whole tick, so its number of events must not grow with the shard. */

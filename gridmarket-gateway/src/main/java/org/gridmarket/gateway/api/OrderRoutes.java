@@ -70,9 +70,11 @@ final class OrderRoutes {
 
     private static CompletableFuture<Response> exportOrders(Request request, GridClient client, ExportQuota quota) {
         boolean isCsv = Csv.isRequested(request);
+        // The client's timeout counts from the last page, so that it does not limit the size of a fleet.
+        request.disableTimeout();
         ExportQuota.Reservation reservation = quota.reserve(request.requireCaller());
         return reservation.releaseOnFailure(client.getQueries()
-                .listOrders(reservation::addBytes)
+                .listOrders(reservation::storePage)
                 .thenApply(snapshot -> Response.stream(
                         isCsv ? Csv.CONTENT_TYPE : "application/json",
                         new Export((isCsv ? formatCsv(snapshot) : formatJson(snapshot)).iterator(), reservation))));

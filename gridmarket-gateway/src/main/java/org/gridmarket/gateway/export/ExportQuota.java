@@ -1,25 +1,34 @@
 package org.gridmarket.gateway.export;
 
+import com.google.protobuf.ByteString;
 import io.grpc.Status;
+import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.gridmarket.client.ClientException;
+import org.gridmarket.client.OrderSnapshot;
 import org.gridmarket.protocol.access.Caller;
 import org.gridmarket.protocol.access.CallerCounter;
+import org.jspecify.annotations.Nullable;
 
-/** Bounds the exports of whole fleets that a node has in progress, and their memory. It is thread-safe. */
+/** Bounds the exports of whole fleets that a node has in progress, and their memory. Pages beyond that go to a disk. It is thread-safe. */
 public final class ExportQuota {
     private static final int MAX_EXPORTS_PER_TOKEN = 4;
     private static final int MAX_EXPORTS_PER_ROLE = 64;
     private static final long MAX_BYTES_PER_ROLE = 256L << 20;
+    private static final int MAX_SPILL_FILES_PER_ROLE = 2;
 
     private final CallerCounter exportCounts = new CallerCounter(MAX_EXPORTS_PER_TOKEN, MAX_EXPORTS_PER_ROLE);
+    private final CallerCounter spillFileCounts = new CallerCounter(1, MAX_SPILL_FILES_PER_ROLE);
     private final CallerCounter byteCounts;
+    private final Path spillDirectory;
 
-    public ExportQuota() {
-        this(MAX_BYTES_PER_ROLE);
+    public ExportQuota(Path spillDirectory) {
+        this(spillDirectory, MAX_BYTES_PER_ROLE);
     }
 
-    ExportQuota(long maxBytes) {
+    ExportQuota(Path spillDirectory, long maxBytes) {
+        this.spillDirectory = spillDirectory;
         byteCounts = new CallerCounter(maxBytes, maxBytes);
     }
 
@@ -40,6 +49,7 @@ public final class ExportQuota {
     public final class Reservation {
         private final Caller caller;
         private long byteCount;
+        private @Nullable SpillFile spillFile;
         private boolean isReleased;
 
         private Reservation(Caller caller) {
@@ -54,6 +64,19 @@ public final class ExportQuota {
                         "need more memory for exports than this node allows; the Java client has no such limit");
             }
             byteCount += addedBytes;
+        }
+
+        /** See {@link OrderSnapshot.PageStore}. Throws if the export has ended, or if others hold both the memory and the files. */
+        public synchronized Supplier<ByteString> storePage(ByteString page) {
+            if (!isReleased && byteCounts.tryAdd(caller, page.size())) {
+                byteCount += page.size();
+                return () -> page;
+            }
+            if (isReleased || (spillFile == null && !spillFileCounts.tryAdd(caller, 1))) {
+                throw createOverload(caller, "have too many large exports in progress on this node");
+            }
+            spillFile = spillFile == null ? new SpillFile(spillDirectory) : spillFile;
+            return spillFile.appendPage(page);
         }
 
         /** Returns {@code result}, whose value must otherwise release the reservation. */
@@ -71,6 +94,10 @@ public final class ExportQuota {
                 isReleased = true;
                 exportCounts.add(caller, -1);
                 byteCounts.add(caller, -byteCount);
+                if (spillFile != null) {
+                    spillFile.close();
+                    spillFileCounts.add(caller, -1);
+                }
             }
         }
     }

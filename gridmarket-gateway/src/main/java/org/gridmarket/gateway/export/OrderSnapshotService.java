@@ -3,6 +3,7 @@ package org.gridmarket.gateway.export;
 import io.grpc.Status;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
+import java.nio.file.Path;
 import java.util.Iterator;
 import java.util.List;
 import org.gridmarket.client.ClientException;
@@ -20,10 +21,11 @@ import org.jspecify.annotations.Nullable;
 /** Streams a token's {@link OrderSnapshot}, as fast as the caller reads it. */
 public final class OrderSnapshotService extends OrderSnapshotServiceGrpc.OrderSnapshotServiceImplBase {
     private final GridClient client;
-    private final ExportQuota quota = new ExportQuota();
+    private final ExportQuota quota;
 
     /** The service never uses the token with which {@code client} was created. */
-    public OrderSnapshotService(GridClient client) {
+    public OrderSnapshotService(GridClient client, Path spillDirectory) {
+        this.quota = new ExportQuota(spillDirectory);
         this.client = client;
     }
 
@@ -43,8 +45,9 @@ public final class OrderSnapshotService extends OrderSnapshotServiceGrpc.OrderSn
         call.setOnCloseHandler(reservation::release);
         call.setOnReadyHandler(sender::sendPages);
         client.withToken(TokenInterceptor.SECRET_KEY.get())
+                .withCancellation(call::isCancelled)
                 .getQueries()
-                .listOrders(reservation::addBytes)
+                .listOrders(reservation::storePage)
                 .thenAccept(sender::start)
                 .exceptionally(sender::fail);
     }

@@ -36,6 +36,11 @@ final class DisconnectionDetector {
         return false;
     }
 
+    /** Unlike {@link #isAbandoned}, it is false during the response, whose writer notices a disconnection itself. */
+    synchronized boolean hasDisconnected() {
+        return !responding && isAbandoned();
+    }
+
     /** Must precede the response, after which Jetty reads the connection again. */
     synchronized void stopPolling() {
         responding = true;

@@ -31,8 +31,18 @@ public final class Gateway {
         this.client = client;
     }
 
-    /** Adds a route. See {@link Router#add} for {@code template}. */
+    /** Adds a route. See {@link Router#add} for {@code template}. The queries of a GET route stop when its caller has gone. */
     public void add(HttpMethod method, String template, Handler handler) {
+        addUncancelled(
+                method,
+                template,
+                method == HttpMethod.GET
+                        ? (request, callerClient) ->
+                                handler.handle(request, callerClient.withCancellation(request::isCallerGone))
+                        : handler);
+    }
+
+    private void addUncancelled(HttpMethod method, String template, Handler handler) {
         router.addRoute(
                 method,
                 template,
@@ -54,9 +64,9 @@ public final class Gateway {
         });
     }
 
-    /** Adds a GET route for operator and read-only tokens. It checks the role, so it may answer from a cache. */
+    /** Adds a GET route for operator and read-only tokens. It checks the role, so it may answer from a cache, whose queries outlive one caller. */
     public void addClusterWideQuery(String template, Handler handler) {
-        add(HttpMethod.GET, template, (request, callerClient) -> {
+        addUncancelled(HttpMethod.GET, template, (request, callerClient) -> {
             Caller caller = request.requireCaller();
             if (!caller.canReadAllDevices()) {
                 throw HttpException.permissionDenied("token '" + caller.name() + "' is limited to its own devices");

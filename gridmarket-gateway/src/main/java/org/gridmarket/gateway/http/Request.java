@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import java.util.function.ToIntFunction;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -30,6 +31,8 @@ public final class Request {
     private final byte[] body;
     private final @Nullable Caller caller;
     private final ChangeOrigin origin;
+    private final BooleanSupplier isCallerGone;
+    private boolean hasTimeout = true;
 
     /** Throws an exception if {@code route} needs a token, or does not declare one of the query parameters. */
     Request(
@@ -38,7 +41,9 @@ public final class Request {
             HttpFields headers,
             byte[] body,
             @Nullable Caller caller,
-            ChangeOrigin origin) {
+            ChangeOrigin origin,
+            BooleanSupplier isCallerGone) {
+        this.isCallerGone = isCallerGone;
         this.headers = headers;
         this.encodedPathParameters = route.path().getPathParams(uri.getPath());
         this.body = body;
@@ -129,6 +134,20 @@ public final class Request {
 
     ChangeOrigin getOrigin() {
         return origin;
+    }
+
+    /** Returns whether the peer has disconnected or has been answered with a timeout. */
+    boolean isCallerGone() {
+        return isCallerGone.getAsBoolean();
+    }
+
+    /** Exempts a handler that has a timeout of its own from {@link HttpLimits#handlerTimeout}. It must precede the handler's return. */
+    public void disableTimeout() {
+        hasTimeout = false;
+    }
+
+    boolean hasTimeout() {
+        return hasTimeout;
     }
 
     public String getBearerToken() {

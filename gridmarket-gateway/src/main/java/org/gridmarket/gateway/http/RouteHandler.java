@@ -6,6 +6,7 @@ import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import org.eclipse.jetty.http.HttpStatus;
 import org.eclipse.jetty.io.Connection;
 import org.eclipse.jetty.io.Content;
@@ -25,6 +26,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Takes each request through authentication, the quotas and its route's handler. */
 final class RouteHandler extends Handler.Abstract {
+    /** Looking for a disconnection costs a system call and discards pipelined requests, so a quick request is spared. */
+    private static final long UNWATCHED_MILLIS = 1000;
+
     private final Router router;
     private final Authenticator authenticator;
     private final HttpLimits limits;
@@ -91,6 +95,7 @@ final class RouteHandler extends Handler.Abstract {
         private @Nullable Caller caller;
         private Quotas.@Nullable Reservation reservation;
         private CompletableFuture<Response> handlerResponse = new CompletableFuture<>();
+        private volatile boolean hasTimedOut;
         private int bodyBytes;
         private int retainedBytes;
 
@@ -188,10 +193,19 @@ final class RouteHandler extends Handler.Abstract {
         private CompletableFuture<Response> callHandler(byte[] body) {
             Router.Route route = router.getRoute(getMethod(), path);
             ChangeOrigin origin = new ChangeOrigin(stallStartNanos.orElse(readNanos), disconnection::isAbandoned);
-            handlerResponse =
-                    route.handler().handle(new Request(route, getHttpURI(), getHeaders(), body, caller, origin));
+            Request request = new Request(route, getHttpURI(), getHeaders(), body, caller, origin, this::isCallerGone);
+            handlerResponse = route.handler().handle(request);
             // The copy keeps the timeout from failing a future that the handler shares between requests.
-            return handlerResponse.copy().orTimeout(limits.handlerTimeout().toMillis(), TimeUnit.MILLISECONDS);
+            CompletableFuture<Response> response = handlerResponse.copy();
+            return request.hasTimeout()
+                    ? response.orTimeout(limits.handlerTimeout().toMillis(), TimeUnit.MILLISECONDS)
+                            .whenComplete((value, failure) -> hasTimedOut = failure instanceof TimeoutException)
+                    : response;
+        }
+
+        private boolean isCallerGone() {
+            return hasTimedOut
+                    || (NanoTime.millisSince(readNanos) > UNWATCHED_MILLIS && disconnection.hasDisconnected());
         }
 
         /** Encodes the response and counts it against the quotas, while a refusal can still set the status. */

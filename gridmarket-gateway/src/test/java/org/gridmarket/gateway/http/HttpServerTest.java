@@ -12,6 +12,7 @@ import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.ServerSocket;
 import java.net.Socket;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -24,6 +25,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.regex.Pattern;
+import org.gridmarket.client.ClientOptions;
+import org.gridmarket.client.GridClient;
 import org.gridmarket.core.InvalidInputException;
 import org.gridmarket.protocol.access.Caller;
 import org.gridmarket.protocol.access.RateLimiter;
@@ -34,6 +37,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(60)
 class HttpServerTest {
@@ -319,6 +323,44 @@ class HttpServerTest {
         router.add(GET, "/blocked", request -> new CompletableFuture<>());
         startServer(new HttpLimits(10, 10, 10, 100, LONG_TIMEOUT, Duration.ofMillis(50)));
         assertThat(get("/blocked")).startsWith("HTTP/1.1 503").contains("timed out after 50 ms");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void queriesOfAHandlerStopAfterItsTimeoutOrADisconnection(boolean disconnects) throws IOException {
+        CompletableFuture<GridClient> handlerClient = new CompletableFuture<>();
+        try (ServerSocket silentNode = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
+                GridClient client = GridClient.create(
+                        ClientOptions.of(List.of("127.0.0.1:" + silentNode.getLocalPort()), "unused"))) {
+            new Gateway(router, client).add(GET, "/query", (request, callerClient) -> {
+                handlerClient.complete(callerClient);
+                return new CompletableFuture<>();
+            });
+            startServer(new HttpLimits(10, 10, 10, 100, LONG_TIMEOUT, disconnects ? LONG_TIMEOUT : SHORT_TIMEOUT));
+
+            try (Socket socket = send("GET /query HTTP/1.1\r\n" + CLOSE)) {
+                if (disconnects) {
+                    socket.shutdownOutput();
+                }
+
+                await().untilAsserted(() -> assertThat(
+                                handlerClient.join().getQueries().getShard(1))
+                        .failsWithin(Duration.ZERO)
+                        .withThrowableThat()
+                        .withStackTraceContaining("abandoned"));
+            }
+        }
+    }
+
+    @Test
+    void handlerWithItsOwnTimeoutIsNotTimedOut() throws IOException {
+        router.add(GET, "/export", request -> {
+            request.disableTimeout();
+            return new CompletableFuture<Response>()
+                    .completeOnTimeout(Response.EMPTY_OBJECT, 200, TimeUnit.MILLISECONDS);
+        });
+        startServer(new HttpLimits(10, 10, 10, 100, LONG_TIMEOUT, Duration.ofMillis(1)));
+        assertThat(get("/export")).startsWith("HTTP/1.1 200");
     }
 
     @Test

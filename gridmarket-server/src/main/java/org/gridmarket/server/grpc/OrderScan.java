@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Objects;
 import org.gridmarket.core.InputBounds;
 import org.gridmarket.core.market.ShardQueries;
+import org.gridmarket.core.network.Device;
 import org.gridmarket.core.order.DeviceEvent;
 import org.gridmarket.core.view.DeviceDetail;
 import org.gridmarket.protocol.access.Caller;
@@ -32,6 +33,9 @@ final class OrderScan {
     private static final int ORDER_COST = 16;
     private static final int FILL_COST = 2;
 
+    /** A first pass may have to index a feeder's devices. */
+    private static final int FIRST_PASS_MARKET_COST = 200;
+
     private static final int MAX_SLICE_COST = 10_000;
 
     /** For the first slice of a later pass, which completes the scan if it can hold the devices that one log entry has changed. */
@@ -41,6 +45,7 @@ final class OrderScan {
 
     private final Caller caller;
     private final DeviceScope scope;
+    private final List<String> idPrefixes;
     private final OrderScanState.Builder state;
     private final ScanOrdersResponse.Builder response = ScanOrdersResponse.newBuilder();
     private long responseCost;
@@ -53,6 +58,7 @@ final class OrderScan {
                 InputBounds.MAX_DEVICES_PER_FEEDER);
         this.caller = caller;
         this.scope = caller.getScope();
+        this.idPrefixes = scope.hasAggregatorId() ? List.of("") : scope.prefixes();
         this.state = request.getState().toBuilder();
         response.setIsStart(!request.hasState());
     }
@@ -113,17 +119,24 @@ final class OrderScan {
         int nextIndex = ShardQueries.NO_DEVICE;
         int searchResult = Collections.binarySearch(marketIds, state.getMarketId());
         for (String marketId : marketIds.subList(searchResult < 0 ? ~searchResult : searchResult, marketIds.size())) {
+            if (responseCost >= endCost) {
+                nextIndex = 0;
+                state.setMarketId(marketId).setDeviceIndex(nextIndex);
+                break;
+            }
+            responseCost += state.hasPreviousPassStart() ? 0 : FIRST_PASS_MARKET_COST;
             int firstIndex = marketId.equals(state.getMarketId()) ? state.getDeviceIndex() : 0;
-            nextIndex = view.queries().visitDevices(marketId, firstIndex, getMinPosition(view, marketId), device -> {
-                responseCost += CHANGED_DEVICE_COST;
-                if (scope.contains(device.id(), device.aggregatorId())) {
-                    DeviceAccess.requireReservedFills(view.queries(), device.id());
-                    addDevice(Objects.requireNonNull(view.queries().findDevice(device.id())), page);
-                } else if (state.hasPreviousPassStart() && hasLeftScope(view, device.id())) {
-                    response.putChangedDevices(device.id(), ByteString.EMPTY);
-                }
-                return responseCost < endCost;
-            });
+            nextIndex = view.queries()
+                    .visitDevices(
+                            marketId,
+                            scope.findRequiredOwner(),
+                            idPrefixes,
+                            firstIndex,
+                            getMinPosition(view, marketId),
+                            device -> {
+                                readDevice(view, device, page);
+                                return responseCost < endCost;
+                            });
             if (nextIndex != ShardQueries.NO_DEVICE) {
                 state.setMarketId(marketId).setDeviceIndex(nextIndex);
                 break;
@@ -133,6 +146,16 @@ final class OrderScan {
             response.addPages(page.build().toByteString());
         }
         return nextIndex == ShardQueries.NO_DEVICE;
+    }
+
+    private void readDevice(ShardView view, Device device, ListOrdersResponse.Builder page) {
+        responseCost += CHANGED_DEVICE_COST;
+        if (scope.contains(device.id(), device.aggregatorId())) {
+            DeviceAccess.requireReservedFills(view.queries(), device.id());
+            addDevice(Objects.requireNonNull(view.queries().findDevice(device.id())), page);
+        } else if (state.hasPreviousPassStart() && hasLeftScope(view, device.id())) {
+            response.putChangedDevices(device.id(), ByteString.EMPTY);
+        }
     }
 
     /** The events of a market that has arrived since the previous pass were copied before it, so all its devices count as changed. */

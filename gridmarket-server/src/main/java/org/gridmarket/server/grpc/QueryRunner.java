@@ -1,5 +1,6 @@
 package org.gridmarket.server.grpc;
 
+import io.grpc.Context;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import io.grpc.stub.StreamObserver;
@@ -14,7 +15,7 @@ import org.gridmarket.shard.ShardHost;
 import org.gridmarket.shard.ShardLeader;
 import org.gridmarket.shard.rpc.Statuses;
 
-/** Runs unary reads on a shard's leader, with a bound on those that each caller has in progress. */
+/** Runs unary reads on a shard's leader, with a bound on those that each caller has in progress. It skips one whose call has ended meanwhile. */
 final class QueryRunner {
     private static final int MAX_QUERIES_PER_CALLER = 1024;
 
@@ -51,13 +52,17 @@ final class QueryRunner {
             }
             CompletableFuture<?> readiness = barrier.apply(leader);
             queryCounts.add(caller, 1);
+            Context context = Context.current();
             return readiness
-                    .thenApplyAsync(ignored -> runQuery(query, caller, leader), executor)
+                    .thenApplyAsync(ignored -> runQuery(query, context, caller, leader), executor)
                     .whenComplete((response, failure) -> queryCounts.add(caller, -1));
         });
     }
 
-    private static <T> T runQuery(Query<T> query, Caller caller, ShardLeader leader) {
+    private static <T> T runQuery(Query<T> query, Context context, Caller caller, ShardLeader leader) {
+        if (context.isCancelled()) {
+            throw Status.CANCELLED.withDescription("the caller has gone").asRuntimeException();
+        }
         if (leader.isRecoveryPending()) {
             throw Status.UNAVAILABLE
                     .withDescription("the recovered shard does not know yet which of its markets have left")

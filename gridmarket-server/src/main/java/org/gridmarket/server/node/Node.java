@@ -229,7 +229,7 @@ public final class Node {
         services.add(addComponent(new ControlService(control, client)).bindService());
         services.add(addComponent(new RebalancingService(cache, control, shards, client))
                 .bindService());
-        services.add(new OrderSnapshotService(client).bindService());
+        services.add(new OrderSnapshotService(client, bundle.getDataDirectory()).bindService());
         services.add(new InvoiceOwnerService(() -> cache.getView().getState()).bindService());
         GridClient gatewayClient = addComponent(GridClient.create(createClientOptions()
                 .withEventLoop(gatewayLoop)
@@ -263,7 +263,7 @@ public final class Node {
             throws IOException {
         Router router = new Router();
         Gateway gateway = new Gateway(router, client);
-        HttpApi.addRoutes(router, gateway, metrics);
+        HttpApi.addRoutes(router, gateway, metrics, bundle.getDataDirectory());
         OpenAdrApi.addRoutes(router, gateway, authenticator, MemberAddresses.formatHttpUrl(member, tls != null));
         Dashboard.addRoutes(router, /* demo= */ false);
         addComponent(new HttpServer(router, authenticator, HttpLimits.DEFAULTS, registry))

@@ -6,7 +6,6 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.IntStream;
-import org.gridmarket.core.fixture.ExpectedFailure;
 import org.gridmarket.core.market.Operation;
 import org.gridmarket.core.network.Device;
 import org.gridmarket.core.network.DeviceKind;
@@ -26,7 +25,6 @@ import org.junit.jupiter.api.io.TempDir;
 /** One thread serves all scans in turn, so concurrent exports time out if each costs as much as the shard has devices. */
 class OrderScanCostTest {
     @Test
-    @ExpectedFailure("a scan visits every device of the shard for each token")
     void scanOfATokenWithOneDeviceTakesOneSlice(@TempDir Path directory) throws IOException {
         try (UnreplicatedShard shard = new UnreplicatedShard(directory, ShardObserver.NONE)) {
             applyOperation(

@@ -9,13 +9,19 @@ import static org.gridmarket.shard.TestGrid.createCommand;
 import static org.gridmarket.shard.TestGrid.createCommands;
 
 import com.google.protobuf.ByteString;
+import io.grpc.Context;
 import io.grpc.ManagedChannel;
 import io.grpc.Status;
+import io.grpc.stub.StreamObserver;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.LongStream;
@@ -142,6 +148,38 @@ class ShardServicesTest {
                 .extracting(repeat ->
                         DecodedEvent.decode(repeat.getRepeatedDecision()).getCommand())
                 .isEqualTo(commands);
+    }
+
+    @Test
+    void skipsAQueryWhoseCallEndedWhileItWasQueued() throws InterruptedException {
+        BlockingQueue<Runnable> tasks = new LinkedBlockingQueue<>();
+        QueryRunner runner = new QueryRunner(cluster.getHost(cluster.awaitLeaderId(FAR_SHARD)), tasks::add);
+        StreamRecorder<String> observer = new StreamRecorder<>();
+        try (Context.CancellableContext call =
+                Context.current().withValue(Caller.CONTEXT_KEY, VIEWER).withCancellation()) {
+            call.run(() -> runner.runLinearizable(FAR_SHARD, observer, (caller, leader) -> "result"));
+        }
+
+        tasks.take().run();
+
+        assertThat(observer.outcome).succeedsWithin(Duration.ofSeconds(30)).isEqualTo(Status.Code.CANCELLED);
+    }
+
+    private static final class StreamRecorder<T> implements StreamObserver<T> {
+        final CompletableFuture<Status.Code> outcome = new CompletableFuture<>();
+
+        @Override
+        public void onNext(T value) {}
+
+        @Override
+        public void onError(Throwable failure) {
+            outcome.complete(Status.fromThrowable(failure).getCode());
+        }
+
+        @Override
+        public void onCompleted() {
+            outcome.complete(Status.Code.OK);
+        }
     }
 
     @Test

@@ -207,8 +207,8 @@ class OrderSnapshotTest {
     }
 
     @Test
-    void memoryAccountEndsTheCall() {
-        assertThatThrownBy(() -> Futures.await(aggregator.getQueries().listOrders(byteCount -> {
+    void pageStoreEndsTheCall() {
+        assertThatThrownBy(() -> Futures.await(aggregator.getQueries().listOrders(page -> {
                     throw new IllegalStateException("no memory");
                 })))
                 .hasMessage("no memory");

@@ -738,7 +738,7 @@ class HttpApiTest {
     @Test
     void descriptionListsExactlyTheRoutes() {
         Router router = new Router();
-        HttpApi.addRoutes(router, new Gateway(router, null), null);
+        HttpApi.addRoutes(router, new Gateway(router, null), null, Path.of("unused"));
         Map<String, Set<String>> queryNamesByRoute = router.listRoutes().stream()
                 .collect(Collectors.toMap(
                         route -> route.method() + " " + route.path().getDeclaration(),
