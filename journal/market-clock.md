@@ -35,3 +35,7 @@ peers.
 Quote age trusts the leader's monotonic clock. A suspended virtual machine may stop that clock. A suspension longer than
 the election timeout ends the term and voids the quotes; a shorter one is noticed by a step of the wall clock
 or of a peer's monotonic clock. See [bug 40](bugs/bug-40-suspended-leader.md).
+
+Two wrong clocks in one cell move that cell's time. That was checked against the promises of 0.3.0, and breaks none: they say that one wrong clock does not advance market time, and assume
+that at most one replica of a shard has a wrong clock. Five voters from several cells broke that promise, with one wrong clock in each of two cells and a third voter down. No rule has both properties:
+a node that hears only its two peers must follow them if they agree, or its own wrong clock would stop the cell. Limits hold under any clock.

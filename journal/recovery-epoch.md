@@ -108,6 +108,5 @@ The rows are kept for the ledger's retention. A limit of 16 departures left a ga
 operator's command and the rows count as the shard's memory.
 
 The recovery's first entry holds at most 8 MiB of rows, and further stays became permanent gaps. Each lost stay now starts as a gap that remembers the shard's part of its
-ledger. The first entry closes those that fit, and later entries the rest. `replay` takes the events of a lost stay from the copies on the destination,
-in a second pass that only such a recovery needs. The stream of all events has no position for them, and refuses an earlier cursor. `LostMoveTest.tradeThatWasLostWithADepartureIsStreamed` is the expected failure for that.
-A fix, which is untried, would have the recovered shard fetch the copies and append them before the repair's record. They can exceed an entry, so the shard would stay closed for several, and `replay` and `audit` would have to skip them.
+ledger. The first entry closes those that fit, and later entries the rest. The recovery also [fetches the lost events](bugs/bug-lost-departure-events.md). Where it cannot, `replay` takes them from the copies on the destination,
+in a second pass, and the stream of all events refuses an earlier cursor.

@@ -71,12 +71,25 @@ public record HistoryEpochs(List<Long> startOffsets, List<Integer> numbers, List
 
     /** Adds an epoch at {@code offset}. {@code seed} must differ between two recoveries from the same state. */
     public HistoryEpochs startEpoch(long offset, long seed) {
+        long remainingShift = MAX_OFFSET_SHIFT - getOffsetShift(numbers.size());
+        return addEpoch(
+                offset,
+                seed,
+                Math.floorMod(Hashing.combine(seed, offset), Math.max(1, remainingShift / SHIFT_DIVISOR)));
+    }
+
+    /**
+     * As {@link #startEpoch}, for events that replace lost ones. Their {@linkplain #toOffset offsets} stay below that of the lost departure
+     * which followed them, so a client reads them before the market's events on its destination.
+     */
+    public HistoryEpochs startUnshiftedEpoch(long offset, long seed) {
+        return addEpoch(offset, seed, 0);
+    }
+
+    private HistoryEpochs addEpoch(long offset, long seed, long addedShift) {
         int lastNumber = getNumber(numbers.size());
         int skipCount = Math.floorMod(seed, Math.max(1, (MAX_RANDOM_NUMBER - lastNumber) / SKIP_DIVISOR));
-        long lastShift = getOffsetShift(numbers.size());
-        long shift = lastShift
-                + Math.floorMod(
-                        Hashing.combine(seed, offset), Math.max(1, (MAX_OFFSET_SHIFT - lastShift) / SHIFT_DIVISOR));
+        long shift = getOffsetShift(numbers.size()) + addedShift;
         return new HistoryEpochs(
                 Stream.concat(startOffsets.stream(), Stream.of(offset)).toList(),
                 Stream.concat(numbers.stream(), Stream.of(lastNumber + 1 + skipCount))

@@ -201,6 +201,12 @@ public final class ControlView {
                 .toList();
     }
 
+    /** Returns how many cells the recovery {@code epoch} must wait for although this state does not list them as started. */
+    public int countMissingCells(int epoch) {
+        int startedCount = listStartedShardIds().size() / CellLayout.CELL_SIZE;
+        return epoch == state.getRecoveryEpoch() ? Math.max(0, state.getRecoveryCellCount() - startedCount) : 0;
+    }
+
     /** Also returns the forming shards that may have opened in changes that a forced recovery has lost. */
     public List<Integer> listStartedShardIds() {
         return shardsById.values().stream()

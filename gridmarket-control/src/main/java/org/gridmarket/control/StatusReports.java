@@ -133,7 +133,11 @@ public final class StatusReports {
     /** Returns what a shard has left to do since it or the control shard lost committed entries, or an empty string. */
     static String describeRecovery(ShardLeader leader, ControlView view) {
         if (leader.isRecoveryPending()) {
-            return "it decides nothing until the other shards have listed their markets";
+            return "it decides nothing until the other shards have listed their markets"
+                    + (view.countMissingCells(RecoveryEpochs.getEpoch(leader.getTerm())) == 0
+                            ? ""
+                            : "; start the cells that were added last or, if one has never run, repeat force-recovery"
+                                    + " with a lower --cells");
         }
 
         boolean hasRecovered = RecoveryEpochs.getEpoch(leader.getTerm()) > 0;

@@ -33,6 +33,7 @@ public final class TokenRecovery {
         String operatorName = recovery.getOperatorToken().getScope().getName();
         return state.toBuilder()
                 .setRecoveryEpoch(recovery.getEpoch())
+                .setRecoveryCellCount(recovery.getCellCount())
                 .clearTokens()
                 .addTokens(recovery.getOperatorToken())
                 .addAllTokens(state.getTokensList().stream()

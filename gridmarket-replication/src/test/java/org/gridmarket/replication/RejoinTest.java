@@ -294,6 +294,20 @@ class RejoinTest extends ClusterFixture {
     }
 
     @Test
+    void usedRecoveryPermitIsNotRestoredByADiskImage() throws IOException {
+        Path survivor = cluster.getDirectory("c");
+        ReplicaDirectories.forceRecovery(survivor, 1);
+        Path permit = survivor.resolve("recovery-permit");
+        Path image = Files.createLink(survivor.resolveSibling("permit-image"), permit);
+
+        // No start touches the vote file, so every time that the permit holds stays as in an image.
+        SingleStartMarker.deleteMarker(survivor);
+        Files.move(image, permit);
+
+        assertThat(SingleStartMarker.isValid(survivor)).isFalse();
+    }
+
+    @Test
     void restartedSurvivorRunsAloneAfterAnotherForcedRecovery() throws IOException {
         startMembers();
         cluster.assertNoValueLost("c");

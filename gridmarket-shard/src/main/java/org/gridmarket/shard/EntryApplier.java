@@ -99,7 +99,7 @@ public final class EntryApplier {
             if (startsRecovery) {
                 recoveryEpoch = RecoveryEpochs.getEpoch(term);
                 // The epoch must also cover the events of the slots that advanceClock closes.
-                output.startEpoch(entry.getRecoveryPlan().getEpochId());
+                output.startEpoch(entry.getRecoveryPlan());
                 handoff.applyRecoveryPlan(entry.getRecoveryPlan(), recoveryEpoch);
             }
 

@@ -14,10 +14,12 @@ import org.gridmarket.core.market.ShardOutput;
 import org.gridmarket.core.order.DeviceEvent;
 import org.gridmarket.core.settlement.Posting;
 import org.gridmarket.core.settlement.SettlementRow;
+import org.gridmarket.protocol.DecodedEvent;
 import org.gridmarket.protocol.EventEncoder;
 import org.gridmarket.protocol.HistoryEpochs;
 import org.gridmarket.protocol.v1.FinalPrice;
 import org.gridmarket.protocol.v1.log.MoveRecord;
+import org.gridmarket.protocol.v1.log.RecoveryPlan;
 import org.gridmarket.protocol.v1.log.SnapshotHeader;
 import org.gridmarket.protocol.v1.log.StatementBlock;
 import org.gridmarket.shard.handoff.HandoffOutput;
@@ -63,8 +65,21 @@ final class OutputCollector implements ShardOutput, HandoffOutput {
         return epochs;
     }
 
-    void startEpoch(long seed) {
-        epochs = epochs.startEpoch(records.getEndPosition(), seed);
+    /** Appends the lost events of {@code plan}, and starts the epoch of the later ones. */
+    void startEpoch(RecoveryPlan plan) {
+        if (plan.getLostEventsCount() > 0) {
+            epochs = epochs.startUnshiftedEpoch(records.getEndPosition(), plan.getEpochId());
+        }
+        plan.getLostEventsList().forEach(range -> range.getEventsList().forEach(this::appendRecoveredEvent));
+        epochs = epochs.startEpoch(records.getEndPosition(), plan.getEpochId());
+    }
+
+    private void appendRecoveredEvent(ByteString encoding) {
+        byte[] bytes = encoding.toByteArray();
+        DeviceEvent event = DecodedEvent.decode(bytes, 0, bytes.length);
+        observer.onRecoveredEvent(event);
+        hasOwnedEvent |= !event.getAggregatorId().isEmpty();
+        records.append(RecordKind.EVENT, DeviceEvent.NO_POSITION, bytes, bytes.length);
     }
 
     void startEntry() {

@@ -20,6 +20,11 @@ public interface ShardObserver {
 
     default void onEvent(DeviceEvent event) {}
 
+    /** Receives an event that the shard emitted in an entry which it has lost. Its postings go to {@link #onRecoveredPostings}. */
+    default void onRecoveredEvent(DeviceEvent event) {
+        onEvent(event);
+    }
+
     /** Receives an encoded event of a feeder that is about to move to this shard. */
     default void onCopiedEvent(byte[] bytes, int offset, int length) {}
 

@@ -27,13 +27,17 @@ public abstract class ClusterAction implements Callable<Integer> {
         return startTime;
     }
 
+    protected PrintWriter getErrorOutput() {
+        return spec.commandLine().getErr();
+    }
+
     @Override
     public Integer call() throws Exception {
         startTime = Instant.now().minusMillis(((Invocation) spec.root().userObject()).getStartupMillis());
         try {
             return execute(spec.commandLine().getOut()) ? ExitCode.OK : ExitCode.SOFTWARE;
         } catch (ClusterException | ClientException exception) {
-            spec.commandLine().getErr().println("error: " + exception.getMessage());
+            getErrorOutput().println("error: " + exception.getMessage());
             return ExitCode.SOFTWARE;
         }
     }

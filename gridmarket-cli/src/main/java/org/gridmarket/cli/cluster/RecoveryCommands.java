@@ -7,6 +7,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
+import org.gridmarket.control.placement.CellLayout;
+import org.gridmarket.core.InputBounds;
 import org.gridmarket.core.InvalidInputException;
 import org.gridmarket.files.DurableFiles;
 import org.gridmarket.server.launcher.ClusterBackup;
@@ -127,6 +129,10 @@ final class RecoveryCommands {
         @Override
         protected boolean execute(PrintWriter output) throws IOException {
             output.println(cluster.getDirectory().issueEpoch(knownEpoch));
+            int cellCount = cluster.getDirectory().countCells();
+            if (cellCount > 1) {
+                getErrorOutput().println("Also give force-recovery --cells " + cellCount);
+            }
             return true;
         }
     }
@@ -166,6 +172,14 @@ final class RecoveryCommands {
                 description = "From 'cluster issue-epoch', if this host lacks the cluster's directory.")
         private @Nullable Integer epoch;
 
+        @Option(
+                names = "--cells",
+                paramLabel = "N",
+                description =
+                        "The number of cells that have ever run. The recovery waits for them, also if the node's disk predates some"
+                                + " (default: those in the cluster's directory, or with --epoch in BUNDLE).")
+        private @Nullable Integer cellCount;
+
         @Override
         protected boolean execute(PrintWriter output) throws IOException, InterruptedException {
             NodeBundle bundle = NodeBundle.read(bundleDirectory);
@@ -188,7 +202,7 @@ final class RecoveryCommands {
             }
             output.println("Start the node. Its peers or spares then copy its data.");
             output.println(CONFIRMATION_ADVICE);
-            output.println("If you copy, chown or chmod its files before that start, repeat this command afterwards.");
+            output.println("If you copy its files or reboot before that start, repeat this command afterwards.");
             return true;
         }
 
@@ -206,14 +220,22 @@ final class RecoveryCommands {
                                 + new DataDirectory(bundle).readEpoch()
                                 + "' with the directory that created the cluster, and add --epoch with its result");
             }
-            if (directory.forceRecovery(bundle)) {
+            if (directory.forceRecovery(bundle, getCellCount(directory.countCells()))) {
                 output.println("The new operator token is in " + directory.getClusterFilePath());
             }
         }
 
-        private static void recoverInEpoch(NodeBundle bundle, int newEpoch, PrintWriter output)
+        private int getCellCount(int defaultCount) {
+            return cellCount == null
+                    ? defaultCount
+                    : (int) InputBounds.checkRange(
+                            "--cells", cellCount, 1, CellLayout.MAX_NODE_COUNT / CellLayout.CELL_SIZE);
+        }
+
+        private void recoverInEpoch(NodeBundle bundle, int newEpoch, PrintWriter output)
                 throws IOException, InterruptedException {
-            Optional<String> secret = new DataDirectory(bundle).forceRecovery(newEpoch);
+            Optional<String> secret =
+                    new DataDirectory(bundle).forceRecovery(newEpoch, getCellCount(bundle.countCells()));
             if (secret.isPresent()) {
                 Path tokenFile = bundle.getDataDirectory().resolve("recovery-token");
                 DurableFiles.writePrivateFile(tokenFile, secret.get() + "\n");

@@ -210,10 +210,24 @@ public record ClusterDirectory(Path path) {
 
     /** Makes the stopped node of {@code bundle} the only member of its shards in a new epoch. Returns whether cluster.json has a new operator token. */
     public boolean forceRecovery(NodeBundle bundle) throws IOException, InterruptedException {
+        return forceRecovery(bundle, countCells());
+    }
+
+    /** As {@link #forceRecovery(NodeBundle)}, but the recovery waits for {@code cellCount} cells. */
+    public boolean forceRecovery(NodeBundle bundle, int cellCount) throws IOException, InterruptedException {
         DataDirectory data = new DataDirectory(bundle);
-        Optional<String> secret = data.forceRecovery(issueEpoch(data.readEpoch()));
+        Optional<String> secret = data.forceRecovery(issueEpoch(data.readEpoch()), cellCount);
         secret.ifPresent(this::setOperatorToken);
         return secret.isPresent();
+    }
+
+    /** Counts the cells that this directory has created. The bundles of other hosts may have been moved away. */
+    public int countCells() throws IOException {
+        return DurableFiles.listDirectory(getBundlesDirectory()).stream()
+                .filter(Files::isDirectory)
+                .mapToInt(directory -> NodeBundle.read(directory).countCells())
+                .max()
+                .orElse(0);
     }
 
     /** Returns whether this directory created the cluster of {@code bundle}. */

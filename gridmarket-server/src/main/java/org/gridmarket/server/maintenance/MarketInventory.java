@@ -211,6 +211,10 @@ final class MarketInventory {
                         .allMatch(entry -> entry.copy().getRetained());
     }
 
+    int getNewestShardId(String marketId) {
+        return findNewest(marketId).shardId();
+    }
+
     private ShardCopy findNewest(String marketId) {
         return Collections.max(copiesByMarketId.get(marketId), OLDEST_FIRST);
     }

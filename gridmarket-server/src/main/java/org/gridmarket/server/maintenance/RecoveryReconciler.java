@@ -65,12 +65,17 @@ public final class RecoveryReconciler implements AutoCloseable {
 
     private final ControlProposer proposer;
     private final LeaderSender sender;
+
+    /** Has a long timeout, for requests that scan a history. */
+    private final LeaderSender scanSender;
+
     private final ScheduledExecutorService executor =
             Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("recovery-reconciler", true));
 
     @SuppressWarnings("FutureReturnValueIgnored") // The task logs its own failures.
     public RecoveryReconciler(ControlProposer proposer, ShardHost shards, NodeRequests nodes) {
         this.proposer = proposer;
+        scanSender = nodes::sendRequest;
         sender = request -> nodes.sendRequest(request).orTimeout(REQUEST_TIMEOUT_SECONDS, TimeUnit.SECONDS);
         executor.scheduleWithFixedDelay(
                 () -> shards.listReplicas().forEach(this::checkShard),
@@ -81,6 +86,7 @@ public final class RecoveryReconciler implements AutoCloseable {
 
     static NodeResponse describeMarkets(ShardLeader leader, StaySelection selection) {
         NodeResponse.Builder response = NodeResponse.newBuilder()
+                .addAllEventRanges(EventRangeReader.readRanges(leader.getState(), selection.getEventRangesList()))
                 .setRecoveryPending(leader.isRecoveryPending())
                 .setEpoch(RecoveryEpochs.getEpoch(leader.getTerm()));
         return leader.getState().query(view -> {
@@ -113,7 +119,9 @@ public final class RecoveryReconciler implements AutoCloseable {
         ShardLeader leader = replica.findLeader();
         try {
             if (leader != null && leader.isRecoveryPending()) {
-                leader.setRecoveryPlan(planRecovery(leader));
+                if (proposer.readLatestView().countMissingCells(RecoveryEpochs.getEpoch(leader.getTerm())) == 0) {
+                    leader.setRecoveryPlan(planRecovery(leader));
+                }
             } else if (leader != null) {
                 RetainedCopyChange change = compareWithReplicas(leader);
                 leader.setHasUnconfirmedDeparture(change.getReinstatedCount() > 0);
@@ -136,7 +144,6 @@ public final class RecoveryReconciler implements AutoCloseable {
 
     /** Needs no other shard if an intact control state has no later move than the shard, whose market may have passed through it. */
     private RecoveryPlan planRecovery(ShardLeader leader) throws InterruptedException, ExecutionException {
-        int shardId = leader.getReplica().getShardId();
         ControlView view = proposer.readLatestView();
         Map<String, Long> moveIdsByMarketId = leader
                 .getState()
@@ -151,14 +158,18 @@ public final class RecoveryReconciler implements AutoCloseable {
                             && moveId <= lastKnownMoveId
                             && moveIdsByMarketId.getOrDefault(market.getMarket().getId(), moveId) == moveId;
                 });
-        StaySelection selection =
-                leader.getState().query(shard -> shard.handoff().selectLostDepartures(shardId));
-        RecoveryPlan plan = isCurrent
-                ? RecoveryPlan.getDefaultInstance()
-                : collectInventory(selection).planRecovery(shardId);
+        RecoveryPlan plan = isCurrent ? RecoveryPlan.getDefaultInstance() : planMoveRepairs(leader);
         return plan.toBuilder()
                 .setEpochId(computeEpochId(view, RecoveryEpochs.getEpoch(leader.getTerm())))
                 .build();
+    }
+
+    private RecoveryPlan planMoveRepairs(ShardLeader leader) throws InterruptedException, ExecutionException {
+        int shardId = leader.getReplica().getShardId();
+        MarketInventory inventory = collectInventory(
+                leader.getState().query(shard -> shard.handoff().selectLostDepartures(shardId)));
+        return LostEventCollector.addLostEvents(
+                inventory.planRecovery(shardId), leader.getState(), inventory, scanSender);
     }
 
     /** Returns a positive number that a JSON client reads exactly. */

@@ -114,9 +114,10 @@ public final class DataDirectory {
      * Makes a stopped node the only member of each of its shards. Entries that it lacks are lost.
      *
      * @param epoch from {@code ClusterDirectory.issueEpoch}
+     * @param cellCount the cells that must list their markets before the control shard's cell decides anything
      * @return the secret of a new operator token if the control shard was among them. Every other token is then refused
      */
-    public Optional<String> forceRecovery(int epoch) throws IOException, InterruptedException {
+    public Optional<String> forceRecovery(int epoch, int cellCount) throws IOException, InterruptedException {
         try (Closeable lock = acquireLock()) {
             InputBounds.checkRange(
                     "the epoch of a recovery of " + bundle.getNodeId(),
@@ -126,7 +127,7 @@ public final class DataDirectory {
             Optional<String> operatorSecret = Optional.empty();
             for (int shardId : readLastIndexes().keySet()) {
                 if (shardId == CellLayout.CONTROL_SHARD_ID) {
-                    operatorSecret = Optional.of(recoverControlShard(epoch));
+                    operatorSecret = Optional.of(recoverControlShard(epoch, cellCount));
                 } else {
                     ReplicaDirectories.forceRecovery(getLogDirectory(shardId), epoch);
                 }
@@ -135,7 +136,7 @@ public final class DataDirectory {
         }
     }
 
-    private String recoverControlShard(int epoch) throws IOException {
+    private String recoverControlShard(int epoch, int cellCount) throws IOException {
         String secret = TokenRecovery.generateSecret(epoch);
         TokenScope scope = TokenScope.newBuilder()
                 .setName("recovery-" + epoch)
@@ -146,6 +147,7 @@ public final class DataDirectory {
                         bundle.initialState(),
                         RecoveryStart.newBuilder()
                                 .setEpoch(epoch)
+                                .setCellCount(cellCount)
                                 .setOperatorToken(Tokens.createToken(scope, secret))
                                 .build());
         return secret;

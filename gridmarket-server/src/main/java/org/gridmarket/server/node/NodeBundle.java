@@ -11,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import org.gridmarket.control.placement.CellLayout;
 import org.gridmarket.core.InvalidInputException;
 import org.gridmarket.files.DurableFiles;
 import org.gridmarket.protocol.control.ControlState;
@@ -159,6 +160,11 @@ public record NodeBundle(Path directory, Settings settings, ControlState initial
         } catch (IOException exception) {
             throw new InvalidInputException("cannot read " + file + ": " + exception.getMessage(), exception);
         }
+    }
+
+    /** Counts the cells in the recorded membership, which is outdated in a bundle that was copied before a cell was added. */
+    public int countCells() {
+        return readSeedState().getShardsCount() / CellLayout.CELL_SIZE;
     }
 
     public String getNodeId() {

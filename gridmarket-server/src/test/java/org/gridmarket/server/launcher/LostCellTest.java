@@ -15,7 +15,6 @@ import org.gridmarket.client.ClientOptions;
 import org.gridmarket.client.Futures;
 import org.gridmarket.client.GridClient;
 import org.gridmarket.control.ControlView;
-import org.gridmarket.core.fixture.ExpectedFailure;
 import org.gridmarket.files.DurableFiles;
 import org.gridmarket.protocol.control.AddFeederRequest;
 import org.gridmarket.protocol.control.ControlGrpc;
@@ -79,7 +78,6 @@ class LostCellTest {
     }
 
     @Test
-    @ExpectedFailure("a survivor whose disk predates a cell keeps its copies of the markets that moved there")
     void survivorFromBeforeACellDropsTheMarketsThatMovedThere(@TempDir Path directory) throws Exception {
         LocalClusterOptions options =
                 TestClusters.createOptions(directory).withBasePort(LoopbackPorts.findFreeRange(18));

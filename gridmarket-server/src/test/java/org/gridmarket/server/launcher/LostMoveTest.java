@@ -13,8 +13,9 @@ import java.time.Duration;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.LongStream;
 import org.gridmarket.client.ChargeStream;
 import org.gridmarket.client.ClientException;
 import org.gridmarket.client.ClientOptions;
@@ -107,10 +108,9 @@ class LostMoveTest {
         assertThat(Audit.checkCluster(directory).violations().listExamples()).isEmpty();
     }
 
-    @ParameterizedTest
-    @ValueSource(ints = {1, 6})
-    void tradeThatWasLostWithADepartureIsReported(int firstShardId) throws Exception {
-        loseTradeAndDeparture(firstShardId);
+    @Test
+    void tradeThatWasLostWithAnArrivalAndADepartureIsReported() throws Exception {
+        loseTradeAndDeparture(6);
 
         assertThat(listOrderIds()).containsExactly("missed");
         cluster.awaitHealthy();
@@ -123,23 +123,58 @@ class LostMoveTest {
                 .anyMatch(example -> example.contains("a forced recovery lost"));
     }
 
-    @Test
-    @ExpectedFailure("The stream of all events lacks the trades that a forced recovery lost before their market moved")
-    void tradeThatWasLostWithADepartureIsStreamed() throws Exception {
-        loseTradeAndDeparture(1);
-        Set<String> orderIds = ConcurrentHashMap.newKeySet();
+    @ParameterizedTest
+    @ValueSource(strings = {"4", "4 2", "3 4"})
+    void tradeThatWasLostWithADepartureIsStreamedAndAudited(String laterShardIds) throws Exception {
+        moveMarkets(List.of(FEEDER_ID), 1);
+        placeOrder("before");
+        stopSurvivor();
+        placeOrder("missed");
+        for (String shardId : Splitter.on(' ').split(laterShardIds)) {
+            moveMarkets(List.of(FEEDER_ID), Integer.parseInt(shardId));
+        }
+        recoverCell();
+        awaitRepair();
+        placeOrder("after");
 
-        CompletableFuture<?> completion = client.subscribeEvents(
-                        EventSelection.FROM_START, (shardId, event) -> orderIds.add(event.getOrderId()))
-                .getCompletion();
-        awaitCondition().until(() -> completion.isDone() || orderIds.contains("missed"));
+        List<Long> sequences =
+                streamUntilOrder("after").stream().map(DeviceEvent::getSequence).toList();
 
-        assertThat(orderIds).contains("missed");
+        assertThat(sequences)
+                .hasSizeGreaterThanOrEqualTo(3)
+                .isEqualTo(LongStream.rangeClosed(1, sequences.size()).boxed().toList());
+        cluster.awaitHealthy();
+        cluster.close();
+        assertThat(Audit.checkCluster(directory).violations().listExamples()).isEmpty();
     }
 
     @Test
-    void tradeThatWasLostWithADepartureIsSettled() throws Exception {
-        List<SettlementRow> expectedRows = loseTradeAndDeparture(1);
+    @ExpectedFailure("The stream of all events lacks the trades of a stay whose arrival a forced recovery lost too")
+    void tradeThatWasLostWithAnArrivalAndADepartureIsStreamed() throws Exception {
+        loseTradeAndDeparture(6);
+
+        assertThat(streamUntilOrder("missed"))
+                .extracting(DeviceEvent::getOrderId)
+                .contains("missed");
+    }
+
+    /** Returns the stream of all events up to the first one of {@code orderId}, or up to its failure. */
+    private List<DeviceEvent> streamUntilOrder(String orderId) {
+        List<DeviceEvent> events = new CopyOnWriteArrayList<>();
+        try (var subscription =
+                client.subscribeEvents(EventSelection.FROM_START, (shardId, event) -> events.add(event))) {
+            awaitCondition()
+                    .until(() -> subscription.getCompletion().isDone()
+                            || events.stream()
+                                    .anyMatch(event -> event.getOrderId().equals(orderId)));
+        }
+        return events;
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 6})
+    void tradeThatWasLostWithADepartureIsSettled(int firstShardId) throws Exception {
+        List<SettlementRow> expectedRows = loseTradeAndDeparture(firstShardId);
 
         assertThat(listSettlement()).isNotEmpty().isEqualTo(expectedRows);
         int changeCount = client.getQueries().listDeviceEvents("ev-1", 0, 1000).join().events().stream()
@@ -148,7 +183,7 @@ class LostMoveTest {
         assertThat(changeCount).isPositive();
         cluster.close();
         Replay.Summary replay = Replay.writeResults(directory, directory.resolve("replayed"));
-        assertThat(replay.incompleteMarketIds()).containsExactly(FEEDER_ID);
+        assertThat(replay.incompleteMarketIds()).isEqualTo(firstShardId == 1 ? List.of() : List.of(FEEDER_ID));
         assertThat(Files.readAllLines(directory.resolve("replayed/fills.csv")))
                 .filteredOn(line -> line.contains(",missed,"))
                 .doesNotHaveDuplicates()

@@ -184,9 +184,20 @@ final class ShardAudit implements StoredShard.Visitor {
 
     @Override
     public void onEvent(DeviceEvent event) {
-        events.accept(event);
         stamps.acceptEvent(event);
         money.accept(event);
+        acceptSchedule(event);
+    }
+
+    @Override
+    public void onRecoveredEvent(DeviceEvent event) {
+        acceptSchedule(event);
+        expectedDecisionCount = events.getDecisionCount();
+    }
+
+    /** Makes the checks that need neither the entry nor the postings of {@code event}. */
+    private void acceptSchedule(DeviceEvent event) {
+        events.accept(event);
         supply.accept(event);
         step.addChanges(event);
     }
@@ -327,9 +338,7 @@ final class ShardAudit implements StoredShard.Visitor {
 
         @Override
         public void onEvent(DeviceEvent event) {
-            events.accept(event);
-            supply.accept(event);
-            step.addChanges(event);
+            acceptSchedule(event);
             if (step.getChangeCount() >= MAX_CHANGES_PER_PREFIX_STEP) {
                 finishStep(index, 0);
             }

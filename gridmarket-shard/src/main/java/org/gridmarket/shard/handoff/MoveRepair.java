@@ -7,6 +7,7 @@ import org.gridmarket.core.InvalidInputException;
 import org.gridmarket.core.market.MarketImport;
 import org.gridmarket.core.market.MarketShard;
 import org.gridmarket.core.market.ShardQueries;
+import org.gridmarket.protocol.control.EventRange;
 import org.gridmarket.protocol.control.LostStay;
 import org.gridmarket.protocol.control.MarketCopy;
 import org.gridmarket.protocol.control.StaySelection;
@@ -84,12 +85,17 @@ final class MoveRepair {
         List<LostStay> stays = plan.getLostStaysList().stream()
                 .filter(stay -> stay.getMarketId().equals(marketId))
                 .toList();
+        long recoveredEventCount = plan.getLostEventsList().stream()
+                .filter(range -> range.getMarketId().equals(marketId))
+                .mapToLong(EventRange::getEventsCount)
+                .sum();
         boolean hasLostEvents = false;
         for (LostStay stay : stays) {
             boolean isPresentStay = isHeld
                     && stay.getArrivalMoveId()
                             == transfers.getCopies().describeArrival(marketId).getMoveId();
-            long knownEventCount = isPresentStay ? transfers.countEvents(marketId) : stay.getArrivalEventCount();
+            long knownEventCount =
+                    isPresentStay ? transfers.countEvents(marketId) + recoveredEventCount : stay.getArrivalEventCount();
             hasLostEvents |= knownEventCount != stay.getDepartureEventCount();
             settlement.addGap(stay, isPresentStay, selectLostDepartures(move.getSourceShardId(), progress));
         }

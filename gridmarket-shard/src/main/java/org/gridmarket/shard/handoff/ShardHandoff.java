@@ -14,6 +14,7 @@ import org.gridmarket.protocol.control.MarketAssignment;
 import org.gridmarket.protocol.control.MarketCopy;
 import org.gridmarket.protocol.control.StaySelection;
 import org.gridmarket.protocol.v1.MarketMove;
+import org.gridmarket.protocol.v1.log.Departure;
 import org.gridmarket.protocol.v1.log.HandoffDelivery;
 import org.gridmarket.protocol.v1.log.HandoffPackage;
 import org.gridmarket.protocol.v1.log.HandoffProgress;
@@ -102,6 +103,15 @@ public final class ShardHandoff {
 
     public List<LostStay> selectStays(StaySelection selection) {
         return getHistories().selectStays(selection, transfers.getCopies().listRetainedHistories());
+    }
+
+    /** Returns the departures of a running or retained market, oldest first. */
+    public List<Departure> listDepartures(String marketId) {
+        return transfers.getCopies().listRetainedHistories().stream()
+                .filter(history -> history.getMarketId().equals(marketId))
+                .findAny()
+                .orElseGet(() -> getHistories().getHistory(marketId))
+                .getDeparturesList();
     }
 
     public SettlementGaps getSettlementGaps() {
