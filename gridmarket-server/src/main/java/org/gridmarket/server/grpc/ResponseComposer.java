@@ -48,6 +48,8 @@ final class ResponseComposer {
     private @Nullable Reply unfinishedReply;
     private long budgetBytes;
     private boolean subscriptionsPaused;
+    private boolean hasResponded;
+    private boolean isProgressOnly;
     private long lastReplyNanos = System.nanoTime();
 
     /** While set, the subscription is read only once per tick. */
@@ -137,12 +139,24 @@ final class ResponseComposer {
             }
             feeds.addItems(response, reader, subscriptionsPaused ? 0 : publishedPosition, isTick);
         }
+        isProgressOnly = hasResponded && quotes == null && response.getItemsCount() == 1 && isWatermarkOnly(response.getItems(0));
+        hasResponded |= response.getItemsCount() > 0;
         ByteString result = response.getItemsCount() == 0
                 ? ByteString.EMPTY
                 : response.build().toByteString();
         response.clear();
         // Two encoded messages in sequence are one message with the items of both.
         return quotes != null && isTick && !subscriptionsPaused ? result.concat(quotes.readUpdates()) : result;
+    }
+
+    /** Returns whether the last response had nothing but a watermark, other than the first, which a new subscriber waits for. */
+    boolean isProgressOnly() {
+        return isProgressOnly;
+    }
+
+    private static boolean isWatermarkOnly(TradeItem item) {
+        EventBatch batch = item.getEvents();
+        return item.hasEvents() && item.getFeedId() == 0 && batch.getEvents().isEmpty() && !batch.hasMove();
     }
 
     private void addReply(HistoryReader reader, Reply reply, long deadlineNanos) throws IOException {

@@ -8,6 +8,14 @@ public interface TradeChannel {
     /** The unread bytes from which a channel is not ready. */
     int READY_THRESHOLD_BYTES = 256 << 10;
 
+    /** Decides how long a relay may hold a response, so that it shares a packet with others. */
+    enum ResponseKind {
+        ANSWER,
+        UPDATE,
+        /** Nothing but a watermark. */
+        PROGRESS
+    }
+
     boolean isReady();
 
     /** Returns whether the stream's token is valid now. */
@@ -16,12 +24,8 @@ public interface TradeChannel {
     /** Asks for the next request. */
     void requestMessage();
 
-    /**
-     * Sends an encoded {@code TradeResponse}.
-     *
-     * @param isAnswer whether it answers a request, and so should not wait for other responses
-     */
-    void sendResponse(ByteString response, boolean isAnswer);
+    /** Sends an encoded {@code TradeResponse}. */
+    void sendResponse(ByteString response, ResponseKind kind);
 
     void close(Status status);
 }

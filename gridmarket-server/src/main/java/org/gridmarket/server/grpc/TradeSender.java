@@ -14,6 +14,7 @@ import org.gridmarket.protocol.v1.NotLeader;
 import org.gridmarket.protocol.v1.OpenStream;
 import org.gridmarket.protocol.v1.TradeItem;
 import org.gridmarket.protocol.v1.TradeResponse;
+import org.gridmarket.server.grpc.TradeChannel.ResponseKind;
 import org.gridmarket.shard.ShardLeader;
 import org.gridmarket.shard.ShardReplica;
 import org.gridmarket.shard.rpc.Statuses;
@@ -190,7 +191,8 @@ final class TradeSender implements ShardLeader.Listener {
         hasTakenReply = currentComposer.hasUnfinishedReply();
         ByteString response = composeResponse(currentComposer);
         if (!response.isEmpty() || currentComposer.hasUnfinishedReply()) {
-            channel.sendResponse(response, hasTakenReply);
+            ResponseKind unrequestedKind = currentComposer.isProgressOnly() ? ResponseKind.PROGRESS : ResponseKind.UPDATE;
+            channel.sendResponse(response, hasTakenReply ? ResponseKind.ANSWER : unrequestedKind);
             if (!channel.isReady()) {
                 account.setTransportBytes(TradeChannel.READY_THRESHOLD_BYTES + (long) response.size());
             }
@@ -238,7 +240,7 @@ final class TradeSender implements ShardLeader.Listener {
                             .addItems(TradeItem.newBuilder().setNotLeader(notLeader))
                             .build()
                             .toByteString(),
-                    /* isAnswer= */ false);
+                    ResponseKind.UPDATE);
             endNormally();
         } else if (cause != null) {
             endWithError(cause);

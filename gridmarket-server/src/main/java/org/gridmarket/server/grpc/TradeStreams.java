@@ -87,7 +87,7 @@ public final class TradeStreams {
         }
 
         @Override
-        public void sendResponse(ByteString response, boolean isAnswer) {
+        public void sendResponse(ByteString response, ResponseKind kind) {
             call.onNext(response);
         }
 

@@ -33,6 +33,9 @@ final class ClientStream {
     /** Events wait this long after a response for the next answer, because a message costs as much as hundreds of events. */
     private static final long MAX_EVENT_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(60);
 
+    /** A watermark alone waits this long for another message. With the tick interval, that is below a client's 500 ms of silence. */
+    private static final long MAX_PROGRESS_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(180);
+
     private final RelayService relay;
     private final RelayHost host;
     private final ServerCallStreamObserver<RelayResponse> observer;
@@ -41,7 +44,11 @@ final class ClientStream {
     private final RelayResponse.Builder response = RelayResponse.newBuilder();
     private long responseByteCount;
     private long nanosSinceResponse;
+    /** The time that the oldest unsent message has waited, in whole rounds. */
+    private long waitNanos;
+
     private boolean hasAnswer;
+    private boolean hasUpdate;
     private boolean readingPaused;
     private boolean ended;
 
@@ -79,9 +86,13 @@ final class ClientStream {
         for (int index = calls.size() - 1; index >= 0 && index < calls.size(); index--) {
             calls.get(index).runRound(intervalNanos);
         }
-        // An answer that is due in this round will carry the events.
-        long maxDelayNanos = MAX_EVENT_DELAY_NANOS + (awaitsAnswer() ? intervalNanos : 0);
-        if (hasAnswer || readingPaused || nanosSinceResponse >= maxDelayNanos) {
+        waitNanos += response.getMessagesCount() > 0 ? intervalNanos : 0;
+        // An answer that is due in this round will carry the other messages.
+        long extensionNanos = awaitsAnswer() ? intervalNanos : 0;
+        boolean isDue = hasUpdate
+                ? nanosSinceResponse >= MAX_EVENT_DELAY_NANOS + extensionNanos
+                : waitNanos + intervalNanos > MAX_PROGRESS_DELAY_NANOS + extensionNanos || nanosSinceResponse >= Link.HEARTBEAT_NANOS;
+        if (hasAnswer || readingPaused || isDue) {
             flush();
         }
     }
@@ -96,6 +107,8 @@ final class ClientStream {
             response.clear();
             responseByteCount = 0;
             hasAnswer = false;
+            hasUpdate = false;
+            waitNanos = 0;
             nanosSinceResponse = 0;
             calls.forEach(Call::recordResponse);
         }
@@ -216,11 +229,12 @@ final class ClientStream {
 
         @Override
         public void handleMessage(CallMessage message) {
-            response.addMessages(message.toBuilder().setCallId(id).clearIsAnswer());
+            response.addMessages(message.toBuilder().setCallId(id).clearIsAnswer().clearIsProgress());
             responseByteCount += message.getPayload().size();
             unreportedByteCount += message.getPayload().size();
             awaitsAnswer &= !message.getIsAnswer();
             hasAnswer |= message.getIsAnswer();
+            hasUpdate |= !message.getIsProgress();
             if (message.hasEnd()) {
                 calls.remove(this);
             }

@@ -105,7 +105,7 @@ final class LeaderLink extends Link {
             try {
                 TradeRequest request = TradeRequest.parseFrom(payload);
                 if (stream.handleRequest(request) && request.hasOpen()) {
-                    sendResponse(ByteString.EMPTY, /* isAnswer= */ true);
+                    sendResponse(ByteString.EMPTY, ResponseKind.ANSWER);
                 }
             } catch (InvalidProtocolBufferException exception) {
                 close(Status.INVALID_ARGUMENT.withDescription(
@@ -144,12 +144,13 @@ final class LeaderLink extends Link {
         public void requestMessage() {}
 
         @Override
-        public void sendResponse(ByteString response, boolean isAnswer) {
+        public void sendResponse(ByteString response, ResponseKind kind) {
             unreadByteCount.addAndGet(response.size());
             send(CallMessage.newBuilder()
                     .setCallId(callId)
                     .setPayload(response)
-                    .setIsAnswer(isAnswer)
+                    .setIsAnswer(kind == ResponseKind.ANSWER)
+.setIsProgress(kind == ResponseKind.PROGRESS)
                     .build());
         }
 

@@ -130,8 +130,8 @@ class TradeStreamCostTest {
         public void requestMessage() {}
 
         @Override
-        public void sendResponse(ByteString response, boolean isAnswer) {
-            if (isAnswer) {
+        public void sendResponse(ByteString response, ResponseKind kind) {
+            if (kind == ResponseKind.ANSWER) {
                 answerCount.incrementAndGet();
                 answers.release();
             }

@@ -37,6 +37,7 @@ import org.gridmarket.protocol.v1.TradeItem;
 import org.gridmarket.protocol.v1.TradeRequest;
 import org.gridmarket.protocol.v1.TradeResponse;
 import org.gridmarket.server.grpc.TradeChannel;
+import org.gridmarket.server.grpc.TradeChannel.ResponseKind;
 import org.gridmarket.server.grpc.TradeStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
@@ -65,6 +66,9 @@ class RelayServiceTest {
     private volatile boolean acceptsToken = true;
     private volatile int intervalMillis = 10;
 
+    /** Runs once in each round of a relay that has a call to shard 1. */
+    private volatile Runnable roundListener = () -> {};
+
     @AfterEach
     void stopLoop() {
         loop.shutdownGracefully(0, 0, TimeUnit.SECONDS).syncUninterruptibly();
@@ -80,7 +84,7 @@ class RelayServiceTest {
 
         runOnLoop(() -> clients.forEach(client -> client.sendBatches(1, 2)));
         await().until(() -> leaderStreams.stream().allMatch(stream -> stream.batchCount.get() == 1));
-        runOnLoop(() -> leaderStreams.forEach(stream -> stream.channel.sendResponse(RESULT.toByteString(), true)));
+        runOnLoop(() -> leaderStreams.forEach(stream -> stream.channel.sendResponse(RESULT.toByteString(), ResponseKind.ANSWER)));
         await().until(() -> clients.stream().allMatch(client -> client.countPayloads() == 2));
 
         assertThat(peerFrames).map(RelayFrame::getMessagesCount).containsExactly(30, 30);
@@ -93,13 +97,13 @@ class RelayServiceTest {
         Client client = openClient(1, 2);
         client.sendBatches(1, 2);
         await().pollInterval(5, TimeUnit.MILLISECONDS).until(() -> countBatches() == 2);
-        leaderStreams.get(0).channel.sendResponse(RESULT.toByteString(), true);
+        leaderStreams.get(0).channel.sendResponse(RESULT.toByteString(), ResponseKind.ANSWER);
         runOnLoop(() -> {});
         client.responses.clear();
 
         client.sendBatches(1, 2);
         await().pollInterval(5, TimeUnit.MILLISECONDS).until(() -> countBatches() == 4 && client.countPayloads() == 1);
-        leaderStreams.forEach(stream -> stream.channel.sendResponse(RESULT.toByteString(), true));
+        leaderStreams.forEach(stream -> stream.channel.sendResponse(RESULT.toByteString(), ResponseKind.ANSWER));
 
         await().until(() -> client.countPayloads() == 3);
         assertThat(client.responses).map(RelayResponse::getMessagesCount).containsExactly(1, 2);
@@ -112,13 +116,32 @@ class RelayServiceTest {
         TradeChannel channel = leaderStreams.get(0).channel;
         client.responses.clear();
 
-        channel.sendResponse(RESULT.toByteString(), /* isAnswer= */ false);
+        channel.sendResponse(RESULT.toByteString(), ResponseKind.UPDATE);
         client.sendBatches(1);
         await().pollInterval(5, TimeUnit.MILLISECONDS).until(() -> countBatches() == 1);
-        channel.sendResponse(RESULT.toByteString(), /* isAnswer= */ true);
+        channel.sendResponse(RESULT.toByteString(), ResponseKind.ANSWER);
 
         await().until(() -> client.countPayloads() == 2);
         assertThat(client.responses).map(RelayResponse::getMessagesCount).containsExactly(2);
+    }
+
+    @Test
+    void watermarksOfAnIdleCellShareOneResponse() {
+        Client client = openClient(1, 2);
+        AtomicInteger roundCount = new AtomicInteger();
+        runOnLoop(() -> {
+            // An answer restarts the heartbeat's interval.
+            leaderStreams.get(0).channel.sendResponse(RESULT.toByteString(), ResponseKind.ANSWER);
+            leaderStreams.get(0).channel.sendResponse(RESULT.toByteString(), ResponseKind.PROGRESS);
+            roundListener = () -> {
+                if (roundCount.incrementAndGet() == 10) {
+                    leaderStreams.get(1).channel.sendResponse(RESULT.toByteString(), ResponseKind.PROGRESS);
+                }
+            };
+        });
+
+        await().until(() -> client.countPayloads() == 5);
+        assertThat(client.responses).map(RelayResponse::getMessagesCount).endsWith(1, 2);
     }
 
     @Test
@@ -126,7 +149,7 @@ class RelayServiceTest {
         Client client = openClient(1);
 
         client.sendBatches(1);
-        leaderStreams.get(0).channel.sendResponse(RESULT.toByteString(), /* isAnswer= */ false);
+        leaderStreams.get(0).channel.sendResponse(RESULT.toByteString(), ResponseKind.UPDATE);
 
         await().pollInterval(1, TimeUnit.MILLISECONDS).until(() -> {
             client.sendBatches(1);
@@ -157,7 +180,7 @@ class RelayServiceTest {
 
         client.sendBatches(1, 2);
         await().until(() -> leaderStreams.get(0).batchCount.get() == 1);
-        leaderStreams.get(0).channel.sendResponse(RESULT.toByteString(), true);
+        leaderStreams.get(0).channel.sendResponse(RESULT.toByteString(), ResponseKind.ANSWER);
 
         await().until(() -> client.countPayloads() == 3);
     }
@@ -172,7 +195,7 @@ class RelayServiceTest {
                 && frame.getMessagesCount() > 0
                 && frameCount.incrementAndGet() == 1;
         Runnable sender = isFromLeader
-                ? () -> stream.channel.sendResponse(RESULT.toByteString(), true)
+                ? () -> stream.channel.sendResponse(RESULT.toByteString(), ResponseKind.ANSWER)
                 : () -> client.sendBatches(2);
 
         sender.run();
@@ -217,7 +240,7 @@ class RelayServiceTest {
 
         acceptsToken = false;
         if (isResponse) {
-            leaderStreams.get(0).channel.sendResponse(RESULT.toByteString(), true);
+            leaderStreams.get(0).channel.sendResponse(RESULT.toByteString(), ResponseKind.ANSWER);
         } else {
             client.sendBatches(2);
         }
@@ -240,8 +263,7 @@ class RelayServiceTest {
                         .addItems(TradeItem.newBuilder()
                                 .setEvents(EventBatch.newBuilder().setEvents(events)))
                         .build()
-                        .toByteString(),
-                false);
+                        .toByteString(), ResponseKind.UPDATE);
         client.sendBatches(2);
         await().until(() -> leaderStreams.get(0).batchCount.get() == 1);
 
@@ -289,6 +311,9 @@ class RelayServiceTest {
 
         @Override
         public @Nullable String findLeaderId(int shardId) {
+            if (shardId == 1) {
+                roundListener.run();
+            }
             return leaderIdsByShardId.get(shardId);
         }
 
