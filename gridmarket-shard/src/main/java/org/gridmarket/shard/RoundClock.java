@@ -44,7 +44,7 @@ final class RoundClock {
 
     /** @param commonMillis real time since an instant on which all nodes agree */
     void update(double cpuUtilization, boolean isSaturated, long commonMillis, long nowNanos) {
-        isBusy = isBusy ? cpuUtilization >= HALVING_UTILIZATION : cpuUtilization > DOUBLING_UTILIZATION;
+        isBusy = isSaturated || (isBusy ? cpuUtilization >= HALVING_UTILIZATION : cpuUtilization > DOUBLING_UTILIZATION);
         long phaseMillis = commonMillis % TimeUnit.NANOSECONDS.toMillis(MAX_INTERVAL_NANOS);
         long originNanos = nowNanos - TimeUnit.MILLISECONDS.toNanos(phaseMillis);
         long errorNanos = new BatchSchedule(rounds.originNanos(), MAX_INTERVAL_NANOS).computePhase(originNanos);
@@ -53,6 +53,6 @@ final class RoundClock {
         }
         hasPhase = true;
         long busyIntervalNanos = isSaturated ? MAX_INTERVAL_NANOS : BUSY_INTERVAL_NANOS;
-        rounds = new BatchSchedule(originNanos, isBusy || isSaturated ? busyIntervalNanos : MIN_INTERVAL_NANOS);
+        rounds = new BatchSchedule(originNanos, isBusy ? busyIntervalNanos : MIN_INTERVAL_NANOS);
     }
 }

@@ -6,39 +6,44 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Decides whether a cell's cores are so busy that longer rounds, with fewer packets, would answer sooner. One thread samples, and any
- * may record a peer's report.
+ * Decides whether a cell needs long rounds, which have fewer packets. One thread samples, and any may record a peer's report.
  *
  * <p>The cores' own counters include the kernel's network processing and the hypervisor's steal time, which the process is not
- * charged for. They also include work of low priority, which delays nothing. So either the entries' latency or the load outside the
- * process must be high too. journal/packet-cost.md has the measurements.
+ * charged for. Where that load is high, packets are costly, and long rounds keep half of the cores in reserve. Elsewhere they save
+ * little, and begin only when entries wait for full cores. journal/packet-cost.md has the measurements.
  */
 final class SaturationDetector {
     private static final Logger LOGGER = LoggerFactory.getLogger(SaturationDetector.class);
 
-    /** A process below this is not the cause of busy cores. */
-    private static final double MIN_PROCESS_UTILIZATION = 0.25;
+    private static final Thresholds ENTRY_THRESHOLDS = new Thresholds(0.5, 0.15, 0.9, TimeUnit.MILLISECONDS.toNanos(15));
 
-    private static final double MAX_UTILIZATION = 0.9;
-
-    /** What longer rounds save inside the process. They also save up to half of the load outside it. */
-    private static final double PROCESS_SAVING = 0.1;
-
-    // Longer rounds lower the latency and the load outside the process, which must not shorten them again.
-    private static final long ENTRY_LATENCY_NANOS = TimeUnit.MILLISECONDS.toNanos(15);
-    private static final long EXIT_LATENCY_NANOS = TimeUnit.MILLISECONDS.toNanos(8);
-    private static final double ENTRY_EXTERNAL_UTILIZATION = 0.25;
-    private static final double EXIT_EXTERNAL_UTILIZATION = 0.125;
+    /** Long rounds lower every input, which must not end them. */
+    private static final Thresholds EXIT_THRESHOLDS = new Thresholds(0.3, 0.075, 0.8, TimeUnit.MILLISECONDS.toNanos(8));
 
     /** One pause changes nothing. */
     static final int REQUIRED_SAMPLE_COUNT = 3;
 
-    /** Covers two of a peer's reports. */
-    static final int PEER_REPORT_SAMPLE_COUNT = 4;
+    /** Long rounds last a minute, because each change puts the clients out of phase. */
+    static final int HOLD_SAMPLE_COUNT = (int) (60_000 / CpuMeter.SAMPLE_INTERVAL_MILLIS);
+
+    /** Below this utilization even the shortest rounds leave a reserve, so the minute ends early. */
+    private static final double IDLE_UTILIZATION = 0.15;
+
+    /** Covers several reports of a peer that is late with them. */
+    static final int PEER_REPORT_SAMPLE_COUNT = 8;
 
     private final AtomicInteger samplesSincePeerReport = new AtomicInteger(PEER_REPORT_SAMPLE_COUNT);
     private boolean isSaturated;
     private int contrarySampleCount;
+    private int remainingHoldSampleCount;
+
+    private record Thresholds(
+            double reserveUtilization, double externalUtilization, double fullUtilization, long latencyNanos) {}
+
+    /** Adds the load outside the process, up to the process's own. Any more belongs to a neighbour, and not to this node's packets. */
+    static double computeNodeUtilization(double processUtilization, double coreUtilization) {
+        return Math.max(processUtilization, Math.min(coreUtilization, 2 * processUtilization));
+    }
 
     /** Returns whether this node itself is saturated. Only that is reported, or two nodes would keep each other in long rounds. */
     boolean isSaturated() {
@@ -57,19 +62,19 @@ final class SaturationDetector {
      * @param latencyNanos the mean time from the proposal of an entry until its execution starts
      */
     boolean update(double processUtilization, double coreUtilization, long latencyNanos) {
-        double utilization = Math.max(processUtilization, coreUtilization);
+        double utilization = computeNodeUtilization(processUtilization, coreUtilization);
         double externalUtilization = utilization - processUtilization;
-        boolean gainsFromLongRounds = latencyNanos > (isSaturated ? EXIT_LATENCY_NANOS : ENTRY_LATENCY_NANOS)
-                || externalUtilization > (isSaturated ? EXIT_EXTERNAL_UTILIZATION : ENTRY_EXTERNAL_UTILIZATION);
-        double savedUtilization = isSaturated ? PROCESS_SAVING + externalUtilization : 0;
-        boolean isSampleSaturated = processUtilization > MIN_PROCESS_UTILIZATION
-                && gainsFromLongRounds
-                && utilization + savedUtilization > MAX_UTILIZATION;
+        Thresholds thresholds = isSaturated ? EXIT_THRESHOLDS : ENTRY_THRESHOLDS;
+        remainingHoldSampleCount = Math.max(0, remainingHoldSampleCount - 1);
+        boolean isSampleSaturated = (remainingHoldSampleCount > 0 && utilization > IDLE_UTILIZATION)
+                || (utilization > thresholds.reserveUtilization() && externalUtilization > thresholds.externalUtilization())
+                || (utilization > thresholds.fullUtilization() && latencyNanos > thresholds.latencyNanos());
         contrarySampleCount = isSampleSaturated == isSaturated ? 0 : contrarySampleCount + 1;
         if (contrarySampleCount == REQUIRED_SAMPLE_COUNT) {
             isSaturated = isSampleSaturated;
+            remainingHoldSampleCount = isSaturated ? HOLD_SAMPLE_COUNT : 0;
             LOGGER.info(
-                    "The node {} long rounds: its cores are {}% busy, of which {} points are outside the process",
+                    "The node {} long rounds: it uses {}% of its cores, of which {} points are outside the process",
                     isSaturated ? "requests" : "no longer requests",
                     Math.round(100 * utilization),
                     Math.round(100 * externalUtilization));

@@ -20,12 +20,14 @@ class RoundClockTest {
     }
 
     @Test
-    void saturatedNodeHasRoundsOf40Millis() {
+    void saturatedNodeHasRoundsOf40MillisAndThenOf20() {
         RoundClock clock = new RoundClock();
 
         clock.update(0.3, /* isSaturated= */ true, 0, 0);
 
         assertThat(clock.getRounds().getIntervalMillis()).isEqualTo(40);
+        clock.update(0.3, /* isSaturated= */ false, 0, 0);
+        assertThat(clock.getRounds().getIntervalMillis()).isEqualTo(20);
     }
 
     @Test

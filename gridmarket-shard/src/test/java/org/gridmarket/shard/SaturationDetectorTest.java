@@ -1,6 +1,7 @@
 package org.gridmarket.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.gridmarket.shard.SaturationDetector.HOLD_SAMPLE_COUNT;
 
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
@@ -11,8 +12,14 @@ class SaturationDetectorTest {
 
     @Test
     void countsTheKernelsAndTheHypervisorsShareOfTheCore() {
-        assertThat(runSamples(10, 50, 70, 30)).isFalse();
-        assertThat(runSamples(10, 50, 98, 30)).isTrue();
+        assertThat(runSamples(10, 80, 85, 30)).isFalse();
+        assertThat(runSamples(10, 80, 93, 30)).isTrue();
+    }
+
+    @Test
+    void keepsHalfOfTheCoreInReserveWherePacketsAreCostly() {
+        assertThat(runSamples(10, 60, 66, 5)).isFalse();
+        assertThat(runSamples(10, 36, 66, 5)).isTrue();
     }
 
     @Test
@@ -27,23 +34,32 @@ class SaturationDetectorTest {
     void staysSaturatedOnlyWhileShortRoundsWouldFillTheCore() {
         assertThat(runSamples(10, 100, 100, 30)).isTrue();
 
-        assertThat(runSamples(10, 45, 75, 10)).isTrue();
+        assertThat(runSamples(HOLD_SAMPLE_COUNT, 85, 85, 10)).isTrue();
         assertThat(runSamples(10, 75, 75, 10)).isFalse();
     }
 
     @Test
-    void endsWithAHerdWhileFollowersStillFillTheCore() {
+    void endsAMinuteAfterAHerdHasBegunWhileFollowersStillFillTheCore() {
         assertThat(runSamples(10, 100, 100, 30)).isTrue();
 
+        assertThat(runSamples(HOLD_SAMPLE_COUNT - 10, 100, 100, 5)).isTrue();
         assertThat(runSamples(10, 100, 100, 5)).isFalse();
     }
 
     @Test
-    void staysSaturatedWhilePacketsAreCostlyAlthoughEntriesNoLongerWait() {
+    void idleNodeDoesNotWaitForTheMinute() {
+        assertThat(runSamples(10, 100, 100, 30)).isTrue();
+
+        assertThat(runSamples(10, 5, 8, 1)).isFalse();
+    }
+
+    /** The loads are those of a one-core machine with a tunnel, in rounds of 20 and 40 ms. */
+    @Test
+    void longRoundsAreNotEndedByTheirOwnEffect() {
         assertThat(runSamples(10, 50, 96, 12)).isTrue();
 
-        assertThat(runSamples(10, 42, 75, 5)).isTrue();
-        assertThat(runSamples(10, 30, 50, 5)).isFalse();
+        assertThat(runSamples(10 * HOLD_SAMPLE_COUNT, 26, 48, 5)).isTrue();
+        assertThat(runSamples(10, 14, 24, 5)).isFalse();
     }
 
     @Test
