@@ -14,9 +14,13 @@ import org.gridmarket.protocol.v1.log.RoutedMessage;
 final class MessageQueue {
     private static final int MESSAGE_OVERHEAD_BYTES = 64;
 
+    /** More would lengthen the tick that they wait for. */
+    private static final int MAX_DEFERRED_BYTES = 64 << 10;
+
     private final Map<LinkKey, QueuedMessage> messagesByLink = new LinkedHashMap<>();
     private final long capacityBytes;
     private long queuedBytes;
+    private boolean hasPromptMessage;
 
     private record LinkKey(String senderId, String recipientId) {}
 
@@ -32,10 +36,11 @@ final class MessageQueue {
     }
 
     /** Returns whether the batch was admitted. A replacement keeps its predecessor's position, so no link starves. */
-    boolean offerBatch(MessageBatch batch) {
+    boolean offerBatch(MessageBatch batch, boolean isDeferrable) {
         if (queuedBytes >= capacityBytes) {
             return false;
         }
+        hasPromptMessage |= !isDeferrable && batch.getMessagesCount() > 0;
         MessageBatch source = batch.toBuilder().clearMessages().build();
         for (RoutedMessage message : batch.getMessagesList()) {
             QueuedMessage queued = new QueuedMessage(source, message);
@@ -59,9 +64,15 @@ final class MessageQueue {
                     .computeIfAbsent(queued.source(), MessageBatch::toBuilder)
                     .addMessages(queued.message());
         }
+        hasPromptMessage &= !isEmpty();
         return batchesBySource.values().stream()
                 .map(MessageBatch.Builder::build)
                 .toList();
+    }
+
+    /** Returns whether the messages need an entry of their own, unless a tick or a command comes first. */
+    boolean needsEntry() {
+        return hasPromptMessage || queuedBytes > MAX_DEFERRED_BYTES;
     }
 
     boolean isEmpty() {

@@ -53,6 +53,7 @@ final class MessageRouter {
             ByteBoundedQueue<RoutedMessage> unsent =
                     new ByteBoundedQueue<>(Long.MAX_VALUE, RoutedMessage::getSerializedSize);
             shardMessages.forEach(message -> unsent.offer(encodeMessage(message)));
+            boolean isDeferrable = shardMessages.stream().allMatch(MarketMessage::isDeferrable);
             while (!unsent.isEmpty()) {
                 MessageBatch.Builder batch = MessageBatch.newBuilder()
                         .setSourceShardId(sourceShardId)
@@ -62,6 +63,7 @@ final class MessageRouter {
                 sendToShard(PeerMessage.newBuilder()
                         .setShardId(shardId)
                         .setMessages(batch)
+.setIsDeferrable(isDeferrable)
                         .build());
             }
         });

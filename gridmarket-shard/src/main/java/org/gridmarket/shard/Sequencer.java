@@ -153,8 +153,8 @@ final class Sequencer {
         scheduleNextEntry();
     }
 
-    synchronized boolean offerMessages(MessageBatch batch) {
-        return recordOffer(!stopped && messages.offerBatch(batch));
+    synchronized boolean offerMessages(MessageBatch batch, boolean isDeferrable) {
+        return recordOffer(!stopped && messages.offerBatch(batch, isDeferrable));
     }
 
     synchronized boolean offerOperations(OperationBatch batch, CompletableFuture<ApplyOperationsResponse> result) {
@@ -353,7 +353,7 @@ final class Sequencer {
         if (stopped || inFlightEntryCount >= MAX_ENTRIES_IN_FLIGHT_WITH_TICKS) {
             return NEVER;
         }
-        boolean hasMessages = !messages.isEmpty() && getMessageByteLimit() > 0;
+        boolean hasMessages = messages.needsEntry() && getMessageByteLimit() > 0;
         boolean hasInput = hasMessages || (!operations.isEmpty() && getOperationByteLimit() > 0);
         long dueNanos = Math.max(getTickDueNanos(), nextEntryNanos);
         if (inFlightEntryCount < MAX_ENTRIES_IN_FLIGHT) {

@@ -377,7 +377,7 @@ public final class ShardHost implements AutoCloseable {
         node.clock().observeMessageStamp(message.getMessages().getSourceMarketMillis());
         ShardLeader leader = replica.findLeader();
         if (leader != null) {
-            leader.getSequencer().offerMessages(message.getMessages());
+            leader.getSequencer().offerMessages(message.getMessages(), message.getIsDeferrable());
             return;
         }
         String leaderId = replica.getLog().getLeaderHint();

@@ -13,9 +13,9 @@ class MessageQueueTest {
 
     @Test
     void keepsTheLatestMessageOfEachLinkWithTheStampsOfItsBatch() {
-        queue.offerBatch(createBatch(1, "a", "b"));
+        queue.offerBatch(createBatch(1, "a", "b"), false);
         for (int index = 2; index <= 100; index++) {
-            assertThat(queue.offerBatch(createBatch(index, "b", "c"))).isTrue();
+            assertThat(queue.offerBatch(createBatch(index, "b", "c"), false)).isTrue();
         }
 
         assertThat(queue.takeBatches(CAPACITY_BYTES)).containsExactly(createBatch(1, "a"), createBatch(100, "b", "c"));
@@ -25,20 +25,33 @@ class MessageQueueTest {
     @Test
     void linksTakeTurnsWhileAnEntryHoldsOnlyOneMessage() {
         for (int index = 0; index < 4; index++) {
-            queue.offerBatch(createBatch(index, "a", "b"));
+            queue.offerBatch(createBatch(index, "a", "b"), false);
 
             assertThat(queue.takeBatches(1)).containsExactly(createBatch(index, index % 2 == 0 ? "a" : "b"));
         }
     }
 
     @Test
+    void promptMessageNeedsAnEntryEvenAfterADeferrableOneHasReplacedIt() {
+        queue.offerBatch(createBatch(1, "a"), /* isDeferrable= */ true);
+        assertThat(queue.needsEntry()).isFalse();
+
+        queue.offerBatch(createBatch(2, "a"), /* isDeferrable= */ false);
+        queue.offerBatch(createBatch(3, "a"), /* isDeferrable= */ true);
+        assertThat(queue.needsEntry()).isTrue();
+
+        queue.takeBatches(CAPACITY_BYTES);
+        assertThat(queue.needsEntry()).isFalse();
+    }
+
+    @Test
     void refusesABatchWhileItIsFull() {
-        assertThat(queue.offerBatch(createBatch(1, "a", "b", "c", "d"))).isTrue();
-        assertThat(queue.offerBatch(createBatch(2, "e"))).isFalse();
+        assertThat(queue.offerBatch(createBatch(1, "a", "b", "c", "d"), false)).isTrue();
+        assertThat(queue.offerBatch(createBatch(2, "e"), false)).isFalse();
 
         queue.takeBatches(1);
 
-        assertThat(queue.offerBatch(createBatch(3, "e"))).isTrue();
+        assertThat(queue.offerBatch(createBatch(3, "e"), false)).isTrue();
     }
 
     private static MessageBatch createBatch(int sourceIndex, String... senderIds) {

@@ -55,6 +55,22 @@ class SequencerTest {
         assertThat(maxLatencyMillis).containsEntry("single", COMMIT_MILLIS);
     }
 
+    @ParameterizedTest
+    @CsvSource({"true, 4", "false, 24"})
+    void onlyPromptMessagesGetAnEntryOfTheirOwn(boolean isDeferrable, int expectedEntryCount) {
+        MessageBatch.Builder batch = MessageBatch.newBuilder();
+        batch.addMessagesBuilder().setSenderId("feeder").setRecipientId("substation");
+        runLoad(25, 0);
+        log.entryCount = 0;
+
+        for (int index = 0; index < 20; index++) {
+            sequencer.offerMessages(batch.build(), isDeferrable);
+            runLoad(50, 0);
+        }
+
+        assertThat(log.entryCount).isEqualTo(expectedEntryCount);
+    }
+
     @Test
     void decidesATenfoldHerdWithinCapacityInFewEntries() {
         log.cpuUtilization = 0.5;
@@ -385,7 +401,7 @@ class SequencerTest {
             batch.addMessagesBuilder().setSenderId("feeder-" + link).setRecipientId("substation");
         }
         for (int tick = 0; tick < tickCount; tick++) {
-            sequencer.offerMessages(batch.build());
+            sequencer.offerMessages(batch.build(), /* isDeferrable= */ false);
             runLoad(250, 1);
         }
     }

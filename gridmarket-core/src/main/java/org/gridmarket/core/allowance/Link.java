@@ -469,6 +469,7 @@ public final class Link {
         update.notBeforeSecond = horizon.getTradingSecond();
         update.heartbeatMillis = heartbeatMillis;
         update.needsAcknowledgement = lastChangeVersion > acknowledgedVersion;
+        update.isReadAtTick = toParent || !update.needsAcknowledgement;
         acknowledgementDue = false;
         // A local peer copies the header before this end can change it.
         update.header = isRemote() ? outgoingHeader.clone() : outgoingHeader;

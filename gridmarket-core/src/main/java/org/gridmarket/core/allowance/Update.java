@@ -64,6 +64,9 @@ public final class Update {
     /** For a synchronizing receiver: by row, the sender's own total and its copy of the receiver's. */
     long[] totals = NO_TOTALS;
 
+    /** Whether this is a summary, or a signal without a change. It is not encoded. */
+    boolean isReadAtTick;
+
     Update() {}
 
     public static Update decode(byte[] bytes) {
@@ -101,6 +104,11 @@ public final class Update {
 
     public boolean hasForecast() {
         return forecast != null;
+    }
+
+    /** Returns whether the receiver acts on this only at its next tick. It passes a changed signal on at once, and answers relief at once. */
+    public boolean isDeferrable() {
+        return isReadAtTick && !hasRelief() && recoveryPhase == RecoveryPhase.NONE;
     }
 
     public boolean hasRelief() {

@@ -42,7 +42,7 @@ final class ShardContext {
     }
 
     void send(String senderId, String recipientId, Update update) {
-        output.onMessage(new MarketMessage(senderId, recipientId, update.encode(writer)));
+        output.onMessage(new MarketMessage(senderId, recipientId, update.encode(writer), update.isDeferrable()));
     }
 
     void scheduleRelief(Market market) {
