@@ -29,8 +29,8 @@
  *
  * <p>An idle shard proposes a command at once. A busy one proposes one entry in each round, or earlier if the entry is
  * full. A round lasts 10 ms, or 20 ms once the node uses 40% of its cores. While commits take longer than that,
- * entries are up to 40 ms apart. A node whose cores are over 90% busy, counting the kernel and steal time, and whose
- * entries wait over 15 ms, has rounds of 40 ms. Its phase comes from market time, so all nodes share it, and responses
+ * entries are up to 40 ms apart. {@link org.gridmarket.shard.SaturationDetector} gives a whole cell rounds of 40 ms.
+ * Summaries and unchanged signals start no entry, but join the next. A round's phase comes from market time, so all nodes share it, and responses
  * tell each sender when its batch should have left. A relay passes a round on once about 98% of its requests have
  * usually come. The leader proposes when every active relay has done so, and waits up to a quarter of a round for a
  * late one. While a client without a relay is sending, no round starts before its scheduled time. A tick joins the
