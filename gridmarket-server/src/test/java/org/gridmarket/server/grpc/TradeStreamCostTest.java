@@ -1,6 +1,7 @@
 package org.gridmarket.server.grpc;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 import static org.gridmarket.shard.TestGrid.FAR_SHARD;
 
 import com.google.protobuf.ByteString;
@@ -12,6 +13,7 @@ import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
@@ -27,6 +29,7 @@ import org.gridmarket.protocol.v1.TradeRequest;
 import org.gridmarket.shard.ShardCluster;
 import org.gridmarket.shard.TestClient;
 import org.gridmarket.shard.TestGrid;
+import org.gridmarket.server.grpc.TradeChannel.ResponseKind;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -43,6 +46,7 @@ class TradeStreamCostTest {
     private final ExecutorService loop = Executors.newSingleThreadExecutor();
     private final Semaphore answers = new Semaphore(0);
     private final AtomicInteger answerCount = new AtomicInteger();
+    private final List<ResponseKind> kinds = new CopyOnWriteArrayList<>();
     private int nextSequence = 1;
 
     @AfterEach
@@ -54,11 +58,7 @@ class TradeStreamCostTest {
     void batchHasOneAnswerAndAllocatesLittle(@TempDir Path directory) throws IOException {
         try (ShardCluster cluster = new ShardCluster(directory)) {
             TestClient.loadGrid(cluster);
-            TradeStreams leaderStreams = new TradeStreams(
-                    cluster.getHost(cluster.awaitLeaderId(FAR_SHARD)),
-                    new CallerRates(new SimpleMeterRegistry()),
-                    loop,
-                    loop);
+            TradeStreams leaderStreams = createStreams(cluster);
             List<TradeStream> streams = IntStream.range(0, CLIENT_COUNT)
                     .mapToObj(index -> openStream(leaderStreams, getDeviceId(index)))
                     .toList();
@@ -73,6 +73,27 @@ class TradeStreamCostTest {
                     .isLessThan(550);
             streams.forEach(TradeStream::release);
         }
+    }
+
+    @Test
+    void onlyTheFirstWatermarkOfAnIdleStreamIsAnUpdate(@TempDir Path directory) throws IOException {
+        try (ShardCluster cluster = new ShardCluster(directory)) {
+            TestClient.loadGrid(cluster);
+            TradeStream stream = openStream(createStreams(cluster), getDeviceId(0));
+
+            await().until(() -> kinds.size() >= 3);
+            stream.release();
+
+            assertThat(kinds).startsWith(ResponseKind.UPDATE, ResponseKind.PROGRESS, ResponseKind.PROGRESS);
+        }
+    }
+
+    private TradeStreams createStreams(ShardCluster cluster) {
+        return new TradeStreams(
+                    cluster.getHost(cluster.awaitLeaderId(FAR_SHARD)),
+                    new CallerRates(new SimpleMeterRegistry()),
+                    loop,
+                    loop);
     }
 
     /** Returns the figure of the cheapest round, which has no tick and only one entry. */
@@ -131,7 +152,9 @@ class TradeStreamCostTest {
 
         @Override
         public void sendResponse(ByteString response, ResponseKind kind) {
-            if (kind == ResponseKind.ANSWER) {
+            if (kind != ResponseKind.ANSWER) {
+                kinds.add(kind);
+            } else {
                 answerCount.incrementAndGet();
                 answers.release();
             }
