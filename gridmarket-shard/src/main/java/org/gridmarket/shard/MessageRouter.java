@@ -63,7 +63,7 @@ final class MessageRouter {
                 sendToShard(PeerMessage.newBuilder()
                         .setShardId(shardId)
                         .setMessages(batch)
-.setIsDeferrable(isDeferrable)
+                        .setIsDeferrable(isDeferrable)
                         .build());
             }
         });

@@ -44,7 +44,8 @@ final class RoundClock {
 
     /** @param commonMillis real time since an instant on which all nodes agree */
     void update(double cpuUtilization, boolean isSaturated, long commonMillis, long nowNanos) {
-        isBusy = isSaturated || (isBusy ? cpuUtilization >= HALVING_UTILIZATION : cpuUtilization > DOUBLING_UTILIZATION);
+        isBusy =
+                isSaturated || (isBusy ? cpuUtilization >= HALVING_UTILIZATION : cpuUtilization > DOUBLING_UTILIZATION);
         long phaseMillis = commonMillis % TimeUnit.NANOSECONDS.toMillis(MAX_INTERVAL_NANOS);
         long originNanos = nowNanos - TimeUnit.MILLISECONDS.toNanos(phaseMillis);
         long errorNanos = new BatchSchedule(rounds.originNanos(), MAX_INTERVAL_NANOS).computePhase(originNanos);

@@ -15,7 +15,8 @@ import org.slf4j.LoggerFactory;
 final class SaturationDetector {
     private static final Logger LOGGER = LoggerFactory.getLogger(SaturationDetector.class);
 
-    private static final Thresholds ENTRY_THRESHOLDS = new Thresholds(0.5, 0.15, 0.9, TimeUnit.MILLISECONDS.toNanos(15));
+    private static final Thresholds ENTRY_THRESHOLDS =
+            new Thresholds(0.5, 0.15, 0.9, TimeUnit.MILLISECONDS.toNanos(15));
 
     /** Long rounds lower every input, which must not end them. */
     private static final Thresholds EXIT_THRESHOLDS = new Thresholds(0.3, 0.075, 0.8, TimeUnit.MILLISECONDS.toNanos(8));
@@ -67,7 +68,8 @@ final class SaturationDetector {
         Thresholds thresholds = isSaturated ? EXIT_THRESHOLDS : ENTRY_THRESHOLDS;
         remainingHoldSampleCount = Math.max(0, remainingHoldSampleCount - 1);
         boolean isSampleSaturated = (remainingHoldSampleCount > 0 && utilization > IDLE_UTILIZATION)
-                || (utilization > thresholds.reserveUtilization() && externalUtilization > thresholds.externalUtilization())
+                || (utilization > thresholds.reserveUtilization()
+                        && externalUtilization > thresholds.externalUtilization())
                 || (utilization > thresholds.fullUtilization() && latencyNanos > thresholds.latencyNanos());
         contrarySampleCount = isSampleSaturated == isSaturated ? 0 : contrarySampleCount + 1;
         if (contrarySampleCount == REQUIRED_SAMPLE_COUNT) {

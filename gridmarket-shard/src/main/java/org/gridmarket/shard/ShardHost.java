@@ -252,7 +252,8 @@ public final class ShardHost implements AutoCloseable {
         long commonNanos = node.time().getMonotonicNanos();
         boolean isSaturated = saturation.update(node.cpu().getUtilization(), coreUtilization, findMaxEntryWaitNanos());
         node.standbyPolicy().takeSample(node.cpu().getUtilization(), coreUtilization, isSaturated, nowNanos);
-        double utilization = SaturationDetector.computeNodeUtilization(node.cpu().getUtilization(), coreUtilization);
+        double utilization =
+                SaturationDetector.computeNodeUtilization(node.cpu().getUtilization(), coreUtilization);
         node.roundClock().update(utilization, isSaturated, commonMillis, commonNanos);
     }
 

@@ -15,8 +15,8 @@ import org.junit.jupiter.api.Test;
 
 /** Which messages between shards may wait for their recipient's next tick. */
 class DeferrableMessageTest {
-    private final TestGrid grid = GridBuilder.describeTree(100_000, 100_000, 8000)
-            .set(Parameter.MAX_RELIEF_RENT, 2000)
+    private final TestGrid grid = GridBuilder.describeTree(10_000, 100_000, 100_000)
+            .set(Parameter.MAX_RELIEF_RENT, Parameter.MAX_RELIEF_RENT.getDefaultValue())
             .assignShard("left", 1)
             .build();
     private final List<MarketMessage> messages = new ArrayList<>();
@@ -43,12 +43,16 @@ class DeferrableMessageTest {
         grid.runTicks(1);
         assertThat(messages).anyMatch(message -> message.recipientId().equals("left") && !message.isDeferrable());
 
-        grid.place("a", TestOrder.of(Side.BUY, 3500).withSlots(10, 11));
+        grid.place("c", TestOrder.of(Side.BUY, 10_000).withPower(10_000).withSlots(1, 2));
+        grid.runPriceRounds();
+        grid.place("a", TestOrder.of(Side.SELL, 2500).withLimitPrice(TestGrid.ENERGY_PRICE + 5000));
+        grid.place("d", TestOrder.of(Side.BUY, 2500));
         grid.runPriceRounds();
         assertThat(messages)
                 .filteredOn(message -> message.senderId().equals("left"))
-                .isNotEmpty()
-                .allMatch(message ->
-                        message.isDeferrable() != Update.decode(message.payload()).hasRelief());
+                .anyMatch(MarketMessage::isDeferrable)
+                .anyMatch(message -> !message.isDeferrable())
+                .allMatch(message -> message.isDeferrable()
+                        != Update.decode(message.payload()).hasRelief());
     }
 }

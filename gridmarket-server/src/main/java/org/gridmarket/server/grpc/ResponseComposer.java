@@ -139,7 +139,10 @@ final class ResponseComposer {
             }
             feeds.addItems(response, reader, subscriptionsPaused ? 0 : publishedPosition, isTick);
         }
-        isProgressOnly = hasResponded && quotes == null && response.getItemsCount() == 1 && isWatermarkOnly(response.getItems(0));
+        isProgressOnly = hasResponded
+                && quotes == null
+                && response.getItemsCount() == 1
+                && isWatermarkOnly(response.getItems(0));
         hasResponded |= response.getItemsCount() > 0;
         ByteString result = response.getItemsCount() == 0
                 ? ByteString.EMPTY

@@ -191,7 +191,8 @@ final class TradeSender implements ShardLeader.Listener {
         hasTakenReply = currentComposer.hasUnfinishedReply();
         ByteString response = composeResponse(currentComposer);
         if (!response.isEmpty() || currentComposer.hasUnfinishedReply()) {
-            ResponseKind unrequestedKind = currentComposer.isProgressOnly() ? ResponseKind.PROGRESS : ResponseKind.UPDATE;
+            ResponseKind unrequestedKind =
+                    currentComposer.isProgressOnly() ? ResponseKind.PROGRESS : ResponseKind.UPDATE;
             channel.sendResponse(response, hasTakenReply ? ResponseKind.ANSWER : unrequestedKind);
             if (!channel.isReady()) {
                 account.setTransportBytes(TradeChannel.READY_THRESHOLD_BYTES + (long) response.size());

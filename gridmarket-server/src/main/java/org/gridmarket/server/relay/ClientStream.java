@@ -91,7 +91,8 @@ final class ClientStream {
         long extensionNanos = awaitsAnswer() ? intervalNanos : 0;
         boolean isDue = hasUpdate
                 ? nanosSinceResponse >= MAX_EVENT_DELAY_NANOS + extensionNanos
-                : waitNanos + intervalNanos > MAX_PROGRESS_DELAY_NANOS + extensionNanos || nanosSinceResponse >= Link.HEARTBEAT_NANOS;
+                : waitNanos + intervalNanos > MAX_PROGRESS_DELAY_NANOS + extensionNanos
+                        || nanosSinceResponse >= Link.HEARTBEAT_NANOS;
         if (hasAnswer || readingPaused || isDue) {
             flush();
         }
@@ -229,7 +230,8 @@ final class ClientStream {
 
         @Override
         public void handleMessage(CallMessage message) {
-            response.addMessages(message.toBuilder().setCallId(id).clearIsAnswer().clearIsProgress());
+            response.addMessages(
+                    message.toBuilder().setCallId(id).clearIsAnswer().clearIsProgress());
             responseByteCount += message.getPayload().size();
             unreportedByteCount += message.getPayload().size();
             awaitsAnswer &= !message.getIsAnswer();

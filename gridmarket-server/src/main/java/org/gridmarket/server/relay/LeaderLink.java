@@ -150,7 +150,7 @@ final class LeaderLink extends Link {
                     .setCallId(callId)
                     .setPayload(response)
                     .setIsAnswer(kind == ResponseKind.ANSWER)
-.setIsProgress(kind == ResponseKind.PROGRESS)
+                    .setIsProgress(kind == ResponseKind.PROGRESS)
                     .build());
         }
 

@@ -26,10 +26,10 @@ import org.gridmarket.protocol.v1.OpenStream;
 import org.gridmarket.protocol.v1.SubmitBatch;
 import org.gridmarket.protocol.v1.SubscribeEvents;
 import org.gridmarket.protocol.v1.TradeRequest;
+import org.gridmarket.server.grpc.TradeChannel.ResponseKind;
 import org.gridmarket.shard.ShardCluster;
 import org.gridmarket.shard.TestClient;
 import org.gridmarket.shard.TestGrid;
-import org.gridmarket.server.grpc.TradeChannel.ResponseKind;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -90,10 +90,10 @@ class TradeStreamCostTest {
 
     private TradeStreams createStreams(ShardCluster cluster) {
         return new TradeStreams(
-                    cluster.getHost(cluster.awaitLeaderId(FAR_SHARD)),
-                    new CallerRates(new SimpleMeterRegistry()),
-                    loop,
-                    loop);
+                cluster.getHost(cluster.awaitLeaderId(FAR_SHARD)),
+                new CallerRates(new SimpleMeterRegistry()),
+                loop,
+                loop);
     }
 
     /** Returns the figure of the cheapest round, which has no tick and only one entry. */

@@ -84,7 +84,8 @@ class RelayServiceTest {
 
         runOnLoop(() -> clients.forEach(client -> client.sendBatches(1, 2)));
         await().until(() -> leaderStreams.stream().allMatch(stream -> stream.batchCount.get() == 1));
-        runOnLoop(() -> leaderStreams.forEach(stream -> stream.channel.sendResponse(RESULT.toByteString(), ResponseKind.ANSWER)));
+        runOnLoop(() -> leaderStreams.forEach(
+                stream -> stream.channel.sendResponse(RESULT.toByteString(), ResponseKind.ANSWER)));
         await().until(() -> clients.stream().allMatch(client -> client.countPayloads() == 2));
 
         assertThat(peerFrames).map(RelayFrame::getMessagesCount).containsExactly(30, 30);
@@ -263,7 +264,8 @@ class RelayServiceTest {
                         .addItems(TradeItem.newBuilder()
                                 .setEvents(EventBatch.newBuilder().setEvents(events)))
                         .build()
-                        .toByteString(), ResponseKind.UPDATE);
+                        .toByteString(),
+                ResponseKind.UPDATE);
         client.sendBatches(2);
         await().until(() -> leaderStreams.get(0).batchCount.get() == 1);
 
