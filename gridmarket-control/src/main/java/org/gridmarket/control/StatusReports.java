@@ -53,7 +53,7 @@ public final class StatusReports {
                 .setServing(serving)
                 .setControlVersion(cache.isPopulated() ? cache.getView().getVersion() : 0);
         logsByShardId.forEach((shardId, log) ->
-                node.addReplicas(describeReplica(shardId, log.getStatus()).setArchiveProblem(log.getArchiveProblem())));
+                node.addReplicas(describeReplica(shardId, log.getStatus()).setArchiveProblem(log.getArchiveProblem()).setInLeadershipBackoff(log.isInLeadershipBackoff())));
         return node.build();
     }
 
@@ -122,6 +122,16 @@ public final class StatusReports {
         return node.getServing()
                 && node.getReplicasList().stream()
                         .allMatch(replica -> replica.getWaitingFor().isEmpty());
+    }
+
+    /** Returns whether {@code shard} is going to return to its preferred leader, which it does not while that node is in its backoff. */
+    public static boolean isLeaderChangePending(ClusterStatus cluster, ShardStatus shard) {
+        String preferredId = shard.getAssignment().getReplicaNodeIds(0);
+        return !shard.getLeaderNodeId().equals(preferredId)
+                && cluster.getNodesList().stream()
+                        .filter(node -> node.getMember().getId().equals(preferredId))
+                        .flatMap(node -> node.getReplicasList().stream())
+                        .noneMatch(ReplicaReport::getInLeadershipBackoff);
     }
 
     static Optional<ReplicaReport> findReplica(NodeStatus node, int shardId) {

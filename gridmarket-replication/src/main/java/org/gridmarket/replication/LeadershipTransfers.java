@@ -2,8 +2,6 @@ package org.gridmarket.replication;
 
 import com.alipay.sofa.jraft.Status;
 import com.alipay.sofa.jraft.core.NodeImpl;
-import java.lang.management.GarbageCollectorMXBean;
-import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -12,9 +10,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BooleanSupplier;
-import java.util.function.LongSupplier;
-import org.gridmarket.replication.SlowLeaderDetector.Progress;
+import org.gridmarket.replication.SlowLeaderDetector.Sample;
 import org.gridmarket.replication.proto.ProbeReport;
 import org.gridmarket.replication.raft.RaftConversions;
 import org.gridmarket.replication.raft.RaftEndpoint;
@@ -34,35 +30,39 @@ final class LeadershipTransfers {
     private static final Logger LOG = LoggerFactory.getLogger(LeadershipTransfers.class);
     private static final long CHECK_INTERVAL_MILLIS = 100;
 
+    /** A healthy append takes a few milliseconds. Writes below this limit keep a leader's eight entries in flight within a second. */
+    private static final long SLOW_APPEND_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+    /** Below this share of a core, a node with a whole one serves two shards better than this node serves one. */
+    private static final double MIN_HEALTHY_CORE_SHARE = 0.5;
+
     private final ReplicaContext context;
     private final NodeImpl node;
     private final RaftEndpoint endpoint;
     private final StateMachineDriver<?> driver;
-    private final BooleanSupplier hasDeferredEntries;
     private final PeerProber prober;
-    private final SlowLeaderDetector detector;
-    private final TransferBenefit benefit;
+    private final Duration maxLeaderLag;
     private final LeadershipBackoff backoff;
-    private final Map<String, ProbeReport> reportsByFollowerId = new HashMap<>();
     private final Set<String> probedFollowerIds = new HashSet<>();
-    private volatile LongSupplier applyThreadCpuNanos = () -> 0;
+
+    /** Empty unless this replica leads, and has an entry that it has not applied since the previous check. */
+    private final Map<String, SlowLeaderDetector> detectorsByFollowerId = new HashMap<>();
+
+    private long previousLastIndex;
 
     LeadershipTransfers(
             ReplicaContext context,
             NodeImpl node,
             RaftEndpoint endpoint,
             StateMachineDriver<?> driver,
-            BooleanSupplier hasDeferredEntries,
             Duration maxLeaderLag,
             LeadershipBackoff backoff) {
         this.context = context;
         this.node = node;
         this.endpoint = endpoint;
         this.driver = driver;
-        this.hasDeferredEntries = hasDeferredEntries;
         this.prober = new PeerProber(context.transport(), context.groupId());
-        this.detector = new SlowLeaderDetector(maxLeaderLag);
-        this.benefit = new TransferBenefit(maxLeaderLag);
+        this.maxLeaderLag = maxLeaderLag;
         this.backoff = backoff;
     }
 
@@ -75,12 +75,8 @@ final class LeadershipTransfers {
                         TimeUnit.MILLISECONDS);
     }
 
-    void setApplyThread(Thread thread) {
-        applyThreadCpuNanos = () -> ManagementFactory.getThreadMXBean().getThreadCpuTime(thread.getId());
-    }
-
-    boolean isInBackoff() {
-        return backoff.isActive(System.nanoTime());
+    boolean hasSlowDisk() {
+        return context.storage().log().getRecentAppendNanos() >= SLOW_APPEND_NANOS;
     }
 
     /** Asks the target first, because appends fail from the start of a transfer until the new leader has applied its log. */
@@ -95,13 +91,11 @@ final class LeadershipTransfers {
         return prober.requestReport(nodeId)
                 .thenAcceptAsync(
                         report -> {
-                            if (report.getInLeadershipBackoff() || !isCaughtUp(report, lastIndex)) {
+                            if (report.getHasSlowDisk() || !isCaughtUp(report, lastIndex)) {
                                 throw new ReplicationException(
                                         ReplicationException.Reason.BUSY,
                                         "node " + nodeId
-                                                + (report.getInLeadershipBackoff()
-                                                        ? " was recently too slow to lead"
-                                                        : " has not caught up"));
+                                                + (report.getHasSlowDisk() ? " has a slow disk" : " has not caught up"));
                             }
                             Status status = startTransfer(nodeId);
                             if (!status.isOk()) {
@@ -126,87 +120,63 @@ final class LeadershipTransfers {
     private void checkProgress() {
         long nowNanos = System.nanoTime();
         CoreAvailability.OF_THIS_PROCESS.sampleIfDue(nowNanos);
-        Progress progress = getProgress();
-        if (!node.isLeader(false)) {
+        Sample sample = takeSample();
+        if (sample.hasSlowDisk() || sample.coreShare() < MIN_HEALTHY_CORE_SHARE) {
+            backoff.recordSlowness(nowNanos);
+        }
+        boolean isLeader = node.isLeader(false);
+        if (!isLeader) {
             driver.reportEndedTerm(context.storage().getTerm());
-            long completedIndex =
-                    hasDeferredEntries.getAsBoolean() ? progress.storedIndex() : progress.completedIndex();
-            backoff.recordFollowerProgress(
-                    context.groupId(),
-                    progress.storedIndex(),
-                    completedIndex,
-                    endpoint.getLeaderCommitIndex(),
-                    nowNanos);
-            return;
         }
-        benefit.recordLeader(readWorkNanos(), nowNanos);
-        if (detector.recordLeader(progress, node.getLastLogIndex(), nowNanos)) {
-            reportsByFollowerId.forEach(this::compareWithFollower);
+        if (sample.appliedIndex() < previousLastIndex && isLeader) {
             endpoint.listFollowerIds().forEach(this::probeFollower);
+        } else {
+            detectorsByFollowerId.clear();
         }
-    }
-
-    private long readWorkNanos() {
-        long collectionMillis = ManagementFactory.getGarbageCollectorMXBeans().stream()
-                .mapToLong(GarbageCollectorMXBean::getCollectionTime)
-                .sum();
-        return applyThreadCpuNanos.getAsLong() + TimeUnit.MILLISECONDS.toNanos(collectionMillis);
+        previousLastIndex = isLeader ? node.getLastLogIndex() : 0;
     }
 
     private void probeFollower(String followerId) {
         if (endpoint.isResponding(followerId) && probedFollowerIds.add(followerId)) {
+            detectorsByFollowerId.computeIfAbsent(followerId, id -> new SlowLeaderDetector(maxLeaderLag));
             prober.requestReport(followerId)
                     .whenCompleteAsync(
                             (report, error) -> {
                                 probedFollowerIds.remove(followerId);
                                 if (error == null) {
-                                    recordReport(followerId, report);
+                                    compareWithFollower(followerId, report);
                                 }
                             },
                             endpoint.getExecutor());
         }
     }
 
-    private void recordReport(String followerId, ProbeReport report) {
-        Progress follower = new Progress(
-                report.getLastLogIndex(), report.getAppliedIndex(), report.getApplyNanos(), report.getApplyCostNanos());
-        detector.recordFollower(followerId, follower, getProgress(), System.nanoTime());
-        reportsByFollowerId.put(followerId, report);
-        compareWithFollower(followerId, report);
-    }
-
     private void compareWithFollower(String followerId, ProbeReport report) {
         long term = context.storage().getTerm();
-        if (!node.isLeader(false) || !report.getRejoined() || report.getLastLogTerm() != term) {
+        SlowLeaderDetector detector = detectorsByFollowerId.get(followerId);
+        if (detector == null || !node.isLeader(false) || !report.getRejoined() || report.getLastLogTerm() != term) {
             return;
         }
-        long nowNanos = System.nanoTime();
-        Progress leader = getProgress();
         if (hasMuchLongerBacklog(report)) {
             endpoint.requestCampaign(followerId, term);
             return;
         }
-        SlowLeaderDetector.Rule rule =
-                detector.findMatchingRule(followerId, report.getInLeadershipBackoff(), leader, nowNanos);
-        CoreAvailability.Sample followerCores =
-                new CoreAvailability.Sample(report.getCoreShare(), report.getIdleCoreShare());
-        if (rule != null
-                && benefit.isTransferUseful(rule, CoreAvailability.OF_THIS_PROCESS.getSample(), followerCores)
-                && isCaughtUp(report, node.getLastLogIndex())
-                && canFollowersElect()) {
+        long nowNanos = System.nanoTime();
+        Sample leader = takeSample();
+        Sample follower = new Sample(report.getAppliedIndex(), report.getHasSlowDisk(), report.getCoreShare());
+        SlowLeaderDetector.Cause cause = detector.compareSamples(leader, follower, nowNanos);
+        if (cause != null && isCaughtUp(report, node.getLastLogIndex()) && canFollowersElect()) {
             LOG.warn(
-                    "Transferring group {} to {}, which is much faster by the rule {}. It reported the stored index {} and"
-                            + " the applied index {}, and this leader has {} and {}. Its core is {}% idle, and this leader ran {}% of the time",
+                    "Transferring group {} to {} because of {}. It has applied index {} with {}% of a core available,"
+                            + " and this leader index {} with {}%",
                     context.groupId(),
                     followerId,
-                    rule,
-                    report.getLastLogIndex(),
-                    report.getAppliedIndex(),
-                    leader.storedIndex(),
+                    cause,
+                    follower.appliedIndex(),
+                    Math.round(100 * follower.coreShare()),
                     leader.appliedIndex(),
-                    Math.round(100 * followerCores.idleShare()),
-                    Math.round(100 * benefit.computeRunningShare(rule)));
-            backoff.startAfterTransfer(context.groupId(), nowNanos);
+                    Math.round(100 * leader.coreShare()));
+            backoff.start(nowNanos);
             forceTransfer(followerId, term);
         }
     }
@@ -237,11 +207,7 @@ final class LeadershipTransfers {
                 && lastIndex - report.getAppliedIndex() < backlog / 2;
     }
 
-    private Progress getProgress() {
-        return new Progress(
-                context.storage().getLastPosition().index(),
-                driver.readAppliedIndex(),
-                driver.getApplyNanos(),
-                driver.getApplyCostNanos());
+    private Sample takeSample() {
+        return new Sample(driver.readAppliedIndex(), hasSlowDisk(), CoreAvailability.OF_THIS_PROCESS.getShare());
     }
 }

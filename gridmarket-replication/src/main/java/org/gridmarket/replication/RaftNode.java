@@ -77,7 +77,7 @@ final class RaftNode<C> {
         context.storage().vote().setTermListener(driver::reportEndedTerm);
         this.snapshotOffer = new SnapshotOffer(context.storage().snapshots(), driver, context.rulesVersion());
         this.transfers = new LeadershipTransfers(
-                context, node, endpoint, driver, applyLoop::hasDeferredEntries, options.maxLeaderLag(), backoff);
+                context, node, endpoint, driver, options.maxLeaderLag(), backoff);
     }
 
     /** Restores the state machine and starts Raft. {@link #stop} must follow, even if this throws. */
@@ -93,7 +93,6 @@ final class RaftNode<C> {
         }
         // Nothing uses the library's global registry, and it would reject equal ids from another cluster in this JVM.
         NodeManager.getInstance().remove(node);
-        applyQueue.addTask(0, () -> transfers.setApplyThread(Thread.currentThread()));
         applyLoop.start();
         pacing.startChecks();
         endpoint.getLeaderMonitor().startChecks();
@@ -216,18 +215,14 @@ final class RaftNode<C> {
             LockSupport.parkNanos(FLUSH_POLL_NANOS);
         }
         boolean rejoined = gate.isOpen();
-        CoreAvailability.Sample cores = CoreAvailability.OF_THIS_PROCESS.getSample();
         ProbeReport.Builder report = PeerLogStates.createReport(context.storage()).toBuilder()
                 .setRejoined(rejoined)
                 .setLeading(driver.isLeading())
                 .setAppliedIndex(driver.readAppliedIndex())
-                .setApplyNanos(driver.getApplyNanos())
-                .setApplyCostNanos(driver.getApplyCostNanos())
-                .setCoreShare(cores.share())
-                .setIdleCoreShare(cores.idleShare())
+                .setCoreShare(CoreAvailability.OF_THIS_PROCESS.getShare())
                 .setReplayNanos(driver.getReplayCost().estimateNanos(request.getBaseIndex()))
                 .setHasDeferredEntries(applyLoop.hasDeferredEntries())
-                .setInLeadershipBackoff(transfers.isInBackoff());
+                .setHasSlowDisk(transfers.hasSlowDisk());
         if (request.hasSnapshotInquiry() && !stateMachine.isDisputed()) {
             snapshotOffer.answerInquiry(request.getSnapshotInquiry(), report);
         }

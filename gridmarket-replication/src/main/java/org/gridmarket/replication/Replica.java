@@ -118,6 +118,11 @@ final class Replica<C> implements ReplicatedLog<C> {
     }
 
     @Override
+    public boolean isInLeadershipBackoff() {
+        return config.backoff().isActive(System.nanoTime());
+    }
+
+    @Override
     public CompletableFuture<Void> transferLeadership(String nodeId) {
         return callNode(node -> node.transferLeadership(nodeId));
     }

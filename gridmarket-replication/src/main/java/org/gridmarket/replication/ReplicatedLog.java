@@ -53,6 +53,9 @@ public interface ReplicatedLog<C> extends AutoCloseable {
     /** Returns whether this replica has won the present term, even if it has not applied the earlier entries yet. */
     boolean isElected();
 
+    /** Returns whether this node was recently too slow to lead a group. It should then get no leadership that another node can keep. */
+    boolean isInLeadershipBackoff();
+
     /** On the leader, starts a leadership transfer. Completion means that the transfer began, not that it succeeded. */
     CompletableFuture<Void> transferLeadership(String nodeId);
 

@@ -13,7 +13,9 @@ final class StarvationDetector {
     private static final long MIN_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
     private static final double MAX_CORE_SHARE = 0.2;
     private static final int MIN_SAMPLE_COUNT = 2;
-    private static final long MIN_TOTAL_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
+    /** The default election timeout, so that many short delays count as much as one silence. */
+    private static final long MIN_TOTAL_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(700);
 
     private long previousNanos;
     private long previousCpuNanos;

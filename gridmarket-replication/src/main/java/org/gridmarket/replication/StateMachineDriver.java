@@ -32,9 +32,6 @@ final class StateMachineDriver<C> {
     private static final Logger LOG = LoggerFactory.getLogger(StateMachineDriver.class);
     private static final long DURABILITY_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
 
-    /** Until then, compilation and page faults make the CPU time of an entry say nothing about the machine. */
-    private static final long WARM_UP_NANOS = TimeUnit.MINUTES.toNanos(1);
-
     private static final SnapshotTask NO_SNAPSHOT = sink -> {};
 
     private final ReplicaContext context;
@@ -47,9 +44,6 @@ final class StateMachineDriver<C> {
     private final BackgroundRunner snapshotRunner = new BackgroundRunner("snapshot", Thread.MIN_PRIORITY);
     private final ReplayCost replayCost = new ReplayCost();
     private final AtomicBoolean snapshotRequested = new AtomicBoolean();
-    private final BusyTimer applyTimer = new BusyTimer();
-    private final AtomicLong applyCostNanos = new AtomicLong();
-    private final long warmUpEndNanos = System.nanoTime() + WARM_UP_NANOS;
     private final ApplyQueue queue;
     private volatile SnapshotTask runningSnapshot = NO_SNAPSHOT;
     private volatile boolean isSnapshotUrgent;
@@ -133,14 +127,6 @@ final class StateMachineDriver<C> {
     long readAppliedIndex() {
         libraryAppliedIndex.accumulateAndGet(node.getLastAppliedLogIndex(), Math::max);
         return getAppliedIndex();
-    }
-
-    long getApplyCostNanos() {
-        return applyCostNanos.get();
-    }
-
-    long getApplyNanos() {
-        return applyTimer.getTotalNanos();
     }
 
     /** Tells the state machine if a later term has begun, and the apply thread has yet to reach that event. */
@@ -229,17 +215,12 @@ final class StateMachineDriver<C> {
         SnapshotTask snapshot = runningSnapshot;
         long copyCount = snapshot.getCopyOnWriteCount();
         long startNanos = BackgroundRunner.getThreadCpuNanos();
-        applyTimer.start();
         stateMachine.apply(position.index(), position.term(), data, appendContext);
-        applyTimer.stop();
         long cpuNanos = BackgroundRunner.getThreadCpuNanos() - startNanos;
         snapshotTrigger.recordEntry(sizeBytes, cpuNanos);
         boolean hasCopiedState = snapshot.getCopyOnWriteCount() > copyCount;
         if (hasCopiedState) {
             snapshotTrigger.recordCopyOnWrite(cpuNanos);
-        }
-        if (System.nanoTime() - warmUpEndNanos > 0) {
-            applyCostNanos.addAndGet((long) (cpuNanos / CoreAvailability.OF_THIS_PROCESS.getShare()));
         }
         replayCost.recordEntry(position.index(), cpuNanos, /* isTypical= */ !hasCopiedState);
         applied = position;

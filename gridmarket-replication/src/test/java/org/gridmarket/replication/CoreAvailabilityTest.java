@@ -36,9 +36,25 @@ class CoreAvailabilityTest {
         availability.recordSample(new CpuCores.Times(coreIds, 0, 0), 0, 0);
         availability.recordSample(
                 new CpuCores.Times(coreIds, busyMillis, 1000L * coreCount),
-                MILLISECONDS.toNanos(ownMillis),
-                MILLISECONDS.toNanos(1000));
+                MILLISECONDS.toNanos(3 * ownMillis),
+                MILLISECONDS.toNanos(3000));
 
         assertThat(availability.getShare()).isCloseTo(expectedShare, within(1e-9));
+    }
+
+    @Test
+    void averagesABurstOfStealTimeOverThreeSeconds() {
+        CoreAvailability availability = new CoreAvailability();
+        double minShare = 1;
+
+        for (long millis = 0; millis <= 10_000; millis += 500) {
+            long stolenMillis = Math.max(0, Math.min(1000, millis - 5000));
+            availability.recordSample(
+                    new CpuCores.Times(List.of(0), stolenMillis, millis), 0, MILLISECONDS.toNanos(millis));
+            minShare = Math.min(minShare, availability.getShare());
+        }
+
+        assertThat(minShare).isCloseTo(2.0 / 3, within(1e-9));
+        assertThat(availability.getShare()).isEqualTo(1);
     }
 }

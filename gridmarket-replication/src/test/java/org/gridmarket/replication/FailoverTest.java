@@ -40,7 +40,7 @@ class FailoverTest extends ClusterFixture {
     }
 
     @Test
-    void blockedLeaderYieldsAndDeclinesTheTransferBack() throws IOException {
+    void blockedLeaderYieldsAndStartsItsBackoff() throws IOException {
         // The longer timeout excludes an election that is unrelated to the blocked apply thread.
         cluster.options = ReplicationOptions.DEFAULTS;
         startMembers();
@@ -54,9 +54,7 @@ class FailoverTest extends ClusterFixture {
 
         slow.applyPermission.complete(null);
         cluster.assertNoValueLost("a", "b", "c");
-        cluster.callLeader(leader -> leader.log()
-                .transferLeadership(slowId)
-                .handle((result, error) -> assertThat(error).hasMessageContaining("recently too slow")));
+        assertThat(cluster.getNode(slowId).log().isInLeadershipBackoff()).isTrue();
     }
 
     @Test

@@ -10,40 +10,33 @@ class LeadershipBackoffTest {
     private long nowSeconds;
 
     @Test
-    void doublesOnRepeatsAndResetsAfterAHealthyPeriod() {
-        assertThat(backoff.isActive(0)).isFalse();
-        for (long expectedSeconds : new long[] {10, 20, 40, 80, 160, 320, 320}) {
+    void growsOnRepeatsAndResetsAfterAHealthyPeriod() {
+        for (long expectedSeconds : new long[] {60, 240, 960, 960}) {
             assertThat(measureBackoffSeconds(0)).isEqualTo(expectedSeconds);
         }
-        nowSeconds += 320;
-        assertThat(measureBackoffSeconds(0)).isEqualTo(10);
+        nowSeconds += 960;
+        assertThat(measureBackoffSeconds(0)).isEqualTo(60);
     }
 
     @Test
-    void lastsWhileTheReplicaLagsAsAFollower() {
-        assertThat(measureBackoffSeconds(60)).isEqualTo(70);
+    void lastsWhileTheNodeIsSlow() {
+        assertThat(measureBackoffSeconds(3600)).isEqualTo(3630);
     }
 
     @Test
-    void followerOfAnotherGroupExtendsItOnlyByStoringSlowly() {
-        assertThat(measureBackoffSeconds("other", 0, 60)).isEqualTo(10);
-        nowSeconds += 320;
-        assertThat(measureBackoffSeconds("other", 60, 60)).isEqualTo(70);
+    void slownessOfAFollowerStartsNoBackoff() {
+        backoff.recordSlowness(0);
+
+        assertThat(backoff.isActive(0)).isFalse();
     }
 
-    private long measureBackoffSeconds(long stallSeconds) {
-        return measureBackoffSeconds("group", 0, stallSeconds);
-    }
-
-    /** One entry commits each second. The follower stores none for {@code diskStallSeconds}, and completes none for {@code stallSeconds}. */
-    private long measureBackoffSeconds(String groupId, long diskStallSeconds, long stallSeconds) {
+    private long measureBackoffSeconds(long slowSeconds) {
         long startSeconds = nowSeconds;
-        backoff.startAfterTransfer("group", SECONDS.toNanos(nowSeconds));
+        backoff.start(SECONDS.toNanos(nowSeconds));
         for (; backoff.isActive(SECONDS.toNanos(nowSeconds)); nowSeconds++) {
-            long completedIndex = nowSeconds - startSeconds <= stallSeconds ? startSeconds : nowSeconds - 1;
-            long storedIndex = nowSeconds - startSeconds <= diskStallSeconds ? startSeconds : nowSeconds - 1;
-            backoff.recordFollowerProgress(
-                    groupId, storedIndex, completedIndex, nowSeconds, SECONDS.toNanos(nowSeconds));
+            if (nowSeconds - startSeconds <= slowSeconds) {
+                backoff.recordSlowness(SECONDS.toNanos(nowSeconds));
+            }
         }
         return nowSeconds - startSeconds;
     }

@@ -6,235 +6,104 @@ import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongFunction;
-import java.util.stream.LongStream;
-import org.gridmarket.replication.SlowLeaderDetector.Progress;
+import org.gridmarket.replication.SlowLeaderDetector.Cause;
+import org.gridmarket.replication.SlowLeaderDetector.Sample;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Each replica is a function from virtual time, in milliseconds, to its progress. */
-@SuppressWarnings("UnnecessaryLambda") // The constants are test data.
+/** Each replica is a function from virtual time, in milliseconds, to its sample. The leader always has an overdue entry. */
 class SlowLeaderDetectorTest {
-    private static final LongFunction<Progress> BLOCKED = millis -> createProgress(0, millis);
-    private static final LongFunction<Progress> STORING = millis -> new Progress(millis / 20, 0, 0, 0);
-    private static final LongFunction<Progress> SATURATED = millis -> createProgress(millis / 20, millis);
+    private record Detection(Cause cause, long millis) {}
 
-    /** Applies entries four times a second, in a twentieth of the time. */
-    private static final LongFunction<Progress> HEALTHY_FOLLOWER =
-            millis -> createProgress((millis - millis % 250) / 20, millis / 20);
-
-    @Test
-    void detectsBlockedApplyThread() {
-        assertThat(findDetectionMillis(BLOCKED, HEALTHY_FOLLOWER, false)).hasValue(700L);
+    /** The leader proposes at most eight entries more than it has applied, so the follower is at most that far ahead. */
+    @ParameterizedTest
+    @ValueSource(longs = {125, 250, 1000, 8000})
+    void detectsSlowDiskAfterTheMaximumLag(long writeMillis) {
+        assertThat(findDetection(
+                        millis -> new Sample(millis / writeMillis, true, 1),
+                        millis -> new Sample(Math.min(millis / 20, millis / writeMillis + 8), false, 1)))
+                .hasValue(new Detection(Cause.SLOW_DISK, 400));
     }
 
     @Test
-    void detectsSlowDiskWithIdleApplyThread() {
-        assertThat(findDetectionMillis(millis -> createProgress(0, 0), HEALTHY_FOLLOWER, false))
-                .hasValue(700L);
+    void ignoresSlowDiskOfBothReplicas() {
+        assertThat(findDetection(
+                        millis -> new Sample(millis / 250, true, 1), millis -> new Sample(millis / 250 + 1, true, 1)))
+                .isEmpty();
     }
 
     @Test
-    void detectsBlockedWritesBeforeTheFollowerAppliesItsEntries() {
-        assertThat(findDetectionMillis(BLOCKED, STORING, false)).hasValue(500L);
+    void ignoresSeparateSlowAppends() {
+        assertThat(findDetection(
+                        millis -> new Sample(millis / 20, millis % 500 < 400, 1),
+                        SlowLeaderDetectorTest::createHealthySample))
+                .isEmpty();
     }
 
-    /** The transfer and the clients' reconnection need the other second of a failover. */
     @Test
-    void detectsSlowlyGrowingLagWithinASecond() {
-        assertThat(findDetectionMillis(millis -> createProgress(millis / 28, 0), HEALTHY_FOLLOWER, false))
-                .hasValueSatisfying(millis -> assertThat(millis).isLessThanOrEqualTo(1000));
+    void waitsUntilTheFollowerHasAppliedAsMuchAsTheLeader() {
+        assertThat(findDetection(millis -> new Sample(50, true, 0.3), SlowLeaderDetectorTest::createHealthySample))
+                .hasValue(new Detection(Cause.SLOW_DISK, 1000));
     }
 
     @ParameterizedTest
-    @ValueSource(longs = {100, 200, 300, 380})
-    void ignoresStallOrConstantLagBelowTheLimit(long lagMillis) {
-        LongFunction<Progress> follower = millis -> createProgress(millis / 20, 0);
-        for (long startMillis = 3000; startMillis < 3100; startMillis += 20) {
-            long stallMillis = startMillis;
-            LongFunction<Progress> stalled =
-                    millis -> follower.apply(millis < stallMillis + lagMillis ? Math.min(millis, stallMillis) : millis);
-            assertThat(findDetectionMillis(stalled, follower, false)).isEmpty();
-        }
-        assertThat(findDetectionMillis(millis -> follower.apply(Math.max(0, millis - lagMillis)), follower, false))
-                .isEmpty();
+    @CsvSource({"0.3, 1, true", "0.3, 0.7, true", "0.3, 0.55, false", "0.54, 1, false", "1, 1, false"})
+    void movesBusyLeaderOnlyToTwiceItsCoreShare(double leaderShare, double followerShare, boolean isMoved) {
+        assertThat(findDetection(
+                        millis -> new Sample(millis / 100, false, leaderShare),
+                        millis -> new Sample(millis / 100 + 8, false, followerShare)))
+                .isEqualTo(isMoved ? Optional.of(new Detection(Cause.CPU_SHORTAGE, 400)) : Optional.empty());
     }
 
-    /** The lag is a command's wait so far. */
-    @ParameterizedTest
-    @ValueSource(longs = {22, 28, 40, 100})
-    void detectsGrowingLagBeforeItReachesASecond(long entryMillis) {
-        assertThat(findDetectionMillis(millis -> createProgress(millis / entryMillis, 0), HEALTHY_FOLLOWER, false))
-                .hasValueSatisfying(
-                        millis -> assertThat(millis - millis / entryMillis * 20).isLessThanOrEqualTo(1000));
+    @Test
+    void detectsBlockedApplyThreadOnAHealthyNode() {
+        assertThat(findDetection(millis -> createHealthySample(0), SlowLeaderDetectorTest::createHealthySample))
+                .hasValue(new Detection(Cause.UNEXPLAINED_LAG, 2100));
     }
 
     @ParameterizedTest
-    @CsvSource({"70, false", "70, true", "100, false", "100, true", "125, false", "125, true", "250, true"})
-    void detectsSlowEntriesWithinASecond(long entryMillis, boolean isInBackoff) {
-        assertThat(findDetectionMillis(
-                        createSlowLeader(entryMillis), createFollowerOfSlowLeader(entryMillis, 10), isInBackoff))
-                .hasValueSatisfying(millis -> assertThat(millis).isLessThanOrEqualTo(1000));
-    }
-
-    @Test
-    void ignoresBusyLeaderWhoseFollowerIsSlightlyFaster() {
-        assertThat(findDetectionMillis(createSlowLeader(70), createFollowerOfSlowLeader(70, 35), true))
+    @ValueSource(longs = {300, 900, 1900})
+    void ignoresPauseOrConstantLagOfAHealthyNode(long lagMillis) {
+        assertThat(findDetection(createStalledReplica(3000, lagMillis), SlowLeaderDetectorTest::createHealthySample))
                 .isEmpty();
-        assertThat(findDetectionMillis(createSlowLeader(100), createFollowerOfSlowLeader(100, 30), true))
-                .isEmpty();
-    }
-
-    /** Stores its entries at once, and takes {@code entryMillis} to apply each. */
-    private static LongFunction<Progress> createSlowLeader(long entryMillis) {
-        return millis -> new Progress(
-                countProposals(millis, entryMillis), millis / entryMillis, TimeUnit.MILLISECONDS.toNanos(millis), 0);
-    }
-
-    /** Learns of a commit 100 ms late, and applies entries four times a second. */
-    private static LongFunction<Progress> createFollowerOfSlowLeader(long leaderEntryMillis, long entryMillis) {
-        return millis -> {
-            long appliedIndex = countProposals(Math.max(0, millis - millis % 250 - 100), leaderEntryMillis);
-            long applyNanos = TimeUnit.MILLISECONDS.toNanos(appliedIndex * entryMillis);
-            return new Progress(countProposals(millis, leaderEntryMillis), appliedIndex, applyNanos, 0);
-        };
-    }
-
-    /** A shard's leader proposes an entry every 20 ms while fewer than eight are unapplied. */
-    private static long countProposals(long millis, long entryMillis) {
-        return Math.min(millis / 20, millis / entryMillis + 8);
-    }
-
-    @Test
-    void ignoresUnappliedEntriesOfAFollowerWhileTheLeaderStoresOrAppliesThem() {
-        assertThat(findDetectionMillis(STORING, STORING, false)).isEmpty();
-        assertThat(findDetectionMillis(millis -> new Progress(0, millis / 20, 0, 0), STORING, false))
-                .isEmpty();
-    }
-
-    @Test
-    void ignoresFollowerThatHasAppliedLessThanTheBlockedLeader() {
-        assertThat(findDetectionMillis(millis -> new Progress(50, 50, 0, 0), STORING, false))
-                .isEmpty();
-    }
-
-    @Test
-    void detectsSaturatedLeaderThatDoesNotLag() {
-        assertThat(findDetectionMillis(SATURATED, HEALTHY_FOLLOWER, false)).hasValue(1200L);
-    }
-
-    @Test
-    void detectsSlowMachineBeforeItSaturates() {
-        LongFunction<Progress> slowLeader = millis -> createProgress(millis / 20, millis * 3 / 20);
-
-        assertThat(findDetectionMillis(slowLeader, HEALTHY_FOLLOWER, false)).hasValue(8000L);
-        assertThat(findDetectionMillis(slowLeader, HEALTHY_FOLLOWER, true)).isEmpty();
-        assertThat(findDetectionMillis(slowLeader, millis -> createProgress(millis / 60, millis / 20), false))
-                .isEmpty();
-    }
-
-    @Test
-    void ignoresSlightlySlowerOrNearlyIdleLeader() {
-        assertThat(findDetectionMillis(
-                        millis -> createProgress(millis / 20, millis * 11 / 100), HEALTHY_FOLLOWER, false))
-                .isEmpty();
-        assertThat(findDetectionMillis(HEALTHY_FOLLOWER, millis -> createProgress(millis / 20, millis / 200), false))
-                .isEmpty();
-    }
-
-    @Test
-    void loadedLeaderRequestsOccasionalReports() {
-        SlowLeaderDetector detector = new SlowLeaderDetector(Duration.ofMillis(400));
-
-        assertThat(LongStream.rangeClosed(1, 30)
-                        .filter(index ->
-                                detector.recordLeader(createProgress(index, 20 * index), index, 100_000_000 * index)))
-                .containsExactly(12L, 24L);
-    }
-
-    @Test
-    void ignoresReportFromBeforeAPause() {
-        SlowLeaderDetector detector = new SlowLeaderDetector(Duration.ofMillis(400));
-        long resumeNanos = TimeUnit.SECONDS.toNanos(5);
-
-        detector.recordFollower("b", HEALTHY_FOLLOWER.apply(0), SATURATED.apply(0), 0);
-        detector.recordFollower("b", HEALTHY_FOLLOWER.apply(5000), SATURATED.apply(5000), resumeNanos);
-
-        assertThat(detector.findMatchingRule("b", false, SATURATED.apply(5000), resumeNanos))
-                .isNull();
-    }
-
-    @Test
-    void waitsLongerForFollowerInBackoff() {
-        assertThat(findDetectionMillis(BLOCKED, HEALTHY_FOLLOWER, true)).hasValue(1100L);
-    }
-
-    @Test
-    void ignoresOverloadOfAllReplicas() {
-        assertThat(findDetectionMillis(BLOCKED, BLOCKED, false)).isEmpty();
-        assertThat(findDetectionMillis(SATURATED, SATURATED, false)).isEmpty();
-        assertThat(findDetectionMillis(SATURATED, millis -> createProgress(millis / 20 + 6, millis / 3), false))
-                .isEmpty();
-    }
-
-    @Test
-    void ignoresIdleFollowerThatMakesNoProgress() {
-        assertThat(findDetectionMillis(SATURATED, millis -> createProgress(0, 0), false))
+        assertThat(findDetection(
+                        millis -> createHealthySample(Math.max(0, millis - lagMillis)),
+                        SlowLeaderDetectorTest::createHealthySample))
                 .isEmpty();
     }
 
     @ParameterizedTest
-    @ValueSource(longs = {300, 700, 900, 1200, 8000})
+    @ValueSource(longs = {300, 1200, 8000})
     void ignoresEntryThatIsExpensiveOnAllReplicas(long costMillis) {
-        for (long followerDelayMillis = -300; followerDelayMillis <= 500; followerDelayMillis += 50) {
-            assertThat(findDetectionMillis(
-                            createExpensiveEntry(3000, costMillis),
-                            createExpensiveEntry(3000 + followerDelayMillis, costMillis),
-                            false))
-                    .as("follower delay of %d ms", followerDelayMillis)
+        for (long differenceMillis = -300; differenceMillis <= 500; differenceMillis += 50) {
+            assertThat(findDetection(
+                            createStalledReplica(3000, costMillis),
+                            createStalledReplica(3000, costMillis + differenceMillis)))
+                    .as("the follower takes %d ms longer", differenceMillis)
                     .isEmpty();
         }
     }
 
-    /** Entry 150 takes {@code costMillis}, and the others take no time. */
-    private static LongFunction<Progress> createExpensiveEntry(long startMillis, long costMillis) {
-        return millis -> createProgress(
-                millis < startMillis + costMillis ? Math.min(149, millis / 20) : millis / 20,
-                Math.max(0, Math.min(costMillis, millis - startMillis)));
+    private static LongFunction<Sample> createStalledReplica(long startMillis, long durationMillis) {
+        return millis ->
+                createHealthySample(millis < startMillis + durationMillis ? Math.min(millis, startMillis) : millis);
     }
 
-    private static Progress createProgress(long completedIndex, long applyMillis) {
-        long applyNanos = TimeUnit.MILLISECONDS.toNanos(applyMillis);
-        return new Progress(completedIndex, completedIndex, applyNanos, applyNanos);
+    private static Sample createHealthySample(long millis) {
+        return new Sample(millis / 20, false, 1);
     }
 
-    /** Compares every sample, which is the case most prone to a false detection. */
-    private static Optional<Long> findDetectionMillis(
-            LongFunction<Progress> leader, LongFunction<Progress> follower, boolean isInBackoff) {
+    private static Optional<Detection> findDetection(LongFunction<Sample> leader, LongFunction<Sample> follower) {
         SlowLeaderDetector detector = new SlowLeaderDetector(Duration.ofMillis(400));
         for (long millis = 0; millis < 20_000; millis += 100) {
-            long nanos = TimeUnit.MILLISECONDS.toNanos(millis);
-            detector.recordFollower("b", follower.apply(millis), leader.apply(millis), nanos);
-            if (detector.findMatchingRule("b", isInBackoff, leader.apply(millis), nanos) != null) {
-                return Optional.of(millis);
+            Cause cause = detector.compareSamples(
+                    leader.apply(millis), follower.apply(millis), TimeUnit.MILLISECONDS.toNanos(millis));
+            if (cause != null) {
+                return Optional.of(new Detection(cause, millis));
             }
         }
         return Optional.empty();
-    }
-
-    @Test
-    void requestsReportsOnlyForLaggingSaturatedOrLateLeader() {
-        SlowLeaderDetector detector = new SlowLeaderDetector(Duration.ofMillis(400));
-
-        assertThat(detector.recordLeader(createProgress(4, 30), 5, 100_000_000)).isFalse();
-        assertThat(detector.recordLeader(createProgress(9, 60), 10, 200_000_000))
-                .isFalse();
-        assertThat(detector.recordLeader(createProgress(9, 60), 15, 300_000_000))
-                .isTrue();
-        assertThat(detector.recordLeader(createProgress(19, 150), 20, 400_000_000))
-                .isTrue();
-        assertThat(detector.recordLeader(createProgress(20, 150), 20, 700_000_000))
-                .isTrue();
     }
 }

@@ -14,7 +14,7 @@ class StarvationDetectorTest {
     private long cpuNanos;
 
     @ParameterizedTest
-    @CsvSource({"150, 10, 5", "600, 30, 2"})
+    @CsvSource({"150, 10, 14", "600, 30, 2"})
     void detectsLateSamplesWithLittleCpuTime(long elapsedMillis, long cpuMillis, int expectedSampleCount) {
         assertThat(IntStream.rangeClosed(1, 100)
                         .filter(count -> recordSample(elapsedMillis, cpuMillis))

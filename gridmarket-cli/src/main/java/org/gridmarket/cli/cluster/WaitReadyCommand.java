@@ -14,7 +14,8 @@ import picocli.CommandLine.Option;
 @Command(
         name = "wait-ready",
         description = "Returns when any one node of each cell may be restarted: every replica runs, no successor of a"
-                + " leader is behind, and each shard has its preferred leader. Exits with 1 at the timeout.")
+                + " leader is behind, and each shard has its preferred leader, unless that node was recently too slow."
+                + " Exits with 1 at the timeout.")
 @SuppressWarnings("NullAway.Init") // picocli sets the fields.
 final class WaitReadyCommand extends ClusterAction {
     private static final Duration CALL_TIMEOUT = Duration.ofSeconds(8);

@@ -19,7 +19,7 @@
  *   <tr><th>Situation <th>Behaviour, with the default election timeout
  *   <tr><td>The leader is silent for 700 ms <td>Its followers suspect it
  *   <tr><td>Its connection closes, and two pings 25 ms apart fail <td>They suspect it at once
- *   <tr><td>Its event loop is repeatedly late, by 250 ms in all, while its process uses under a fifth of a core <td>It
+ *   <tr><td>Its event loop is repeatedly late, by 700 ms in all, while its process uses under a fifth of a core <td>It
  *       tells its followers, which suspect it unless they are starved too
  *   <tr><td>A peer has not responded for 140 ms <td>It gets only pings until it does, so a leader that cannot receive
  *       is replaced in one timeout
@@ -36,34 +36,22 @@
  *
  * <h2>Slow leaders</h2>
  *
- * <p>Every 100 ms a leader checks its own progress. If it is behind, busy or late, it asks its followers for theirs.
- * All rules compare replicas, so an overload of all three moves nothing.
+ * <p>Every 100 ms a leader checks whether it has applied the entries of the previous check. While it has not, it asks its
+ * followers for their progress. It transfers its leadership to one that has applied at least as much, in these cases.
+ * An overload or an expensive entry is none of them.
  *
  * <table>
- *   <tr><th>Rule <th>The leader transfers its leadership when
- *   <tr><td>Lag <td>It has not stored and applied an entry that a follower had 400 ms ago
- *   <tr><td>Growing lag <td>The same for 200 ms. In both halves of 600 ms it completed some entries, but fewer than
- *       that follower stored, and in all under 80%
- *   <tr><td>Blocked writes <td>It has neither stored nor applied an entry that a follower had stored 400 ms ago, and
- *       that follower has applied at least as much
- *   <tr><td>Slow entries <td>It has not applied an entry that a follower had stored 400 ms ago. It spent 60% of 600 ms
- *       on two or more entries, and that follower passed it in under a quarter of that time
- *   <tr><td>Saturation <td>It spent 60% of 1.2 s applying entries, and a follower kept up in under a quarter of that
- *       time
- *   <tr><td>Slow machine <td>For 8 s its entries cost a tenth of a core, and 2.5 times what they cost a follower. The
- *       cost is CPU time divided by the share of a core that other processes and the hypervisor leave. A replica's
- *       first minute does not count
+ *   <tr><th>Cause <th>Condition
+ *   <tr><td>Slow disk <td>For 400 ms its appends have taken over 100 ms each, and the follower's have not
+ *   <tr><td>CPU shortage <td>For 400 ms the follower's node has had over twice its share of a core. The share is what
+ *       other processes and the hypervisor left in the last 3 s
+ *   <tr><td>Unexplained lag <td>It has not applied an entry that the follower had applied 2 s ago
  * </table>
  *
- * <p>A transfer must also give the shard more CPU time. Either the leader's apply thread has run for under an eighth of
- * the rule's period, garbage collections included, or the follower's node has the idle time for it, or other processes
- * leave it over twice as much of a core. For the last three rules, idle time counts 2.5 times.
- *
- * <p>It logs the rule, and redirects its clients, without waiting for its apply thread. It transfers nothing unless
+ * <p>It logs the cause, and redirects its clients, without waiting for its apply thread. It transfers nothing unless
  * the responding followers are a majority without it, because its own vote could take too long.
  *
- * <p>The node declines transfers in all its groups until, for 10 s, it has stored every entry and applied those of the
- * transferred groups within 1 s. That backoff doubles with each repeat, up to 320 s. Another slow leader may still
- * choose the node: for slow entries at once, and for lag, blocked writes or saturation after twice their times.
+ * <p>No shard returns to a slow leader's node or a starved one for 1 minute, or 4 and then 16 after repeats, nor until it has
+ * had a fast disk and half of a core for 30 s. A leader that is slow or stops may still choose that node.
  */
 package org.gridmarket.replication.raft;

@@ -9,6 +9,7 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.TimeUnit;
 import org.gridmarket.files.DurableFiles;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +28,8 @@ public final class SegmentedLog implements Closeable {
     private final NavigableMap<Long, LogRecord> cachedRecords = new TreeMap<>();
     private volatile LogPosition lastPosition = LogPosition.EMPTY;
     private volatile @Nullable Long appendStartNanos;
+    private volatile long lastAppendDurationNanos;
+    private volatile long lastAppendEndNanos;
 
     private SegmentedLog(Path directory, long segmentBytes) {
         this.directory = directory;
@@ -140,6 +143,8 @@ public final class SegmentedLog implements Closeable {
             }
         }
         segment.appendRecords(records);
+        lastAppendDurationNanos = getAppendWaitNanos();
+        lastAppendEndNanos = System.nanoTime();
         appendStartNanos = null;
         publishRecords(records);
     }
@@ -148,6 +153,12 @@ public final class SegmentedLog implements Closeable {
     public long getAppendWaitNanos() {
         Long startNanos = appendStartNanos;
         return startNanos == null ? 0 : System.nanoTime() - startNanos;
+    }
+
+    /** Returns the longer of the present append's wait, and the duration of the last one if it ended within a second. */
+    public long getRecentAppendNanos() {
+        boolean isRecent = System.nanoTime() - lastAppendEndNanos < TimeUnit.SECONDS.toNanos(1);
+        return Math.max(getAppendWaitNanos(), isRecent ? lastAppendDurationNanos : 0);
     }
 
     private synchronized @Nullable Segment getLastSegment() {

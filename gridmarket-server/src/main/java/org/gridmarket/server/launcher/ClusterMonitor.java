@@ -81,7 +81,7 @@ public final class ClusterMonitor {
         return problems;
     }
 
-    /** Waits until every node responds and every shard has all its replicas and its preferred leader. */
+    /** Waits until every node responds and every shard has all its replicas and a leader that is not about to change. */
     public ClusterStatus awaitHealthy() throws InterruptedException {
         return pollUntilNoProblems(() -> requestStatus(client), ClusterMonitor::listHealthProblems);
     }
@@ -100,7 +100,7 @@ public final class ClusterMonitor {
             checkRulesVersion(shard);
             String preferredId = shard.getAssignment().getReplicaNodeIds(0);
             if (shard.getProblemsList().stream().allMatch(StatusReports::needsOperator)
-                    && !shard.getLeaderNodeId().equals(preferredId)) {
+                    && StatusReports.isLeaderChangePending(status, shard)) {
                 problems.add("shard " + shard.getAssignment().getId() + ": " + preferredId + " does not lead");
             }
         }

@@ -106,7 +106,7 @@ public final class LocalCluster implements AutoCloseable {
         getRunner(nodeId).killNode();
     }
 
-    /** Waits until every node serves and every shard has all its replicas and its preferred leader. */
+    /** Waits until every node serves and every shard has all its replicas and a leader that is not about to change. */
     public ClusterStatus awaitHealthy() throws InterruptedException {
         try (GridClient client = GridClient.create(getClusterFile())) {
             return new ClusterMonitor(client, this::checkStartups).awaitHealthy();
