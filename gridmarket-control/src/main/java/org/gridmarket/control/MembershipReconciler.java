@@ -7,6 +7,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.stream.Collectors;
+import org.gridmarket.protocol.control.NodeStatus;
 import org.gridmarket.protocol.control.ShardAssignment;
 import org.gridmarket.replication.ReplicaStatus;
 import org.gridmarket.replication.ReplicatedLog;
@@ -52,9 +53,7 @@ final class MembershipReconciler {
             return;
         }
         Set<String> readyIds = targetIds.stream()
-                .filter(nodeId -> memberIds.contains(nodeId)
-                        || StatusReports.findReplica(peers.fetchStatus(nodeId), shard.getId())
-                                .isPresent())
+                .filter(nodeId -> memberIds.contains(nodeId) || canJoin(peers.fetchStatus(nodeId), shard.getId()))
                 .collect(Collectors.toSet());
         boolean complete = readyIds.equals(targetIds);
         // After a forced recovery the group has one member, and a second copy should not wait for the third.
@@ -69,6 +68,13 @@ final class MembershipReconciler {
             LOGGER.info("Changing the members of shard {} from {} to {}", shard.getId(), memberIds, newIds);
             changesByShardId.put(shard.getId(), new RunningChange(shard, complete, log.changeMembers(newIds)));
         }
+    }
+
+    /** The library abandons a change whose new member answers no append for an election timeout. */
+    static boolean canJoin(NodeStatus node, int shardId) {
+        return StatusReports.findReplica(node, shardId)
+                .filter(replica -> !replica.getStarting())
+                .isPresent();
     }
 
     private void finishChange(RunningChange change) throws InterruptedException {

@@ -181,13 +181,14 @@ public final class StatusReports {
                 .orElse("");
     }
 
-    private static ReplicaReport.Builder describeReplica(int shardId, ReplicaStatus status) {
+    static ReplicaReport.Builder describeReplica(int shardId, ReplicaStatus status) {
         boolean leader = status.state() == ReplicaStatus.State.LEADER;
         boolean active = leader || status.state() == ReplicaStatus.State.FOLLOWER;
         String stateName = status.state().name().toLowerCase(Locale.ROOT).replace('_', ' ');
         return ReplicaReport.newBuilder()
                 .setShardId(shardId)
                 .setLeader(leader)
+                .setStarting(!active && status.state() != ReplicaStatus.State.CATCHING_UP)
                 .setTerm(status.term())
                 .setAppliedIndex(status.appliedIndex())
                 .setLastLogIndex(status.lastLogIndex())

@@ -14,6 +14,8 @@ import org.gridmarket.protocol.control.NodeStatus;
 import org.gridmarket.protocol.control.ShardAssignment;
 import org.gridmarket.replication.ReplicaStatus;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class ReplacementTest {
     private static final NodeStatus SERVING = NodeStatus.newBuilder()
@@ -41,6 +43,17 @@ class ReplacementTest {
         assertThat(observeAbsence(ReplicaStatus.State.LEADER, 3 * DELAY_NANOS - 1))
                 .isEmpty();
         assertThat(observeAbsence(ReplicaStatus.State.LEADER, 3 * DELAY_NANOS)).containsExactly("c");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"PROBING, false", "FAILED, false", "CATCHING_UP, true", "FOLLOWER, true"})
+    void spareJoinsOnlyOnceItAnswersAppends(ReplicaStatus.State state, boolean canJoin) {
+        ReplicaStatus status = new ReplicaStatus("shard-1", state, 1, null, List.of(), List.of(), 0, 0, 0, false, "");
+        NodeStatus spare = SERVING.toBuilder()
+                .addReplicas(StatusReports.describeReplica(1, status))
+                .build();
+
+        assertThat(MembershipReconciler.canJoin(spare, 1)).isEqualTo(canJoin);
     }
 
     @Test
