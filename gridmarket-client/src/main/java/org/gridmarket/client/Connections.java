@@ -48,6 +48,9 @@ final class Connections implements AutoCloseable {
     /** A fixed window spares the node the pings with which gRPC otherwise tunes it. */
     private static final int FLOW_CONTROL_WINDOW_BYTES = 8 << 20;
 
+    /** Separates the two parts of a forwarded address. */
+    private static final String FORWARDER_SEPARATOR = " via ";
+
     private final ClientOptions options;
     private final ChannelCredentials credentials;
     private final Map<String, ManagedChannel> channelsByAddress = new ConcurrentHashMap<>();
@@ -90,14 +93,24 @@ final class Connections implements AutoCloseable {
         minRoutingVersion.accumulateAndGet(version, Math::max);
     }
 
+    /** Returns the address for calls that the {@link CallForwarder} at {@code forwarderAddress} passes on to {@code address}. */
+    static String formatForwardedAddress(String address, String forwarderAddress) {
+        return address + FORWARDER_SEPARATOR + forwarderAddress;
+    }
+
     /** Starts a call whose listener runs on a callback thread. */
-    private <Q, R> ClientCall<Q, R> startCall(
+    <Q, R> ClientCall<Q, R> startCall(
             String address,
             Metadata headers,
             MethodDescriptor<Q, R> method,
             CallOptions callOptions,
             ClientCall.Listener<R> listener) {
-        ManagedChannel channel = channelsByAddress.computeIfAbsent(address, this::createChannel);
+        String[] addresses = address.split(FORWARDER_SEPARATOR, 2);
+        boolean isForwarded = addresses.length > 1 && CallForwarder.isForwardable(method);
+        if (isForwarded) {
+            headers.put(CallForwarder.DESTINATION_KEY, addresses[0]);
+        }
+        ManagedChannel channel = channelsByAddress.computeIfAbsent(addresses[isForwarded ? 1 : 0], this::createChannel);
         if (closed) {
             channel.shutdownNow();
         } else if (channel.getState(false) == ConnectivityState.TRANSIENT_FAILURE) {
@@ -181,9 +194,10 @@ final class Connections implements AutoCloseable {
         return () -> call.cancel("another node took over", null);
     }
 
+    /** Also starts to connect again, if the last connection has ended. */
     boolean isConnected(String address) {
         ManagedChannel channel = channelsByAddress.get(address);
-        return channel != null && channel.getState(false) == ConnectivityState.READY;
+        return channel != null && channel.getState(true) == ConnectivityState.READY;
     }
 
     /** Makes later calls to {@code address} use a new connection, in case the present one is half open. */

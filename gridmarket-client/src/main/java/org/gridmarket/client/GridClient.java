@@ -1,6 +1,7 @@
 package org.gridmarket.client;
 
 import io.grpc.MethodDescriptor;
+import io.grpc.ServerInterceptor;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
@@ -8,6 +9,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.gridmarket.core.order.Command;
 import org.gridmarket.core.view.Quote;
 import org.gridmarket.protocol.access.DeviceScope;
@@ -230,6 +232,11 @@ public final class GridClient implements AutoCloseable {
     public <Q, R> CompletableFuture<R> callLeader(int shardId, MethodDescriptor<Q, R> method, Q request) {
         return routing.resolve(token, List.of())
                 .thenCompose(table -> routing.callLeader(shardId, new UnaryRequest<>(token, method, request)));
+    }
+
+    /** For a node: returns the interceptor that forwards calls, each under {@code callerToken}, over this client's connections. */
+    public ServerInterceptor createForwarder(Supplier<String> callerToken) {
+        return new CallForwarder(routing, callerToken);
     }
 
     /** Returns whether this token's commands now go through a gateway. */

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Tracks the leader of one shard. A search asks each replica independently and believes a node that names itself, so a
- * paused or partitioned replica delays nothing.
+ * paused or partitioned replica delays nothing. While the client has no connection to the leader, a follower forwards its calls.
  */
 final class ShardLeader implements Target {
     private static final long PROBE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
@@ -38,12 +38,19 @@ final class ShardLeader implements Target {
     /** A deposed leader stops its claims within this time. A later claim of an older term is from a restored cluster. */
     private static final long OLDER_TERM_DELAY_NANOS = TimeUnit.SECONDS.toNanos(2);
 
-    private record Probe(String token, RoutingTable.Node node) {}
+    /** By then a dead leader's followers no longer name it, and a client has connected to a new one. */
+    private static final long FORWARDING_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+    private record Probe(String token, RoutingTable.Node node, @Nullable String forwarderAddress) {}
 
     private final Routing routing;
     private final int shardId;
     private final Set<Probe> recentProbes = ConcurrentHashMap.newKeySet();
     private volatile @Nullable String leaderAddress;
+
+    /** The follower through which the leader's last claim came, or null if it came directly. */
+    private volatile @Nullable String forwarderAddress;
+
     private volatile long failureNanos = System.nanoTime() - FAST_SEARCH_NANOS;
     private long claimNanos = System.nanoTime() - PROBE_TIMEOUT_NANOS;
     private long confirmationNanos = claimNanos;
@@ -62,12 +69,19 @@ final class ShardLeader implements Target {
 
     @Override
     public @Nullable String findAddress() {
-        return leaderAddress;
+        String address = leaderAddress;
+        return address == null ? null : selectRoute(address, forwarderAddress);
+    }
+
+    private String selectRoute(String address, @Nullable String forwarder) {
+        return forwarder == null || routing.getConnections().isConnected(address)
+                ? address
+                : Connections.formatForwardedAddress(address, forwarder);
     }
 
     @Override
     public synchronized void reportFailure(String address) {
-        if (address.equals(leaderAddress)) {
+        if (address.equals(findAddress())) {
             leaderAddress = null;
             failureNanos = System.nanoTime();
         }
@@ -82,7 +96,7 @@ final class ShardLeader implements Target {
         for (String nodeId : shard == null ? List.<String>of() : shard.replicaNodeIds()) {
             RoutingTable.Node node = table.nodes().get(nodeId);
             if (node != null) {
-                sendProbe(new Probe(token, node), onRejection);
+                sendProbe(new Probe(token, node, null), onRejection);
             }
         }
     }
@@ -105,7 +119,7 @@ final class ShardLeader implements Target {
             return;
         }
         Connections connections = routing.getConnections();
-        String address = probe.node().grpcAddress();
+        String address = selectRoute(probe.node().grpcAddress(), probe.forwarderAddress());
         GetLeaderRequest request =
                 GetLeaderRequest.newBuilder().setShardId(shardId).build();
         connections.callUnary(
@@ -118,8 +132,9 @@ final class ShardLeader implements Target {
                             response.getTerm() == 0
                                     && response.getLeaderNodeId()
                                             .equals(probe.node().id()));
-                    adoptClaim(probe.node(), response);
+                    adoptClaim(probe, response);
                     recordConfirmation(probe.node(), response);
+                    probeThroughFollower(probe, response.getLeaderNodeId(), onRejection);
                 },
                 status -> {
                     expireProbe(probe, /* isElected= */ false);
@@ -129,6 +144,16 @@ final class ShardLeader implements Target {
                         connections.abandonConnection(address);
                     }
                 });
+    }
+
+    private void probeThroughFollower(Probe answered, String leaderId, Consumer<Status> onRejection) {
+        RoutingTable.Node leader = routing.getTable().nodes().get(leaderId);
+        if (leader != null
+                && answered.forwarderAddress() == null
+                && (forwarderAddress != null || System.nanoTime() - outageStartNanos > FORWARDING_DELAY_NANOS)
+                && !routing.getConnections().isConnected(leader.grpcAddress())) {
+            sendProbe(new Probe(answered.token(), leader, answered.node().grpcAddress()), onRejection);
+        }
     }
 
     private synchronized void recordSearch(long nowNanos) {
@@ -171,7 +196,8 @@ final class ShardLeader implements Target {
         }
     }
 
-    private synchronized void adoptClaim(RoutingTable.Node node, GetLeaderResponse response) {
+    private synchronized void adoptClaim(Probe probe, GetLeaderResponse response) {
+        RoutingTable.Node node = probe.node();
         if (response.getTerm() == 0) {
             // An elected replica names itself before it has applied its log, and would refuse every call until then.
             return;
@@ -180,6 +206,10 @@ final class ShardLeader implements Target {
         if (response.getLeaderNodeId().equals(node.id()) && (response.getTerm() >= leaderTerm || acceptsOlderTerm)) {
             claimNanos = System.nanoTime();
             outageStartNanos = claimNanos;
+            // Both followers forward probes, and each change of route reopens the streams.
+            if (leaderAddress == null || forwarderAddress == null || probe.forwarderAddress() == null) {
+                forwarderAddress = probe.forwarderAddress();
+            }
             leaderAddress = node.grpcAddress();
             leaderTerm = response.getTerm();
         }

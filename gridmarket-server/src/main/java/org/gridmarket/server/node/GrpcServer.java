@@ -44,6 +44,7 @@ final class GrpcServer implements AutoCloseable {
             @Nullable NodeTls tls,
             ServerInterceptor authentication,
             CallerRates rates,
+            ServerInterceptor forwarder,
             List<ServerServiceDefinition> services)
             throws IOException {
         GrpcConnections connections =
@@ -63,6 +64,7 @@ final class GrpcServer implements AutoCloseable {
                 .permitKeepAliveWithoutCalls(true)
                 // The last interceptor runs first.
                 .intercept(new ChangeHeaders(stalls::findStallStartNanos))
+                .intercept(forwarder)
                 .intercept(rates)
                 .intercept(connections)
                 .intercept(authentication)

@@ -44,6 +44,7 @@ import org.gridmarket.gateway.http.Router;
 import org.gridmarket.gateway.openadr.OpenAdrApi;
 import org.gridmarket.gateway.stream.GatewayService;
 import org.gridmarket.protocol.control.Member;
+import org.gridmarket.protocol.access.TokenInterceptor;
 import org.gridmarket.replication.ReplicationHost;
 import org.gridmarket.replication.ReplicationOptions;
 import org.gridmarket.replication.transport.NodeTransport;
@@ -244,6 +245,7 @@ public final class Node {
                 tls,
                 tokens.createInterceptor(),
                 rates,
+                gatewayClient.createForwarder(TokenInterceptor.SECRET_KEY::get),
                 services));
     }
 
