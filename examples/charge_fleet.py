@@ -29,6 +29,7 @@ MAX_BATCH_COMMANDS = 4096
 # A gateway refuses a token's commands beyond 32,768 unanswered ones.
 MAX_UNANSWERED_COMMANDS = 16_384
 RESPONSE_TIMEOUT_SECONDS = 2
+MAX_SILENCE_SECONDS = 0.75
 RETRY_DELAY_SECONDS = 0.2
 RETRYABLE_CODES = ("UNAVAILABLE", "RESOURCE_EXHAUSTED", "DEADLINE_EXCEEDED", "CANCELLED")
 # The answer to this sequence states the right one. A real client stores each device's next sequence.
@@ -122,8 +123,8 @@ def read_with_timeout(call: Iterator[Any]) -> Iterator[Any]:
             responses.put(error)
 
     Thread(target=read_responses, daemon=True).start()
-    while True:
-        response = responses.get(timeout=RESPONSE_TIMEOUT_SECONDS)
+    for timeout_seconds in itertools.chain([RESPONSE_TIMEOUT_SECONDS], itertools.repeat(MAX_SILENCE_SECONDS)):
+        response = responses.get(timeout=timeout_seconds)
         if isinstance(response, grpc.RpcError):
             raise response
         yield response

@@ -64,7 +64,9 @@ def start_neighbours(options: argparse.Namespace, data_directory: Path) -> None:
     for index, (node, percent) in enumerate(zip(nodes, options.steal_percents.split(","), strict=True)):
         cores = os.sched_getaffinity(node["pid"])
         multiprocessing.Process(target=steal_core, args=(cores, int(percent) / 100, index), daemon=True).start()
-        multiprocessing.Process(target=imitate_network, args=(cores, options.network_percent / 100), daemon=True).start()
+        multiprocessing.Process(
+            target=imitate_network, args=(cores, options.network_percent / 100), daemon=True
+        ).start()
 
 
 def read_leader_lines(data_directory: Path) -> set[str]:

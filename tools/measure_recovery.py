@@ -50,7 +50,7 @@ def has_leaders(cluster: Cluster) -> bool:
 
 
 def is_ready(cluster: Cluster) -> bool:
-    """The condition of `cluster wait-ready`."""
+    """The condition of `cluster wait-ready`, if no node has been too slow to lead."""
     shards = list_shards(cluster)
     return bool(shards) and all(
         not shard["problems"] and shard.get("leaderNodeId") == shard["replicaNodeIds"][0] for shard in shards

@@ -16,9 +16,9 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.gridmarket.protocol.access.Tokens;
+import org.gridmarket.protocol.v1.BillingServiceGrpc;
 import org.gridmarket.protocol.v1.OrderScanServiceGrpc;
 import org.gridmarket.protocol.v1.QueryServiceGrpc;
-import org.gridmarket.protocol.v1.BillingServiceGrpc;
 import org.gridmarket.protocol.v1.TradingServiceGrpc;
 import org.jspecify.annotations.Nullable;
 
@@ -66,8 +66,7 @@ final class CallForwarder implements ServerInterceptor {
             call.close(Status.UNAVAILABLE.withDescription("the destination is no known node"), new Metadata());
             return new ServerCall.Listener<>() {};
         }
-        return new ForwardedCall<>(call)
-                .start(address, Tokens.createHeaders(token));
+        return new ForwardedCall<>(call).start(address, Tokens.createHeaders(token));
     }
 
     /** Reads the next message from one side only when the other side has room for it, so a slow reader holds no memory here. */
@@ -101,7 +100,8 @@ final class CallForwarder implements ServerInterceptor {
         }
 
         ServerCall.Listener<Q> start(String address, Metadata headers) {
-            CallOptions options = CallOptions.DEFAULT.withDeadline(Context.current().getDeadline());
+            CallOptions options =
+                    CallOptions.DEFAULT.withDeadline(Context.current().getDeadline());
             outgoing = routing.getConnections()
                     .startCall(address, headers, incoming.getMethodDescriptor(), options, new ResponseListener());
             incoming.request(1);

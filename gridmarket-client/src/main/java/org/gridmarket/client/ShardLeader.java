@@ -41,7 +41,8 @@ final class ShardLeader implements Target {
     /** By then a dead leader's followers no longer name it, and a client has connected to a new one. */
     private static final long FORWARDING_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-    private record Probe(String token, RoutingTable.Node node, @Nullable String forwarderAddress) {}
+    private record Probe(
+            String token, RoutingTable.Node node, @Nullable String forwarderAddress) {}
 
     private final Routing routing;
     private final int shardId;

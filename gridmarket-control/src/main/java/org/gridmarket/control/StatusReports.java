@@ -52,8 +52,9 @@ public final class StatusReports {
                 .setReachable(true)
                 .setServing(serving)
                 .setControlVersion(cache.isPopulated() ? cache.getView().getVersion() : 0);
-        logsByShardId.forEach((shardId, log) ->
-                node.addReplicas(describeReplica(shardId, log.getStatus()).setArchiveProblem(log.getArchiveProblem()).setInLeadershipBackoff(log.isInLeadershipBackoff())));
+        logsByShardId.forEach((shardId, log) -> node.addReplicas(describeReplica(shardId, log.getStatus())
+                .setArchiveProblem(log.getArchiveProblem())
+                .setInLeadershipBackoff(log.isInLeadershipBackoff())));
         return node.build();
     }
 

@@ -95,7 +95,9 @@ final class LeadershipTransfers {
                                 throw new ReplicationException(
                                         ReplicationException.Reason.BUSY,
                                         "node " + nodeId
-                                                + (report.getHasSlowDisk() ? " has a slow disk" : " has not caught up"));
+                                                + (report.getHasSlowDisk()
+                                                        ? " has a slow disk"
+                                                        : " has not caught up"));
                             }
                             Status status = startTransfer(nodeId);
                             if (!status.isOk()) {

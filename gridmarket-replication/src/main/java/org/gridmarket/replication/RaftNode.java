@@ -76,8 +76,7 @@ final class RaftNode<C> {
         this.pacing = new FollowerPacing(context, endpoint, driver);
         context.storage().vote().setTermListener(driver::reportEndedTerm);
         this.snapshotOffer = new SnapshotOffer(context.storage().snapshots(), driver, context.rulesVersion());
-        this.transfers = new LeadershipTransfers(
-                context, node, endpoint, driver, options.maxLeaderLag(), backoff);
+        this.transfers = new LeadershipTransfers(context, node, endpoint, driver, options.maxLeaderLag(), backoff);
     }
 
     /** Restores the state machine and starts Raft. {@link #stop} must follow, even if this throws. */

@@ -35,7 +35,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Sends commands and reads a token's events on the gateway stream, as docs/reference/client.md tells a client in another language to. It is thread-safe. */
 final class GatewayStream implements AutoCloseable {
-    private static final long MAX_SILENCE_NANOS = TimeUnit.SECONDS.toNanos(2);
+    private static final long MAX_CONNECT_NANOS = TimeUnit.SECONDS.toNanos(2);
+    private static final long MAX_SILENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(750);
     private static final Set<Status.Code> FINAL_CODES = Set.of(
             Status.Code.INVALID_ARGUMENT,
             Status.Code.OUT_OF_RANGE,
@@ -90,7 +91,7 @@ final class GatewayStream implements AutoCloseable {
     private void openNextStream() {
         close();
         commands.resetStream();
-        deadlineNanos = System.nanoTime() + MAX_SILENCE_NANOS;
+        deadlineNanos = System.nanoTime() + MAX_CONNECT_NANOS;
         ClusterFile.Node node =
                 cluster.nodes().get(nodeIndex++ % cluster.nodes().size());
         log.accept("Gateway stream opened: " + node.id() + ", after "

@@ -17,6 +17,9 @@ import org.gridmarket.client.ClusterFile;
 import org.gridmarket.protocol.v1.GatewayRequest;
 import org.gridmarket.protocol.v1.GatewayResponse;
 import org.gridmarket.protocol.v1.GatewayServiceGrpc;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -25,22 +28,43 @@ class GatewayStreamTest {
 
     private final BlockingQueue<StreamObserver<GatewayResponse>> openedCalls = new LinkedBlockingQueue<>();
 
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void leavesANodeThatListsAShardOnlyIfThatShardHasALeader(boolean hasLeader)
-            throws IOException, InterruptedException {
-        Server server = NettyServerBuilder.forAddress(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0))
+    private final BlockingQueue<String> logLines = new LinkedBlockingQueue<>();
+    private Server server;
+
+    @BeforeEach
+    void startServer() throws IOException {
+        server = NettyServerBuilder.forAddress(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0))
                 .addService(new RecordingService())
                 .build()
                 .start();
-        ClusterFile.Node node =
-                new ClusterFile.Node("node-1", null, "http://unused", "127.0.0.1:" + server.getPort(), null, List.of());
-        try (GatewayStream stream = new GatewayStream(
-                new ClusterFile("token", null, List.of(node)),
-                "token",
-                () -> hasLeader ? List.of() : List.of(SHARD_ID),
-                event -> {},
-                line -> {})) {
+    }
+
+    @AfterEach
+    void stopServer() {
+        server.shutdownNow();
+    }
+
+    @Test
+    void leavesANodeThatHasMissedThreeHeartbeats() throws InterruptedException {
+        try (GatewayStream stream = createStream(List.of())) {
+            stream.maintain();
+            openedCalls.take().onNext(GatewayResponse.getDefaultInstance());
+            assertThat(logLines.take()).contains("opened");
+            assertThat(logLines.take()).contains("responded");
+            // It waits for the end of the response's handler.
+            stream.maintain();
+
+            TimeUnit.MILLISECONDS.sleep(760);
+            stream.maintain();
+
+            assertThat(logLines).singleElement().asString().contains("opened");
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void leavesANodeThatListsAShardOnlyIfThatShardHasALeader(boolean hasLeader) throws InterruptedException {
+        try (GatewayStream stream = createStream(hasLeader ? List.of() : List.of(SHARD_ID))) {
             stream.maintain();
             StreamObserver<GatewayResponse> call = openedCalls.take();
 
@@ -53,9 +77,18 @@ class GatewayStreamTest {
             }
 
             assertThat(openedCalls).hasSize(hasLeader ? 1 : 0);
-        } finally {
-            server.shutdownNow();
         }
+    }
+
+    private GatewayStream createStream(List<Integer> leaderlessShardIds) {
+        ClusterFile.Node node =
+                new ClusterFile.Node("node-1", null, "http://unused", "127.0.0.1:" + server.getPort(), null, List.of());
+        return new GatewayStream(
+                new ClusterFile("token", null, List.of(node)),
+                "token",
+                () -> leaderlessShardIds,
+                event -> {},
+                logLines::add);
     }
 
     private final class RecordingService extends GatewayServiceGrpc.GatewayServiceImplBase {
