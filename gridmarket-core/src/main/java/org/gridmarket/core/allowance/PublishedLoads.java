@@ -16,21 +16,20 @@ final class PublishedLoads {
     /** A week of past values covers the peaks of working days and weekends. */
     private static final long RETAINED_PERIOD_COUNT = 7 * 48L;
 
-    static final PublishedLoads NONE = new PublishedLoads(new HalfHourSeries(0, new long[0], MISSING), false);
+    static final PublishedLoads NONE = new PublishedLoads(new HalfHourSeries(0, new long[0], MISSING));
 
     /** The node has a base load, but no forecast shows its size yet. */
-    static final PublishedLoads UNKNOWN = new PublishedLoads(NONE.watts, true);
+    static final PublishedLoads UNKNOWN = new PublishedLoads(NONE.watts);
 
     private final HalfHourSeries watts;
-    private final boolean unknown;
 
-    private PublishedLoads(HalfHourSeries watts, boolean unknown) {
+    private PublishedLoads(HalfHourSeries watts) {
         this.watts = watts;
-        this.unknown = unknown;
     }
 
+    /** Every trade asks this, so it reads no field. */
     boolean isUnknown() {
-        return unknown;
+        return this == UNKNOWN;
     }
 
     /** Returns whether a half hour between two published ones is missing. */
@@ -61,7 +60,7 @@ final class PublishedLoads {
     }
 
     boolean isMissing(long millis) {
-        return (unknown || !isEmpty()) && watts.getValue(millis / BaseLoad.PERIOD_MILLIS) == MISSING;
+        return (isUnknown() || !isEmpty()) && watts.getValue(millis / BaseLoad.PERIOD_MILLIS) == MISSING;
     }
 
     /** Returns a copy in which {@code loads} replace their half hours, without the values that are no longer retained. */
@@ -87,7 +86,7 @@ final class PublishedLoads {
                 values[(int) index] = load.watts();
             }
         }
-        return new PublishedLoads(new HalfHourSeries(first, values, MISSING), false);
+        return new PublishedLoads(new HalfHourSeries(first, values, MISSING));
     }
 
     /** Returns the load from {@code nowMillis} on. A missing half hour spans zero and every retained value. */
@@ -110,8 +109,9 @@ final class PublishedLoads {
     PublishedLoads readOrWriteFields(Codec codec) {
         if (!codec.hasFieldsOf(4)) {
             ForecastWithZeros stored = ForecastWithZeros.read(codec, MISSING);
-            return new PublishedLoads(new HalfHourSeries(stored.getFirstPeriod(), stored.getValues(), MISSING), false);
+            return new PublishedLoads(new HalfHourSeries(stored.getFirstPeriod(), stored.getValues(), MISSING));
         }
-        return new PublishedLoads(watts.readOrWriteFields(codec), codec.readOrWriteField(unknown));
+        PublishedLoads loads = new PublishedLoads(watts.readOrWriteFields(codec));
+        return codec.readOrWriteField(isUnknown()) ? UNKNOWN : loads;
     }
 }

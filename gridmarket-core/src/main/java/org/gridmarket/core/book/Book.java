@@ -353,6 +353,9 @@ final class Book {
                 trimmedFills,
                 unsettledIds,
                 unconfirmedSales,
+                ratingChanges,
+                ratingChanges.pendingSides,
+                ratingChanges.blockedSides,
                 supply,
                 changedRows,
                 urgentRows,
@@ -360,6 +363,7 @@ final class Book {
                 queueTimer,
                 queueChanges);
         allowanceState.getCapacity().collectHotObjects(objects);
+        forcedReleases.collectHotObjects(objects);
         reliefReservations.collectHotObjects(objects);
         devices.collectHotObjects(objects);
         orders.collectHotObjects(objects);

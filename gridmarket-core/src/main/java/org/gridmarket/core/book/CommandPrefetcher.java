@@ -20,8 +20,10 @@ public final class CommandPrefetcher {
     /** The orders of a home's other devices are loaded only if it has at most this many devices. */
     private static final int MAX_HOME_DEVICE_COUNT = 4;
 
+    private static final int REFERENCES_PER_CACHE_LINE = 16;
+
     private final ScratchBuffers scratch;
-    private final Feeder[] feeders = new Feeder[WINDOW_SIZE];
+    private final Object[][] hotObjects = new Object[WINDOW_SIZE][];
     private final Command[] commands = new Command[WINDOW_SIZE];
     private final Book[] books = new Book[WINDOW_SIZE * MAX_HOME_DEVICE_COUNT];
     private final int[] devices = new int[WINDOW_SIZE];
@@ -32,10 +34,10 @@ public final class CommandPrefetcher {
         this.scratch = scratch;
     }
 
-    public void add(Feeder feeder, int device, Command command) {
+    /** Takes the result of {@link Feeder#collectHotObjects}, which starts with the book. */
+    public void add(Object[] feederObjects, int device, Command command) {
         commands[size] = command;
-        feeders[size] = feeder;
-        books[size] = feeder.getBook();
+        hotObjects[size] = feederObjects;
         devices[size++] = device;
     }
 
@@ -53,11 +55,17 @@ public final class CommandPrefetcher {
     private int prefetchHotObjects() {
         int sum = 0;
         for (int index = 0; index < size; index++) {
-            Object[] objects = feeders[index].hotObjects;
-            sum += objects[objects.length / 2] == objects[objects.length - 1] ? 1 : 0;
+            Object[] objects = hotObjects[index];
+            for (int offset = objects.length - 1; offset >= 0; offset -= REFERENCES_PER_CACHE_LINE) {
+                sum += objects[offset] == objects ? 1 : 0;
+            }
         }
         for (int index = 0; index < size; index++) {
-            sum += feeders[index].prefetchHotObjects();
+            for (Object object : hotObjects[index]) {
+                // A type test is the cheapest read of an object's header.
+                sum += object instanceof Integer ? 1 : 0;
+            }
+            books[index] = (Book) hotObjects[index][0];
         }
         return sum;
     }

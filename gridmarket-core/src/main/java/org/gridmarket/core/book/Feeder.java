@@ -2,6 +2,7 @@ package org.gridmarket.core.book;
 
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.IntToLongFunction;
 import org.gridmarket.core.allowance.Allocator;
@@ -55,9 +56,6 @@ public final class Feeder implements Allocator {
     private final BookQueries queries;
     private final IntToLongFunction getPresentWatts = this::getPresentWatts;
 
-    /** The objects that nearly every command reads, for the {@link CommandPrefetcher}. */
-    final Object[] hotObjects;
-
     /** The real time before which stale curves wait, which bounds the rate of summaries. */
     private long nextCurveMillis;
 
@@ -97,24 +95,15 @@ public final class Feeder implements Allocator {
         deviceChanges = new DeviceChanges(book, scheduleUpdater, commandHandler, closer, curtailer);
         enrolment = new Enrolment(book, deviceChanges, curtailer);
         queries = new BookQueries(book, deviceChanges, pathIds);
-        List<Object> objects =
-                new ArrayList<>(List.of(commandHandler, scheduleUpdater, releaser, closer, oppositeOrderMatcher));
-        matcher.collectHotObjects(objects);
+    }
+
+    /** Returns the objects that nearly every command reads, with {@code market} among them, for the {@link CommandPrefetcher}. */
+    public Object[] collectHotObjects(Object market) {
+        List<Object> objects = new ArrayList<>();
         book.collectHotObjects(objects);
-        hotObjects = objects.toArray();
-    }
-
-    int prefetchHotObjects() {
-        int sum = 0;
-        for (Object object : hotObjects) {
-            // A type test is the cheapest read of an object's header.
-            sum += object instanceof Integer ? 1 : 0;
-        }
-        return sum;
-    }
-
-    Book getBook() {
-        return book;
+        Collections.addAll(objects, market, this, commandHandler, scheduleUpdater, releaser, closer, oppositeOrderMatcher);
+        matcher.collectHotObjects(objects);
+        return objects.toArray();
     }
 
     public DeviceTable getDevices() {

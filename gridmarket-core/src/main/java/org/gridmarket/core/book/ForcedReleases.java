@@ -2,6 +2,7 @@ package org.gridmarket.core.book;
 
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.List;
 import org.gridmarket.core.IntegerMath;
 import org.gridmarket.core.allowance.CurtailmentCauses;
@@ -110,6 +111,10 @@ final class ForcedReleases {
             }
         }
         liableFills.clear();
+    }
+
+    void collectHotObjects(List<Object> objects) {
+        Collections.addAll(objects, this, liableFills);
     }
 
     void readOrWriteFields(Codec codec) {

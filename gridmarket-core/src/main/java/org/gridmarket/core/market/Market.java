@@ -49,6 +49,12 @@ import org.jspecify.annotations.Nullable;
  * root, from supply. Its {@link Allocator} hands that on, to orders or to children.
  */
 final class Market {
+    /**
+     * Empty unless this is a feeder. It is the first reference, because a collector copies objects in the order in which it finds them, and
+     * so packs these into adjacent cache lines.
+     */
+    final Object[] hotObjects;
+
     private List<String> ancestorIds;
     private final ShardContext context;
     private final Horizon horizon;
@@ -110,6 +116,7 @@ final class Market {
                 ? new Feeder(pathIds, allowanceState, quotes, context.scratch, context.pace, FairSharePolicy::new)
                 : new Clearing(allowanceState, quotes, context.pace, network);
         feederSupply = allocator instanceof Feeder feeder ? feeder.getSupply() : null;
+        hotObjects = allocator instanceof Feeder feeder ? feeder.collectHotObjects(this) : new Object[0];
         relief = new ReliefCoordinator(
                 allowanceState,
                 allocator,
