@@ -2,9 +2,7 @@ package org.gridmarket.core.pricing;
 
 import static org.gridmarket.core.allowance.AllowanceState.NO_PRICE;
 
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collections;
 import java.util.List;
 import org.gridmarket.core.allowance.AllowanceState;
 import org.gridmarket.core.network.Direction;
@@ -126,14 +124,14 @@ public final class QuoteHistory {
     /** Returns the prices of the latest quote, in time order. It is the same immutable list until a price or the slots change. */
     public List<Quote.SlotPrice> listLatestPrices() {
         if (latestPrices == null || latestPricesStartSecond != horizon.getStartSecond(0)) {
-            List<Quote.SlotPrice> prices = new ArrayList<>(horizon.getSlotCount());
+            SlotPriceList prices = new SlotPriceList(horizon.getSlotCount());
             for (int slot = 0; slot < horizon.getSlotCount(); slot++) {
                 Quote.SlotPrice price = findLatestPrice(slot);
                 if (price != null) {
-                    prices.add(price);
+                    prices.appendPrice(price);
                 }
             }
-            latestPrices = Collections.unmodifiableList(prices);
+            latestPrices = prices;
             latestPricesStartSecond = horizon.getStartSecond(0);
         }
         return latestPrices;
