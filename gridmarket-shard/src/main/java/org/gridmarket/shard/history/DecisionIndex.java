@@ -1,9 +1,12 @@
 package org.gridmarket.shard.history;
 
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.List;
 import java.util.NavigableSet;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import org.gridmarket.protocol.EventFields;
 import org.gridmarket.protocol.v1.log.DecisionIndexState;
 import org.gridmarket.protocol.v1.log.IndexedDecision;
@@ -23,11 +26,15 @@ public final class DecisionIndex {
 
     private final NavigableSet<IndexedDecision> entries = new TreeSet<>(
             Comparator.comparing(IndexedDecision::getDeviceId).thenComparingLong(IndexedDecision::getCommandSequence));
+
+    /** The later entries, oldest first. Only a search sorts them, because each insertion costs dozens of cache misses and searches are rare. */
+    private final List<IndexedDecision> unsortedEntries;
+
     private long stride;
 
     public DecisionIndex(DecisionIndexState state) {
         stride = Math.max(MIN_STRIDE, state.getStride());
-        entries.addAll(state.getEntriesList());
+        unsortedEntries = new ArrayList<>(state.getEntriesList());
     }
 
     /** Adds the decisions of one log entry. A copy that a move has made replaces the earlier position of its decision. */
@@ -51,16 +58,29 @@ public final class DecisionIndex {
     }
 
     synchronized void putEntry(IndexedDecision entry) {
-        entries.remove(entry);
-        entries.add(entry);
-        while (entries.size() > MAX_ENTRY_COUNT) {
+        unsortedEntries.add(entry);
+        while (countEntries() > MAX_ENTRY_COUNT) {
             stride *= 2;
-            entries.removeIf(other -> other.getCommandSequence() % stride != 0);
+            removeEntries(other -> other.getCommandSequence() % stride != 0);
         }
+    }
+
+    private int countEntries() {
+        return entries.size() + unsortedEntries.size();
+    }
+
+    private void removeEntries(Predicate<IndexedDecision> filter) {
+        entries.removeIf(filter);
+        unsortedEntries.removeIf(filter);
     }
 
     /** Returns the device's entry with the lowest sequence that is at least {@code commandSequence}, or null. */
     synchronized @Nullable IndexedDecision findCeiling(String deviceId, long commandSequence) {
+        for (IndexedDecision entry : unsortedEntries) {
+            entries.remove(entry);
+            entries.add(entry);
+        }
+        unsortedEntries.clear();
         IndexedDecision entry = entries.ceiling(IndexedDecision.newBuilder()
                 .setDeviceId(deviceId)
                 .setCommandSequence(commandSequence)
@@ -70,8 +90,8 @@ public final class DecisionIndex {
 
     /** Drops the entries before {@code retainedPosition}, and halves the stride of later entries if few remain. */
     public synchronized void expireEntries(long retainedPosition) {
-        entries.removeIf(entry -> entry.getPosition() < retainedPosition);
-        if (entries.size() < MAX_ENTRY_COUNT / 4) {
+        removeEntries(entry -> entry.getPosition() < retainedPosition);
+        if (countEntries() < MAX_ENTRY_COUNT / 4) {
             stride = Math.max(MIN_STRIDE, stride / 2);
         }
     }
@@ -80,6 +100,7 @@ public final class DecisionIndex {
         return DecisionIndexState.newBuilder()
                 .setStride(stride)
                 .addAllEntries(entries)
+                .addAllEntries(unsortedEntries)
                 .build();
     }
 }
