@@ -1,9 +1,12 @@
 package org.gridmarket.shard;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import org.gridmarket.core.Hashing;
 import org.gridmarket.core.InvalidInputException;
 import org.gridmarket.core.market.CommandOutcome;
@@ -16,11 +19,28 @@ import org.gridmarket.protocol.v1.UndecidedCommand;
 import org.gridmarket.protocol.v1.log.ScopedCommandBatch;
 import org.gridmarket.shard.handoff.ShardHandoff;
 import org.gridmarket.shard.history.RecordBuffer;
+import org.jspecify.annotations.Nullable;
 
 /** Decodes, authorizes and executes the commands of a log entry. This is the only place where a server decodes them. */
 final class BatchExecutor {
-    /** {@code errorsByIndex} has the messages of the malformed commands, which {@code count} includes. */
-    private record DecodedBatch(CommandRights rights, int count, Map<Integer, String> errorsByIndex) {}
+    /** One batch of the entry, of which the first {@code decodedCount} commands have been decoded. */
+    private static final class Batch {
+        final CommandRights rights;
+        final @Nullable String requiredOwner;
+        final CommandBatchReader reader;
+
+        /** The messages of the malformed commands. */
+        final Map<Integer, String> errorsByIndex = new HashMap<>();
+
+        int decodedCount;
+
+        Batch(ScopedCommandBatch batch) {
+            rights = new CommandRights(
+                    new DeviceScope(batch.getDeviceIdPrefixesList(), batch.getAggregatorId()), batch.getForbiddenLevels());
+            requiredOwner = rights.scope().findRequiredOwner();
+            reader = new CommandBatchReader(batch.getCommands());
+        }
+    }
 
     private final MarketShard markets;
     private final ShardHandoff handoff;
@@ -28,8 +48,8 @@ final class BatchExecutor {
     private final RecordBuffer records;
     private final ShardObserver observer;
 
-    /** The entry's well-formed commands, in order. */
-    private final List<Command> commands = new ArrayList<>();
+    /** The next well-formed commands, in order. A whole entry's would leave the cache before their turn. */
+    private final List<Command> window = new ArrayList<>();
 
     private int nextCommandIndex;
 
@@ -49,62 +69,58 @@ final class BatchExecutor {
         this.observer = observer;
     }
 
-    /** A batch often has only a few commands, so the prefetch windows span the batches. */
-    List<BatchOutcome> execute(List<ScopedCommandBatch> batches) {
-        List<DecodedBatch> decodedBatches = new ArrayList<>(batches.size());
-        for (ScopedCommandBatch batch : batches) {
-            decodedBatches.add(decodeBatch(batch));
+    List<BatchOutcome> execute(List<ScopedCommandBatch> encodedBatches) {
+        Queue<Batch> batches = new ArrayDeque<>(encodedBatches.size());
+        for (ScopedCommandBatch batch : encodedBatches) {
+            batches.add(new Batch(batch));
         }
         List<BatchOutcome> outcomes = new ArrayList<>(batches.size());
-        for (DecodedBatch batch : decodedBatches) {
-            outcomes.add(executeBatch(batch));
+        for (; !batches.isEmpty(); batches.remove()) {
+            outcomes.add(executeFirstBatch(batches));
         }
-        commands.clear();
-        nextCommandIndex = 0;
         return outcomes;
     }
 
-    private DecodedBatch decodeBatch(ScopedCommandBatch batch) {
-        CommandRights rights = new CommandRights(
-                new DeviceScope(batch.getDeviceIdPrefixesList(), batch.getAggregatorId()), batch.getForbiddenLevels());
-        String requiredOwner = rights.scope().findRequiredOwner();
-        CommandBatchReader reader = new CommandBatchReader(batch.getCommands());
-        Map<Integer, String> errorsByIndex = new HashMap<>();
-        for (int index = 0; index < reader.getCount(); index++) {
-            try {
-                commands.add(reader.readNext(requiredOwner));
-            } catch (InvalidInputException exception) {
-                errorsByIndex.put(index, String.valueOf(exception.getMessage()));
-            }
-        }
-        return new DecodedBatch(rights, reader.getCount(), errorsByIndex);
-    }
-
-    private BatchOutcome executeBatch(DecodedBatch batch) {
+    private BatchOutcome executeFirstBatch(Queue<Batch> batches) {
+        Batch batch = batches.element();
         rejections.clear();
         repeats.clear();
         long startPosition = records.getEndPosition();
-        for (int index = 0; index < batch.count(); index++) {
-            String error = batch.errorsByIndex().isEmpty()
-                    ? null
-                    : batch.errorsByIndex().get(index);
+        int count = batch.reader.getCount();
+        for (int index = 0; index < count; index++) {
+            if (index == batch.decodedCount) {
+                loadWindow(batches);
+            }
+            String error = batch.errorsByIndex.isEmpty() ? null : batch.errorsByIndex.get(index);
             if (error == null) {
-                admitCommand(index, pollCommand(), batch.rights());
+                admitCommand(index, window.get(nextCommandIndex++), batch.rights);
             } else {
                 reject(index, UndecidedCommand.newBuilder().setMalformed(error));
             }
         }
         return new BatchOutcome(
-                batch.count(), startPosition, records.getEndPosition(), List.copyOf(rejections), List.copyOf(repeats));
+                count, startPosition, records.getEndPosition(), List.copyOf(rejections), List.copyOf(repeats));
     }
 
-    /** Returns the next command, and prefetches a window if it is the first of one. */
-    private Command pollCommand() {
-        if (nextCommandIndex % MarketShard.PREFETCH_WINDOW_SIZE == 0) {
-            markets.prefetch(commands.subList(
-                    nextCommandIndex, Math.min(commands.size(), nextCommandIndex + MarketShard.PREFETCH_WINDOW_SIZE)));
+    /** Decodes and prefetches the next commands. A batch often has only a few, so a window spans batches. */
+    private void loadWindow(Queue<Batch> batches) {
+        window.clear();
+        nextCommandIndex = 0;
+        for (Iterator<Batch> remaining = batches.iterator(); remaining.hasNext() && !isWindowFull(); ) {
+            Batch batch = remaining.next();
+            for (; batch.decodedCount < batch.reader.getCount() && !isWindowFull(); batch.decodedCount++) {
+                try {
+                    window.add(batch.reader.readNext(batch.requiredOwner));
+                } catch (InvalidInputException exception) {
+                    batch.errorsByIndex.put(batch.decodedCount, String.valueOf(exception.getMessage()));
+                }
+            }
         }
-        return commands.get(nextCommandIndex++);
+        markets.prefetch(window);
+    }
+
+    private boolean isWindowFull() {
+        return window.size() == MarketShard.PREFETCH_WINDOW_SIZE;
     }
 
     private void admitCommand(int index, Command command, CommandRights rights) {
