@@ -239,8 +239,8 @@ final class CommandHandler {
         } else if (terms != null) {
             matcher.fillAtCommand(order);
         }
-        book.scratch.homeBookings.setInCommand(false);
         scheduleUpdater.commit(order);
+        book.scratch.homeBookings.setInCommand(false);
         scheduleUpdater.emit(order, toEventType(command.action()), command);
         closer.closeIfReleased(order);
     }
