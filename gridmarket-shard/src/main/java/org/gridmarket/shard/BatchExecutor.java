@@ -36,7 +36,8 @@ final class BatchExecutor {
 
         Batch(ScopedCommandBatch batch) {
             rights = new CommandRights(
-                    new DeviceScope(batch.getDeviceIdPrefixesList(), batch.getAggregatorId()), batch.getForbiddenLevels());
+                    new DeviceScope(batch.getDeviceIdPrefixesList(), batch.getAggregatorId()),
+                    batch.getForbiddenLevels());
             requiredOwner = rights.scope().findRequiredOwner();
             reader = new CommandBatchReader(batch.getCommands());
         }

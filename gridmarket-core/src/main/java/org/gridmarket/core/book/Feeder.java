@@ -101,7 +101,8 @@ public final class Feeder implements Allocator {
     public Object[] collectHotObjects(Object market) {
         List<Object> objects = new ArrayList<>();
         book.collectHotObjects(objects);
-        Collections.addAll(objects, market, this, commandHandler, scheduleUpdater, releaser, closer, oppositeOrderMatcher);
+        Collections.addAll(
+                objects, market, this, commandHandler, scheduleUpdater, releaser, closer, oppositeOrderMatcher);
         matcher.collectHotObjects(objects);
         return objects.toArray();
     }

@@ -63,7 +63,10 @@ final class DeviceIndex {
         }
         for (int index = 0; index < locatedCount; index++) {
             if (locations[index] != ABSENT) {
-                prefetcher.add(hotObjectsByFeeder.get(locations[index] / InputBounds.MAX_DEVICES_PER_FEEDER), getRow(locations[index]), commands.get(index));
+                prefetcher.add(
+                        hotObjectsByFeeder.get(locations[index] / InputBounds.MAX_DEVICES_PER_FEEDER),
+                        getRow(locations[index]),
+                        commands.get(index));
             }
         }
     }

@@ -35,6 +35,8 @@ public record NodeBundle(Path directory, Settings settings, ControlState initial
             // longest pause matters more than capacity; docs/reference/node.md has its options.
             "-XX:+UseSerialGC",
             "-XX:MaxRAMPercentage=70",
+            // On a machine above 45 GiB, that percentage would otherwise select 64-bit references.
+            "-XX:+UseCompressedOops",
             // Each growth of the heap costs a full collection. Untouched pages use no memory.
             "-Xms1536m",
             "-Xmn96m",
@@ -51,6 +53,9 @@ public record NodeBundle(Path directory, Settings settings, ControlState initial
             "-XX:LoopOptsCount=10",
             // A safepoint would write the counters to a mapped file, and can then wait for the disk.
             "-XX:-UsePerfData",
+            // By default all threads stop once a second, until the one with the lowest priority has had the core.
+            "-XX:+UnlockDiagnosticVMOptions",
+            "-XX:GuaranteedSafepointInterval=60000",
             "-XX:+ExitOnOutOfMemoryError",
             "--enable-native-access=ALL-UNNAMED",
             // SOFAJRaft has old generated code. Only certified peers reach it.
