@@ -33,7 +33,7 @@ starts, but needs a class path of jars, which the tests do not have. It was not 
 ## The manual's checks
 
 The README's order runs in two demos, at once and after 60 s. One demo with a cancel in between would not be the README's situation. Each demo is ended by SIGTERM after the
-order, since the archive's own demo covers the normal end. With the tutorial, these checks took 4:20 on two busy cores. From twelve cores, CI runs them beside the tests.
+order, since the archive's own demo covers the normal end. With the tutorial, these checks took 4:20 on two busy cores. From eight cores, CI runs them beside the tests.
 
 The README's order had a fixed deadline in 2027. That was right, because the demo's clock is fixed too, but it looked stale. `--deadline 07:00` needs no date.
 
