@@ -32,6 +32,15 @@ COLUMNS = ("Markets", "JVM", "Other threads", "Sending", "Outside the process", 
 
 
 @dataclass(frozen=True)
+class ShardRate:
+    """The rate of one shard's decisions in the interval that ends at `time`."""
+
+    time: float
+    leader: str
+    commands_per_second: float
+
+
+@dataclass(frozen=True)
 class Phase:
     name: str
     start_time: float
@@ -64,32 +73,59 @@ def list_decisions(progress: list[Sample], node_id: str, start_time: float, end_
     return decisions
 
 
-def find_last_time_above(decisions: list[tuple[float, int]], commands_per_second: float) -> float:
-    rates = ((time, count / (time - earlier)) for (earlier, _), (time, count) in pairwise(decisions))
-    return max((time for time, rate in rates if rate > commands_per_second), default=decisions[0][0])
+def find_leaders(sample: Sample) -> dict[str, str]:
+    return {shard: node_id for node_id, node in sample["nodes"].items() if node for shard in node["commands"]}
+
+
+def list_shard_rates(progress: list[Sample], shard: str, start_time: float, end_time: float) -> list[ShardRate]:
+    """Omits the intervals in which the shard's leader changed or did not answer."""
+    rates = []
+    for earlier, later in pairwise(sample for sample in progress if start_time <= sample["time"] <= end_time):
+        leader = find_leaders(later).get(shard)
+        if leader and leader == find_leaders(earlier).get(shard):
+            count = later["nodes"][leader]["commands"][shard] - earlier["nodes"][leader]["commands"][shard]
+            rates.append(ShardRate(later["time"], leader, count / (later["time"] - earlier["time"])))
+    return rates
+
+
+def record_finish(finish_time_by_node: dict[str, float], rates: list[ShardRate], commands_per_second: float) -> None:
+    """A shard finishes when it last exceeds `commands_per_second`, and a node with the last shard that it led then."""
+    if last := next((rate for rate in reversed(rates) if rate.commands_per_second > commands_per_second), None):
+        finish_time_by_node[last.leader] = max(last.time, finish_time_by_node.get(last.leader, 0))
 
 
 def find_phases(progress: list[Sample], herd_start_seconds: int | None) -> list[Phase]:
-    """A node has filled its book once it stays below 100 commands/s, and a herd below 1.5 times its peak rate."""
+    """A shard has filled its book once it stays below 100 commands/s, and a herd below 1.5 times its peak rate."""
     fill_time = find_log_time(progress, "Filling") - 1
     warm_up_time = find_log_time(progress, "Warming up")
     peak_time = find_log_time(progress, "Measuring")
-    end_time = progress[-1]["time"]
-    peak_end_time = (
-        peak_time + herd_start_seconds - 1 if herd_start_seconds else find_log_time(progress, "Waiting for the last")
+    end_time = find_log_time(progress, "Waiting for the last")
+    peak_end_time = peak_time + herd_start_seconds - 1 if herd_start_seconds else end_time
+    fill, peak, herd = (
+        Phase("Fill the book", fill_time, {}),
+        Phase("Peak", peak_time, {}),
+        Phase("Herd", peak_end_time + 1, {}),
     )
-    fill, peak, herd = {}, {}, {}
-    for node_id in progress[0]["nodes"]:
-        peak_rate = sum(count for _, count in list_decisions(progress, node_id, peak_time, peak_end_time))
-        if peak_rate:
-            peak_rate_limit = 1.5 * peak_rate / (peak_end_time - peak_time)
-            fill[node_id] = find_last_time_above(list_decisions(progress, node_id, fill_time, warm_up_time - 2), 100)
-            peak[node_id] = peak_end_time
+    for shard in {shard for sample in progress for shard in find_leaders(sample)}:
+        peak_rates = list_shard_rates(progress, shard, peak_time, peak_end_time)
+        if any(rate.commands_per_second for rate in peak_rates):
+            record_finish(fill.finish_time_by_node, list_shard_rates(progress, shard, fill_time, warm_up_time - 2), 100)
+            peak.finish_time_by_node.update({rate.leader: peak_end_time for rate in peak_rates})
             if herd_start_seconds:
-                decisions = list_decisions(progress, node_id, peak_end_time, end_time)
-                herd[node_id] = find_last_time_above(decisions, peak_rate_limit)
-    phases = [Phase("Fill the book", fill_time, fill), Phase("Peak", peak_time, peak)]
-    return [*phases, Phase("Herd", peak_end_time + 1, herd)] if herd else phases
+                herd_rates = list_shard_rates(progress, shard, peak_end_time, progress[-1]["time"])
+                rate_limit = 1.5 * statistics.mean(rate.commands_per_second for rate in peak_rates)
+                record_finish(herd.finish_time_by_node, take_first_burst(herd_rates, rate_limit), rate_limit)
+    return [phase for phase in (fill, peak, herd) if phase.finish_time_by_node]
+
+
+def take_first_burst(rates: list[ShardRate], commands_per_second: float) -> list[ShardRate]:
+    """Drops what follows the first five consecutive intervals that have commands, but at most `commands_per_second`."""
+    normal_count = 0
+    for index, rate in enumerate(rates):
+        normal_count = normal_count + 1 if 0 < rate.commands_per_second <= commands_per_second else 0
+        if normal_count == 5:
+            return rates[:index]
+    return rates
 
 
 def compute_shares(samples: list[Sample], start_time: float, end_time: float) -> dict[str, float]:
