@@ -28,7 +28,7 @@ are static, so the markets may separate again between steps.
 - **Pledges.** Siblings may rely on the feeder's opposite flow. If it left with its pledge, the new parent could return it while the old parent's fills still relied on it. So a first phase reads the feeder's
   summary as gross, which makes the pledge unreserved flow, and the transfer waits until it is returned. Where only the common ancestor relied on it, that curtails more than the physics requires.
 - **Netting inside the old parent.** If the feeder's import is offset by a sibling's pledge, the old parent holds less allowance than leaves. It then passes that pledge up, which needs the netting row of the market above.
-  In a gross row the pledge would be returned at once, and the sibling could cancel while the common ancestor still relied on it. The transfer waits instead.
+  In a gross row the pledge would be returned at once, and the sibling could cancel while the common ancestor still relied on it. The market above [grants that allowance](bugs/bug-switch-waits-for-netting.md) instead.
 - **Zero net flow is not no flow.** A capped feeder could still cross buys and sells below an old parent's outage. It therefore makes no fill at all, and an old ancestor is not drained while it reserves a fill.
 
 The transfer is an operation that the shard's leader proposes, and not part of a tick, so that the history and the audit see where the rent accounts change.
@@ -64,7 +64,7 @@ The control shard could have removed the child instead, but it learns each paren
 - **Another supply point.** The fills were bought from the old supplier, on its curve. They would have to be sold back there and bought again, and somebody must bear the difference. The switch is refused.
 - **Another depth.** The ledger has one rent account for each depth, and a signal names the binding market by depth. The switch is refused.
 - **Netting at the common ancestor.** The switch returns the feeder's pledge, and so curtails fills that only the common ancestor nets against it. Keeping it needs a pledge on both paths that the common ancestor counts once.
-- **Opposite netting above the old parent** keeps the transfer waiting. Lowering the feeder's bound would end that, but curtails a firm fill where the market above has unsold headroom. Neither was built, and `OpenSwitchTest` shows both.
+  On paper, the new parent would also have to net in that direction, and to reserve the pledge like generation that has not arrived. It was not built, and `OpenSwitchTest` shows it.
 
 ## Tests
 

@@ -109,13 +109,14 @@ With all of them but the second, seven cases of `tools/evaluate_allocation.py` o
 
 ## What remains
 
-Each has an expected failure, in `QueueDelayTest`, `FreedHeadroomTest` or `MixedSimulationTest`.
+The open cases of level order have expected failures in `MixedSimulationTest`.
 
 | Seeds | Cause | Why it is open |
 |---|---|---|
 | 1,027,529, 1,055,314 | Gold whose limit price refuses the highest rent or the reported price makes no claim, but books from the headroom that was kept for other gold | Its claim would keep headroom that it stops wanting once the price rises |
-| 2,210,281, 2,608,238 | A substation and its parent divide freed headroom at once. Silver books the substation's remainder while the parent recalls that much for another subtree, and gold's minimum no longer fits | The substation would have to wait for its parent after every cancel |
+| 2,210,281, 2,608,238 | A substation and its parent divide freed headroom at once. Silver books the substation's remainder while the parent recalls that much for another subtree, and gold's minimum no longer fits | [Fixed](bugs/bug-gold-lost-a-recalled-grant.md) |
 | 2,406,618 | A gold minimum needs its feeder's offset and a grant, and silver books the offset first | The feeder cannot tell this from seed 2,214,472, in which no grant comes |
-| 2,609,954 | The parent leaves a gold claim of 160 W unmet, probably by the deadband of 200 W, and silver books the rest | No fix was tried |
+| 2,609,954 | The deadband of 200 W leaves a gold claim of 160 W unmet, and silver books the rest | [Fixed](bugs/bug-gold-lost-a-recalled-grant.md) |
 | 2,600,348 | A buy waits beside its feeder's offset, in a slot whose lowest capacity is 0 | [Fixed](bugs/bug-offset-below-a-limit-inside-a-slot.md) |
-| 1,053,472 | Silver leaves room for another minimum power, and claims it. A later fill makes that room too small, which wakes no queue before the gate | A pass over the queue for each fill in such a row costs scans in the main job |
+| 1,053,472 | Silver leaves room for another minimum power, and claims it. A later fill makes that room too small, which wakes no queue before the gate | [Fixed](bugs/bug-orders-waited-beside-headroom.md) |
+| 8,019,115 | An order waits for a grant in a cheaper slot, which other orders then fill. Nothing wakes it before the next review | It loses no energy, and a wake-up would scan the queue for each row that begins to bind |

@@ -12,6 +12,6 @@ to the lowest point of the curve, which moves idle allowance and cannot make an 
 The first fix also counted grants in the dearer slots that must cover the queue. An independent test found two regressions. With silent siblings, an order let its own allowance pass, and got 17.6 of 22 kWh.
 Bronze orders of a fixed power waited too long, and paid £26.40 instead of £15.40. An order now waits only for as much as its feeder's own allowance can still take, so on a very small allowance it may book a dear slot.
 
-**Test.** `GrantWaitTest`.
+**Test.** `GrantWaitTest`. Its case with silent siblings at first passed without the second fix, because each call of `isolateMarket` replaced the last, so only one sibling was silent. With all 19, the order gets 10.2 of 22 kWh without it.
 
 **Cost.** Such an order is `partial` in its decision, and fills after the grant.

@@ -10,7 +10,7 @@
 **Fix.** An amendment releases what the order holds in short slots above its new advance limit, but no more than the amendment has lowered that limit. A limit that has fallen for other reasons
 thus takes no firm energy. The rule also covers a lower service level.
 
-A release raises the opposite flow only up to the holdback of the feeder's own limit, for the lowest level that has fills there. The holdback of the allowance was rejected on paper: a cancel on an
+A release raises the opposite flow only up to the holdback of the feeder's maximum flow, which its own limit and its ancestors' bound, for the lowest level that has fills there. The holdback of the allowance was rejected on paper: a cancel on an
 idle network would wait for a grant that no demand requests. A forced release is exempt.
 
 **Test.** `RevisedOrderRationingTest`.
@@ -19,4 +19,4 @@ idle network would wait for a grant that no demand requests. A forced release is
 
 With all of this round's changes of releases, `CellBenchmark` at 100,000 devices and 4,000 commands/s took 79 ms a second before and 84 after in one pair of runs, and 91 and 87 in another, on a busy machine. A shorter run at 300,000 devices took 96 and 113 before, and 117 after. Its schedule changes rose by about 35%, all from the advance share's releases, and its served share fell from 49 to 47%.
 
-**Open.** A cancel can still pass the holdback of an ancestor's limit.
+**Open.** A cancel can still pass an ancestor's holdback if the buyers are on other feeders. The parent returns the seller's pledge before any cancel, and no signal has the held-back power.

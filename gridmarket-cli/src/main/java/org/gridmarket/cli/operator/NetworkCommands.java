@@ -104,12 +104,11 @@ public final class NetworkCommands {
             either parent, 'returning' while an abandoned switch ends, and otherwise 'none'.
 
             A switch stays pending while the feeder or an old ancestor has a pending change, a market involved \
-            recovers, or a feeder that must be curtailed is cut off. It also stays pending or returning while the \
-            parent that it leaves nets its flow against a sibling's, and the market above nets in the opposite \
-            direction. A limit on the feeder ends that.
+            recovers, or a feeder that must be curtailed or return headroom is cut off.
 
             While a switch is open, the feeder's net flow cannot rise, so a cancel that would raise it waits. Fills \
-            that rely on the feeder's opposite flow are curtailed.
+            that rely on the feeder's opposite flow are curtailed. So are its own, if they fit only by netting in \
+            both directions.
 
             Without --to or --if-match, only the token that began a switch can end it. A switch moves the feeder, \
             both parents and their common ancestor to one shard, and they move only together until it ends.""")

@@ -215,6 +215,13 @@ public final class AllowanceState {
         return Signal.getBindingDepth(rows.get(row, Row.TERMS));
     }
 
+    /** Returns whether the published supply, and not its capacity, limits the root. */
+    public boolean isSupplyLimited(int row) {
+        return isRoot()
+                ? getTarget(row) < capacity.getWatts(row)
+                : (rows.get(row, Row.TERMS) & Signal.SUPPLY_LIMITED) != 0;
+    }
+
     /** Returns granted minus released. A root needs no grant. */
     public long getAllowance(int row) {
         return isRoot() ? InputBounds.MAX_FLEXIBLE_WATTS : rows.getLong(row, Row.ALLOWANCE);
@@ -326,6 +333,17 @@ public final class AllowanceState {
         return Math.min(rows.get(row, Row.GRANTED_LIMIT), rows.get(row, Row.CAPACITY));
     }
 
+    /**
+     * Returns the exposure up to which gold may take allowance that has been recalled. The ancestors can meet every claim of gold, so they
+     * would grant it again, but a lower level elsewhere may have booked it by then.
+     */
+    public long getGoldLimit(int row) {
+        int closingFlags = Signal.GOLD_ONLY | Signal.MANDATORY | Signal.OVERLOADED | Signal.RELEASE_REQUIRED;
+        return isRoot() || isHeld() || (rows.get(row, Row.TERMS) & closingFlags) != 0
+                ? getTradingLimit(row)
+                : Math.min(getAllowance(row) - getWithheldWatts(row), capacity.getWatts(row));
+    }
+
     /** Returns the exposure that is safe with fills in {@code row}, whatever the target. */
     public long getSafeLimit(int row) {
         return capByAllowance(row, capacity.getWatts(row));
@@ -420,10 +438,12 @@ public final class AllowanceState {
         }
         if (watts <= 0
                 && reportedWatts <= 0
+                && (column != Summary.FLOOR || reportedWatts + link.getOutgoing(row, Summary.MIN_STEP) <= 0)
                 && target > 0
                 && getRentLevel(row) == 0
                 && (column != Summary.POSITION || row >= Capacity.MEASURED_ROW_COUNT)) {
-            // Nobody needs this relief, and no view of an ancestor's running slot shows it.
+            // Nobody needs this relief, no minimum power needs a grant on top of it, and no view of an ancestor's
+            // running slot shows it.
             return false;
         }
         return horizon.isRanked(Horizon.toSlot(row))

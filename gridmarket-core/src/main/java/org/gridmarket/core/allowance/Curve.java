@@ -101,6 +101,9 @@ public final class Curve {
         columns[Summary.EXCESS] = Math.max(
                 columns[Summary.EXCESS],
                 columns[Summary.FLOOR] - columns[Summary.REQUIRED] - Math.max(0, capacityWatts));
+        columns[Summary.LOWEST_FLOOR] = Math.max(
+                columns[Summary.LOWEST_FLOOR],
+                -Math.max(0, allowanceState.getCapacity().getWatts(Horizon.toOppositeRow(row))));
         long usableWatts = Math.min(capacityWatts, columns[Summary.CAPACITY]);
         long ceilingWatts = Math.max(usableWatts, columns[Summary.FLOOR]);
         columns[Summary.CAPACITY] = Math.max(0, ceilingWatts);

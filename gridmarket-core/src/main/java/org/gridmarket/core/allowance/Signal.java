@@ -58,6 +58,9 @@ public final class Signal {
     /** The flag in {@link #TERMS} that makes an unconfirmed market release too, because the allowances and floors do not fit an ancestor. */
     public static final int RELEASE_REQUIRED = 1 << 30;
 
+    /** The flag in {@link #TERMS} that says that the published supply, and not its capacity, limits the root. */
+    public static final int SUPPLY_LIMITED = 1 << 24;
+
     private static final int OPEN = 1;
 
     private Signal() {}

@@ -198,6 +198,7 @@ final class Curtailer {
             boolean isForcedRelease = book.ratingChanges.isForcedRelease(order, fill);
             long cutWatts = curtailFill.applyAsLong(fill);
             if (cutWatts > 0) {
+                book.partSlotLimits.storeSchedule(order);
                 isRelease &= isForcedRelease;
                 cause = book.causes.findCurtailmentCause(order, row, heldWatts);
 
@@ -206,7 +207,6 @@ final class Curtailer {
                 }
             }
         }
-        book.partSlotLimits.storeSchedule(order);
         boolean curtailed = cause != CurtailmentCauses.NONE;
         if (curtailed) {
             book.scratch.event.setCause(book.causes.describeCurtailment(order, cause));

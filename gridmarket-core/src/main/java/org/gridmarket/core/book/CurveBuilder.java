@@ -117,7 +117,7 @@ final class CurveBuilder {
         BitSet slots = changes.pollSlots();
         for (int row = book.changedRows.nextSetBit(0); row >= 0; row = book.changedRows.nextSetBit(row + 1)) {
             if (Horizon.toDirection(row) == direction) {
-                book.availability.checkUntrackedHeadroom(row, book.reportedMaxFlows.get(row, 0));
+                book.availability.checkUntrackedHeadroom(row, book.reportedMaxFlows.get(row, 0), book.maxMinimumWatts);
                 if (isOutdated(row)) {
                     slots.set(Horizon.toSlot(row));
                 }

@@ -65,8 +65,10 @@ final class EventCauses {
         long termsWh = unfilledWh - deniedWh - unsuppliedWh - overpricedWh;
         long maxOtherWh = Math.max(termsWh, Math.max(unsuppliedWh, overpricedWh));
         if (2 * deniedWh >= unfilledWh || deniedWh >= maxOtherWh) {
-            int depth = Math.max(0, book.allowanceState.getDepth() - waits.getDenialHeight(order));
-            return describeCause(order, CauseKind.NO_HEADROOM, getMarketId(depth));
+            int depth = book.allowanceState.getDepth() - waits.getDenialHeight(order);
+            return depth < 0
+                    ? describeCause(order, CauseKind.NO_SUPPLY, null)
+                    : describeCause(order, CauseKind.NO_HEADROOM, getMarketId(depth));
         }
         if (unsuppliedWh == maxOtherWh) {
             return describeCause(order, CauseKind.NO_SUPPLY, null);

@@ -217,6 +217,8 @@ final class Matcher {
                     ? Math.min(reachableWatts, book.allowanceState.getTarget(row) - book.positions.getFloor(row))
                     : reachableWatts;
             if (expectedWatts >= orders.getMinWatts(order)
+                    // Such an order requests no grant.
+                    && !book.policy.yieldsPartSlot(order, row, true)
                     && evaluator.evaluateWithHeadroom(slot, orders.isDeferred(order)) == Explanation.Constraint.NONE
                     && computeRequestedWatts(order, slot) > 0) {
                 book.availability.reserveRow(row, orders.getLevel(order));

@@ -24,8 +24,11 @@ final class PartSlotFlow {
         this.book = book;
     }
 
+    /** The sum counts consecutive fills of one order twice, and the position only once. */
     long getWatts(int row) {
-        return wattsByRow[row];
+        return wattsByRow[row] <= 0
+                ? wattsByRow[row]
+                : Math.min(wattsByRow[row], book.positions.sumSoldWatts(row) - book.positions.getReliefWatts(row));
     }
 
     long getNextStepSecond() {

@@ -76,7 +76,6 @@ final class PeriodCurtailment {
             cutWatts = heldWatts - (int) remainingWatts;
             fillPeriods(periods, remainingWatts, outsideWatts);
         }
-        book.partSlotLimits.storeSchedule(order);
         return cutWatts;
     }
 

@@ -9,6 +9,7 @@ import org.gridmarket.core.IntegerMath;
 import org.gridmarket.core.allowance.AllowanceState;
 import org.gridmarket.core.allowance.Capacity;
 import org.gridmarket.core.allowance.Row;
+import org.gridmarket.core.allowance.Summary;
 import org.gridmarket.core.network.Direction;
 import org.gridmarket.core.order.OrderTable;
 import org.gridmarket.core.order.ServiceLevel;
@@ -275,7 +276,7 @@ final class SlotAvailability {
     }
 
     /**
-     * Returns the power by which releases may raise {@code row} under the holdback of the feeder's own limit, for the lowest level that
+     * Returns the power by which releases may raise {@code row} under the holdback of the feeder's maximum flow, for the lowest level that
      * holds fills there. Otherwise a cancelled sale would leave its buyers more than they could book.
      */
     long getReleasableWatts(int row) {
@@ -283,7 +284,7 @@ final class SlotAvailability {
         while (level >= 0 && positions.getSoldWatts(row, level) == 0) {
             level--;
         }
-        long limit = allowanceState.getOwnLimit(row);
+        long limit = allowanceState.canReachRoot() ? allowanceState.getMaxFlow(row) : allowanceState.getOwnLimit(row);
         long openWatts = level < 0 ? limit : policy.applyHoldback(limit, Horizon.toSlot(row), level);
         return openWatts == limit ? Integer.MAX_VALUE : Math.max(0, openWatts - positions.getWatts(row));
     }
@@ -334,17 +335,24 @@ final class SlotAvailability {
 
     /**
      * Wakes the queue after a change of {@code row} that {@link #refreshRow} cannot detect in the headroom of the lowest open level.
-     * Under a claim, that is only what the feeder offsets. The room that an order leaves depends on the maximum flow.
+     * Under a claim, that is only what the feeder offsets. The room that an order leaves depends on the maximum flow, and is of no use
+     * once fills have taken it below {@code maxMinimumWatts}.
      */
-    void checkUntrackedHeadroom(int row, int oldMaxFlow) {
+    void checkUntrackedHeadroom(int row, int oldMaxFlow, int maxMinimumWatts) {
         boolean isOffsetUnderClaim = allowanceState.getClaimFlags(row) != 0 && positions.getFloor(row) < 0;
         if (isOpenTo(row, 0)
                 && isAwaited(row)
                 && (isOffsetUnderClaim
-                        || ((states[row] & WATCHED) != 0 && allowanceState.getMaxFlow(row) != oldMaxFlow))) {
+                        || ((states[row] & WATCHED) != 0 && hasNewRoom(row, oldMaxFlow, maxMinimumWatts)))) {
             improvedRows.set(row);
             queueTimer.request(ScanPriority.ROUTINE);
         }
+    }
+
+    private boolean hasNewRoom(int row, int oldMaxFlow, int maxMinimumWatts) {
+        return allowanceState.getMaxFlow(row) != oldMaxFlow
+                || (getReachableWatts(row) < maxMinimumWatts
+                        && positions.getFloor(row) > allowanceState.getLink().getOutgoing(row, Summary.FLOOR));
     }
 
     /** Ahead of the gate nothing perishes, so a lower price or a little headroom can wait. */

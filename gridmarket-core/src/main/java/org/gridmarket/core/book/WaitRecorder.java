@@ -133,9 +133,11 @@ final class WaitRecorder {
         return book.partSlotLimits.getCapacityWatts(row, getWaitStart(order), getWaitEnd(order));
     }
 
-    /** The feeder's own outage takes precedence over an overloaded ancestor, whose allowance can be below 0. */
+    /** The feeder's own outage takes precedence over an overloaded ancestor, whose allowance can be below 0. The supply is one above the root. */
     private int findBindingHeight(int order, int row) {
-        int height = book.allowanceState.getDepth() - book.maker.getBindingDepth(row);
+        int depth = book.maker.getBindingDepth(row);
+        int height =
+                book.allowanceState.getDepth() - (depth == 0 && book.allowanceState.isSupplyLimited(row) ? -1 : depth);
         Capacity capacity = book.allowanceState.getCapacity();
         return height == 0
                         || getPartSlotCapacityWatts(order, row) <= Math.max(0, book.allowanceState.getTradingLimit(row))

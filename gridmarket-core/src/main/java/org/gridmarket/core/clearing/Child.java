@@ -1,6 +1,8 @@
 package org.gridmarket.core.clearing;
 
 import java.util.BitSet;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import org.gridmarket.core.IntegerMath;
 import org.gridmarket.core.allowance.Capacity;
 import org.gridmarket.core.allowance.Forecast;
@@ -29,6 +31,9 @@ final class Child {
 
     /** Whether the child is a feeder with an open switch, on whose opposite flow nobody may rely. */
     boolean isSwitching;
+
+    /** By row id, the allowance that must leave the child with a feeder. In a gross row it can pledge nothing for that, so it needs a grant. */
+    final NavigableMap<Long, Long> switchedWattsByRowId = new TreeMap<>();
 
     /** @param grossRows the rows in which the parent accepts no {@linkplain Pledges pledge} */
     Child(String id, Horizon horizon, BitSet grossRows) {
@@ -73,8 +78,20 @@ final class Child {
                                         link.getIncoming(row, Summary.FLOOR)
                                                 + link.getIncoming(row, Summary.GOLD_CLAIM)));
             case Summary.OVERSIZED, Summary.UNSTARTED -> Math.min(value, getSummary(row, Summary.BAND_POINTS));
-            default -> column <= Summary.FLOOR || column == Summary.LOWEST_FLOOR ? Math.max(0, value) : value;
+            case Summary.LOWEST_FLOOR -> Math.max(0, value);
+            default -> column <= Summary.FLOOR ? Math.max(getSwitchedWatts(row), value) : value;
         };
+    }
+
+    private long getSwitchedWatts(int row) {
+        return switchedWattsByRowId.isEmpty() ? 0 : switchedWattsByRowId.getOrDefault(horizon.toRowId(row), 0L);
+    }
+
+    /** Returns the allowance with which a feeder can leave once that grant has been denied, and otherwise {@link Long#MAX_VALUE}. */
+    long getTransferableWatts(int row) {
+        return isTargetMandatory(row) && getSummary(row, Summary.FLOOR) > Math.max(0, summaries.get(row, Summary.FLOOR))
+                ? Math.max(0, getTarget(row))
+                : Long.MAX_VALUE;
     }
 
     /** Returns granted minus the releases that have arrived, which is never below what the child believes it holds. */
@@ -203,6 +220,11 @@ final class Child {
         return Math.min(watts, getSummary(row, Summary.RENT_POINTS));
     }
 
+    /** Returns the allowance that meets gold's claim, or the present one if there is no claim. */
+    long getGoldAllowance(int row) {
+        return getSummary(row, Summary.GOLD_CLAIM) > 0 ? getClaimedAllowance(row, 1) : getAllowance(row);
+    }
+
     /** Returns the highest service level that has a claim, or bronze. */
     int findClaimingLevel(int row) {
         return getSummary(row, Summary.GOLD_CLAIM) > 0 ? 0 : getSummary(row, Summary.SILVER_CLAIM) > 0 ? 1 : 2;
@@ -303,5 +325,8 @@ final class Child {
         coveringVersion = codec.readOrWriteField(coveringVersion);
         grantsDeferred = codec.readOrWriteField(grantsDeferred);
         isSwitching = codec.hasFieldsOf(4) && codec.readOrWriteField(isSwitching);
+        if (codec.hasFieldsOf(5)) {
+            codec.readOrWriteMap(switchedWattsByRowId, 0L, watts -> codec.readOrWriteField((long) watts));
+        }
     }
 }

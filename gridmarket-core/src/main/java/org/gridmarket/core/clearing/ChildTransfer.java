@@ -2,7 +2,9 @@ package org.gridmarket.core.clearing;
 
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.gridmarket.core.IntegerMath;
 import org.gridmarket.core.allowance.AllowanceState;
@@ -36,6 +38,23 @@ public final class ChildTransfer {
         clearing.getChild(childId).isSwitching = isSwitching;
         allowanceState.getCapacity().requestCheck();
         clearing.rebuildSums();
+    }
+
+    /** Returns what {@link #setSwitchedWatts} has set. */
+    public Map<Long, Long> getSwitchedWatts(String childId) {
+        return Collections.unmodifiableMap(clearing.getChild(childId).switchedWattsByRowId);
+    }
+
+    /** Makes the child's floor in each gross row cover the allowance that is to leave it with a feeder. */
+    public void setSwitchedWatts(String childId, Map<Long, Long> wattsByRowId) {
+        clearing.getChild(childId).switchedWattsByRowId.clear();
+        clearing.getChild(childId).switchedWattsByRowId.putAll(wattsByRowId);
+        clearing.rebuildSums();
+    }
+
+    /** See {@link Child#getTransferableWatts}. */
+    public long getTransferableWatts(String childId, int row) {
+        return clearing.getChild(childId).getTransferableWatts(row);
     }
 
     /** Returns whether the child holds the current signal, and neither a recovery nor a supply round is open between the two. */

@@ -362,6 +362,8 @@ public final class Clearing implements Allocator {
     public void invalidate(int row) {
         requestRow(row);
         markPrompt(row);
+        // This row's capacity bounds the lowest floor of the opposite one.
+        rowsToReport.set(Horizon.toOppositeRow(row));
     }
 
     @Override
@@ -486,7 +488,7 @@ public final class Clearing implements Allocator {
                 && allowanceState.getAllowance(row) > allowanceState.getTarget(row)
                 && !relief.isLocked(row)) {
             allowanceState.releaseUnused(
-                    row, Math.max(Math.max(escrow.sumAllowances(row), floor), rebuild.getRetainedWatts(row)));
+                    row, Math.max(Math.max(escrow.sumKeptWatts(row), floor), rebuild.getRetainedWatts(row)));
         }
     }
 

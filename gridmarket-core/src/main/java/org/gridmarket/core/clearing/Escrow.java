@@ -13,6 +13,12 @@ import org.gridmarket.core.allowance.Summary;
  * have arrived, so safety depends on no curve and no clock. It holds scratch space only.
  */
 final class Escrow {
+    private enum Goal {
+        FLOOR,
+        GOLD_CLAIM,
+        TARGET
+    }
+
     private final AllowanceState allowanceState;
     private final Child[] children;
     private final CurveSums sums;
@@ -98,17 +104,50 @@ final class Escrow {
     /** Grants toward the children's targets. A floor above an allowance, which a curtailment waits for, goes first. */
     void grant(int row) {
         long safeLimit = getUnwindLimit(row);
-        if (grantUpTo(row, true, safeLimit, safeLimit)
+        if (grantUpTo(row, Goal.FLOOR, safeLimit, safeLimit)
                 && !allowanceState.isHeld()
                 && !hasRequiredReleases(row)
                 && !rebuild.isRebuilding(row)) {
-            grantUpTo(row, false, relief.limitGrants(row, allowanceState.getTradingLimit(row)), safeLimit);
+            if (hasRecalledGoldWatts(row)) {
+                grantUpTo(row, Goal.GOLD_CLAIM, relief.limitGrants(row, allowanceState.getGoldLimit(row)), safeLimit);
+            }
+            grantUpTo(row, Goal.TARGET, relief.limitGrants(row, allowanceState.getTradingLimit(row)), safeLimit);
         }
+    }
+
+    /** The parent meets no claim that a capacity has cut below its step, so keeping that part would idle it. */
+    private boolean hasRecalledGoldWatts(int row) {
+        return sums.get(row, Summary.GOLD_CLAIM) > 0
+                && allowanceState.getGoldLimit(row) - sums.get(row, Summary.FLOOR)
+                        >= allowanceState.getLink().getOutgoing(row, Summary.MIN_STEP)
+                && allowanceState.getGoldLimit(row) > allowanceState.getTradingLimit(row);
+    }
+
+    /** Returns the power to divide between the children, which covers gold's claims as far as the {@linkplain AllowanceState#getGoldLimit gold limit} allows. */
+    long getBudget(int row) {
+        long claimedWatts = sums.get(row, Summary.FLOOR) + sums.get(row, Summary.GOLD_CLAIM);
+        return hasRecalledGoldWatts(row)
+                ? Math.max(allowanceState.getBudget(row), Math.min(claimedWatts, allowanceState.getGoldLimit(row)))
+                : allowanceState.getBudget(row);
+    }
+
+    /** Returns the allowance that a recall leaves: what the children hold, and what their gold is about to get. */
+    long sumKeptWatts(int row) {
+        long watts = sumAllowances(row);
+        if (!hasRecalledGoldWatts(row)) {
+            return watts;
+        }
+        long claimedWatts = 0;
+        for (Child child : children) {
+            claimedWatts +=
+                    child.getLink().isFresh() ? Math.max(0, child.getGoldAllowance(row) - child.getAllowance(row)) : 0;
+        }
+        return Math.max(watts, Math.min(watts + claimedWatts, allowanceState.getGoldLimit(row)));
     }
 
     void grantFloors(int row) {
         long safeLimit = getUnwindLimit(row);
-        grantUpTo(row, true, safeLimit, safeLimit);
+        grantUpTo(row, Goal.FLOOR, safeLimit, safeLimit);
     }
 
     /** Tells the children whose curtailments wait for a grant if none will come. It must follow the grants, and returns whether any waits. */
@@ -154,7 +193,8 @@ final class Escrow {
     }
 
     /** Grants while the allowances sum to at most {@code limit}, and returns whether any was below its target. */
-    private boolean grantUpTo(int row, boolean floorsOnly, long limit, long safeLimit) {
+    private boolean grantUpTo(int row, Goal kind, long limit, long safeLimit) {
+        boolean floorsOnly = kind == Goal.FLOOR;
         boolean belowTarget = false;
         boolean requested = false;
         for (int index = 0; index < children.length; index++) {
@@ -165,7 +205,11 @@ final class Escrow {
             if (!floorsOnly && relief.hasReservation(child, row)) {
                 continue;
             }
-            long goal = floorsOnly ? child.getGrantableFloor(row) : child.getTarget(row);
+            long goal = switch (kind) {
+                case FLOOR -> child.getGrantableFloor(row);
+                case GOLD_CLAIM -> Math.min(child.getTarget(row), child.getGoldAllowance(row));
+                case TARGET -> child.getTarget(row);
+            };
             if (goal > allowances[index]
                     && child.getLink().isFresh()
                     && (floorsOnly || !child.getLink().getSupplySignal().awaitsShare())) {

@@ -98,8 +98,7 @@ final class MinimumSteps {
     static boolean completesStep(Child child, int row, long target) {
         long oldTarget = child.getTarget(row);
         return (computeUnusableWatts(child, row, oldTarget) > 0 && computeUnusableWatts(child, row, target) == 0)
-                || (child.getSummary(row, Summary.UNSTARTED) > 0
-                        && oldTarget < child.getClaimedAllowance(row, 2)
+                || (oldTarget < child.getClaimedAllowance(row, child.getSummary(row, Summary.UNSTARTED) > 0 ? 2 : 1)
                         && target >= child.getClaimedAllowance(row, 1));
     }
 

@@ -83,8 +83,8 @@ final class SignalWriter {
         // first.
         long budget = escrow.sumAllowances(row) > allowanceState.getAllowance(row)
                         || Arrays.stream(children).anyMatch(child -> child.hasWaitingCurtailment(row))
-                ? Math.min(allowanceState.getBudget(row), allowanceState.getAllowance(row))
-                : allowanceState.getBudget(row);
+                ? Math.min(escrow.getBudget(row), allowanceState.getAllowance(row))
+                : escrow.getBudget(row);
         boolean ranked = horizon.isRanked(Horizon.toSlot(row));
         long[] targets = curtailing
                 ? curtailmentPlanner.planTargets(row, horizon.toRowId(row), curtailmentLimit)
@@ -170,11 +170,12 @@ final class SignalWriter {
 
     /**
      * Floors lag, so a cut is done only once its allowance has been released, and has reached the curtailment that waits for it. A target
-     * lifted sooner can start an endless cycle of refills.
+     * lifted sooner can start an endless cycle of refills. So can one that is lifted before this market's own, since the children then forget a denied grant.
      */
     private boolean isCurtailmentUnfinished(int row, long limit) {
         return hasMandatoryTargets(row)
                 && (escrow.sumAllowances(row) > limit
+                        || allowanceState.isTargetMandatory(row)
                         || Arrays.stream(children)
                                 .anyMatch(child ->
                                         child.getLink().isFresh() && child.getSummary(row, Summary.REQUIRED) > 0));
@@ -218,6 +219,7 @@ final class SignalWriter {
         boolean isGoldUnmet = sum.get(Summary.GOLD_CLAIM) > 0 && unclaimedWatts < sums.getReleaseWatts(row);
         terms |= allowanceState.getClaimFlags(row)
                 | (sum.get(Summary.GOLD_STEP) > 0 ? Signal.GOLD_OVERSIZED : 0)
+                | (allowanceState.isSupplyLimited(row) ? Signal.SUPPLY_LIMITED : 0)
                 | (isGoldUnmet ? Signal.GOLD_ONLY : 0)
                 | (unclaimedWatts < sum.get(Summary.SILVER_CLAIM) ? Signal.NO_BRONZE : 0);
         if (rentLevel == RentCurve.TOP_LEVEL) {

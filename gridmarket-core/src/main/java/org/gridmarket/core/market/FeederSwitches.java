@@ -114,6 +114,7 @@ final class FeederSwitches {
                 markets,
                 feeder,
                 open.phase() == Phase.PREPARING ? open.withPhase(Phase.TRANSFERRED, versionsByMarketId) : null);
+        open.listInvolvedIds().forEach(id -> SwitchReservations.requestAllowance(markets, markets.get(id)));
         SwitchMeters.updateMeters(markets);
         open.listInvolvedIds().forEach(id -> markets.get(id).recordExpectedFlow());
     }
@@ -138,15 +139,17 @@ final class FeederSwitches {
 
     private static void endSwitch(MarketRegistry markets, Market feeder, FeederSwitch open) {
         open.listInvolvedIds()
-                .forEach(id -> endReservation(markets.get(id), feeder.getNode().id()));
+                .forEach(id -> endReservation(
+                        markets, markets.get(id), feeder.getNode().id()));
         setSwitch(markets, feeder, null);
     }
 
-    private static void endReservation(Market ancestor, String feederId) {
+    private static void endReservation(MarketRegistry markets, Market ancestor, String feederId) {
         ancestor.prepareForChange();
         if (ancestor.getAllowanceState().getCapacity().endReservation(feederId)) {
             ancestor.applyMeasuredExcess();
         }
+        SwitchReservations.requestAllowance(markets, ancestor);
         ancestor.reportOutages();
         ancestor.recordExpectedFlow();
         ancestor.review();
@@ -174,7 +177,7 @@ final class FeederSwitches {
                 || hasLocalSwitch(markets, ancestor, feederId)) {
             return;
         }
-        endReservation(ancestor, feederId);
+        endReservation(markets, ancestor, feederId);
         if (ancestor.listChildIds().contains(feederId)) {
             ((Clearing) ancestor.getAllocator()).getChildTransfer().setSwitching(feederId, false);
         }

@@ -452,6 +452,7 @@ final class Market {
         Forecast forecast = allowanceState.getCapacity().getSubtreeForecast();
         if (!forecast.covers(allowanceState.getLink().getOutgoingForecast())) {
             allowanceState.getLink().setOutgoingForecast(forecast);
+            allocator.reportPresentFlow();
         }
     }
 

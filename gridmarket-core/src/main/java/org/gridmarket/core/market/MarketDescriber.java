@@ -73,15 +73,15 @@ final class MarketDescriber {
         return allowanceState.isRoot() ? 0 : link.getSilenceMillis();
     }
 
-    MarketOverview describeOverview() {
+    MarketOverview describeOverview(MarketRegistry markets) {
         int importRow = Horizon.toRow(0, Direction.IMPORT);
         Quote.SlotPrice price = market.getQuotes().findLatestPrice(0);
         return new MarketOverview(
                 market.getConnectedNode(),
                 price != null || !describeQuote().slots().isEmpty(),
-                link.getOutgoingHeader(Summary.Header.DEVICE_COUNT),
-                link.getOutgoingHeader(Summary.Header.LIVE_ORDER_COUNT),
-                link.getOutgoingHeader(Summary.Header.QUEUED_ORDER_COUNT),
+                getConnectedCount(markets, Summary.Header.DEVICE_COUNT),
+                getConnectedCount(markets, Summary.Header.LIVE_ORDER_COUNT),
+                getConnectedCount(markets, Summary.Header.QUEUED_ORDER_COUNT),
                 allocator instanceof Feeder feeder ? feeder.getQueries().sumQueuedWh() : 0,
                 capacity.getBaseWatts(importRow)
                         + allocator.getPresentWatts(importRow)
@@ -99,6 +99,19 @@ final class MarketDescriber {
                 capacity.describeMeasurement(),
                 allowanceState.isRetired(),
                 market.getSwitches().getOwnSwitch());
+    }
+
+    /** Returns a count of the summary's header, in which a feeder stays below its old parent until its switch is confirmed. */
+    private long getConnectedCount(MarketRegistry markets, int field) {
+        long count = link.getOutgoingHeader(field);
+        for (String feederId : market.getSwitches().listReservedFeederIds()) {
+            Market feeder = markets.find(feederId);
+            if (feeder != null && feeder.getSwitches().isTransferred()) {
+                int sign = feeder.getAncestorIds().contains(market.getNode().id()) ? -1 : 1;
+                count += sign * feeder.getAllowanceState().getLink().getOutgoingHeader(field);
+            }
+        }
+        return Math.max(0, count);
     }
 
     MeasuredReduction describeReduction() {
@@ -179,7 +192,7 @@ final class MarketDescriber {
         return (int) Math.min(peakPermille, MAX_LOADING_PERMILLE);
     }
 
-    MarketDetail describeDetail() {
+    MarketDetail describeDetail(MarketRegistry markets) {
         List<Integer> shortfalls = ServiceLevel.ALL.stream()
                 .map(level -> Summary.Header.toGroup(Direction.IMPORT, level.ordinal()))
                 .map(group -> IntegerMath.toSharePpm(
@@ -188,7 +201,7 @@ final class MarketDescriber {
                 .toList();
 
         return new MarketDetail(
-                describeOverview(),
+                describeOverview(markets),
                 market.listChildIds(),
                 capacity.getMarginWatts(),
                 shortfalls,

@@ -189,7 +189,7 @@ public final class ShardQueries {
 
     public List<MarketOverview> listMarkets() {
         return Arrays.stream(markets.listParentsFirst())
-                .map(market -> new MarketDescriber(market).describeOverview())
+                .map(market -> new MarketDescriber(market).describeOverview(markets))
                 .toList();
     }
 
@@ -203,7 +203,7 @@ public final class ShardQueries {
 
     /** Returns the overview of a market of this shard. */
     public MarketOverview getOverview(String marketId) {
-        return new MarketDescriber(markets.get(marketId)).describeOverview();
+        return new MarketDescriber(markets.get(marketId)).describeOverview(markets);
     }
 
     /** Returns the last tick's quote. Its age is as of the last stamp; the caller adds the time since then. */
@@ -214,7 +214,7 @@ public final class ShardQueries {
 
     public @Nullable MarketDetail findMarket(String marketId) {
         Market market = markets.find(marketId);
-        return market == null ? null : new MarketDescriber(market).describeDetail();
+        return market == null ? null : new MarketDescriber(market).describeDetail(markets);
     }
 
     /** Scans the orders of {@code marketId} if it is a feeder in the subtree of {@code subtreeId}. */

@@ -2,6 +2,7 @@ package org.gridmarket.core.market;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -13,7 +14,9 @@ import org.gridmarket.core.allowance.RecoveryPhase;
 import org.gridmarket.core.allowance.Summary;
 import org.gridmarket.core.allowance.SwitchState.FeederFlow;
 import org.gridmarket.core.book.Feeder;
+import org.gridmarket.core.clearing.ChildTransfer;
 import org.gridmarket.core.clearing.Clearing;
+import org.gridmarket.core.network.FeederSwitch;
 import org.gridmarket.core.order.CauseKind;
 import org.gridmarket.core.time.Horizon;
 
@@ -47,7 +50,52 @@ final class SwitchReservations {
             Market ancestor = markets.listParentsFirst()[index];
             if (ancestor.getSwitches().hasReservations()) {
                 new SwitchReservations(markets, ancestor).curtailFeeders();
+                requestAllowance(markets, ancestor);
             }
+        }
+    }
+
+    /**
+     * Asks the parent of {@code ancestor} for the allowance with which each feeder is to leave, and curtails a feeder for what the parent
+     * denies. It must also follow a transfer and the end of a reservation.
+     */
+    static void requestAllowance(MarketRegistry markets, Market ancestor) {
+        String id = ancestor.getNode().id();
+        String parentId = ancestor.getNode().parentId();
+        Market parent = parentId == null ? null : markets.find(parentId);
+        if (parent == null || parent.findLink(id) == null) {
+            return;
+        }
+        ChildTransfer transfer = ((Clearing) parent.getAllocator()).getChildTransfer();
+        Horizon horizon = ancestor.getAllowanceState().getHorizon();
+        Map<Long, Long> wattsByRowId = new TreeMap<>();
+        for (String feederId : ancestor.getSwitches().listReservedFeederIds()) {
+            Market feeder = markets.find(feederId);
+            FeederSwitch open = feeder == null ? null : feeder.getSwitches().getOwnSwitch();
+            if (feeder == null
+                    || open == null
+                    || open.phase() == FeederSwitch.Phase.TRANSFERRED
+                    || !feeder.getAncestorIds().contains(id)) {
+                continue;
+            }
+            NavigableMap<Long, Long> bounds =
+                    new TreeMap<>(feeder.getSwitches().getOwnFlow().wattsByRowId());
+            for (int row = 0; row < horizon.getRowCount(); row++) {
+                long watts = feeder.getAllocator().getPosition(row);
+                if (watts > 0) {
+                    wattsByRowId.merge(horizon.toRowId(row), watts, Math::max);
+                    long maxWatts = transfer.getTransferableWatts(id, row);
+                    bounds.computeIfPresent(horizon.toRowId(row), (rowId, oldWatts) -> Math.min(oldWatts, maxWatts));
+                }
+            }
+            if (!bounds.equals(feeder.getSwitches().getOwnFlow().wattsByRowId())) {
+                feeder.prepareForChange();
+                setBounds(feeder, bounds);
+            }
+        }
+        if (!wattsByRowId.equals(transfer.getSwitchedWatts(id))) {
+            parent.prepareForChange();
+            transfer.setSwitchedWatts(id, wattsByRowId);
         }
     }
 

@@ -183,7 +183,8 @@ public final class Schedule {
         for (int fill = 0; fill < size; fill++) {
             int seconds = countSecondsInside(fill, startSecond, endSecond);
             if (seconds < getSeconds(fill)) {
-                energyWh += getEnergyWh(fill) - Units.computeEnergyWh(getWatts(fill), seconds);
+                // A difference of two rounded energies would vary while the part inside is being delivered.
+                energyWh += Units.computeEnergyWh(getWatts(fill), getSeconds(fill) - seconds);
             }
         }
         return (int) energyWh;

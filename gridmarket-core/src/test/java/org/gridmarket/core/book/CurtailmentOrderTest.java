@@ -128,6 +128,25 @@ class CurtailmentOrderTest {
         grid.finishAudit();
     }
 
+    /** The first limit leaves silver a part-slot fill on top of its whole-slot one. Both cuts of the margin are silver's. */
+    @Test
+    void cutOfAPartSlotFillHidesNoExcessInTheRestOfTheSlot() {
+        TestGrid grid = new GridBuilder()
+                .addNode("feeder", null, 10_000)
+                .addDevices("feeder", "a", "gold")
+                .build();
+        grid.place("a", buy(4500).withPower(9000));
+        grid.place("gold", buy(500).withPower(1000).withLevel(GOLD));
+        grid.apply(
+                new Operation.SetLimit("feeder", toSlotMillis(1) + 15 * MINUTE_MILLIS, toSlotMillis(2), 8000, 10_000));
+        grid.runPriceRounds();
+
+        grid.apply(new Operation.SetMargin("feeder", 4000));
+        grid.runPriceRounds();
+
+        assertNeverCurtailed(grid, "gold");
+    }
+
     /** Every link is fresh, but the request and the grant cross eight links, which takes over 3 s. */
     @Test
     void goldWaitsForASlowGrant() {

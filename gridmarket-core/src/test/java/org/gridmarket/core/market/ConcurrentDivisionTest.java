@@ -3,7 +3,6 @@ package org.gridmarket.core.market;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.gridmarket.core.fixture.TestOrder.buy;
 
-import org.gridmarket.core.fixture.ExpectedFailure;
 import org.gridmarket.core.fixture.GridBuilder;
 import org.gridmarket.core.fixture.TestGrid;
 import org.gridmarket.core.network.Device;
@@ -19,7 +18,6 @@ class ConcurrentDivisionTest {
     }
 
     @Test
-    @ExpectedFailure("a substation gives a lower level the allowance that its parent is about to recall")
     void goldGetsHeadroomThatTwoMarketsDivideAtOnce() {
         assertGoldBooksAfterTheCancel(3);
     }

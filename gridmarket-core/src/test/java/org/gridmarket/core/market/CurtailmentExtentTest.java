@@ -85,6 +85,36 @@ class CurtailmentExtentTest {
         assertThat(List.of("gold", "bronze", "silver")).map(grid::sumEnergyWh).containsExactly(750L, 5000L, 13_000L);
     }
 
+    /** No market may export, so the cuts of bronze and of silver below zero are denied in turn. */
+    @ParameterizedTest
+    @CsvSource({"1, gsp", "5, gsp", "1, substation", "5, substation"})
+    void deniedCutsBelowTwoMarketsDoNotAlternate(int shardCount, String marketId) {
+        GridBuilder builder = new GridBuilder()
+                .addNode("gsp", null, 100_000)
+                .addNode("substation", "gsp", 100_000)
+                .addNode("far", "gsp", 100_000)
+                .addDevices("far", "gold");
+        List<String> ids = List.of("x", "y");
+        ids.forEach(id -> builder.addNode(id, "substation", 100_000)
+                .addNode(id + "-1", id, 100_000)
+                .addDevices(id + "-1", id + "-buyer", id + "-seller"));
+        TestGrid grid = builder.assignShards(shardCount).build();
+        grid.place("gold", buy(500).withLevel(ServiceLevel.GOLD));
+        for (String id : ids) {
+            grid.place(id + "-buyer", buy(2000).withLevel(id.equals("x") ? ServiceLevel.BRONZE : ServiceLevel.SILVER));
+            grid.place(id + "-seller", sell(2000));
+        }
+        grid.setLimits(marketId, 100_000, 0);
+        grid.apply(new Operation.SetMargin("gsp", 1));
+        grid.runTicks(100);
+
+        grid.setLimits("gsp", 501, marketId.equals("gsp") ? 1 : 100_000);
+        grid.runTicks(100);
+
+        assertThat(grid.getChangeStatus("gsp").isPending()).isFalse();
+        assertThat(grid.getFlowWatts("gsp", 1)).isLessThanOrEqualTo(500);
+    }
+
     @ParameterizedTest
     @CsvSource({"substation, 69000, 1", "gsp, 69000, 1", "substation, 35000, 5", "gsp, 30000, 6"})
     void excessOfAParentCurtailsOnlyAsManyFixedPowersAsItNeeds(String marketId, long limitWatts, int expectedCount) {

@@ -3,14 +3,12 @@ package org.gridmarket.core.market;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
-import org.gridmarket.core.fixture.ExpectedFailure;
 import org.gridmarket.core.fixture.GridBuilder;
 import org.gridmarket.core.fixture.TestGrid;
 import org.junit.jupiter.api.Test;
 
 class OpenSwitchCountsTest {
     @Test
-    @ExpectedFailure("a transferred feeder is listed below its old parent, but its devices count below the new one")
     void devicesCountBelowTheConfirmedParent() {
         TestGrid grid = new GridBuilder()
                 .addNode("gsp", null, 100_000)
@@ -26,6 +24,8 @@ class OpenSwitchCountsTest {
             grid.getQueries("moving").listDueTransfers().forEach(grid::apply);
         }
 
-        assertThat(grid.getMarket("old").overview().deviceCount()).isEqualTo(2);
+        assertThat(List.of("gsp", "old", "new"))
+                .map(id -> grid.getMarket(id).overview().deviceCount())
+                .containsExactly(2L, 2L, 0L);
     }
 }

@@ -182,9 +182,9 @@ class OpenSwitchTest {
     }
 
     /** Below "old", the buy of "a" relies on the sell of "c". Below "gsp", the sell of "e" relies on the buy of "f". */
-    @Test
-    @ExpectedFailure("the old parent cannot pass a pledge to a market that nets in the opposite direction")
-    void feederIsTransferredWhileTheMarketAboveNetsTheOtherWay() {
+    @ParameterizedTest
+    @CsvSource({"100000, 5000", "30000, 5000", "26000, 3000"})
+    void feederIsTransferredWhileTheMarketAboveNetsTheOtherWay(long importWatts, long expectedWh) {
         TestGrid grid = describeNetwork()
                 .addNode("other", "gsp", 100_000)
                 .addDevices("other", "f")
@@ -193,8 +193,8 @@ class OpenSwitchTest {
         grid.place("c", sell(5000));
         grid.place("a", buy(5000));
         grid.runPriceRounds();
-        grid.setLimits("gsp", 100_000, 1000);
-        grid.place("f", buy(5000));
+        grid.setLimits("gsp", importWatts, 1000);
+        grid.place("f", buy(10_000).withPower(20_000));
         grid.place("e", sell(5000));
         grid.runPriceRounds();
 
@@ -202,6 +202,8 @@ class OpenSwitchTest {
         runTransfers(grid);
 
         assertThat(grid.getMarket("moving").overview().openSwitch().phase()).isEqualTo(FeederSwitch.Phase.TRANSFERRED);
+        assertThat(List.of("a", "e", "f")).map(grid::sumEnergyWh).containsExactly(expectedWh, -5000L, 10_000L);
+        grid.finishAudit();
     }
 
     @Test

@@ -48,7 +48,6 @@ class QueueDelayTest {
 
     /** "silver" leaves room for another minimum power of 5 kW, of which "a" then takes a part. */
     @Test
-    @ExpectedFailure("a fill that makes the room for a minimum power too small wakes no queue")
     void roomThatIsTooSmallForAMinimumPowerIsBooked() {
         TestGrid grid = GridBuilder.describeTree(11_000, 100_000, 11_000)
                 .set(Parameter.HOLDBACK_PERMILLE, 10)

@@ -8,7 +8,6 @@ import static org.gridmarket.core.fixture.TestOrder.buy;
 
 import java.util.Objects;
 import org.gridmarket.core.config.Parameter;
-import org.gridmarket.core.fixture.ExpectedFailure;
 import org.gridmarket.core.fixture.GridBuilder;
 import org.gridmarket.core.fixture.RecordedEvent;
 import org.gridmarket.core.fixture.TestGrid;
@@ -183,7 +182,6 @@ class WaitReasonTest {
     }
 
     @Test
-    @ExpectedFailure("a supply that is sold out is reported as a lack of headroom at the supply point")
     void soldOutSupplyIsTheCause() {
         TestGrid grid = GridBuilder.describeTree(400_000, 400_000, 100_000).build();
         grid.publishSupply("gsp", toSlotMillis(1), toSlotMillis(2), new Tranche(ENERGY_PRICE, 2000));

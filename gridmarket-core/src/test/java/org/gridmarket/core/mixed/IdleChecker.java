@@ -4,9 +4,11 @@ import static org.gridmarket.core.fixture.TestGrid.toSlotMillis;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
 import org.gridmarket.core.network.Direction;
 import org.gridmarket.core.order.ServiceLevel;
 
@@ -141,7 +143,7 @@ final class IdleChecker {
                             watts,
                             expectsNetting,
                             node -> computeDeadbandWatts(slot)
-                                    + (node.equals(order.feeder) ? computeHoldbackWatts(node, slot, direction) : 0));
+                                    + computeHoldbackWatts(node, order.feeder, slot, direction));
                     results.add(new Result(Check.PENDING_RELEASE, !fits, description));
                 }
                 continue;
@@ -151,7 +153,12 @@ final class IdleChecker {
             if (watts > 0
                     && !mayYieldToMinimum(order, slot)
                     && (acceptsAllPrices || acceptsMeritOrder(order, slot, watts))) {
-                ToLongFunction<NodeLedger> reservedWatts = node -> computeReservedWatts(node, order, slot);
+                Map<NodeLedger, Long> wattsByNode = order.feeder.path.stream()
+                        .collect(Collectors.toMap(
+                                node -> node,
+                                node -> computeReservedWatts(node, order, slot)
+                                        + computeRoomWatts(node, order, slot, flows)));
+                ToLongFunction<NodeLedger> reservedWatts = wattsByNode::get;
                 results.add(new Result(
                         acceptsAllPrices ? Check.PROGRESS : Check.PROGRESS_AT_LIMIT_PRICE,
                         !flows.fitsPath(order.feeder, watts, false, reservedWatts),
@@ -166,8 +173,8 @@ final class IdleChecker {
         }
     }
 
-    /** Returns the holdback of the feeder's capacity for the lowest level that has fills in {@code direction}. */
-    private long computeHoldbackWatts(NodeLedger feeder, int slot, Direction direction) {
+    /** Returns the holdback of the node's capacity for the lowest level that has fills in {@code direction} on {@code feeder}. */
+    private long computeHoldbackWatts(NodeLedger node, NodeLedger feeder, int slot, Direction direction) {
         if (!isBeforeGate(slot) || !features.contains(Feature.HOLDBACK)) {
             return 0;
         }
@@ -178,7 +185,7 @@ final class IdleChecker {
                 .mapToInt(order -> ServiceLevel.ALL.indexOf(order.terms.serviceLevel()) + 1)
                 .reduce(0, Math::max);
         long leadMillis = toSlotMillis(slot) - Slots.GATE_MILLIS - nowMillis + REVIEW_LAG_MILLIS;
-        return Math.max(0, feeder.computeLowestCapacityWatts(slot, direction))
+        return Math.max(0, node.computeLowestCapacityWatts(slot, direction))
                 * MixedWorkload.HOLDBACK_PERCENT
                 * levelCount
                 * Math.min(leadMillis, HOLDBACK_RAMP_MILLIS)
@@ -243,6 +250,24 @@ final class IdleChecker {
                                 && other.getMinWatts()
                                         > other.summarizePower(slot, nowMillis).getMax()
                                 && mayRequest(other, slot, order.getDirection()));
+    }
+
+    /** Before the gate, a higher level keeps its claim to the room that it leaves for a minimum power like its own, while that room fits. */
+    private long computeRoomWatts(NodeLedger node, OrderLedger order, int slot, SlotFlows flows) {
+        if (!isBeforeGate(slot) || !features.contains(Feature.HOLDBACK)) {
+            return 0;
+        }
+        return ledger.ordersById.values().stream()
+                .filter(other -> other.terms.serviceLevel().compareTo(order.terms.serviceLevel()) < 0
+                        && other.feeder.path.contains(node)
+                        && other.getDirection() == order.getDirection()
+                        && mayRequest(other, slot, order.getDirection())
+                        && other.summarizePower(slot, nowMillis).getMax() < other.terms.maxPowerWatts()
+                        && flows.fitsPath(other.feeder, other.getMinWatts(), false, ancestor -> 0)
+                        && !flows.fitsPath(other.feeder, other.getMinWatts() + MIN_USABLE_WATTS, false, ancestor -> 0))
+                .mapToLong(OrderLedger::getMinWatts)
+                .max()
+                .orElse(0);
     }
 
     boolean acceptsAllPrices(OrderLedger order, int slot) {

@@ -103,6 +103,9 @@ record MeasurementInjector(
                         + switchedWattsByOldParent.values().stream()
                                 .mapToLong(Long::longValue)
                                 .sum(),
+                Direction.BOTH.stream()
+                        .map(direction -> node.computeOutageWatts(slot, direction))
+                        .toList(),
                 switchedWattsByOldParent);
     }
 

@@ -169,7 +169,7 @@ final class MixedSimulation {
         checkedGrid = new CheckedGrid(
                 grid, ledger, findings, features.contains(Feature.RELIEF) ? MixedWorkload.MAX_PREMIUM : 0);
         recoveries = new RecoveryInjector(recoveryRandom, grid, ledger, findings);
-        switches = new SwitchInjector(networkRandom, grid, checkedGrid, ledger, findings);
+        switches = new SwitchInjector(networkRandom, grid, ledger, findings);
         networkChanges = new NetworkInjector(networkRandom, grid, workload, ledger, findings);
         for (int slot = 0; slot < Slots.COUNT; slot++) {
             checkedGrid.publishSupply(slot, workload.drawTranches(slot), /* isIdle= */ true);

@@ -189,9 +189,43 @@ class MixedSimulationTest {
     }
 
     @Test
-    @ExpectedFailure("a parent does not raise a target for a gold claim of 160 W")
     void smallGoldClaimPrecedesSilver() {
         assertAllChecksHold(2_609_954);
+    }
+
+    @Test
+    void goldKeepsItsClaimWhileAnAncestorRecalls() {
+        assertAllChecksHold(6_001_427, 2_210_281, 8_110_831);
+    }
+
+    @Test
+    void minimumPowerOnTopOfAnOffsetGetsItsGrant() {
+        assertAllChecksHold(7_000_130);
+    }
+
+    @Test
+    void partSlotOrderWithoutAClaimKeepsNoRow() {
+        assertAllChecksHold(8_103_414);
+    }
+
+    @Test
+    void deratingDoesNotAlternateBetweenDeniedCuts() {
+        assertAllChecksHold(8_013_423);
+    }
+
+    @Test
+    void excludedEnergyIsNotRoundedWhileItsFillIsDelivered() {
+        assertAllChecksHold(8_007_707, 8_023_996);
+    }
+
+    @Test
+    void meterExpectsOnlyFlowsThatCanOccur() {
+        assertAllChecksHold(8_009_349, 8_010_748);
+    }
+
+    @Test
+    void checksAllowALaterSwitchAndTheRoomOfAHigherLevel() {
+        assertAllChecksHold(7_003_848, 7_001_557);
     }
 
     @Test

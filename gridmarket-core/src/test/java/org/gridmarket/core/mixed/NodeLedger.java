@@ -54,6 +54,7 @@ final class NodeLedger {
             long lowestWatts,
             long highestWatts,
             long ignoredFallWatts,
+            List<Long> outageWatts,
             Map<NodeLedger, Long> switchedWattsByOldParent) {
         long sumExplainedWatts() {
             return switchedWattsByOldParent.entrySet().stream()
@@ -288,9 +289,18 @@ final class NodeLedger {
                 || children.stream().anyMatch(child -> child.hasRevisedOutage(slot, isRemoved));
     }
 
-    /** Returns the highest base flow that the meter may have expected, depending on which outages of the slot were in force. */
+    /** Returns the highest base flow that the meter may have expected. A later switch can change the base load that an outage removes. */
     private long computeHighestMeteredWatts(Direction direction) {
-        return sumHighestBaseWatts(measuredLoad.slot, direction, child -> child.hadOutageIn(measuredLoad.slot));
+        return sumHighestBaseWatts(measuredLoad.slot, direction, child -> false)
+                + Math.max(
+                        measuredLoad.outageWatts.get(direction.getIndex()),
+                        computeOutageWatts(measuredLoad.slot, direction));
+    }
+
+    /** Returns by how much the outages of {@code slot} may raise the base flow, depending on which of them are in force. */
+    long computeOutageWatts(int slot, Direction direction) {
+        return sumHighestBaseWatts(slot, direction, child -> child.hadOutageIn(slot))
+                - sumHighestBaseWatts(slot, direction, child -> false);
     }
 
     long computeLowestCapacityWatts(int slot, Direction direction) {

@@ -1,12 +1,9 @@
 package org.gridmarket.core.mixed;
 
 import java.util.List;
-import java.util.function.BiPredicate;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.gridmarket.core.fixture.TestGrid;
 import org.gridmarket.core.market.Operation;
-import org.gridmarket.core.network.Direction;
 import org.gridmarket.core.network.FeederSwitch;
 import org.gridmarket.core.simulation.RandomChoices;
 
@@ -16,7 +13,6 @@ final class SwitchInjector {
 
     private final RandomChoices random;
     private final TestGrid grid;
-    private final CheckedGrid checkedGrid;
     private final GridLedger ledger;
     private final Findings findings;
 
@@ -26,10 +22,9 @@ final class SwitchInjector {
     private NodeLedger newParent;
     private NodeLedger.Switch openSwitch;
 
-    SwitchInjector(RandomChoices random, TestGrid grid, CheckedGrid checkedGrid, GridLedger ledger, Findings findings) {
+    SwitchInjector(RandomChoices random, TestGrid grid, GridLedger ledger, Findings findings) {
         this.random = random;
         this.grid = grid;
-        this.checkedGrid = checkedGrid;
         this.ledger = ledger;
         this.findings = findings;
     }
@@ -151,41 +146,8 @@ final class SwitchInjector {
         if (feeder == null) {
             return;
         }
-        runUntilEnded(runTick);
-        findings.require(Check.SWITCH, feeder == null, () -> "the switch stays open: " + readSwitch());
-    }
-
-    private boolean anyRowMatches(BiPredicate<Integer, Direction> predicate) {
-        return IntStream.range(Slots.toSlot(checkedGrid.getNowMillis()), Slots.COUNT)
-                .anyMatch(slot -> Direction.BOTH.stream().anyMatch(direction -> predicate.test(slot, direction)));
-    }
-
-    /** A transfer can wait for the netting direction of the market above. The manual's remedy is a limit on the feeder. */
-    private void runUntilEnded(Runnable runTick) {
         runUntilTimeout(runTick);
-        if (feeder != null && readSwitch().phase() != FeederSwitch.Phase.TRANSFERRED && isNettedByParent()) {
-            findings.addCount("switches that needed a limit on the feeder");
-            checkedGrid.setLimit(feeder, new NodeLedger.Limit(checkedGrid.getNowMillis(), Slots.END_MILLIS, 0, 0));
-            runUntilTimeout(runTick);
-        }
-    }
-
-    /** Returns whether the feeder takes headroom that the other fills free at an ancestor that it must leave. */
-    private boolean isNettedByParent() {
-        boolean isReturning = readSwitch().phase() == FeederSwitch.Phase.RETURNING;
-        List<NodeLedger> oldPath = feeder.path.subList(1, feeder.path.size());
-        List<NodeLedger> ancestors = (isReturning ? newParent.path : oldPath)
-                .stream()
-                        .filter(ancestor -> !oldPath.contains(ancestor) || !newParent.path.contains(ancestor))
-                        .toList();
-        return anyRowMatches((slot, direction) -> {
-            SlotFlows flows = new SlotFlows(ledger, slot, direction, checkedGrid.getNowMillis());
-            long watts = flows.sumWatts(feeder, /* netted= */ true);
-            return watts > 0
-                    && ancestors.stream()
-                            .anyMatch(ancestor ->
-                                    flows.sumWatts(ancestor, /* netted= */ true) < (isReturning ? 0 : watts));
-        });
+        findings.require(Check.SWITCH, feeder == null, () -> "the switch stays open: " + readSwitch());
     }
 
     private void runUntilTimeout(Runnable runTick) {

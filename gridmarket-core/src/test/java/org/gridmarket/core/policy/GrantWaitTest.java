@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.gridmarket.core.fixture.TestOrder.buy;
 
 import java.util.List;
+import java.util.Set;
 import org.gridmarket.core.config.Parameter;
 import org.gridmarket.core.fixture.GridBuilder;
 import org.gridmarket.core.fixture.RecordedEvent;
@@ -15,9 +16,9 @@ import org.gridmarket.core.network.DeviceKind;
 import org.gridmarket.core.network.NetworkNode;
 import org.gridmarket.core.network.NodeKind;
 import org.gridmarket.core.order.ServiceLevel;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** An order on an idle network waits for the cheap headroom that sibling feeders hold and have not sold. */
 class GrantWaitTest {
@@ -62,15 +63,19 @@ class GrantWaitTest {
         assertFilledAtLowPrice(grid, "ev");
     }
 
-    @Test
-    void orderUsesItsOwnAllowanceWhileSilentSiblingsKeepTheirs() {
+    /** The feeder's own 5 kW give 25 kWh in the window. */
+    @ParameterizedTest
+    @EnumSource(ServiceLevel.class)
+    void orderUsesItsOwnAllowanceWhileSilentSiblingsKeepTheirs(ServiceLevel level) {
         TestGrid grid = createGrid(22, 9);
-        for (int index = 1; index < 20; index++) {
-            grid.getNetwork().isolateMarket("feeder-" + index);
-        }
+        Set<String> reachableIds = Set.of("gsp", "substation", "feeder-0");
+        grid.getNetwork()
+                .setPolicy(message -> reachableIds.containsAll(List.of(message.senderId(), message.recipientId()))
+                        ? List.of(0)
+                        : List.of());
         grid.runPriceRounds();
 
-        grid.place("ev", ORDER.withSlots(1, 10).withLevel(ServiceLevel.GOLD));
+        grid.place("ev", ORDER.withSlots(1, 10).withLevel(level));
         grid.advanceThroughGates(11);
 
         assertThat(grid.sumEnergyWh("ev")).isEqualTo(22_000);

@@ -52,13 +52,22 @@ class RevisedOrderRationingTest {
     }
 
     @Test
-    @ExpectedFailure("a release observes only the holdback of its feeder's own limit")
     void cancelledSaleLeavesTheHoldbackOfAnAncestor() {
+        assertHoldbackRemainsAfterACancel("b");
+    }
+
+    @Test
+    @ExpectedFailure("a feeder does not know the holdback of the fills on its siblings")
+    void cancelledSaleLeavesTheHoldbackOfBuyersOnAnotherFeeder() {
+        assertHoldbackRemainsAfterACancel("c");
+    }
+
+    private static void assertHoldbackRemainsAfterACancel(String buyerId) {
         TestGrid grid = GridBuilder.describeTree(400_000, 10_000, 100_000)
                 .set(Parameter.HOLDBACK_PERMILLE, 150)
                 .build();
         grid.place("a", sell(2250).withSlots(10, 10).withLevel(ServiceLevel.BRONZE));
-        grid.place("b", buy(5000).withSlots(10, 10).withLevel(ServiceLevel.BRONZE));
+        grid.place(buyerId, buy(5000).withSlots(10, 10).withLevel(ServiceLevel.BRONZE));
         grid.runPriceRounds();
 
         grid.cancel("a");

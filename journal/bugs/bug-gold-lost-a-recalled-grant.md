@@ -1,0 +1,10 @@
+# Lower levels booked freed headroom before gold
+
+- **Found by:** The mixed simulation, seeds 2,210,281, 6,001,427, 2,609,954 and 8,012,603.
+- **Symptom:** After a cancel, silver and bronze filled, and gold stayed short or below its minimum power.
+- **Causes:** A substation divided the headroom between gold and silver, while its parent recalled silver's part for another subtree. Silver had booked that by then, so the substation returned gold's.
+  Separately, the deadband of 200 W withheld a rise that would have met a small claim.
+- **Fix:** While no ancestor keeps the row for gold or curtails, a parent serves gold's claims from allowance that has been recalled, and returns the rest. Its ancestors can meet all claims then, so no other gold loses by it.
+  The deadband passes a rise that completes gold's claim.
+- **Rejected on paper:** Keeping the allowance until the parent has acknowledged the latest summary. Under load a summary is never the latest, so the allowance would idle.
+- **Tests:** `ConcurrentDivisionTest`, and `goldKeepsItsClaimWhileAnAncestorRecalls` and `smallGoldClaimPrecedesSilver` in `MixedSimulationTest`.
