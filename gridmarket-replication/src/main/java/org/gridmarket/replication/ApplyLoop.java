@@ -1,10 +1,10 @@
 package org.gridmarket.replication;
 
 import com.alipay.sofa.jraft.core.NodeImpl;
-import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
+import org.gridmarket.replication.LeaderPrecedence.Demand;
 import org.gridmarket.replication.raft.ReplicaContext;
 import org.gridmarket.replication.storage.LogPosition;
 import org.gridmarket.replication.storage.LogRecord;
@@ -18,15 +18,13 @@ final class ApplyLoop {
     private static final long DEFERRAL_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
     private static final long DURABILITY_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
 
-    /** Below that of the network and the log, whose short tasks other nodes wait for. */
-    private static final int THREAD_PRIORITY = Thread.NORM_PRIORITY - 1;
-
     private final ReplicaContext context;
     private final NodeImpl node;
     private final StateMachine<?> stateMachine;
     private final StateMachineDriver<?> driver;
     private final ApplyQueue queue;
     private final PeerRoles peers;
+    private final LeaderPrecedence precedence;
     private final SnapshotCatchUp catchUp;
     private final Thread thread;
     private volatile boolean started;
@@ -42,16 +40,19 @@ final class ApplyLoop {
             StateMachine<?> stateMachine,
             StateMachineDriver<?> driver,
             ApplyQueue queue,
-            PeerRoles peers) {
+            PeerRoles peers,
+            LeaderPrecedence precedence) {
         this.context = context;
         this.node = node;
         this.stateMachine = stateMachine;
         this.driver = driver;
         this.queue = queue;
         this.peers = peers;
+        this.precedence = precedence;
         this.catchUp = new SnapshotCatchUp(
                 context, options.maxCatchUpReplay(), node, driver, queue, peers, this::getMaxCopyBytesPerSecond);
-        this.thread = new DefaultThreadFactory("apply-" + context.groupId(), true, THREAD_PRIORITY)
+        this.thread = ThreadPriority.EXECUTION
+                .createThreadFactory("apply-" + context.groupId())
                 .newThread(this::runUntilTermination);
     }
 
@@ -70,7 +71,7 @@ final class ApplyLoop {
         thread.join();
     }
 
-    /** Returns whether this replica is a standby that has left entries in its log, or is behind because it runs on spare CPU. */
+    /** Returns whether this replica is a standby that has left entries in its log, or has yet to apply them. */
     boolean hasDeferredEntries() {
         return hasDeferredEntries || (driver.isStandby() && driver.getBacklog().isExcessive());
     }
@@ -81,6 +82,7 @@ final class ApplyLoop {
                 runStep();
             }
         });
+        precedence.setDemand(context.groupId(), Demand.NONE);
         queue.close();
         driver.stopLeading();
     }
@@ -89,6 +91,9 @@ final class ApplyLoop {
         // Read before the tasks, so that no entry is applied ahead of a task that precedes it.
         LogPosition committed = queue.getLastPosition();
         long appliedIndex = driver.getAppliedPosition().index();
+        boolean isApplyingAsLeader = appliedIndex < committed.index() && node.isLeader(false);
+        Demand leaderDemand = driver.isLeading() ? Demand.COMMANDS : Demand.TAKEOVER;
+        precedence.setDemand(context.groupId(), isApplyingAsLeader ? leaderDemand : Demand.NONE);
         ApplyQueue.Task task = queue.pollTask(appliedIndex);
         if (task != null) {
             task.action().run();
@@ -105,11 +110,25 @@ final class ApplyLoop {
             hasDeferredEntries = true;
             catchUp.copyIfBehindBy(deferralLimit, stateMachine.getMaxDeferredReplay());
             queue.waitForChange(DEFERRAL_POLL_NANOS);
-        } else if (!catchUp.copyIfReplayIsSlow(getAcceptedReplay())) {
+        } else if (!catchUp.copyIfReplayIsSlow(getAcceptedReplay()) && !yieldToLeaders()) {
             if (!driver.restoreNewerSnapshot(queue.getLastPosition().index()) && !applyNextEntry(committed)) {
                 queue.waitForChange(DURABILITY_POLL_NANOS);
             }
         }
+    }
+
+    /** Returns whether this replica has waited for another one's entries, instead of applying its next. */
+    private boolean yieldToLeaders() {
+        if (node.isLeader(false) || queue.hasTasks() || !stateMachine.prefersBatchedApply()) {
+            return false;
+        }
+        boolean isBehind = !driver.getBacklog().isShort() && !(driver.isStandby() && isOtherFollowerExecuting());
+        return precedence.waitIfCoresAreTaken(isBehind ? Demand.TAKEOVER : Demand.COMMANDS);
+    }
+
+    private boolean isOtherFollowerExecuting() {
+        PeerRoles.Roles roles = peers.findRoles();
+        return roles != null && roles.isFollowerExecuting();
     }
 
     /** Returns how many entries this replica may leave in its log, or 0 if it must execute. */
@@ -118,8 +137,7 @@ final class ApplyLoop {
             return 0;
         }
         long entryLimit = stateMachine.getMaxDeferredEntries(driver.needsRestore());
-        PeerRoles.Roles roles = entryLimit > 0 ? peers.findRoles() : null;
-        return roles != null && roles.isFollowerExecuting() ? entryLimit : 0;
+        return entryLimit > 0 && isOtherFollowerExecuting() ? entryLimit : 0;
     }
 
     /**

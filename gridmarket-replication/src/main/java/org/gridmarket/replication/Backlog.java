@@ -13,9 +13,9 @@ public record Backlog(long entryCount, long cpuNanos) {
     /** A leader keeps one follower's backlog within this time, which is half of the time that a failover may take. */
     static final long LIMIT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-    /** Returns whether the replica should catch up before the leader has to wait for it. */
-    public boolean needsPriority() {
-        return cpuNanos > LIMIT_NANOS / 2;
+    /** Returns whether the replica is well within the limit, and so can wait for spare CPU. */
+    boolean isShort() {
+        return cpuNanos <= LIMIT_NANOS / 2;
     }
 
     /** Returns whether a failover to this replica would be slow. */

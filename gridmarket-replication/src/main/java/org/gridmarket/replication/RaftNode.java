@@ -58,7 +58,8 @@ final class RaftNode<C> {
             ReplicationOptions options,
             ElectionBarrier gate,
             StateMachine<C> stateMachine,
-            LeadershipBackoff backoff) {
+            LeadershipBackoff backoff,
+            LeaderPrecedence precedence) {
         this.context = context;
         this.gate = gate;
         this.stateMachine = stateMachine;
@@ -72,7 +73,7 @@ final class RaftNode<C> {
                 new PeerProber(context.transport(), context.groupId()),
                 endpoint::listFollowerIds,
                 driver::getBaseIndex);
-        this.applyLoop = new ApplyLoop(context, options, node, stateMachine, driver, applyQueue, peers);
+        this.applyLoop = new ApplyLoop(context, options, node, stateMachine, driver, applyQueue, peers, precedence);
         this.pacing = new FollowerPacing(context, endpoint, driver);
         context.storage().vote().setTermListener(driver::reportEndedTerm);
         this.snapshotOffer = new SnapshotOffer(context.storage().snapshots(), driver, context.rulesVersion());
@@ -185,6 +186,7 @@ final class RaftNode<C> {
     }
 
     CompletableFuture<Void> takeSnapshot() {
+        driver.markSnapshotUrgent();
         CompletableFuture<Void> result = new CompletableFuture<>();
         context.workers().execute(() -> node.snapshot(RaftStatuses.toClosure(result)));
         return result;

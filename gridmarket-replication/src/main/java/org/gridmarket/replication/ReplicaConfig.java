@@ -15,4 +15,5 @@ record ReplicaConfig<C>(
         NodeTransport transport,
         ReplicationOptions options,
         Executor workers,
-        LeadershipBackoff backoff) {}
+        LeadershipBackoff backoff,
+        LeaderPrecedence precedence) {}

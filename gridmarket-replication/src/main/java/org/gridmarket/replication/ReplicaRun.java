@@ -1,6 +1,5 @@
 package org.gridmarket.replication;
 
-import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -332,7 +331,8 @@ final class ReplicaRun<C> {
         raftContext = context;
         waitingFor = "its snapshot to load";
         ElectionBarrier gate = new ElectionBarrier(target.position(), prepared::getLastPosition);
-        RaftNode<C> raftNode = new RaftNode<>(context, config.options(), gate, config.stateMachine(), config.backoff());
+        RaftNode<C> raftNode = new RaftNode<>(
+                context, config.options(), gate, config.stateMachine(), config.backoff(), config.precedence());
         try {
             raftNode.start();
             node = raftNode;
@@ -418,7 +418,8 @@ final class ReplicaRun<C> {
         }
         SnapshotArchiver started = new SnapshotArchiver(prepared.snapshots(), archive, config.directory());
         archiver = started;
-        new DefaultThreadFactory("archive-" + config.groupId(), true, Thread.MIN_PRIORITY)
+        ThreadPriority.BACKGROUND
+                .createThreadFactory("archive-" + config.groupId())
                 .newThread(() -> archiveUntilTermination(started))
                 .start();
     }

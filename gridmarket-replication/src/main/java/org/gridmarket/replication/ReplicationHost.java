@@ -39,6 +39,8 @@ public final class ReplicationHost implements AutoCloseable {
     private final ReplicationOptions options;
     private final Map<String, Replica<?>> replicas = new ConcurrentHashMap<>();
     private final LeadershipBackoff backoff = new LeadershipBackoff();
+    private final LeaderPrecedence precedence =
+            new LeaderPrecedence(Runtime.getRuntime().availableProcessors());
     private final StarvationDetector starvation =
             new StarvationDetector(System.nanoTime(), CpuCores.readProcessCpuNanos());
     private final Future<?> starvationChecks;
@@ -90,14 +92,18 @@ public final class ReplicationHost implements AutoCloseable {
         if (workers.isShutdown()) {
             throw new IllegalStateException("cannot open group " + groupId + ": the host is closed");
         }
-        ReplicaConfig<C> config =
-                new ReplicaConfig<>(groupId, directory, memberHint, stateMachine, transport, options, workers, backoff);
+        ReplicaConfig<C> config = new ReplicaConfig<>(
+                groupId, directory, memberHint, stateMachine, transport, options, workers, backoff, precedence);
         Replica<C> replica = new Replica<>(config, closed -> replicas.remove(groupId, closed));
         if (replicas.putIfAbsent(groupId, replica) != null) {
             throw new IllegalStateException("group " + groupId + " is already open");
         }
         replica.start();
         return replica;
+    }
+
+    LeaderPrecedence getPrecedence() {
+        return precedence;
     }
 
     private Stream<RaftNode<?>> streamNodes() {

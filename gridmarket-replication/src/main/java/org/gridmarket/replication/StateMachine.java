@@ -33,7 +33,7 @@ public interface StateMachine<C> {
 
     /**
      * Returns whether a follower should apply entries only a few times a second. Long runs find code and data in the
-     * processor's cache, but leave the follower's state older.
+     * processor's cache, but leave the follower's state older. Such a follower also waits for its node's leaders.
      */
     default boolean prefersBatchedApply() {
         return false;

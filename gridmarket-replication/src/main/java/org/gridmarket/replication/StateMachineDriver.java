@@ -10,6 +10,8 @@ import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
@@ -41,7 +43,6 @@ final class StateMachineDriver<C> {
     private final PendingAppends<C> pendingAppends;
     private final SnapshotTrigger snapshotTrigger;
     private final Duration archiveRetention;
-    private final BackgroundRunner snapshotRunner = new BackgroundRunner("snapshot", Thread.MIN_PRIORITY);
     private final ReplayCost replayCost = new ReplayCost();
     private final AtomicBoolean snapshotRequested = new AtomicBoolean();
     private final ApplyQueue queue;
@@ -148,13 +149,20 @@ final class StateMachineDriver<C> {
         }
     }
 
-    /** Starts a snapshot, unless one is in progress. An urgent one is written at normal thread priority. */
+    /** Starts a snapshot, unless one is in progress. */
     void requestSnapshot(boolean isUrgent) {
+        if (isUrgent) {
+            markSnapshotUrgent();
+        }
         if (snapshotRequested.compareAndSet(false, true)) {
-            isSnapshotUrgent = isUrgent;
             // The request takes the library's locks.
             context.workers().execute(() -> node.snapshot(status -> snapshotRequested.set(false)));
         }
+    }
+
+    /** Gives the remaining steps of the snapshot in progress, or else the next snapshot, the priority of awaited work. */
+    void markSnapshotUrgent() {
+        isSnapshotUrgent = true;
     }
 
     /**
@@ -183,21 +191,10 @@ final class StateMachineDriver<C> {
             snapshot.verifyState(index);
             stopLeading();
             queue.skipEntries(index);
-            runWithPriority(node.isLeader(false) || !isStandby(), () -> restoreSnapshot(snapshot));
+            restoreSnapshot(snapshot);
             return true;
         } finally {
             context.storage().snapshots().unpinSnapshot(snapshot);
-        }
-    }
-
-    private void runWithPriority(boolean isNormalPriority, ReplicaContext.CriticalAction action) throws IOException {
-        if (isNormalPriority) {
-            action.run();
-        } else {
-            snapshotRunner.runTask(() -> {
-                action.run();
-                return true;
-            });
         }
     }
 
@@ -214,9 +211,9 @@ final class StateMachineDriver<C> {
         int sizeBytes = data.remaining();
         SnapshotTask snapshot = runningSnapshot;
         long copyCount = snapshot.getCopyOnWriteCount();
-        long startNanos = BackgroundRunner.getThreadCpuNanos();
+        long startNanos = ThreadCpuTime.readNanos();
         stateMachine.apply(position.index(), position.term(), data, appendContext);
-        long cpuNanos = BackgroundRunner.getThreadCpuNanos() - startNanos;
+        long cpuNanos = ThreadCpuTime.readNanos() - startNanos;
         snapshotTrigger.recordEntry(sizeBytes, cpuNanos);
         boolean hasCopiedState = snapshot.getCopyOnWriteCount() > copyCount;
         if (hasCopiedState) {
@@ -259,8 +256,6 @@ final class StateMachineDriver<C> {
         context.requireRunning();
         snapshotTrigger.resetThresholds();
         LogPosition position = applied;
-        boolean isUrgent = isSnapshotUrgent;
-        isSnapshotUrgent = false;
         RetentionPolicy policy = new RetentionPolicy(
                 archiveRetention, context.storage().snapshots().getUptimeMillis(), stateMachine.getRulesVersion());
         // Created before the capture, so that a captured task always runs and can release what it holds.
@@ -269,21 +264,29 @@ final class StateMachineDriver<C> {
         SnapshotTask task = stateMachine.captureSnapshot();
         runningSnapshot = task;
         context.workers().execute(() -> {
-            boolean saved = context.runOrFail(() -> writeSnapshot(task, builder, position, isUrgent));
+            boolean saved = runSnapshotStep(() -> writeState(task, builder))
+                    && context.runOrFail(() -> waitUntilDurable(position))
+                    && runSnapshotStep(builder::commitSnapshot);
+            isSnapshotUrgent = false;
             runningSnapshot = NO_SNAPSHOT;
             done.run(saved ? Status.OK() : RaftStatuses.createStoppedStatus());
         });
     }
 
-    private void writeSnapshot(SnapshotTask task, SnapshotBuilder builder, LogPosition position, boolean isUrgent)
-            throws IOException {
-        long startNanos = BackgroundRunner.getThreadCpuNanos();
-        task.prepareState();
-        runWithPriority(isUrgent, () -> task.writeTo(new BuilderSink(builder)));
-        // The commit archives the log, which costs the same at any snapshot interval.
-        snapshotTrigger.recordSnapshot(BackgroundRunner.getThreadCpuNanos() - startNanos);
-        waitUntilDurable(position);
-        runWithPriority(isUrgent, builder::commitSnapshot);
+    /** Returns whether {@code step} succeeded. Its thread ends with it, so that no pool's thread inherits a low priority. */
+    private boolean runSnapshotStep(ReplicaContext.CriticalAction step) {
+        ThreadPriority priority = isSnapshotUrgent ? ThreadPriority.EXECUTION : ThreadPriority.BACKGROUND;
+        ThreadFactory threads = priority.createThreadFactory("snapshot");
+        CompletableFuture<Boolean> result = new CompletableFuture<>();
+        return context.runOrFail(threads.newThread(() -> result.complete(context.runOrFail(step)))::start)
+                && result.join();
+    }
+
+    private void writeState(SnapshotTask task, SnapshotBuilder builder) throws IOException {
+        long startNanos = ThreadCpuTime.readNanos();
+        task.writeTo(new BuilderSink(builder));
+        // The commit is left out: it archives the log, which costs the same at any snapshot interval.
+        snapshotTrigger.recordSnapshot(ThreadCpuTime.readNanos() - startNanos);
     }
 
     /** An entry can commit on the other replicas, and be applied here, before this replica has written it. */
@@ -298,9 +301,9 @@ final class StateMachineDriver<C> {
 
     void restoreSnapshot(StoredSnapshot snapshot) throws IOException {
         snapshotTrigger.resetThresholds();
-        long startNanos = BackgroundRunner.getThreadCpuNanos();
+        long startNanos = ThreadCpuTime.readNanos();
         stateMachine.restore(StoredSnapshotSource.openLatestState(snapshot));
-        long cpuNanos = BackgroundRunner.getThreadCpuNanos() - startNanos;
+        long cpuNanos = ThreadCpuTime.readNanos() - startNanos;
         snapshotTrigger.recordSnapshot(cpuNanos);
         applied = snapshot.getPosition();
         replayCost.recordSnapshot(applied.index(), cpuNanos * SnapshotTrigger.MIN_REPLAY_TO_SNAPSHOT_RATIO);

@@ -18,16 +18,16 @@
  *
  * <table>
  *   <tr><th>Backlog of a follower <th>Effect
- *   <tr><td>Up to 0.5 s <td>It runs below its node's leader, and above snapshots, compression and standbys. A
- *       preferred leader always has normal priority
- *   <tr><td>Over 0.5 s <td>It has normal priority
+ *   <tr><td>Up to 0.5 s <td>It begins no entry while its node's leaders need every core
+ *   <tr><td>Over 0.5 s <td>It shares the cores with them equally, and waits only for a newly elected replica
  *   <tr><td>Over 1 s <td>{@code cluster status}, {@code /readyz} and {@code cluster wait-ready} report it. It lets the
  *       other follower campaign first
  *   <tr><td>Over 2 s <td>It copies a snapshot. A standby that nothing waits for replays up to 15 s instead
  *   <tr><td>Over 256 entries <td>The standby executes in its place
  * </table>
  *
- * <p>The rules for priority and status do not apply to the standby.
+ * <p>While the other follower executes, the standby waits for its node's leaders at any backlog, and status does not
+ * report it. {@link org.gridmarket.replication.ThreadPriority} has the node's CPU policy.
  *
  * <p>A leader may be 1 s of its own CPU time ahead of its most advanced follower, ticks included. Beyond that it
  * proposes entries only as that follower executes them, at three quarters of its pace, and its clients get a
@@ -54,7 +54,8 @@
  *
  * <table>
  *   <tr><th>It executes again when <th>Detail
- *   <tr><td>The node has spare CPU <td>At once from the log. A copied snapshot is loaded after 10 s below 50%
+ *   <tr><td>The node has spare CPU <td>After 10 s below 50%, and a minute or more after it began to defer. An idle
+ *       node applies its log at once
  *   <tr><td>A peer fails, restarts or falls behind, or the membership is changing <td>It probes both peers every 500
  *       ms. A change of leader between two executing peers does not count
  *   <tr><td>The peers' state hashes differ <td>Its hash decides which of them recovers from the others

@@ -52,7 +52,8 @@ class FailedWriteElectionTest {
                     TestCluster.OPTIONS,
                     new ElectionBarrier(LogPosition.EMPTY, storage::getLastPosition),
                     new ListStateMachine(directory.resolve("history")),
-                    new LeadershipBackoff());
+                    new LeadershipBackoff(),
+                    new LeaderPrecedence(1));
             CompletableFuture<ByteString> vote = null;
             // The log's monitor delays the write until the query waits behind it.
             synchronized (storage.log()) {

@@ -35,6 +35,7 @@ public final class ListStateMachine implements StateMachine<CompletableFuture<Lo
     final AtomicInteger copyRateCheckCount = new AtomicInteger();
     final AtomicInteger deferralCheckCount = new AtomicInteger();
     final AtomicInteger restoreCount = new AtomicInteger();
+    final List<Integer> snapshotThreadPriorities = new CopyOnWriteArrayList<>();
     final AtomicInteger captureCount = new AtomicInteger();
     volatile CompletableFuture<Void> snapshotPermission = CompletableFuture.completedFuture(null);
     volatile CompletableFuture<Void> applyPermission = CompletableFuture.completedFuture(null);
@@ -76,8 +77,8 @@ public final class ListStateMachine implements StateMachine<CompletableFuture<Lo
             throw new IOException("injected apply failure");
         }
         applyCount.incrementAndGet();
-        long endNanos = BackgroundRunner.getThreadCpuNanos() + applyCostNanos;
-        while (BackgroundRunner.getThreadCpuNanos() < endNanos) {
+        long endNanos = ThreadCpuTime.readNanos() + applyCostNanos;
+        while (ThreadCpuTime.readNanos() < endNanos) {
             Thread.onSpinWait();
         }
         String value = StandardCharsets.UTF_8.decode(data).toString();
@@ -125,6 +126,7 @@ public final class ListStateMachine implements StateMachine<CompletableFuture<Lo
         }
         captureCount.incrementAndGet();
         return sink -> {
+            snapshotThreadPriorities.add(Thread.currentThread().getPriority());
             snapshotPermission.join();
             Files.writeString(sink.getDirectory().resolve("count"), Integer.toString(count));
             for (Map.Entry<Path, Long> file : lengths.entrySet()) {

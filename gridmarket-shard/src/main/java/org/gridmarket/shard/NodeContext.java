@@ -1,17 +1,15 @@
 package org.gridmarket.shard;
 
-import java.util.Collection;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.function.Supplier;
 import org.gridmarket.shard.clock.ClockExchange;
 import org.gridmarket.shard.clock.MarketClock;
 import org.gridmarket.shard.clock.TimeSource;
 
-/** What the replicas of a node share. {@code eventLoop} has one thread, and {@code replicas} is a live view. */
+/** What the replicas of a node share. {@code eventLoop} has one thread. */
 record NodeContext(
         String nodeId,
         ShardRouting routing,
-        Collection<ShardReplica> replicas,
         MessageRouter router,
         MarketClock clock,
         ClockExchange clockExchange,

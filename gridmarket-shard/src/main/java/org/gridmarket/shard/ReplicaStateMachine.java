@@ -13,11 +13,11 @@ import java.util.concurrent.atomic.LongAdder;
 import org.gridmarket.protocol.v1.log.LogEntry;
 import org.gridmarket.protocol.v1.log.StateHash;
 import org.gridmarket.protocol.v1.log.StateHashReport;
-import org.gridmarket.replication.BackgroundRunner;
 import org.gridmarket.replication.ReplicationException;
 import org.gridmarket.replication.SnapshotSource;
 import org.gridmarket.replication.SnapshotTask;
 import org.gridmarket.replication.StateMachine;
+import org.gridmarket.replication.ThreadCpuTime;
 import org.gridmarket.replication.storage.ExternalArchive;
 import org.gridmarket.replication.storage.RecoveryEpochs;
 import org.gridmarket.shard.history.History;
@@ -31,17 +31,11 @@ final class ReplicaStateMachine implements StateMachine<Proposal> {
     private static final long SLOW_ENTRY_MILLIS = 500;
     private static final double BATCHED_APPLY_CPU_UTILIZATION = 0.25;
 
-    /** Above snapshots and compression, which would otherwise take half of the spare CPU and put the follower behind. */
-    private static final int FOLLOWER_PRIORITY = Thread.MIN_PRIORITY + 1;
-
     private final ShardReplica replica;
     private final int shardId;
     private final ShardDirectory directory;
     private final NodeContext node;
-    private final ReplicaRole role;
     private final long historySegmentBytes;
-    private final BackgroundRunner followerRunner = new BackgroundRunner("follower-apply", FOLLOWER_PRIORITY);
-    private final BackgroundRunner standbyRunner = new BackgroundRunner("standby-apply", Thread.MIN_PRIORITY);
     private final DivergenceDetector divergenceDetector = new DivergenceDetector();
     private final LongAdder entryCount = new LongAdder();
     private final LongAdder commandCount = new LongAdder();
@@ -57,7 +51,6 @@ final class ReplicaStateMachine implements StateMachine<Proposal> {
         this.shardId = replica.getShardId();
         this.directory = replica.getDirectory();
         this.node = node;
-        this.role = new ReplicaRole(replica, node);
         this.historySegmentBytes = historySegmentBytes;
     }
 
@@ -115,7 +108,7 @@ final class ReplicaStateMachine implements StateMachine<Proposal> {
 
     @Override
     public void restore(@Nullable SnapshotSource snapshot) throws IOException {
-        long startCpuNanos = BackgroundRunner.getThreadCpuNanos();
+        long startCpuNanos = ThreadCpuTime.readNanos();
         closeState();
         // The heap has no room for both states.
         state = null;
@@ -144,26 +137,23 @@ final class ReplicaStateMachine implements StateMachine<Proposal> {
         node.clock().observeStamp(applier.getView().queries().getMarketMillis());
         state = new ShardState(
                 applier, new History(historyDirectory, historySegmentBytes), SnapshotFile.readDecisionIndex(snapshot));
-        if (snapshot != null && role.isStandby()) {
+        if (snapshot != null && isStandby()) {
             divergenceDetector.recordCopiedState(
                     applier.getView().queries().listMarketIds().size());
         } else {
             divergenceDetector.recordOwnState();
         }
-        node.standbyPolicy().recordApply(role.isStandby(), BackgroundRunner.getThreadCpuNanos() - startCpuNanos);
+        node.standbyPolicy().recordApply(isStandby(), ThreadCpuTime.readNanos() - startCpuNanos);
     }
 
     @Override
     public void apply(long index, long term, ByteBuffer data, @Nullable Proposal proposal) throws IOException {
         long startNanos = System.nanoTime();
-        long startCpuNanos = BackgroundRunner.getThreadCpuNanos();
+        long startCpuNanos = ThreadCpuTime.readNanos();
         LogEntry entry = proposal == null ? EntryApplier.parseEntry(index, data, node.rulesVersion()) : proposal.entry;
         EntryOutcome outcome;
         try {
-            BackgroundRunner runner = role.isStandby() ? standbyRunner : followerRunner;
-            outcome = role.hasPriority()
-                    ? applyOrRecordFailure(index, term, entry)
-                    : runner.runTask(() -> applyOrRecordFailure(index, term, entry));
+            outcome = applyOrRecordFailure(index, term, entry);
         } catch (IOException | RuntimeException exception) {
             if (proposal != null) {
                 proposal.fail(replica.createNotLeaderException());
@@ -186,8 +176,8 @@ final class ReplicaStateMachine implements StateMachine<Proposal> {
             currentLeader.publish(index, entry, outcome);
         }
         recordLoad(index, outcome, System.nanoTime() - startNanos);
-        long cpuNanos = BackgroundRunner.getThreadCpuNanos() - startCpuNanos;
-        node.standbyPolicy().recordApply(role.isStandby(), cpuNanos);
+        long cpuNanos = ThreadCpuTime.readNanos() - startCpuNanos;
+        node.standbyPolicy().recordApply(isStandby(), cpuNanos);
     }
 
     private void recordLoad(long index, EntryOutcome outcome, long elapsedNanos) {
@@ -227,14 +217,20 @@ final class ReplicaStateMachine implements StateMachine<Proposal> {
         return node.cpu().getUtilization() > BATCHED_APPLY_CPU_UTILIZATION;
     }
 
+    /** A cell rotates its shards' assignments, so each of its nodes comes last in one. */
     @Override
     public @Nullable String getStandbyNodeId() {
-        return role.findStandbyNodeId();
+        List<String> nodeIds = node.routing().getReplicaNodeIds(shardId);
+        return nodeIds.size() == 3 ? nodeIds.get(2) : null;
+    }
+
+    private boolean isStandby() {
+        return node.nodeId().equals(getStandbyNodeId());
     }
 
     @Override
     public long getMaxDeferredEntries(boolean needsRestore) {
-        boolean mayDefer = node.standbyPolicy().shouldDefer(needsRestore) && role.isStandby() && !isExecutionUrgent();
+        boolean mayDefer = node.standbyPolicy().shouldDefer(needsRestore) && isStandby() && !isExecutionUrgent();
         return mayDefer ? StandbyPolicy.MAX_DEFERRED_ENTRIES : 0;
     }
 
@@ -271,8 +267,7 @@ final class ReplicaStateMachine implements StateMachine<Proposal> {
     public SnapshotTask captureSnapshot() {
         return new SnapshotWriter(
                 Objects.requireNonNull(state),
-                /* isLeader= */ leader != null,
-                SnapshotWriter.MAX_BUFFER_BYTES,
+                leader != null ? Long.MAX_VALUE : SnapshotWriter.MAX_BUFFER_BYTES,
                 StorageOptions.DEFAULTS.statementRetention(),
                 reason -> replica.getLog().reportCorruption(reason));
     }

@@ -24,6 +24,7 @@ import org.gridmarket.protocol.v1.log.PeerMessage;
 import org.gridmarket.replication.CpuCores;
 import org.gridmarket.replication.ReplicationException;
 import org.gridmarket.replication.ReplicationHost;
+import org.gridmarket.replication.ThreadPriority;
 import org.gridmarket.replication.transport.ChannelType;
 import org.gridmarket.replication.transport.NodeTransport;
 import org.gridmarket.shard.clock.ClockDefinition;
@@ -53,8 +54,8 @@ public final class ShardHost implements AutoCloseable {
     private final ScheduledExecutorService scheduler = new ScheduledThreadPoolExecutor(
             1, new DefaultThreadFactory("shard-host", true), new ThreadPoolExecutor.DiscardPolicy());
     private final SaturationDetector saturation = new SaturationDetector();
-    private final ScheduledExecutorService compressionScheduler = new ScheduledThreadPoolExecutor(
-            1, new DefaultThreadFactory("history-compression", true, Thread.MIN_PRIORITY));
+    private final ScheduledExecutorService compressionScheduler =
+            new ScheduledThreadPoolExecutor(1, ThreadPriority.BACKGROUND.createThreadFactory("history-compression"));
     private final double clockSpeed;
     private volatile long memoryLimitBytes = MarketMemory.computeLimitBytes();
     private final Map<Integer, ShardReplica> replicasByShardId = new ConcurrentSkipListMap<>();
@@ -85,7 +86,6 @@ public final class ShardHost implements AutoCloseable {
         this.node = new NodeContext(
                 transport.getNodeId(),
                 routing,
-                replicasByShardId.values(),
                 router,
                 clock,
                 clockExchange,

@@ -57,10 +57,6 @@ public final class ShardReplica {
         return log.join();
     }
 
-    boolean hasOpenedLog() {
-        return log.isDone();
-    }
-
     ShardDirectory getDirectory() {
         return directory;
     }

@@ -27,12 +27,11 @@ import org.slf4j.LoggerFactory;
 final class SnapshotWriter implements SnapshotTask {
     private static final Logger LOGGER = LoggerFactory.getLogger(SnapshotWriter.class);
 
-    /** The heap has room for a leader's whole state beside this. */
+    /** A follower's limit. A leader has none, because its clients would wait, and the heap has room for its whole state. */
     static final long MAX_BUFFER_BYTES = Runtime.getRuntime().maxMemory() / 10;
 
     private final ShardState state;
     private final Consumer<String> corruptionHandler;
-    private final boolean isLeader;
     private final SnapshotHeader header;
     private final long statementsFromMillis;
 
@@ -54,18 +53,11 @@ final class SnapshotWriter implements SnapshotTask {
     /**
      * Captures the present state.
      *
-     * @param isLeader whether to encode all markets at once, at normal priority. Clients would otherwise wait for a low-priority thread
-     *     that holds the state's lock on a busy core
-     * @param maxBufferBytes beyond this, the entries of a replica that does not lead wait for the disk
+     * @param maxBufferBytes beyond this, entries wait for the disk
      */
     SnapshotWriter(
-            ShardState state,
-            boolean isLeader,
-            long maxBufferBytes,
-            Duration statementRetention,
-            Consumer<String> corruptionHandler) {
+            ShardState state, long maxBufferBytes, Duration statementRetention, Consumer<String> corruptionHandler) {
         this.state = state;
-        this.isLeader = isLeader;
         this.maxBufferBytes = maxBufferBytes;
         this.corruptionHandler = corruptionHandler;
         this.statementsFromMillis =
@@ -74,13 +66,6 @@ final class SnapshotWriter implements SnapshotTask {
         this.header = state.callLocked(applier -> applier.startSnapshot(this::acceptChunk).toBuilder()
                 .setDecisionIndex(state.getDecisionIndex().captureState())
                 .build());
-    }
-
-    @Override
-    public void prepareState() {
-        while (isLeader && !complete) {
-            encodeNextMarket();
-        }
     }
 
     @Override
@@ -205,7 +190,7 @@ final class SnapshotWriter implements SnapshotTask {
         } catch (IOException impossible) {
             throw new UncheckedIOException(impossible);
         }
-        if (!isLeader && buffer.getCapacityBytes() > maxBufferBytes) {
+        if (buffer.getCapacityBytes() > maxBufferBytes) {
             drainBuffer();
         }
     }

@@ -16,6 +16,12 @@ final class StandbyPolicy {
     /** If the other replicas execute in a smaller share of the cores, execution is not what keeps the node busy. */
     private static final double MIN_APPLY_UTILIZATION = 0.1;
 
+    /** Each end of a deferral costs a replay or a snapshot's load, which must not repeat whenever the load crosses the limit. */
+    private static final long MIN_DEFERRAL_NANOS = TimeUnit.MINUTES.toNanos(1);
+
+    /** A node whose other replicas execute in a smaller share is idle, and ends its deferral at once. */
+    private static final double IDLE_APPLY_UTILIZATION = MIN_APPLY_UTILIZATION / 4;
+
     /** Loading a snapshot takes seconds and fills the old generation, so it waits until the load has clearly fallen. */
     private static final long RESTORE_DELAY_NANOS = TimeUnit.SECONDS.toNanos(10);
 
@@ -31,6 +37,7 @@ final class StandbyPolicy {
     private final CpuMeter otherApplyCpu;
     private double meanCoreUtilization;
     private long restoreTimeNanos;
+    private long deferralStartNanos;
     private volatile boolean defersEntries;
     private volatile boolean defersRestore;
 
@@ -64,8 +71,15 @@ final class StandbyPolicy {
         if (isBusy(utilization + RESTORE_UTILIZATION_MARGIN)) {
             restoreTimeNanos = nowNanos + RESTORE_DELAY_NANOS;
         }
-        defersEntries = isBusy(utilization);
-        defersRestore = nowNanos - restoreTimeNanos < 0;
+        boolean wasRecentlyBusy = nowNanos - restoreTimeNanos < 0;
+        if (!defersEntries) {
+            deferralStartNanos = nowNanos;
+        }
+        boolean holdsDeferral = defersEntries
+                && otherApplyCpu.getUtilization() > IDLE_APPLY_UTILIZATION
+                && (wasRecentlyBusy || nowNanos - deferralStartNanos < MIN_DEFERRAL_NANOS);
+        defersEntries = holdsDeferral || isBusy(utilization);
+        defersRestore = defersEntries || wasRecentlyBusy;
     }
 
     /** @param needsRestore whether the replica must load a copied snapshot before it can apply an entry */

@@ -49,7 +49,7 @@
  *
  * <p>A snapshot is copy-on-write by market. A background thread encodes markets between entries, and an entry that is
  * about to change a market encodes it first. The bytes wait on the heap for their file, so no entry waits for the
- * disk, unless a follower's exceed a tenth of the heap. A leader encodes at normal thread priority. Under load, commands soon touch every market, so a
+ * disk, unless a follower's exceed a tenth of the heap. Under load, commands soon touch every market, so a
  * few entries share the encoding. History segments join the snapshot by hard link, so a new replica receives them with
  * it. A restart loads the latest snapshot, cuts the history back to it and applies the log from there.
  *

@@ -35,19 +35,17 @@ class SnapshotWriterTest {
     void leaderAppliesEntriesBetweenTheMarketsOfItsSnapshot() throws IOException {
         try (UnreplicatedShard shard = new UnreplicatedShard(directory, ShardObserver.NONE)) {
             applyOperations(shard, TestGrid.listSetupOperations(TestGrid.ROOT_SHARD));
-            List<ByteBuffer> expectedChunks = writeStateFile(captureSnapshot(shard, /* isLeader= */ false));
+            List<ByteBuffer> expectedChunks = writeStateFile(captureSnapshot(shard));
 
-            SnapshotWriter writer = captureSnapshot(shard, /* isLeader= */ true);
+            SnapshotWriter writer = captureSnapshot(shard);
             long initialCount = writer.getCopyOnWriteCount();
             Device device = new Device("near-new", "near-home-new", "near", DeviceKind.EV, 7000, 0);
             applyOperations(shard, List.of(new Operation.EnrolDevices("near", List.of(device))));
             assertThat(writer.getCopyOnWriteCount()).isEqualTo(initialCount + 1);
 
-            writer.prepareState();
+            assertThat(writeStateFile(writer)).hasSize(3).containsExactlyInAnyOrderElementsOf(expectedChunks);
             shard.applyEntry(createEntry().setTick(true));
             assertThat(writer.getCopyOnWriteCount()).isEqualTo(initialCount + 1);
-
-            assertThat(writeStateFile(writer)).hasSize(3).containsExactlyInAnyOrderElementsOf(expectedChunks);
         }
     }
 
@@ -66,9 +64,9 @@ class SnapshotWriterTest {
     private boolean appliesEntryDuringBlockedWrite(long maxBufferBytes) throws Exception {
         try (UnreplicatedShard shard = new UnreplicatedShard(directory, ShardObserver.NONE)) {
             applyOperations(shard, TestGrid.listSetupOperations(TestGrid.ROOT_SHARD));
-            List<ByteBuffer> expectedChunks = writeStateFile(captureSnapshot(shard, /* isLeader= */ false));
-            SnapshotWriter writer = new SnapshotWriter(
-                    shard.getState(), /* isLeader= */ false, maxBufferBytes, Duration.ofDays(1), reason -> {});
+            List<ByteBuffer> expectedChunks = writeStateFile(captureSnapshot(shard));
+            SnapshotWriter writer =
+                    new SnapshotWriter(shard.getState(), maxBufferBytes, Duration.ofDays(1), reason -> {});
             BlockingOutput output = new BlockingOutput(
                     Integer.BYTES + SnapshotFile.read(directory, (header, chunks) -> header.getSerializedSize()));
             FutureTask<List<ByteBuffer>> result = new FutureTask<>(() -> writeStateFile(writer, output::wrap));
@@ -132,10 +130,9 @@ class SnapshotWriterTest {
         return LogEntry.newBuilder().setMarketMillis(TestGrid.START_MILLIS);
     }
 
-    private static SnapshotWriter captureSnapshot(UnreplicatedShard shard, boolean isLeader) {
+    private static SnapshotWriter captureSnapshot(UnreplicatedShard shard) {
         return new SnapshotWriter(
                 shard.getState(),
-                isLeader,
                 SnapshotWriter.MAX_BUFFER_BYTES,
                 StorageOptions.DEFAULTS.statementRetention(),
                 reason -> {});

@@ -33,13 +33,34 @@ class StandbyPolicyTest {
     }
 
     @Test
-    void resumesAtOnceFromTheLogButLaterFromASnapshot() {
+    void defersForAMinuteAfterAShortPeak() {
         runLoad(3, 0.8, 0.5, 0);
-        runLoad(9, 0.3, 0.2, 0);
+        runLoad(57, 0.3, 0.2, 0);
+        assertThat(policy.shouldDefer(false)).isTrue();
+        assertThat(policy.shouldDefer(true)).isTrue();
+
+        runLoad(2, 0.3, 0.2, 0);
+        assertThat(policy.shouldDefer(false)).isFalse();
+        assertThat(policy.shouldDefer(true)).isFalse();
+    }
+
+    @Test
+    void keepsDeferringWhileTheLoadVariesAroundTheLimit() {
+        for (int period = 0; period < 30; period++) {
+            runLoad(5, 0.65, 0.3, 0);
+            runLoad(5, 0.55, 0.3, 0);
+            assertThat(policy.shouldDefer(false)).isTrue();
+        }
+    }
+
+    @Test
+    void idleNodeResumesAtOnceFromTheLogButLaterFromASnapshot() {
+        runLoad(3, 0.8, 0.5, 0);
+        runLoad(9, 0.1, 0.01, 0);
         assertThat(policy.shouldDefer(false)).isFalse();
         assertThat(policy.shouldDefer(true)).isTrue();
 
-        runLoad(1, 0.3, 0.2, 0);
+        runLoad(1, 0.1, 0.01, 0);
         assertThat(policy.shouldDefer(true)).isFalse();
     }
 

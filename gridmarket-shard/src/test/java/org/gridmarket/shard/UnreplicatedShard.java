@@ -80,7 +80,6 @@ public final class UnreplicatedShard implements AutoCloseable {
         state.getHistory().expireEvents(firstRetained.startPosition(), directory);
         new SnapshotWriter(
                         state,
-                        false,
                         SnapshotWriter.MAX_BUFFER_BYTES,
                         StorageOptions.DEFAULTS.statementRetention(),
                         reason -> {})

@@ -11,12 +11,15 @@ import org.gridmarket.core.order.FillKind;
 import org.gridmarket.core.order.OrderStatus;
 import org.gridmarket.gateway.http.Json;
 
-/** Loads the JSON and gRPC client classes in the background. They would otherwise delay a node's first request. */
+/**
+ * Loads the JSON and gRPC client classes, which would otherwise delay a node's first request. It also starts the client's threads,
+ * which inherit its priority, so that must stay normal.
+ */
 public final class GatewayWarmUp {
     private GatewayWarmUp() {}
 
     public static void startThread(GridClient client) {
-        new DefaultThreadFactory("gateway-warm-up", true, Thread.MIN_PRIORITY)
+        new DefaultThreadFactory("gateway-warm-up", true)
                 .newThread(() -> loadClasses(client))
                 .start();
     }

@@ -10,6 +10,9 @@ final class WorkerPool extends QueuedThreadPool {
     /** One selector and two workers, so that a long parse or encoding does not delay a health check. */
     private static final int THREAD_COUNT = 3;
 
+    /** That of the node's apply threads, which an export would otherwise starve. */
+    private static final int THREAD_PRIORITY = Thread.NORM_PRIORITY - 1;
+
     private final Set<CompletableFuture<Void>> pendingJobs = ConcurrentHashMap.newKeySet();
     private volatile boolean tracksJobs;
 
@@ -17,6 +20,7 @@ final class WorkerPool extends QueuedThreadPool {
         super(THREAD_COUNT, THREAD_COUNT);
         setName("http");
         setDaemon(true);
+        setThreadsPriority(THREAD_PRIORITY);
         setReservedThreads(0);
     }
 

@@ -27,8 +27,8 @@
  * <p>A running follower with a backlog of over 2 s asks in the same way, and applies entries until the snapshot is
  * written. After a failure it asks again every 2 s. A running standby never asks the leader.
  *
- * <p>After a whole cell restarts no follower has a newer snapshot. The elected replica then applies its log at normal
- * thread priority, ahead of the others.
+ * <p>After a whole cell restarts no follower has a newer snapshot. The elected replica then applies its log ahead of its
+ * node's other replicas.
  *
  * <h2>Failures and recovery</h2>
  *

@@ -43,7 +43,7 @@ public final class NodeTransport implements AutoCloseable {
 
     private NodeTransport(TransportConfig config) throws IOException {
         this.config = config;
-        // A loop's thread starts with its first task, and would inherit the low priority of an apply thread.
+        // A loop's thread starts with its first task, and would inherit the lower priority of an apply thread.
         config.eventLoopGroup().forEach(loop -> loop.execute(() -> {}));
         this.channels = new DefaultChannelGroup(config.eventLoopGroup().next(), true);
         ChannelFuture bound = new ServerBootstrap()

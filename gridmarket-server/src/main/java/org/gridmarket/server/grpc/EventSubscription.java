@@ -27,6 +27,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A cursor in a shard's history, with a filter by feeder and by the caller's scope. One thread at a time moves it. */
 final class EventSubscription {
+    /** Seconds of a peak's history, which is more than a subscription misses in a failover. */
+    private static final long FAR_BEHIND_BYTES = 4 << 20;
+
     private final ShardState state;
     private final RecentRecords recentRecords;
     private final DeviceScope scope;
@@ -89,6 +92,10 @@ final class EventSubscription {
 
     long getPosition() {
         return position;
+    }
+
+    boolean isFarBehind() {
+        return state.getHistory().getEndPosition() - position > FAR_BEHIND_BYTES;
     }
 
     /** Moves past events that the stream has delivered as decisions. */

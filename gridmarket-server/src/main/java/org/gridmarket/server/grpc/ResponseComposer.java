@@ -110,6 +110,11 @@ final class ResponseComposer {
                 || feeds.hasUnsentItems();
     }
 
+    /** Returns whether an event subscription needs a long scan of the history. Any thread may call it. */
+    boolean isFarBehind() {
+        return (events != null && events.isFarBehind()) || feeds.isFarBehind();
+    }
+
     /**
      * Returns the next response, encoded. It is empty if there is nothing to send.
      *

@@ -2,7 +2,6 @@ package org.gridmarket.server.grpc;
 
 import io.grpc.ServerInterceptors;
 import io.grpc.ServerServiceDefinition;
-import io.netty.util.concurrent.DefaultThreadFactory;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Executor;
@@ -12,6 +11,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.gridmarket.protocol.WireLimits;
 import org.gridmarket.protocol.access.Caller;
+import org.gridmarket.replication.ThreadPriority;
 import org.gridmarket.shard.ShardHost;
 import org.gridmarket.shard.history.ArchiveTimeout;
 
@@ -20,6 +20,8 @@ public final class ShardServices {
     public static final int MAX_MESSAGE_BYTES = WireLimits.MAX_REQUEST_BYTES;
 
     private static final int STREAM_THREAD_COUNT = 4;
+    private static final int CATCH_UP_THREAD_COUNT =
+            Math.min(STREAM_THREAD_COUNT, Runtime.getRuntime().availableProcessors());
     private static final int QUERY_THREAD_COUNT = 2;
     private static final long IDLE_THREAD_TIMEOUT_SECONDS = 30;
     private static final Duration ARCHIVE_TIMEOUT = Duration.ofSeconds(1);
@@ -33,7 +35,11 @@ public final class ShardServices {
     public ShardServices(ShardHost host, CallerRates rates, Executor eventLoop) {
         this.host = host;
         tradeStreams = new TradeStreams(
-                host, rates, eventLoop, createExecutor("trade-stream", STREAM_THREAD_COUNT, archiveTimeout));
+                host,
+                rates,
+                eventLoop,
+                createExecutor("trade-stream", STREAM_THREAD_COUNT, archiveTimeout),
+                createExecutor("event-catch-up", CATCH_UP_THREAD_COUNT, archiveTimeout));
     }
 
     public TradeStreams getTradeStreams() {
@@ -69,7 +75,7 @@ public final class ShardServices {
                 IDLE_THREAD_TIMEOUT_SECONDS,
                 TimeUnit.SECONDS,
                 new LinkedBlockingQueue<>(),
-                archiveTimeout.wrapThreadFactory(new DefaultThreadFactory(name, true)));
+                archiveTimeout.wrapThreadFactory(ThreadPriority.EXECUTION.createThreadFactory(name)));
         executor.allowCoreThreadTimeOut(true);
         return executor;
     }

@@ -78,6 +78,11 @@ final class StreamFeeds {
         return false;
     }
 
+    boolean isFarBehind() {
+        return feedsById.values().stream()
+                .anyMatch(feed -> feed.events() != null && feed.events().isFarBehind());
+    }
+
     /** @param isTick whether a feed without events still reports its watermark */
     void addItems(TradeResponse.Builder response, HistoryReader reader, long endPosition, boolean isTick)
             throws IOException {

@@ -6,7 +6,12 @@ import org.gridmarket.protocol.access.CallerCounter;
 /**
  * What the trading streams of a node share.
  *
+ * @param catchUpExecutor serves the streams that are far behind in the history, in turn, so that they delay no other stream
  * @param retainedBytes the memory held for a caller's subscriptions and for the responses that it has not read
  */
 record StreamResources(
-        Executor executor, EntryDispatcher dispatcher, CallerCounter streamCounts, CallerCounter retainedBytes) {}
+        Executor executor,
+        Executor catchUpExecutor,
+        EntryDispatcher dispatcher,
+        CallerCounter streamCounts,
+        CallerCounter retainedBytes) {}

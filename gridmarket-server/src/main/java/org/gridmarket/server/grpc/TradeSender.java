@@ -152,14 +152,20 @@ final class TradeSender implements ShardLeader.Listener {
         if (isInMemory) {
             runPass(replyCount);
         } else {
-            resources.executor().execute(this::runPass);
+            submitPass();
         }
     }
 
     void schedulePass() {
         if (requestedPassCount.getAndIncrement() == 0) {
-            resources.executor().execute(this::runPass);
+            submitPass();
         }
+    }
+
+    private void submitPass() {
+        ResponseComposer currentComposer = composer;
+        boolean isFarBehind = currentComposer != null && currentComposer.isFarBehind();
+        (isFarBehind ? resources.catchUpExecutor() : resources.executor()).execute(this::runPass);
     }
 
     private void runPass() {
@@ -178,7 +184,7 @@ final class TradeSender implements ShardLeader.Listener {
             endWithError(exception);
         }
         if (requestedPassCount.addAndGet(-servedCount) > 0) {
-            resources.executor().execute(this::runPass);
+            submitPass();
         }
     }
 

@@ -26,11 +26,17 @@ public final class TradeStreams {
     private volatile long directBatchNanos = System.nanoTime() - RECENT_BATCH_NANOS;
 
     /** @param eventLoop builds the responses that need no file, and {@code blockingExecutor} the others */
-    TradeStreams(ShardHost host, CallerRates rates, Executor eventLoop, Executor blockingExecutor) {
+    TradeStreams(
+            ShardHost host,
+            CallerRates rates,
+            Executor eventLoop,
+            Executor blockingExecutor,
+            Executor catchUpExecutor) {
         this.host = host;
         this.rates = rates;
         this.resources = new StreamResources(
                 blockingExecutor,
+                catchUpExecutor,
                 new EntryDispatcher(eventLoop),
                 new CallerCounter(MAX_STREAMS_PER_CALLER),
                 new CallerCounter(MAX_RETAINED_BYTES_PER_CALLER));

@@ -17,8 +17,10 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
@@ -57,6 +59,8 @@ public record ClusterBackup(Path directory) {
     static final String STATE_FILE_NAME = "control-state.bin";
     private static final int COPY_THREAD_COUNT = 16;
     private static final Duration RETRY_TIMEOUT = Duration.ofMinutes(5);
+    private static final Duration SNAPSHOT_TIMEOUT = Duration.ofMinutes(10);
+    private static final Executor POLL_EXECUTOR = CompletableFuture.delayedExecutor(200, TimeUnit.MILLISECONDS);
 
     private static final class ExportLostException extends RuntimeException {
         private static final long serialVersionUID = 1L;
@@ -375,10 +379,28 @@ public record ClusterBackup(Path directory) {
             }
             String nodeId = Objects.requireNonNull(nodeIds.get(shardId));
             Consumer<String> listener = failure -> sources.excludeReplica(shardId, nodeId, failure);
-            requests.add(cluster.callNode(nodeId, NodeRequest.newBuilder().setExportShardId(shardId))
+            NodeRequest.Builder request =
+                    NodeRequest.newBuilder().setExportShardId(shardId).setMinExportIndex(0);
+            requests.add(pollExport(cluster, nodeId, request, System.nanoTime() + SNAPSHOT_TIMEOUT.toNanos())
                     .thenAccept(
                             export -> snapshots.put(shardId, new RemoteSnapshot(cluster, nodeId, export, listener))));
         }
         Futures.await(CompletableFuture.allOf(requests.toArray(CompletableFuture[]::new)));
+    }
+
+    /** Repeats {@code request} until the node has written the snapshot. */
+    private static CompletableFuture<NodeResponse> pollExport(
+            ClusterMaintenance cluster, String nodeId, NodeRequest.Builder request, long deadlineNanos) {
+        return cluster.callNode(nodeId, request).thenCompose(response -> {
+            if (response.getPendingExportIndex() == 0) {
+                return CompletableFuture.completedFuture(response);
+            }
+            if (System.nanoTime() - deadlineNanos > 0) {
+                throw new ClusterException(nodeId + " has no snapshot of shard " + request.getExportShardId()
+                        + " after " + SNAPSHOT_TIMEOUT.toSeconds() + " s: " + response.getExportFailure());
+            }
+            return CompletableFuture.completedFuture(request.setMinExportIndex(response.getPendingExportIndex()))
+                    .thenComposeAsync(repeat -> pollExport(cluster, nodeId, repeat, deadlineNanos), POLL_EXECUTOR);
+        });
     }
 }

@@ -1,27 +1,20 @@
 package org.gridmarket.server.maintenance;
 
 import com.google.common.base.Throwables;
-import com.google.common.cache.Cache;
-import com.google.common.cache.CacheBuilder;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.grpc.Status;
-import java.io.IOException;
 import java.time.Duration;
-import java.util.Objects;
-import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutorService;
 import org.gridmarket.control.ControlPlane;
 import org.gridmarket.core.InvalidInputException;
 import org.gridmarket.protocol.control.DeviceSearch;
-import org.gridmarket.protocol.control.ExportRead;
 import org.gridmarket.protocol.control.NodeRequest;
 import org.gridmarket.protocol.control.NodeResponse;
 import org.gridmarket.replication.ReplicaStatus;
 import org.gridmarket.replication.ReplicatedLog;
-import org.gridmarket.replication.SnapshotExport;
 import org.gridmarket.replication.transport.ChannelType;
 import org.gridmarket.replication.transport.NodeTransport;
 import org.gridmarket.server.grpc.EnrolmentGuard;
@@ -32,11 +25,6 @@ import org.gridmarket.shard.rpc.CallExecutors;
 /** Both ends of a {@link NodeRequest}. A request to the node itself bypasses the transport. */
 public final class NodeRequests implements AutoCloseable {
     private static final Duration REQUEST_TIMEOUT = Duration.ofMinutes(2);
-
-    /** Releases the snapshot of an abandoned backup. The files of later shards wait while earlier ones are copied. */
-    private static final Duration EXPORT_IDLE_TIMEOUT = Duration.ofHours(6);
-
-    private static final int MAX_EXPORT_COUNT = 16;
     private static final int THREAD_COUNT = 4;
 
     private final NodeTransport transport;
@@ -44,12 +32,7 @@ public final class NodeRequests implements AutoCloseable {
     private final ShardHost shards;
     private final DeviceReservations reservations;
     private final ExecutorService executor = CallExecutors.createExecutor("node-request", THREAD_COUNT);
-    private final Cache<String, SnapshotExport> exportsById = CacheBuilder.newBuilder()
-            .maximumSize(MAX_EXPORT_COUNT)
-            .expireAfterAccess(EXPORT_IDLE_TIMEOUT)
-            .<String, SnapshotExport>removalListener(
-                    removal -> Objects.requireNonNull(removal.getValue()).close())
-            .build();
+    private final SnapshotExports exports = new SnapshotExports();
 
     public NodeRequests(NodeTransport transport, ControlPlane control, ShardHost shards) {
         this.transport = transport;
@@ -95,8 +78,8 @@ public final class NodeRequests implements AutoCloseable {
         NodeResponse.Builder response = NodeResponse.newBuilder();
         switch (request.getKindCase()) {
             case EXPORT_SHARD_ID -> {
-                return exportSnapshot(
-                        shards.requireReplica(request.getExportShardId()).getLog());
+                return exports.exportSnapshot(
+                        shards.requireReplica(request.getExportShardId()).getLog(), request);
             }
             case FIND_DEVICES -> {
                 DeviceSearch search = request.getFindDevices();
@@ -126,43 +109,11 @@ public final class NodeRequests implements AutoCloseable {
                                 request.hasPause()
                                         ? request.getPause().getResumeCount()
                                         : control.getView().getState().getResumeCount());
-            case READ_EXPORT -> readChunk(request.getReadExport(), response);
-            case CLOSE_EXPORT_ID -> exportsById.invalidate(request.getCloseExportId());
+            case READ_EXPORT -> exports.readChunk(request.getReadExport(), response);
+            case CLOSE_EXPORT_ID -> exports.closeExport(request.getCloseExportId());
             case KIND_NOT_SET -> throw new InvalidInputException("the node request has no known kind");
         }
         return CompletableFuture.completedFuture(response.build());
-    }
-
-    /** The read barrier makes the snapshot include every entry that was committed before the request. */
-    private CompletableFuture<NodeResponse> exportSnapshot(ReplicatedLog<?> log) {
-        return log.requestReadBarrier()
-                .thenCompose(index -> log.getStatus().snapshotIndex() >= index
-                        ? CompletableFuture.<Void>completedFuture(null)
-                        : log.takeSnapshot())
-                .thenCompose(taken -> log.exportSnapshot())
-                .thenApply(export -> {
-                    String exportId = UUID.randomUUID().toString();
-                    exportsById.put(exportId, export);
-                    return NodeResponse.newBuilder()
-                            .setExportId(exportId)
-                            .setData(export.getManifest())
-                            .build();
-                });
-    }
-
-    private void readChunk(ExportRead read, NodeResponse.Builder response) {
-        SnapshotExport export = exportsById.getIfPresent(read.getExportId());
-        if (export == null) {
-            response.setExportFailure("export " + read.getExportId() + " has expired");
-            return;
-        }
-        try {
-            response.setData(export.readChunk(read.getFileIndex(), read.getOffsetBytes()));
-        } catch (SnapshotExport.ExternalFileException exception) {
-            response.setExportFailure(String.valueOf(exception.getMessage())).setArchiveFailed(true);
-        } catch (IOException exception) {
-            response.setExportFailure(exception.toString());
-        }
     }
 
     private static void overrideGate(ReplicatedLog<?> log, NodeResponse.Builder response) {

@@ -16,6 +16,7 @@ import org.gridmarket.core.InvalidInputException;
 import org.gridmarket.files.DurableFiles;
 import org.gridmarket.protocol.control.ControlState;
 import org.gridmarket.protocol.control.Member;
+import org.gridmarket.replication.ThreadPriority;
 import org.gridmarket.server.security.NodeTls;
 import org.jspecify.annotations.Nullable;
 
@@ -81,12 +82,9 @@ public record NodeBundle(Path directory, Settings settings, ControlState initial
             // The heap grows inside a full collection, at up to 4 ms per MiB, so it should grow late and in small
             // steps.
             "-XX:MinHeapFreeRatio=20",
-            // Maps Java's priorities to nice values, so that leaders yield to the network and the log,
-            // followers and the optimizing compiler to leaders, and snapshots and compression to all of them.
             "-XX:ThreadPriorityPolicy=1",
-            "-XX:JavaPriority4_To_OSPriority=5",
-            "-XX:JavaPriority2_To_OSPriority=10",
-            "-XX:JavaPriority1_To_OSPriority=19",
+            ThreadPriority.EXECUTION.formatJvmOption(),
+            ThreadPriority.BACKGROUND.formatJvmOption(),
             "-XX:CompilerThreadPriority=0",
             "-D" + CompilerPriority.NICE_PROPERTY + "=11");
 

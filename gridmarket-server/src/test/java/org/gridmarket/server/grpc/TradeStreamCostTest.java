@@ -93,6 +93,7 @@ class TradeStreamCostTest {
                 cluster.getHost(cluster.awaitLeaderId(FAR_SHARD)),
                 new CallerRates(new SimpleMeterRegistry()),
                 loop,
+                loop,
                 loop);
     }
 

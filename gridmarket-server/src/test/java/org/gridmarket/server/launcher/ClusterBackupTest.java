@@ -22,6 +22,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.gridmarket.client.ClientOptions;
@@ -33,6 +35,7 @@ import org.gridmarket.protocol.control.AddFeederRequest;
 import org.gridmarket.protocol.control.ClusterStatus;
 import org.gridmarket.protocol.control.ControlGrpc;
 import org.gridmarket.protocol.control.NodeRequest;
+import org.gridmarket.protocol.control.NodeResponse;
 import org.gridmarket.protocol.control.ShardStatus;
 import org.gridmarket.shard.audit.Audit;
 import org.junit.jupiter.api.Test;
@@ -55,6 +58,55 @@ class ClusterBackupTest {
                     .isEqualTo(3);
         }
         assertThat(statusCount).hasValueGreaterThan(LEADERLESS_STATUS_COUNT);
+    }
+
+    @Test
+    void repeatsAPendingExportWithItsIndex(@TempDir Path directory) throws Exception {
+        ExportDelayer delayer = new ExportDelayer(new ConcurrentLinkedQueue<>());
+        try (LocalCluster cluster = InProcessCluster.start(
+                        directory.resolve("cluster"), 3, TestClusters.SCENARIO, TestClusters.CLOCK);
+                GridClient client = GridClient.create(ClientOptions.of(cluster.getClusterFile())
+                        .withChannelCustomizer(channel -> channel.intercept(delayer)))) {
+            assertThat(new ClusterBackup(directory.resolve("backup")).writeBackup(new ClusterMaintenance(client)))
+                    .isEqualTo(3);
+        }
+        assertThat(delayer.minIndexes()).contains(0L, ExportDelayer.PENDING_INDEX);
+    }
+
+    /** Reports each shard's first export as pending, and records the index of every export request. */
+    private record ExportDelayer(Queue<Long> minIndexes) implements ClientInterceptor {
+        static final long PENDING_INDEX = 2;
+
+        @Override
+        public <Q, R> ClientCall<Q, R> interceptCall(MethodDescriptor<Q, R> method, CallOptions options, Channel next) {
+            return new SimpleForwardingClientCall<>(next.newCall(method, options)) {
+                private volatile boolean isFirstExport;
+
+                @Override
+                public void sendMessage(Q message) {
+                    if (message instanceof NodeRequest request && request.hasExportShardId()) {
+                        minIndexes.add(request.getMinExportIndex());
+                        isFirstExport = request.getMinExportIndex() == 0;
+                    }
+                    super.sendMessage(message);
+                }
+
+                @Override
+                public void start(Listener<R> listener, Metadata headers) {
+                    NodeResponse pending = NodeResponse.newBuilder()
+                            .setPendingExportIndex(PENDING_INDEX)
+                            .build();
+                    Listener<R> delayingListener = new SimpleForwardingClientCallListener<>(listener) {
+                        @Override
+                        @SuppressWarnings("unchecked") // The replacement has the message's own type.
+                        public void onMessage(R message) {
+                            super.onMessage(isFirstExport ? (R) pending : message);
+                        }
+                    };
+                    super.start(delayingListener, headers);
+                }
+            };
+        }
     }
 
     @Test

@@ -1,10 +1,10 @@
 package org.gridmarket.shard.rpc;
 
-import io.netty.util.concurrent.DefaultThreadFactory;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import org.gridmarket.replication.ThreadPriority;
 
 /** Creates executors for calls that block. */
 public final class CallExecutors {
@@ -21,7 +21,7 @@ public final class CallExecutors {
                 IDLE_THREAD_TIMEOUT_SECONDS,
                 TimeUnit.SECONDS,
                 new ArrayBlockingQueue<>(MAX_QUEUED_CALLS),
-                new DefaultThreadFactory(name, true),
+                ThreadPriority.EXECUTION.createThreadFactory(name),
                 (task, pool) -> {
                     throw Statuses.createOverload("the node has " + MAX_QUEUED_CALLS + " control calls queued");
                 });

@@ -12,7 +12,7 @@ import org.gridmarket.protocol.control.GetClusterStatusRequest;
 import org.gridmarket.protocol.control.NodeStatus;
 import org.gridmarket.protocol.control.ReplicaReport;
 
-/** The entries that replicas have yet to apply. Leaders have priority, so an overload shows here before it shows in the latency. */
+/** The entries that replicas have yet to apply. Followers wait for leaders, so an overload shows here before it shows in the latency. */
 final class FollowerLag {
     private static final int CAUGHT_UP_ENTRY_COUNT = 20;
     private static final long POLL_INTERVAL_MILLIS = 250;
