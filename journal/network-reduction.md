@@ -36,19 +36,34 @@ not, because that branch still carries flow.
 
 ## Devices that are enrolled later
 
-This is an open bug: batteries beside a merged line and chargers below it can overload that line. The last option above was built as its fix, by giving every customer any import and any export, and was undone.
+Batteries beside a merged line and chargers below it can overload that line. Limits on net flow cannot prevent that in any feeder with two buses, so a safe tree needs a feeder for each customer.
+That is the last option above, which was built first, and undone.
 
-| Model | Nodes and levels now | With the fix |
+| Model | Nodes and levels now | With a feeder for each customer |
 |---|---|---|
 | SimBench `1-LV-rural1` | 12 in 5 | 24 in 7 |
 | IEEE European LV | 3 in 3 | 111 in 25 |
 | `mv_oberrhein` | 26 in 5 | 277 in 31 |
 | SimBench MV1.101 with its low-voltage networks | 785 in 14 | 10,050 in 60 |
 
-On a busy machine, `simulate` of the last took 17 s for its first fifth without the fix, and 214 s with it, when it was stopped. The tree has 4.4 markets for each device, so 4 million devices would need
+On a busy machine, `simulate` of the last took 17 s for its first fifth with the present tree, and 214 s with the larger one, when it was stopped. The tree has 4.4 markets for each device, so 4 million devices would need
 17 million markets. By `createMeshSection`, every loop with customers would also get limits of 0.
 
-Not tried: the importer gives each feeder the total rating that its merged lines can take, and enrolment refuses more. That keeps the tree small, but needs a new attribute of a feeder, and a rule for `generate`, which adds batteries to imported networks.
+The tree now stays as it is, and [enrolment carries the bound](bugs/bug-later-devices-overload-merged-line.md). One direction of a merged line is safe while either the flow below it fits its rating, or the opposite flow beside it fits the
+difference to the head's rating. So each line leaves some slack for added import or for added export. The importer bounds export where it can, which leaves chargers unlimited, and divides the slack among the feeders below the head.
+
+| Model | Feeders | With room for one more 7 kW charger | For one more battery of 7 kW import and 5 kW export |
+|---|---|---|---|
+| SimBench `1-LV-rural1` | 7 | 7 | 4 |
+| IEEE European LV | 1 | 1 | 0 |
+| `mv_oberrhein` | 15 | 15 | 2 |
+| SimBench MV1.101 with its low-voltage networks | 529 | 428 | 199 |
+
+| Other option | Verdict |
+|---|---|
+| Lower the feeder's import limit by the export ratings that were added | An aggregator's enrolment would curtail others, and the protecting limit can be an ancestor's, on another shard |
+| Let the first enrolment choose between bounding import and export | Two feeders below one merged line could choose differently |
+| A feeder that does not net opposite fills | It bounds the gross flow exactly, but changes matching, relief and curtailment |
 
 ## The margin
 

@@ -2,6 +2,7 @@ package org.gridmarket.protocol;
 
 import org.gridmarket.core.config.MarketParameters;
 import org.gridmarket.core.network.Device;
+import org.gridmarket.core.network.DeviceBound;
 import org.gridmarket.core.network.DeviceKind;
 import org.gridmarket.core.network.NetworkNode;
 import org.gridmarket.protocol.v1.OperationProto;
@@ -12,13 +13,19 @@ public final class NetworkCodec {
     private NetworkCodec() {}
 
     public static OperationProto.NetworkNode encode(NetworkNode node) {
-        return OperationProto.NetworkNode.newBuilder()
+        OperationProto.NetworkNode.Builder message = OperationProto.NetworkNode.newBuilder()
                 .setId(node.id())
                 .setParentId(encodeOptionalId(node.parentId()))
                 .setKindValue(EnumCodec.NODE_KIND.encode(node.kind()))
                 .setImportLimitWatts(node.importLimitWatts())
-                .setExportLimitWatts(node.exportLimitWatts())
-                .build();
+                .setExportLimitWatts(node.exportLimitWatts());
+        if (node.deviceBound().importWatts() < DeviceBound.UNBOUNDED) {
+            message.setMaxDeviceImportWatts(node.deviceBound().importWatts());
+        }
+        if (node.deviceBound().exportWatts() < DeviceBound.UNBOUNDED) {
+            message.setMaxDeviceExportWatts(node.deviceBound().exportWatts());
+        }
+        return message.build();
     }
 
     public static OperationProto.Device encode(Device device) {
@@ -45,7 +52,10 @@ public final class NetworkCodec {
                 decodeOptionalId(node.getParentId()),
                 EnumCodec.NODE_KIND.decode(node.getKindValue()),
                 node.getImportLimitWatts(),
-                node.getExportLimitWatts());
+                node.getExportLimitWatts(),
+                new DeviceBound(
+                        node.hasMaxDeviceImportWatts() ? node.getMaxDeviceImportWatts() : DeviceBound.UNBOUNDED,
+                        node.hasMaxDeviceExportWatts() ? node.getMaxDeviceExportWatts() : DeviceBound.UNBOUNDED));
     }
 
     public static Device decode(OperationProto.Device device) {

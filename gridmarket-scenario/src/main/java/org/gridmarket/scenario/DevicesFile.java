@@ -16,7 +16,10 @@ import org.gridmarket.core.Hashing;
 import org.gridmarket.core.InputBounds;
 import org.gridmarket.core.InvalidInputException;
 import org.gridmarket.core.network.Device;
+import org.gridmarket.core.network.DeviceBound;
 import org.gridmarket.core.network.DeviceKind;
+import org.gridmarket.core.network.Direction;
+import org.gridmarket.core.network.NetworkNode;
 import org.gridmarket.core.network.NodeKind;
 import org.gridmarket.scenario.csv.CsvOutput;
 import org.gridmarket.scenario.csv.CsvTable;
@@ -59,6 +62,7 @@ final class DevicesFile {
         Long2ObjectOpenHashMap<String> feedersByHomeHash = new Long2ObjectOpenHashMap<>();
         Set<Long> conflictingHashes = new HashSet<>();
         Map<String, Integer> deviceCounts = new HashMap<>();
+        Map<String, long[]> totalWattsByFeederId = new HashMap<>();
         CsvTable.read(file, COLUMNS, problems, row -> {
             Device device = parseDevice(row, network, /* readsOwner= */ false);
             long deviceHash = Hashing.hashText(device.id());
@@ -73,6 +77,16 @@ final class DevicesFile {
             if (deviceCounts.merge(device.feederId(), 1, Integer::sum) == InputBounds.MAX_DEVICES_PER_FEEDER + 1) {
                 throw row.createError(
                         "feeder_id", "the feeder has over " + InputBounds.MAX_DEVICES_PER_FEEDER + " devices");
+            }
+            NetworkNode feeder = network.findNode(device.feederId());
+            if (feeder != null && !feeder.deviceBound().equals(DeviceBound.NONE)) {
+                long[] totalWatts = totalWattsByFeederId.computeIfAbsent(feeder.id(), id -> new long[2]);
+                for (Direction direction : Direction.values()) {
+                    totalWatts[direction.ordinal()] += device.getRatingWatts(direction);
+                    if (device.getRatingWatts(direction) > 0 && totalWatts[direction.ordinal()] > feeder.deviceBound().getWatts(direction)) {
+                        throw row.createError("feeder_id", feeder.deviceBound().describeExcess(direction));
+                    }
+                }
             }
         });
         if (!conflictingHashes.isEmpty()) {

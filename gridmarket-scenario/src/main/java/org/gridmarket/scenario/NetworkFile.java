@@ -15,6 +15,7 @@ import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import org.gridmarket.core.InputBounds;
 import org.gridmarket.core.InvalidInputException;
+import org.gridmarket.core.network.DeviceBound;
 import org.gridmarket.core.network.Network;
 import org.gridmarket.core.network.NetworkNode;
 import org.gridmarket.core.network.NodeKind;
@@ -29,6 +30,8 @@ final class NetworkFile {
     private static final List<String> COLUMNS =
             List.of("node_id", "parent_id", "kind", "import_limit_kw", "export_limit_kw");
     private static final String MARGIN_COLUMN = "margin_kw";
+    private static final List<String> BOUND_COLUMNS = List.of("max_device_import_kw", "max_device_export_kw");
+    private static final List<Pattern> BOUND_STEMS = List.of(Pattern.compile("deviceimport"), Pattern.compile("deviceexport"));
     private static final Pattern MARGIN_STEM = Pattern.compile("margin(?!al)");
 
     /** Includes the ids of malformed rows, so that a reference to one is not reported as a second problem. */
@@ -72,6 +75,10 @@ final class NetworkFile {
         if (hasMargins) {
             columns.add(MARGIN_COLUMN);
         }
+        boolean hasBounds = nodes.stream().anyMatch(node -> !node.deviceBound().equals(DeviceBound.NONE));
+        if (hasBounds) {
+            columns.addAll(BOUND_COLUMNS);
+        }
         try (CsvOutput output = new CsvOutput(directory.resolve(NAME), columns)) {
             for (NetworkNode node : nodes) {
                 output.addText(node.id())
@@ -81,9 +88,27 @@ final class NetworkFile {
                 if (hasMargins) {
                     output.addKilo(scenario.getMarginWatts(node.id()));
                 }
+                if (hasBounds) {
+                    writeBound(output, node.deviceBound().importWatts());
+                    writeBound(output, node.deviceBound().exportWatts());
+                }
                 output.endRow();
             }
         }
+    }
+
+    private static void writeBound(CsvOutput output, long watts) {
+        if (watts == DeviceBound.UNBOUNDED) {
+            output.addText("");
+        } else {
+            output.addKilo(watts);
+        }
+    }
+
+    private static long readBound(CsvTable row, int index) {
+        String column = BOUND_COLUMNS.get(index);
+        row.checkColumnName(column, BOUND_STEMS.get(index));
+        return row.isEmpty(column) ? DeviceBound.UNBOUNDED : row.getKilo(column, 0, DeviceBound.UNBOUNDED);
     }
 
     /** Requires that {@link #read} reported no problem. */
@@ -136,7 +161,8 @@ final class NetworkFile {
                         row.isEmpty("parent_id") ? null : row.getId("parent_id"),
                         row.getEnum("kind", NodeKind.values()),
                         row.getKilo("import_limit_kw", 0, InputBounds.MAX_NODE_WATTS),
-                        row.getKilo("export_limit_kw", 0, InputBounds.MAX_NODE_WATTS)));
+                        row.getKilo("export_limit_kw", 0, InputBounds.MAX_NODE_WATTS),
+                        new DeviceBound(readBound(row, 0), readBound(row, 1))));
         parentLocations.put(id, row.describeField("parent_id"));
         row.checkColumnName(MARGIN_COLUMN, MARGIN_STEM);
         if (!row.isEmpty(MARGIN_COLUMN)) {

@@ -49,6 +49,10 @@ public record Device(
         this(id, homeId, feederId, kind, maxImportWatts, maxExportWatts, kind.getDefaultMinPowerWatts());
     }
 
+    public long getRatingWatts(Direction direction) {
+        return direction == Direction.IMPORT ? maxImportWatts : maxExportWatts;
+    }
+
     public boolean hasLowerRatingThan(Device other) {
         return maxImportWatts < other.maxImportWatts || maxExportWatts < other.maxExportWatts;
     }

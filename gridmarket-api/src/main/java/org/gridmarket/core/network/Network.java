@@ -41,6 +41,11 @@ public final class Network {
         return List.copyOf(nodesById.values());
     }
 
+    /** Returns the network for a study whose devices are invented, and so are at no bus of the model. */
+    public Network withoutDeviceBounds() {
+        return new Network(getNodes().stream().map(node -> node.withDeviceBound(DeviceBound.NONE)).toList());
+    }
+
     public List<NetworkNode> getRoots() {
         return nodesById.values().stream()
                 .filter(node -> node.parentId() == null)

@@ -5,7 +5,11 @@ import org.jspecify.annotations.Nullable;
 
 /** A node of the capacity tree. Its limits cover base plus flexible load. A root has no {@code parentId}. */
 public record NetworkNode(
-        String id, @Nullable String parentId, NodeKind kind, long importLimitWatts, long exportLimitWatts) {
+        String id, @Nullable String parentId, NodeKind kind, long importLimitWatts, long exportLimitWatts, DeviceBound deviceBound) {
+    public NetworkNode(String id, @Nullable String parentId, NodeKind kind, long importLimitWatts, long exportLimitWatts) {
+        this(id, parentId, kind, importLimitWatts, exportLimitWatts, DeviceBound.NONE);
+    }
+
     public NetworkNode {
         InputBounds.checkId("node id", id);
         if (parentId != null) {
@@ -21,11 +25,15 @@ public record NetworkNode(
 
     public NetworkNode withRating(Direction direction, long watts) {
         return direction == Direction.IMPORT
-                ? new NetworkNode(id, parentId, kind, watts, exportLimitWatts)
-                : new NetworkNode(id, parentId, kind, importLimitWatts, watts);
+                ? new NetworkNode(id, parentId, kind, watts, exportLimitWatts, deviceBound)
+                : new NetworkNode(id, parentId, kind, importLimitWatts, watts, deviceBound);
     }
 
     public NetworkNode withParentId(String newParentId) {
-        return new NetworkNode(id, newParentId, kind, importLimitWatts, exportLimitWatts);
+        return new NetworkNode(id, newParentId, kind, importLimitWatts, exportLimitWatts, deviceBound);
+    }
+
+    public NetworkNode withDeviceBound(DeviceBound bound) {
+        return new NetworkNode(id, parentId, kind, importLimitWatts, exportLimitWatts, bound);
     }
 }

@@ -7,10 +7,15 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.gridmarket.core.Hashing;
 import org.gridmarket.core.InvalidInputException;
 import org.gridmarket.core.book.Feeder;
 import org.gridmarket.core.network.Device;
+import org.gridmarket.core.network.DeviceBound;
+import org.gridmarket.core.network.Direction;
+import org.gridmarket.core.order.DeviceTable;
 
 /** Checks and applies the enrolment, change and removal of a shard's devices. */
 final class DeviceRegistry {
@@ -46,7 +51,27 @@ final class DeviceRegistry {
         }
         checkHomes(market.getNode().id(), devices);
         feeder.getEnrolment().checkLimits(newDevices, restoredDevicesById.values());
+        checkBound(market, Stream.concat(newDevices.stream(), restoredDevicesById.values().stream()).toList());
         return newDevices;
+    }
+
+    /** Checks the ratings that the feeder would have with {@code changedDevices}. A removed device counts, since its bus is unknown. */
+    private void checkBound(Market market, List<Device> changedDevices) {
+        DeviceBound bound = market.getNode().deviceBound();
+        DeviceTable table = requireFeeder(market).getDevices();
+        for (Direction direction : bound.equals(DeviceBound.NONE) ? new Direction[0] : Direction.values()) {
+            long totalWatts = IntStream.range(0, table.getDeviceCount())
+                    .mapToLong(row -> table.getRatingWatts(row, direction))
+                    .sum();
+            for (Device device : changedDevices) {
+                int location = deviceIndex.find(device.id());
+                totalWatts += device.getRatingWatts(direction)
+                        - (location == DeviceIndex.ABSENT ? 0 : table.getRatingWatts(DeviceIndex.getRow(location), direction));
+            }
+            if (totalWatts > bound.getWatts(direction)) {
+                throw new InvalidInputException("feeder '" + market.getNode().id() + "': " + bound.describeExcess(direction));
+            }
+        }
     }
 
     void enrolDevices(Market market, List<Device> devices) {
@@ -79,6 +104,7 @@ final class DeviceRegistry {
         int row = findRow(market, change.deviceId());
         Feeder feeder = requireFeeder(market);
         Device next = change.applyTo(feeder.getDeviceChanges().getRequestedAttributes(row));
+        checkBound(market, List.of(next));
         markIfDerated(feeder, row, next);
         if (!next.equals(feeder.getDeviceChanges().getRequestedAttributes(row))) {
             feeder.getDeviceChanges().setRemovedByOwner(row, false);

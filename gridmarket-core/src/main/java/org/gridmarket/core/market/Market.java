@@ -1,6 +1,7 @@
 package org.gridmarket.core.market;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
@@ -22,6 +23,7 @@ import org.gridmarket.core.book.Feeder;
 import org.gridmarket.core.clearing.Clearing;
 import org.gridmarket.core.config.Parameter;
 import org.gridmarket.core.network.BaseLoad;
+import org.gridmarket.core.network.DeviceBound;
 import org.gridmarket.core.network.Direction;
 import org.gridmarket.core.network.FeederSwitch;
 import org.gridmarket.core.network.NetworkNode;
@@ -732,8 +734,9 @@ final class Market {
     void write(Codec writer) {
         writer.readOrWriteField(getNode().id());
         writer.readOrWriteField(getNode().kind().name());
-        writer.readOrWriteField(
-                new long[] {getNode().importLimitWatts(), getNode().exportLimitWatts()});
+        DeviceBound bound = getNode().deviceBound();
+        long[] limits = {getNode().importLimitWatts(), getNode().exportLimitWatts(), bound.importWatts(), bound.exportWatts()};
+        writer.readOrWriteField(bound.equals(DeviceBound.NONE) ? Arrays.copyOf(limits, 2) : limits);
         writer.readOrWriteList(ancestorIds, "", writer::readOrWriteField);
         readOrWriteState(writer);
     }
@@ -744,7 +747,8 @@ final class Market {
         long[] limits = reader.readOrWriteField(new long[0]);
         List<String> ancestorIds = reader.readOrWriteList(List.of(), "", reader::readOrWriteField);
         String parentId = ancestorIds.isEmpty() ? null : ancestorIds.get(ancestorIds.size() - 1);
-        Market market = new Market(new NetworkNode(id, parentId, kind, limits[0], limits[1]), ancestorIds, context);
+        DeviceBound bound = limits.length == 2 ? DeviceBound.NONE : new DeviceBound(limits[2], limits[3]);
+        Market market = new Market(new NetworkNode(id, parentId, kind, limits[0], limits[1], bound), ancestorIds, context);
         market.readOrWriteState(reader);
         if (!reader.hasFieldsOf(4)) {
             market.completeUpgrade(reader, context.clock.getMarketMillis());

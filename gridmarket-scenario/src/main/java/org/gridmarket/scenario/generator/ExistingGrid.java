@@ -20,6 +20,7 @@ final class ExistingGrid implements Grid {
     private static final double PEAK_WATTS_PER_DEVICE = 2_000;
 
     private final Scenario source;
+    private final Network network;
     private final ScenarioCalendar calendar;
     private final Map<String, List<Device>> devicesByFeeder = new HashMap<>();
 
@@ -29,6 +30,7 @@ final class ExistingGrid implements Grid {
         source.forEachDevice(device -> devicesByFeeder
                 .computeIfAbsent(device.feederId(), id -> new ArrayList<>())
                 .add(device));
+        network = devicesByFeeder.isEmpty() ? source.getNetwork().withoutDeviceBounds() : source.getNetwork();
         if (devicesByFeeder.isEmpty()) {
             List<NetworkNode> feeders = findFeeders(source);
             int[] deviceCounts = Apportionment.divideCount(options.getDeviceCount(), 0, computeFeederWatts(source));
@@ -50,7 +52,7 @@ final class ExistingGrid implements Grid {
 
     @Override
     public Network getNetwork() {
-        return source.getNetwork();
+        return network;
     }
 
     @Override

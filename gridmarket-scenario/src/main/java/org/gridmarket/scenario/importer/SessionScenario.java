@@ -50,6 +50,7 @@ public final class SessionScenario implements Scenario {
     }
 
     private final Scenario base;
+    private final Network network;
     private final Options options;
     private final Map<String, Device> devicesById = new LinkedHashMap<>();
     private final List<OrderRow> orders = new ArrayList<>();
@@ -60,6 +61,7 @@ public final class SessionScenario implements Scenario {
     private SessionScenario(
             Scenario base, List<ChargingSession> sessions, Options options, UnaryOperator<String> feederSelector) {
         this.base = base;
+        network = base.getNetwork().withoutDeviceBounds();
         this.options = options;
         Map<String, Long> busyUntilMillis = new HashMap<>();
         for (ChargingSession session : sessions.stream()
@@ -106,7 +108,7 @@ public final class SessionScenario implements Scenario {
 
     @Override
     public Network getNetwork() {
-        return base.getNetwork();
+        return network;
     }
 
     /** Returns the base scenario's load, repeated daily to cover the sessions. Its own days stay only if anything happens on them. */

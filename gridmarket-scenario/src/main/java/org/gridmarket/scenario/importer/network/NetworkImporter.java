@@ -14,6 +14,7 @@ import org.gridmarket.core.InputBounds;
 import org.gridmarket.core.InvalidInputException;
 import org.gridmarket.core.network.BaseLoad;
 import org.gridmarket.core.network.Device;
+import org.gridmarket.core.network.DeviceBound;
 import org.gridmarket.core.network.Direction;
 import org.gridmarket.core.network.Network;
 import org.gridmarket.core.network.NetworkNode;
@@ -74,13 +75,22 @@ public final class NetworkImporter {
         NetworkImporter importer = new NetworkImporter(options, model, notes);
         double usableWattsPerVa = options.powerFactor() * (100 - options.marginPercent()) / 100;
         NetworkReducer.reduceModel(model, importer.profiles::computeBounds, usableWattsPerVa, notes)
-                .forEach(root -> importer.addSection(root, null, 1));
+                .forEach(root -> importer.addSection(root, null, 1, FlowBounds.UNBOUNDED));
+        long boundedCount = importer.nodes.stream().filter(node -> !node.deviceBound().equals(DeviceBound.NONE)).count();
+        if (boundedCount > 0) {
+            notes.accept("the total ratings of the devices on " + boundedCount
+                    + " feeders are bounded in network.csv, because more could overload a line that is no node");
+        }
         return new NetworkScenario(
                 new Network(importer.nodes), importer.marginsByNode, importer.baseLoadByNode, importer.devices);
     }
 
-    /** Adds the nodes of a section and its descendants, and returns their total base load by start time. */
-    private Map<Long, Long> addSection(Section section, @Nullable String parentId, int depth) {
+    /**
+     * Adds the nodes of a section and its descendants, and returns their total base load by start time.
+     *
+     * @param spareRatingAbove what the ancestors' branches let each feeder add to its devices' ratings
+     */
+    private Map<Long, Long> addSection(Section section, @Nullable String parentId, int depth, FlowBounds spareRatingAbove) {
         InputBounds.checkRange("depth of '" + section.name() + "'", depth, 1, InputBounds.MAX_NETWORK_DEPTH);
         boolean isFeeder = parentId != null && section.children().isEmpty();
         NodeKind interiorKind = parentId == null ? NodeKind.GSP : NodeKind.SUBSTATION;
@@ -102,6 +112,10 @@ public final class NetworkImporter {
         String ownerId = isFeeder || !section.hasCustomers()
                 ? id
                 : addNode(id + " local", id, NodeKind.FEEDER, limitWatts, limitWatts);
+        FlowBounds spareRating = spareRatingAbove.min(section.computeSpareRatingPerFeeder());
+        if (isFeeder || section.hasCustomers()) {
+            setDeviceBound(section, spareRating);
+        }
         // A feeder without a forecast would sell nothing.
         if (isFeeder || section.hasCustomers() || !section.injections().isEmpty()) {
             baseLoadByNode.put(ownerId, ownLoad);
@@ -118,11 +132,20 @@ public final class NetworkImporter {
         Map<Long, Long> totalWatts = new HashMap<>();
         ownLoad.forEach(load -> totalWatts.put(load.startMillis(), load.watts()));
         for (Section child : section.children()) {
-            addSection(child, id, depth + 1).forEach((start, watts) -> totalWatts.merge(start, watts, Long::sum));
+            addSection(child, id, depth + 1, spareRating).forEach((start, watts) -> totalWatts.merge(start, watts, Long::sum));
         }
         reportOverload(id, Direction.IMPORT, importLimitWatts, totalWatts.values());
         reportOverload(id, Direction.EXPORT, exportLimitWatts, totalWatts.values());
         return totalWatts;
+    }
+
+    /** Bounds the devices of the last node, which is the feeder of {@code section}. */
+    private void setDeviceBound(Section section, FlowBounds spareRating) {
+        FlowBounds total = section.units().stream()
+                .map(unit -> new FlowBounds(Math.round(unit.importWatts()), Math.round(unit.exportWatts())))
+                .reduce(spareRating, FlowBounds::plus)
+                .min(FlowBounds.UNBOUNDED);
+        nodes.add(nodes.remove(nodes.size() - 1).withDeviceBound(new DeviceBound(total.importWatts(), total.exportWatts())));
     }
 
     private String addNode(String name, @Nullable String parentId, NodeKind kind, long importWatts, long exportWatts) {

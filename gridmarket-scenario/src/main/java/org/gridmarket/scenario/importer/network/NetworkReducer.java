@@ -9,19 +9,22 @@ import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.gridmarket.core.InputBounds;
+import org.gridmarket.core.network.DeviceBound;
 import org.gridmarket.scenario.importer.network.PowerModel.FlexibleUnit;
 import org.gridmarket.scenario.importer.network.PowerModel.Injection;
 import org.gridmarket.scenario.importer.network.PowerModel.InjectionKind;
 import org.gridmarket.scenario.importer.network.PowerModel.Source;
 import org.gridmarket.scenario.importer.network.RadialForest.Connection;
 import org.gridmarket.scenario.importer.network.RadialForest.Vertex;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reduces a model to a tree of sections. A section starts at each source, transformer and mesh, at each line that leaves
  * one of those, and at each line that the limit of the section above it does not protect.
  *
  * <p>A limit bounds only the net flow into its section. A line inside carries that flow plus whatever the rest of the
- * section sends the other way: generation beside it adds to its import, and load beside it adds to its export.
+ * section sends the other way: generation beside it adds to its import, and load beside it adds to its export. Devices that are
+ * enrolled later can be at any bus, so each section also states what ratings they may add.
  */
 final class NetworkReducer {
     /** Ratings that differ only by floating-point noise are equal. */
@@ -98,7 +101,9 @@ final class NetworkReducer {
         List<Section> roots = new ArrayList<>();
         for (Vertex vertex : forest.getVertices()) {
             Vertex headAbove = vertex.parentBus() == null ? null : requireNonNull(heads.get(forest.getParent(vertex)));
-            if (headAbove != null && isProtectedBy(vertex, headAbove)) {
+            FlowBounds spareRating = headAbove == null ? null : findSpareRating(vertex, headAbove);
+            if (spareRating != null) {
+                getSection(requireNonNull(headAbove)).spareRatings().add(spareRating);
                 heads.put(vertex, headAbove);
                 continue;
             }
@@ -112,16 +117,33 @@ final class NetworkReducer {
         return roots;
     }
 
-    /** Returns whether {@code vertex} is a line that stays inside its rating whenever the line {@code head} does. */
-    private boolean isProtectedBy(Vertex vertex, Vertex head) {
+    /**
+     * Returns the ratings that later devices may add, if {@code vertex} is a line that stays inside its rating whenever the line {@code head}
+     * does. Otherwise it returns null.
+     */
+    private @Nullable FlowBounds findSpareRating(Vertex vertex, Vertex head) {
         double spareVa = vertex.ratingVa() - head.ratingVa() * (1 - RATING_TOLERANCE);
         if (vertex.connection() != Connection.LINE || head.connection() != Connection.LINE || spareVa < 0) {
-            return false;
+            return null;
         }
         FlowBounds below = getBounds(vertex);
         FlowBounds beside = getBounds(head).minus(below);
-        return (toVa(below.importWatts()) <= vertex.ratingVa() || toVa(beside.exportWatts()) <= spareVa)
-                && (toVa(below.exportWatts()) <= vertex.ratingVa() || toVa(beside.importWatts()) <= spareVa);
+        FlowBounds forImport =
+                selectBound(vertex.ratingVa() - toVa(below.importWatts()), spareVa - toVa(beside.exportWatts()));
+        FlowBounds forExport =
+                selectBound(spareVa - toVa(beside.importWatts()), vertex.ratingVa() - toVa(below.exportWatts()));
+        return forImport == null || forExport == null ? null : forImport.min(forExport);
+    }
+
+    /**
+     * One direction of a branch is safe while either the added import or the added export fits. Bounding the export leaves room for any
+     * number of chargers. Returns null if neither has room.
+     */
+    private @Nullable FlowBounds selectBound(double spareImportVa, double spareExportVa) {
+        if (spareExportVa >= 0) {
+            return new FlowBounds(DeviceBound.UNBOUNDED, (long) (spareExportVa * usableWattsPerVa));
+        }
+        return spareImportVa >= 0 ? new FlowBounds((long) (spareImportVa * usableWattsPerVa), DeviceBound.UNBOUNDED) : null;
     }
 
     /** A branch of a mesh can carry the gross import or the gross export, so each limit leaves room for the other flow. */
@@ -133,6 +155,11 @@ final class NetworkReducer {
                 mesh.name(),
                 importVa <= ratingVa ? ratingVa : Math.max(0, ratingVa - exportVa),
                 exportVa <= ratingVa ? ratingVa : Math.max(0, ratingVa - importVa));
+        // A direction whose limit is below the rating has exactly the room for the model's opposite flow.
+        section.spareRatings()
+                .add(requireNonNull(selectBound(ratingVa - importVa, exportVa == 0 || importVa > ratingVa ? 0 : -1)));
+        section.spareRatings()
+                .add(requireNonNull(selectBound(0, ratingVa - exportVa)));
         if (Math.min(section.importRatingVa(), section.exportRatingVa()) < ratingVa) {
             notes.accept("the loop '" + mesh.name() + "' is limited to " + Math.round(section.importRatingVa() / 1000)
                     + " kVA of import and " + Math.round(section.exportRatingVa() / 1000)

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.within;
 
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.LocalTime;
 import java.util.ArrayList;
@@ -13,10 +15,12 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.gridmarket.core.network.BaseLoad;
 import org.gridmarket.core.network.Device;
+import org.gridmarket.core.network.DeviceBound;
 import org.gridmarket.core.network.DeviceKind;
 import org.gridmarket.core.network.Network;
 import org.gridmarket.core.network.NetworkNode;
 import org.gridmarket.scenario.Scenario;
+import org.gridmarket.scenario.ScenarioWriter;
 import org.gridmarket.scenario.TestFiles;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -58,7 +62,7 @@ class NetworkImporterTest {
                         && !node.id().endsWith(" local"))
                 .hasSize(expectedFeederCount);
         assertThat((peakWatts + deviceWatts) / 1000.0).isCloseTo(expectedLoadKw, within(0.05));
-        assertThat(notes).allMatch(note -> note.startsWith("base load alone"));
+        assertThat(notes).allMatch(note -> note.startsWith("base load alone") || note.startsWith("the total ratings"));
     }
 
     @Test
@@ -117,6 +121,25 @@ class NetworkImporterTest {
                 .hasMessageContaining("Tidal");
         assertThat(SimBenchReader.readModel(directory, matchingFile, notes::add).injections())
                 .hasSize(1);
+    }
+
+    @Test
+    void batteryThatIsAddedBesideAMergedLineIsRefused(@TempDir Path outputDirectory) throws IOException {
+        TestFiles.writeFile(directory, "Node.csv", "id;vmR\na;0.4\nb;0.4\nc;0.4\n");
+        TestFiles.writeFile(directory, "ExternalNet.csv", "id;node\ngrid;a\n");
+        TestFiles.writeFile(directory, "LineType.csv", "id;iMax;r;x\ncable;100;1;1\n");
+        TestFiles.writeFile(directory, "Line.csv", "id;nodeA;nodeB;type;length\nab;a;b;cable;1\nbc;b;c;cable;1\n");
+        TestFiles.writeFile(directory, "Load.csv", "id;node;profile;pLoad\nnear;b;H0;0.01\nfar;c;H0;0.01\n");
+        ScenarioWriter.write(NetworkImporter.importNetwork(directory, OPTIONS, notes::add), outputDirectory);
+        Path devicesFile = outputDirectory.resolve("devices.csv");
+        String rows = "device_id,home_id,feeder_id,kind,max_import_kw,max_export_kw\ncharger,h1,ab,ev,500,0\n";
+
+        Files.writeString(devicesFile, rows);
+        assertThat(Scenario.openPartial(outputDirectory).getNetwork().getNode("ab").deviceBound())
+                .isEqualTo(new DeviceBound(DeviceBound.UNBOUNDED, 0));
+        Files.writeString(devicesFile, rows + "battery,h2,ab,battery,5,5\n");
+        assertThatThrownBy(() -> Scenario.openPartial(outputDirectory))
+                .hasMessageContainingAll("row 3", "export ratings", "bound of 0 W");
     }
 
     @Test

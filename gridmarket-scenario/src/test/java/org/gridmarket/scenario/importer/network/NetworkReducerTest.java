@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
-import org.gridmarket.core.fixture.ExpectedFailure;
+import org.gridmarket.core.network.DeviceBound;
 import org.gridmarket.core.network.DeviceKind;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -100,12 +100,51 @@ class NetworkReducerTest {
 
     /** Batteries that are enrolled at b would let 300 kW more flow to vehicles that are enrolled at c. */
     @Test
-    @ExpectedFailure("the importer merges a line that only the model's own elements cannot overload")
-    void lineBetweenTwoCustomersKeepsItsLimitForLaterDevices() {
+    void lineBetweenTwoCustomersLeavesNoRoomForLaterExport() {
         addLines("ab:300", "bc:300");
         addInjections("b:10 c:10");
 
-        assertThat(describeTree()).isEqualTo("[ab 300 [bc 300 []]]");
+        assertThat(reduceModel().children().get(0).computeSpareRatingPerFeeder())
+                .isEqualTo(new FlowBounds(DeviceBound.UNBOUNDED, 0));
+    }
+
+    /** Draws loads, generators and later devices that use the spare ratings on a chain of three lines. */
+    @Test
+    void laterDevicesInsideTheSpareRatingOverloadNoLine() {
+        Random random = new Random(2);
+        int mergedCount = 0;
+        for (int trial = 0; trial < 2000; trial++) {
+            model.branches().clear();
+            model.injections().clear();
+            model.units().clear();
+            int[] ratingsKva = {0, 100, 100 + 20 * random.nextInt(4), 100 + 20 * random.nextInt(4)};
+            int[] storedKw = new int[ratingsKva.length];
+            for (int bus = 1; bus < ratingsKva.length; bus++) {
+                storedKw[bus] = 20 * (random.nextInt(7) - 3);
+                addLines(getLineName(bus - 1, bus) + ":" + ratingsKva[bus]);
+                addInjections((char) ('a' + bus) + ":" + storedKw[bus]);
+            }
+            model.units().add(new PowerModel.FlexibleUnit("unit", "b", DeviceKind.EV, 0, 0));
+            Section section = reduceModel().children().get(0);
+            if (!section.children().isEmpty()) {
+                continue;
+            }
+            mergedCount++;
+            FlowBounds spare = section.computeSpareRatingPerFeeder();
+            for (int draw = 0; draw < 200; draw++) {
+                double[] flowsKw = new double[ratingsKva.length];
+                flowsKw[1 + random.nextInt(3)] += random.nextDouble() * Math.min(300, spare.importWatts() / 1000.0);
+                flowsKw[1 + random.nextInt(3)] -= random.nextDouble() * Math.min(300, spare.exportWatts() / 1000.0);
+                for (int bus = 3; bus > 0; bus--) {
+                    flowsKw[bus] += random.nextInt(2) * storedKw[bus];
+                    flowsKw[bus - 1] += flowsKw[bus];
+                }
+                for (int bus = 2; bus <= 3 && Math.abs(flowsKw[1]) <= ratingsKva[1]; bus++) {
+                    assertThat(Math.abs(flowsKw[bus])).as("trial %d", trial).isLessThanOrEqualTo(ratingsKva[bus]);
+                }
+            }
+        }
+        assertThat(mergedCount).isGreaterThan(500);
     }
 
     /**
@@ -191,10 +230,14 @@ class NetworkReducerTest {
     }
 
     private String describeTree() {
+        return describeChildren(reduceModel());
+    }
+
+    private Section reduceModel() {
         List<Section> roots = NetworkReducer.reduceModel(
                 model, new DailyProfiles(BaseLoadOptions.DEFAULTS, model, note -> {})::computeBounds, 1, notes::add);
         assertThat(roots).hasSize(1);
-        return describeChildren(roots.get(0));
+        return roots.get(0);
     }
 
     private static String describeChildren(Section section) {
