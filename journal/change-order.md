@@ -161,7 +161,7 @@ The first design left four known issues where 0.1.0 had no record of a change. T
 | Supply that differs from the stored value | It is skipped with a warning |
 | Base load below an operator's correction | **A bug:** it applied without a warning, and freed headroom. A file's time had changed from its first supply row's to that of its first registration, and 0.1.0 registered none |
 
-The first file of a cluster that 0.1.0 loaded now has the issue time 0. It fills gaps, and a differing row gets a warning. If a new file comes first and that release's own file after it, the latter still counts as new.
+[Every file](bugs/bug-original-base-load-file.md) of a cluster that 0.1.0 loaded now has the issue time 0. It fills gaps, and a differing row gets a warning.
 
 ### Token secrets
 

@@ -84,8 +84,8 @@ final class ControlChanges {
             if (hashes.size() == MAX_BASE_LOAD_FILE_COUNT) {
                 load.removeBaseLoadFiles(0);
             }
-            // 0.1.0 recorded no files, so the first one may be a rerun of its own. It must lose to every stored value.
-            boolean mayBeRerun = hashes.isEmpty() && !load.hasMinPowerHash();
+            // 0.1.0 recorded no files, so any file may be a rerun of its own. It must lose to every stored value.
+            boolean mayBeRerun = !load.hasMinPowerHash();
             load.addBaseLoadFiles(mayBeRerun ? file.toBuilder().setTimeMillis(0).build() : file);
             return startChange(view).setLoad(load).build();
         }

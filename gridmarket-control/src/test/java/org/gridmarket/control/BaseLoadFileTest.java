@@ -2,7 +2,6 @@ package org.gridmarket.control;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.gridmarket.core.fixture.ExpectedFailure;
 import org.gridmarket.protocol.control.BaseLoadFile;
 import org.gridmarket.protocol.control.ControlState;
 import org.gridmarket.protocol.control.Load;
@@ -25,7 +24,6 @@ class BaseLoadFileTest {
     }
 
     @Test
-    @ExpectedFailure("only the first file after the upgrade is taken for the original one")
     void originalFileReplacesNoCorrectionAfterANewFile() {
         registerFile(NEW_HASH);
 

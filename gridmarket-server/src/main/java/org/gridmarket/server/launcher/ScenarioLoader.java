@@ -193,6 +193,10 @@ public final class ScenarioLoader {
                             .map(forecast -> forecast.withIssueTime(issuedMillis))
                             .toList());
         }
+        if (issuedMillis == Operation.Publication.INITIAL_TIME && hasOmissions()) {
+            LOGGER.warn("Release 0.1.0 loaded this cluster and did not record its base_load.csv, so no such file replaces a"
+                    + " stored value; to replace them, use 'gridmarket base-load --file'");
+        }
     }
 
     private static long hashForecast(Operation.SetBaseLoad forecast) {

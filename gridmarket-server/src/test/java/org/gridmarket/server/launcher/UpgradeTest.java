@@ -249,8 +249,8 @@ class UpgradeTest {
             }
             awaitBaseLoad(client, "north-2", 1000);
 
-            assertThat(publishForecasts(client, 3)).isTrue();
-            awaitBaseLoad(client, "south-1", 3000);
+            assertThat(publishForecasts(client, 3)).isFalse();
+            awaitBaseLoad(client, "south-1", 2000);
         }
     }
 
