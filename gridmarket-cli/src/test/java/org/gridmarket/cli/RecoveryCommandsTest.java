@@ -5,10 +5,12 @@ import static org.awaitility.Awaitility.await;
 import static org.gridmarket.cli.TestCommandLine.runCommand;
 
 import java.io.IOException;
+import java.io.Writer;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
@@ -32,6 +34,7 @@ import org.gridmarket.server.launcher.InProcessCluster;
 import org.gridmarket.server.launcher.LocalCluster;
 import org.gridmarket.server.launcher.LocalClusterOptions;
 import org.gridmarket.server.launcher.LoopbackPorts;
+import org.gridmarket.server.node.DataDirectory;
 import org.gridmarket.server.node.NodeBundle;
 import org.gridmarket.shard.clock.ClockDefinition;
 import org.junit.jupiter.api.Test;
@@ -173,6 +176,48 @@ class RecoveryCommandsTest {
             assertThat(runOn(clusterDirectory, 0, "cluster confirm-recovery --yes"))
                     .contains("No market or token");
             assertConfirmationIsRecorded(clusterDirectory);
+        }
+    }
+
+    @Test
+    void stalledConfirmationWithoutTheClusterDirectoryConfirmsNoLaterRecovery(@TempDir Path otherDirectory) throws Exception {
+        InProcessCluster.start(directory, 3, SCENARIO, CLOCK).close();
+        // The process blocks before it executes the command, until its arguments arrive.
+        Process process = new ProcessBuilder(TestCommandLine.createProcessCommand("@/dev/stdin"))
+                .redirectErrorStream(true)
+                .start();
+        runCommand(0, "cluster", "force-recovery", directory.resolve("nodes/node-1"), "--accept-data-loss");
+        try (LocalCluster cluster = InProcessCluster.start(directory, 3, SCENARIO, CLOCK)) {
+            Files.writeString(
+                    otherDirectory.resolve(ClusterFile.FILE_NAME), cluster.getClusterFile().toJson());
+            try (Writer arguments = process.outputWriter()) {
+                arguments.write("cluster confirm-recovery --yes --cluster=" + otherDirectory);
+            }
+
+            assertThat(process.getInputStream()).asString(StandardCharsets.UTF_8).contains("a node started after this command");
+            assertThat(runOn(otherDirectory, 0, "cluster confirm-recovery --yes")).contains("Confirmed");
+        } finally {
+            process.destroy();
+        }
+    }
+
+    @Test
+    void nodeCertifiesTheBundlesOfAnEarlierRelease() throws Exception {
+        InProcessCluster.start(directory, 3, SCENARIO, CLOCK).close();
+        List<NodeBundle> bundles = new ClusterDirectory(directory).readBundles();
+        for (NodeBundle bundle : bundles) {
+            Files.delete(bundle.directory().resolve("node.pem"));
+        }
+
+        Process process = new ProcessBuilder(TestCommandLine.createProcessCommand("node", bundles.get(0).directory().toString()))
+                .redirectErrorStream(true)
+                .redirectOutput(ProcessBuilder.Redirect.DISCARD)
+                .start();
+        try {
+            awaitCondition().until(() -> new DataDirectory(bundles.get(0)).findProcess().isPresent());
+            assertThat(bundles).allMatch(bundle -> bundle.findPeerTls() != null);
+        } finally {
+            process.destroyForcibly().waitFor();
         }
     }
 

@@ -1,5 +1,6 @@
 package org.gridmarket.control;
 
+import com.google.common.base.Stopwatch;
 import java.util.Map;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -16,6 +17,7 @@ final class NodeStatusReporter {
     private final ShardHost shardHost;
     private final LocalReplicas replicas;
     private final NodePause pause;
+    private final Stopwatch uptime = Stopwatch.createStarted();
     private final MemoryAdmission memoryAdmission;
     private volatile Map<Integer, String> recoveryProblemsByShardId = Map.of();
     private volatile Map<Integer, Integer> unconfirmedCountsByShardId = Map.of();
@@ -51,6 +53,7 @@ final class NodeStatusReporter {
         DiskSpace disk = shardHost.getDiskSpace();
         return StatusReports.describeNode(serving, cache, replicas.getLogs()).toBuilder()
                 .setPaused(pause.isPaused())
+                .setUptimeMillis(uptime.elapsed().toMillis())
                 .setPausedMillis(pause.getPausedMillis())
                 .setRulesVersion(MarketShard.RULES_VERSION)
                 .setControlRulesVersion(cache.getView().getState().getRulesVersion())

@@ -37,9 +37,6 @@ import picocli.CommandLine.Option;
 final class ConfirmRecoveryCommand extends ClusterAction {
     private static final Duration SHARD_TIMEOUT = Duration.ofSeconds(60);
 
-    /** Bounds a stall where only cluster.json is at hand, and not the directory that issues epochs. */
-    private static final Duration MAX_LIST_DELAY = SHARD_TIMEOUT.multipliedBy(2);
-
     private static final int MAX_CONCURRENT_QUERIES = 32;
     private static final int IDS_PER_LINE = 8;
 
@@ -65,10 +62,6 @@ final class ConfirmRecoveryCommand extends ClusterAction {
             ClusterMaintenance maintenance =
                     new ClusterMaintenance(client.withChangeOptions(ChangeOptions.DEFAULTS.withReason(reason)));
             RecoveryReport report = maintenance.readRecovery(SHARD_TIMEOUT);
-            if (confirmed && Instant.now().isAfter(getStartTime().plus(MAX_LIST_DELAY))) {
-                throw new ClusterException("the list took over " + MAX_LIST_DELAY.toSeconds()
-                        + " s, so it may be that of a later recovery; review it, and repeat the command");
-            }
             int marketCount = report.getItems().getEpochsByMarketIdCount();
             printMarkets(output, client, report.getItems().getEpochsByMarketIdMap());
             printTokens(output, report.getTokensList());
@@ -80,7 +73,7 @@ final class ConfirmRecoveryCommand extends ClusterAction {
             if (marketCount + report.getTokensCount() == 0) {
                 output.println("No market or token awaits a confirmation.");
             } else if (confirmed) {
-                requireEarlierRecovery();
+                requireEarlierRecovery(maintenance);
                 RecoveryReport.Builder selected = report.toBuilder();
                 if (selectsTokens) {
                     selected.getItemsBuilder().clearEpochsByMarketId();
@@ -97,11 +90,18 @@ final class ConfirmRecoveryCommand extends ClusterAction {
         }
     }
 
-    /** A command that has stalled can have listed a recovery that nobody has reviewed. */
-    private void requireEarlierRecovery() throws IOException {
+    /**
+     * A command that has stalled can have listed a recovery that nobody has reviewed. Without the directory that issues epochs, the start of
+     * a node is the only sign of one.
+     */
+    private void requireEarlierRecovery(ClusterMaintenance maintenance) throws IOException {
         if (cluster.getDirectory().hasIssuedEpochSince(getStartTime())) {
             throw new ClusterException(
                     "another recovery began after this command; review the list, and repeat the command");
+        }
+        if (!cluster.getDirectory().hasCluster() && maintenance.hasNodeStartedSince(getStartTime())) {
+            throw new ClusterException(
+                    "a node started after this command, possibly for another recovery; review the list, and repeat the command");
         }
     }
 

@@ -6,9 +6,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import org.gridmarket.core.InvalidInputException;
 import org.gridmarket.replication.storage.StorageRequirements;
+import org.gridmarket.server.launcher.ClusterDirectory;
 import org.gridmarket.server.node.LogRotation;
 import org.gridmarket.server.node.Node;
 import org.gridmarket.server.node.NodeBundle;
@@ -48,6 +50,11 @@ public final class NodeCommand implements Callable<Integer> {
                 StorageRequirements.listProblems(Files.isDirectory(dataDirectory) ? dataDirectory : bundle.directory());
         if (!problems.isEmpty()) {
             throw new InvalidInputException(String.join("; ", problems));
+        }
+        Optional<ClusterDirectory> clusterDirectory =
+                bundle.settings().tls() ? Optional.empty() : ClusterDirectory.findOwner(bundle);
+        if (clusterDirectory.isPresent()) {
+            clusterDirectory.get().addMissingCertificates();
         }
         Thread nodeThread = Thread.currentThread();
         Runnable stopRequest = () -> stopNode(nodeThread);

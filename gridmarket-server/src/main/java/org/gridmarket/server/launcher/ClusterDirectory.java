@@ -4,6 +4,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
+import java.nio.channels.FileLock;
 import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -184,10 +185,35 @@ public record ClusterDirectory(Path path) {
                 file.operatorToken(), file.caCertificate() == null ? null : certificatePem, file.nodes()));
     }
 
-    /** Certifies the bundles that an earlier release wrote without TLS. No node may run, since it would not reach the others. */
-    void addMissingCertificates() throws IOException {
-        if (!hasCertificates()) {
-            new ClusterCertificates(path).createAuthority(readBundles());
+    /**
+     * Certifies the bundles that an earlier release wrote without TLS, unless a node runs, which would then not reach the others. Processes
+     * may call it at once, but none that runs a node.
+     */
+    public void addMissingCertificates() throws IOException {
+        if (hasCertificates()) {
+            return;
+        }
+        try (FileChannel channel = FileChannel.open(
+                        path.resolve("certificates.lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+                FileLock lock = channel.lock()) {
+            for (NodeBundle bundle : readBundles()) {
+                if (new DataDirectory(bundle).findProcess().isPresent()) {
+                    return;
+                }
+            }
+            if (!hasCertificates()) {
+                new ClusterCertificates(path).createAuthority(readBundles());
+            }
+        }
+    }
+
+    /** Returns the directory that holds {@code bundle} and the bundles of all other nodes, if there is one. */
+    public static Optional<ClusterDirectory> findOwner(NodeBundle bundle) {
+        try {
+            return Optional.of(new ClusterDirectory(bundle.directory().resolve("../..")))
+                    .filter(directory -> directory.readBundles().contains(bundle));
+        } catch (InvalidInputException exception) {
+            return Optional.empty();
         }
     }
 

@@ -279,6 +279,13 @@ public final class ClusterMaintenance {
                 .anyMatch(shard -> shard.getAssignment().getReplicaNodeIdsList().contains(nodeId));
     }
 
+    /** Returns whether a reachable node has started after {@code time}. It compares two durations, so no clocks need agree. */
+    public boolean hasNodeStartedSince(Instant time) {
+        List<NodeStatus> nodes = readStatus().getNodesList();
+        long elapsedMillis = Duration.between(time, Instant.now()).toMillis();
+        return nodes.stream().anyMatch(node -> node.getReachable() && node.getUptimeMillis() < elapsedMillis);
+    }
+
     /** Resumes the reachable nodes at once. Any other node resumes when it next receives the control state. */
     public void resumeCluster() {
         resumeCluster(Instant.now());
