@@ -30,6 +30,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.gridmarket.client.ClusterFile;
 import org.gridmarket.client.GridClient;
+import org.gridmarket.core.fixture.ExpectedFailure;
 import org.gridmarket.core.network.DeviceKind;
 import org.gridmarket.core.network.NodeKind;
 import org.gridmarket.core.order.Action;
@@ -536,6 +537,20 @@ class HttpApiTest {
                 .containsExactly("remove_limit");
         api.call(400, "POST", limits, "{}");
         api.call(400, "POST", limits, "{'exportLimitKw': 3, 'end': '2030-01-15T16:00:00Z'}");
+    }
+
+    @Test
+    @ExpectedFailure("a late request without a key equals a new one")
+    void limitWithoutAKeyIsNotAddedAfterItsRepeatWasRemoved() {
+        api.post("/v1/markets", "{'marketId': 'late', 'parentId': 'north', 'importLimitKw': 9, 'exportLimitKw': 9}");
+        String limits = "/v1/markets/late/limits";
+        String delayedBody = "{'exportLimitKw': 3, 'start': '2030-01-16T09:00:00Z', 'end': '2030-01-16T10:00:00Z'}";
+        JsonNode repeat = api.post(limits, delayedBody);
+        api.call(200, "DELETE", limits + "/" + repeat.get("limitId").asText(), "");
+
+        api.postForStatus(limits, delayedBody);
+
+        assertThat(api.get(limits).get("limits")).isEmpty();
     }
 
     @Test

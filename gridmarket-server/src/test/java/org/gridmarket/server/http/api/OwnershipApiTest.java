@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import org.gridmarket.core.fixture.ExpectedFailure;
 import org.gridmarket.scenario.Scenario;
 import org.gridmarket.server.launcher.InProcessCluster;
 import org.gridmarket.server.launcher.LocalCluster;
@@ -83,6 +84,15 @@ class OwnershipApiTest {
         assertThat(owner.getText("/v1/homes/lent/statement", "text/csv"))
                 .contains(",o1,", ",o3,")
                 .doesNotContain(",o2,");
+    }
+
+    @Test
+    @ExpectedFailure("another aggregator's device gets 403, and an unknown one 404")
+    void foreignDeviceLooksLikeAnUnknownOne() {
+        createOwner("holder").post("/v1/markets/north-1/devices", formatDevice("held", "held"));
+        ApiCaller prober = createOwner("prober");
+
+        assertThat(prober.getStatus("/v1/devices/held")).isEqualTo(prober.getStatus("/v1/devices/absent"));
     }
 
     @Test
