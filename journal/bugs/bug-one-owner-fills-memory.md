@@ -8,4 +8,7 @@
 - **Not chosen.** Counters for each owner would cost every command. Charging a token for what it places misses what its cancels and expiries free.
 - **Test.** `FullDiskTest.ownerThatHoldsTheMemoryIsRefusedBeforeTheOthers` failed before.
 - **Cost.** One more pass over the devices each second above 80%. A large owner that shares a shard is refused from 90%.
-- **Not covered.** Prefix tokens count as one owner. The 90% are those of the leader's node, so a follower with a smaller heap reaches 100% without this step.
+- **Prefix tokens** first counted as one owner, so one could fill the memory for the others. A replica now notes the prefixes in the command batches that it executes while memory is scarce, and each token's prefixes are an owner.
+  The shard needs no list of tokens, and a token that sends nothing takes no more memory. `FullDiskTest.prefixThatHoldsTheMemoryIsRefusedBeforeTheOthers` was an expected failure; it now sends with a prefix token, and fails without the fix.
+  The pass then also reads each such device's id. Devices that only an operator commands are refused at 100%.
+- **Not covered.** The 90% are those of the leader's node, so a follower with a smaller heap reaches 100% without this step.

@@ -180,7 +180,8 @@ class RecoveryCommandsTest {
     }
 
     @Test
-    void stalledConfirmationWithoutTheClusterDirectoryConfirmsNoLaterRecovery(@TempDir Path otherDirectory) throws Exception {
+    void stalledConfirmationWithoutTheClusterDirectoryConfirmsNoLaterRecovery(@TempDir Path otherDirectory)
+            throws Exception {
         InProcessCluster.start(directory, 3, SCENARIO, CLOCK).close();
         // The process blocks before it executes the command, until its arguments arrive.
         Process process = new ProcessBuilder(TestCommandLine.createProcessCommand("@/dev/stdin"))
@@ -189,13 +190,17 @@ class RecoveryCommandsTest {
         runCommand(0, "cluster", "force-recovery", directory.resolve("nodes/node-1"), "--accept-data-loss");
         try (LocalCluster cluster = InProcessCluster.start(directory, 3, SCENARIO, CLOCK)) {
             Files.writeString(
-                    otherDirectory.resolve(ClusterFile.FILE_NAME), cluster.getClusterFile().toJson());
+                    otherDirectory.resolve(ClusterFile.FILE_NAME),
+                    cluster.getClusterFile().toJson());
             try (Writer arguments = process.outputWriter()) {
                 arguments.write("cluster confirm-recovery --yes --cluster=" + otherDirectory);
             }
 
-            assertThat(process.getInputStream()).asString(StandardCharsets.UTF_8).contains("a node started after this command");
-            assertThat(runOn(otherDirectory, 0, "cluster confirm-recovery --yes")).contains("Confirmed");
+            assertThat(process.getInputStream())
+                    .asString(StandardCharsets.UTF_8)
+                    .contains("a node started after this command");
+            assertThat(runOn(otherDirectory, 0, "cluster confirm-recovery --yes"))
+                    .contains("Confirmed");
         } finally {
             process.destroy();
         }
@@ -209,12 +214,14 @@ class RecoveryCommandsTest {
             Files.delete(bundle.directory().resolve("node.pem"));
         }
 
-        Process process = new ProcessBuilder(TestCommandLine.createProcessCommand("node", bundles.get(0).directory().toString()))
+        Process process = new ProcessBuilder(TestCommandLine.createProcessCommand(
+                        "node", bundles.get(0).directory().toString()))
                 .redirectErrorStream(true)
                 .redirectOutput(ProcessBuilder.Redirect.DISCARD)
                 .start();
         try {
-            awaitCondition().until(() -> new DataDirectory(bundles.get(0)).findProcess().isPresent());
+            awaitCondition()
+                    .until(() -> new DataDirectory(bundles.get(0)).findProcess().isPresent());
             assertThat(bundles).allMatch(bundle -> bundle.findPeerTls() != null);
         } finally {
             process.destroyForcibly().waitFor();

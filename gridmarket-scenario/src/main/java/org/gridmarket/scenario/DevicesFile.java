@@ -83,7 +83,9 @@ final class DevicesFile {
                 long[] totalWatts = totalWattsByFeederId.computeIfAbsent(feeder.id(), id -> new long[2]);
                 for (Direction direction : Direction.values()) {
                     totalWatts[direction.ordinal()] += device.getRatingWatts(direction);
-                    if (device.getRatingWatts(direction) > 0 && totalWatts[direction.ordinal()] > feeder.deviceBound().getWatts(direction)) {
+                    if (device.getRatingWatts(direction) > 0
+                            && totalWatts[direction.ordinal()]
+                                    > feeder.deviceBound().getWatts(direction)) {
                         throw row.createError("feeder_id", feeder.deviceBound().describeExcess(direction));
                     }
                 }

@@ -31,7 +31,8 @@ final class NetworkFile {
             List.of("node_id", "parent_id", "kind", "import_limit_kw", "export_limit_kw");
     private static final String MARGIN_COLUMN = "margin_kw";
     private static final List<String> BOUND_COLUMNS = List.of("max_device_import_kw", "max_device_export_kw");
-    private static final List<Pattern> BOUND_STEMS = List.of(Pattern.compile("deviceimport"), Pattern.compile("deviceexport"));
+    private static final List<Pattern> BOUND_STEMS =
+            List.of(Pattern.compile("deviceimport"), Pattern.compile("deviceexport"));
     private static final Pattern MARGIN_STEM = Pattern.compile("margin(?!al)");
 
     /** Includes the ids of malformed rows, so that a reference to one is not reported as a second problem. */

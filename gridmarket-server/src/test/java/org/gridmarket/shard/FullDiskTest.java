@@ -9,7 +9,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
-import org.gridmarket.core.fixture.ExpectedFailure;
 import org.gridmarket.core.market.MemoryModel;
 import org.gridmarket.core.market.Operation;
 import org.gridmarket.core.network.BaseLoad;
@@ -26,6 +25,8 @@ import org.gridmarket.core.order.RefusalReason;
 import org.gridmarket.core.pricing.SlotSupply;
 import org.gridmarket.core.pricing.Tranche;
 import org.gridmarket.protocol.DecodedEvent;
+import org.gridmarket.protocol.access.Caller;
+import org.gridmarket.protocol.access.Role;
 import org.gridmarket.protocol.control.DiskState;
 import org.gridmarket.protocol.control.MemoryState;
 import org.gridmarket.protocol.v1.OpenStream;
@@ -116,8 +117,6 @@ class FullDiskTest {
     }
 
     @Test
-    @ExpectedFailure(
-            "devices without an aggregator id count as one owner, so one prefix token can fill the memory for the others")
     void prefixThatHoldsTheMemoryIsRefusedBeforeTheOthers(@TempDir Path directory) throws IOException {
         assertLargeFleetIsRefusedFirst(directory, Device.NO_AGGREGATOR);
     }
@@ -136,15 +135,24 @@ class FullDiskTest {
                     .skip(1)
                     .map(device -> new Command(device.id(), 1, Action.PLACE, "order", TERMS, Command.NO_QUOTE))
                     .toList());
+            Caller largeCaller = aggregatorId.isEmpty()
+                    ? new Caller("large", Role.AGGREGATOR, List.of("far-large"))
+                    : TestClient.OPERATOR;
             for (String nodeId : ShardCluster.NODE_IDS) {
                 ShardHost host = cluster.getHost(nodeId);
                 awaitCondition().during(Duration.ofMillis(1200)).until(() -> {
+                    // A repeat takes no memory, and shows the token's prefixes to the shard.
+                    client.submit(
+                            largeCaller,
+                            List.of(new Command("far-large-1", 1, Action.PLACE, "order", TERMS, Command.NO_QUOTE)));
                     host.setMemoryLimitBytes(host.getMarketMemory().usedBytes() * 100 / 95);
                     return host.getMarketMemory().getState() == MemoryState.MEMORY_LOW;
                 });
             }
 
-            client.submit(List.of(new Command("far-large-0", 1, Action.PLACE, "order", TERMS, Command.NO_QUOTE)));
+            client.submit(
+                    largeCaller,
+                    List.of(new Command("far-large-0", 1, Action.PLACE, "order", TERMS, Command.NO_QUOTE)));
             client.submit(createPlace(1, "order"));
 
             assertThat(client.listEvents("far-large-0", 0, 1).get(0).getRefusalReason())

@@ -54,9 +54,13 @@ public record TestClient(ShardCluster cluster) {
     }
 
     public <T> T call(int shardId, Function<ManagedChannel, T> call) {
+        return call(OPERATOR, shardId, call);
+    }
+
+    private <T> T call(Caller caller, int shardId, Function<ManagedChannel, T> call) {
         return awaitCondition()
                 .ignoreException(StatusRuntimeException.class)
-                .until(() -> call.apply(cluster.connect(cluster.awaitLeaderId(shardId), OPERATOR)), Objects::nonNull);
+                .until(() -> call.apply(cluster.connect(cluster.awaitLeaderId(shardId), caller)), Objects::nonNull);
     }
 
     public ApplyOperationsResponse applyOperations(int shardId, List<? extends Operation> operations) {
@@ -70,8 +74,12 @@ public record TestClient(ShardCluster cluster) {
 
     /** Sends one batch to the shard of its first device. */
     public BatchResult submit(List<Command> commands) {
+        return submit(OPERATOR, commands);
+    }
+
+    public BatchResult submit(Caller caller, List<Command> commands) {
         int shardId = TestGrid.getShardId(commands.get(0).deviceId());
-        return call(shardId, channel -> {
+        return call(caller, shardId, channel -> {
             try (TestStream stream =
                     new TestStream(channel, OpenStream.newBuilder().setShardId(shardId))) {
                 return stream.submit(commands);

@@ -175,7 +175,7 @@ public final class EntryApplier {
         }
         long commandStartNanos = System.nanoTime();
         markets.setDiskFull(entry.getDiskFull());
-        markets.setMemoryFullOwners(entry.getMemoryFullOwnersList());
+        markets.setMemoryFullDevices(OwnerMemory.createDeviceFilter(entry.getMemoryFullOwnersList()));
         List<BatchOutcome> batchOutcomes = batchExecutor.execute(entry.getCommandBatchesList());
         long commandNanos = System.nanoTime() - commandStartNanos;
         if (!batchOutcomes.isEmpty() && guard.admitNext()) {

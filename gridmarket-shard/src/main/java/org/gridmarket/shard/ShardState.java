@@ -158,7 +158,7 @@ public final class ShardState {
                     view.queries().getAdmittedBytes(),
                     System.nanoTime(),
                     () -> measureMemory(view));
-            ownerMemory.recordEntry(entry, System.nanoTime(), view.queries()::estimateOrderBytesByOwner);
+            ownerMemory.recordEntry(entry, System.nanoTime(), view.queries());
             applier = current;
             return outcome;
         } finally {

@@ -43,7 +43,9 @@ public final class Network {
 
     /** Returns the network for a study whose devices are invented, and so are at no bus of the model. */
     public Network withoutDeviceBounds() {
-        return new Network(getNodes().stream().map(node -> node.withDeviceBound(DeviceBound.NONE)).toList());
+        return new Network(getNodes().stream()
+                .map(node -> node.withDeviceBound(DeviceBound.NONE))
+                .toList());
     }
 
     public List<NetworkNode> getRoots() {

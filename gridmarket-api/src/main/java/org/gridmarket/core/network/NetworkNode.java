@@ -5,8 +5,14 @@ import org.jspecify.annotations.Nullable;
 
 /** A node of the capacity tree. Its limits cover base plus flexible load. A root has no {@code parentId}. */
 public record NetworkNode(
-        String id, @Nullable String parentId, NodeKind kind, long importLimitWatts, long exportLimitWatts, DeviceBound deviceBound) {
-    public NetworkNode(String id, @Nullable String parentId, NodeKind kind, long importLimitWatts, long exportLimitWatts) {
+        String id,
+        @Nullable String parentId,
+        NodeKind kind,
+        long importLimitWatts,
+        long exportLimitWatts,
+        DeviceBound deviceBound) {
+    public NetworkNode(
+            String id, @Nullable String parentId, NodeKind kind, long importLimitWatts, long exportLimitWatts) {
         this(id, parentId, kind, importLimitWatts, exportLimitWatts, DeviceBound.NONE);
     }
 

@@ -44,10 +44,14 @@ public record DeviceScope(List<String> prefixes, String aggregatorId) {
     }
 
     private static boolean matchesPrefix(String deviceId, String prefix) {
-        return deviceId.startsWith(prefix)
-                && (isTerminated(prefix)
-                        || deviceId.length() == prefix.length()
-                        || !Character.isLetterOrDigit(deviceId.codePointAt(prefix.length())));
+        return deviceId.startsWith(prefix) && (prefix.isEmpty() || isPrefixLength(deviceId, prefix.length()));
+    }
+
+    /** Returns whether the first {@code length} characters of {@code deviceId}, at least one, cover it as a prefix. */
+    public static boolean isPrefixLength(String deviceId, int length) {
+        return !Character.isLetterOrDigit(deviceId.codePointBefore(length))
+                || deviceId.length() == length
+                || !Character.isLetterOrDigit(deviceId.codePointAt(length));
     }
 
     private static boolean isTerminated(String prefix) {

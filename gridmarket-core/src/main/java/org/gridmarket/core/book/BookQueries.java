@@ -3,6 +3,7 @@ package org.gridmarket.core.book;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.gridmarket.core.Units;
 import org.gridmarket.core.network.Direction;
@@ -207,7 +208,7 @@ public final class BookQueries {
     }
 
     /** Passes each device's owner with the number of its live orders, and of the fills that those have or will receive. */
-    public void visitOrderCounts(OrderCountVisitor visitor) {
+    public void visitOrderCounts(@Nullable UnaryOperator<String> ownerFinder, OrderCountVisitor visitor) {
         for (int device = 0; device < book.devices.getDeviceCount(); device++) {
             int orderCount = 0;
             long fillCount = 0;
@@ -217,13 +218,17 @@ public final class BookQueries {
                 orderCount++;
                 fillCount += orders.estimateFillCount(order, orders.getEnergyWh(order), book.horizon);
             }
-            visitor.visit(book.devices.getAggregatorId(device), orderCount, fillCount);
+            String owner = book.devices.getAggregatorId(device);
+            visitor.visit(
+                    owner.isEmpty() && ownerFinder != null ? ownerFinder.apply(book.devices.getId(device)) : owner,
+                    orderCount,
+                    fillCount);
         }
     }
 
     /** See {@link #visitOrderCounts}. */
     public interface OrderCountVisitor {
-        void visit(String aggregatorId, int orderCount, long fillCount);
+        void visit(String owner, int orderCount, long fillCount);
     }
 
     /** Returns the memory of the orders and the closed slots. */

@@ -93,7 +93,7 @@ final class CommandHandler {
         }
         MemoryPressure pressure = book.horizon.getRules().getMemoryPressure();
         if (pressure == MemoryPressure.HIGH
-                && book.horizon.getRules().getMemoryFullOwners().contains(book.devices.getAggregatorId(device))) {
+                && book.horizon.getRules().isMemoryFull(command.deviceId(), book.devices.getAggregatorId(device))) {
             pressure = MemoryPressure.CRITICAL;
         }
         if (command.action() == Action.AMEND) {

@@ -3,6 +3,7 @@ package org.gridmarket.core.config;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiPredicate;
 import org.gridmarket.core.state.Codec;
 
 /** The parameters that are in force on a shard. All of its markets share this holder. */
@@ -11,7 +12,7 @@ public final class Rules {
     private boolean chargesCurveRent = get(Parameter.MAX_CURVE_RENT) != 0;
     private boolean diskFull;
     private MemoryPressure memoryPressure = MemoryPressure.NONE;
-    private List<String> memoryFullOwners = List.of();
+    private BiPredicate<String, String> memoryFullDevices = (deviceId, aggregatorId) -> false;
 
     public int get(Parameter parameter) {
         return parameters.get(parameter);
@@ -55,12 +56,12 @@ public final class Rules {
     }
 
     /** Returns the aggregator ids whose devices are treated as under {@link MemoryPressure#CRITICAL}. */
-    public List<String> getMemoryFullOwners() {
-        return memoryFullOwners;
+    public boolean isMemoryFull(String deviceId, String aggregatorId) {
+        return memoryFullDevices.test(deviceId, aggregatorId);
     }
 
-    public void setMemoryFullOwners(List<String> aggregatorIds) {
-        memoryFullOwners = aggregatorIds;
+    public void setMemoryFullDevices(BiPredicate<String, String> filter) {
+        memoryFullDevices = filter;
     }
 
     public void setMemoryPressure(MemoryPressure memoryPressure) {

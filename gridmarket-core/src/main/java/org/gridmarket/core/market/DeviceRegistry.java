@@ -51,7 +51,10 @@ final class DeviceRegistry {
         }
         checkHomes(market.getNode().id(), devices);
         feeder.getEnrolment().checkLimits(newDevices, restoredDevicesById.values());
-        checkBound(market, Stream.concat(newDevices.stream(), restoredDevicesById.values().stream()).toList());
+        checkBound(
+                market,
+                Stream.concat(newDevices.stream(), restoredDevicesById.values().stream())
+                        .toList());
         return newDevices;
     }
 
@@ -66,10 +69,13 @@ final class DeviceRegistry {
             for (Device device : changedDevices) {
                 int location = deviceIndex.find(device.id());
                 totalWatts += device.getRatingWatts(direction)
-                        - (location == DeviceIndex.ABSENT ? 0 : table.getRatingWatts(DeviceIndex.getRow(location), direction));
+                        - (location == DeviceIndex.ABSENT
+                                ? 0
+                                : table.getRatingWatts(DeviceIndex.getRow(location), direction));
             }
             if (totalWatts > bound.getWatts(direction)) {
-                throw new InvalidInputException("feeder '" + market.getNode().id() + "': " + bound.describeExcess(direction));
+                throw new InvalidInputException(
+                        "feeder '" + market.getNode().id() + "': " + bound.describeExcess(direction));
             }
         }
     }

@@ -735,7 +735,9 @@ final class Market {
         writer.readOrWriteField(getNode().id());
         writer.readOrWriteField(getNode().kind().name());
         DeviceBound bound = getNode().deviceBound();
-        long[] limits = {getNode().importLimitWatts(), getNode().exportLimitWatts(), bound.importWatts(), bound.exportWatts()};
+        long[] limits = {
+            getNode().importLimitWatts(), getNode().exportLimitWatts(), bound.importWatts(), bound.exportWatts()
+        };
         writer.readOrWriteField(bound.equals(DeviceBound.NONE) ? Arrays.copyOf(limits, 2) : limits);
         writer.readOrWriteList(ancestorIds, "", writer::readOrWriteField);
         readOrWriteState(writer);
@@ -748,7 +750,8 @@ final class Market {
         List<String> ancestorIds = reader.readOrWriteList(List.of(), "", reader::readOrWriteField);
         String parentId = ancestorIds.isEmpty() ? null : ancestorIds.get(ancestorIds.size() - 1);
         DeviceBound bound = limits.length == 2 ? DeviceBound.NONE : new DeviceBound(limits[2], limits[3]);
-        Market market = new Market(new NetworkNode(id, parentId, kind, limits[0], limits[1], bound), ancestorIds, context);
+        Market market =
+                new Market(new NetworkNode(id, parentId, kind, limits[0], limits[1], bound), ancestorIds, context);
         market.readOrWriteState(reader);
         if (!reader.hasFieldsOf(4)) {
             market.completeUpgrade(reader, context.clock.getMarketMillis());

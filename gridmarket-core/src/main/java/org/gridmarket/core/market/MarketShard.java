@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.stream.StreamSupport;
 import org.gridmarket.core.InvalidInputException;
@@ -165,11 +166,16 @@ public final class MarketShard {
         context.rules.setMemoryPressure(pressure);
     }
 
-    public void setMemoryFullOwners(List<String> aggregatorIds) {
-        context.rules.setMemoryFullOwners(aggregatorIds);
+    public void setMemoryFullDevices(BiPredicate<String, String> filter) {
+        context.rules.setMemoryFullDevices(filter);
     }
 
     public CommandOutcome execute(Command command) {
+        return execute(command, /* defersUnreservedFills= */ false);
+    }
+
+    /** With {@code defersUnreservedFills}, leaves a command undecided if its decision could count fills that are not firm yet. */
+    public CommandOutcome execute(Command command, boolean defersUnreservedFills) {
         int location = deviceIndex.find(command.deviceId());
         if (location == DeviceIndex.ABSENT) {
             return CommandOutcome.UNKNOWN_DEVICE;
@@ -187,7 +193,13 @@ public final class MarketShard {
         if (command.sequence() > expectedSequence) {
             return new CommandOutcome.Gap(expectedSequence);
         }
-        return deviceIndex.getMarket(location).decide(device, command);
+        Market market = deviceIndex.getMarket(location);
+        if (market.isRecovering()
+                && defersUnreservedFills
+                && getQueries().hasUnreservedFills(command.deviceId(), command.orderId()::equals)) {
+            return new CommandOutcome.Deferred();
+        }
+        return market.decide(device, command);
     }
 
     /** Applies {@code operation}, or throws {@link InvalidInputException} and applies none of it. */

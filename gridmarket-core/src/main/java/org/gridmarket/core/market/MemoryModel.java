@@ -5,6 +5,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.gridmarket.core.Units;
 import org.gridmarket.core.book.Feeder;
@@ -119,13 +120,15 @@ public final class MemoryModel {
     }
 
     /** Returns the memory of the live orders of each owner that has a device in {@code markets}. */
-    static Map<String, Long> estimateOrderBytesByOwner(Market[] markets) {
+    static Map<String, Long> estimateOrderBytesByOwner(Market[] markets, @Nullable UnaryOperator<String> ownerFinder) {
         Object2LongOpenHashMap<String> bytesByOwner = new Object2LongOpenHashMap<>();
         for (Market market : markets) {
             if (market.getAllocator() instanceof Feeder feeder) {
                 feeder.getQueries()
-                        .visitOrderCounts((owner, orderCount, fillCount) ->
-                                bytesByOwner.addTo(owner, ORDER_BYTES * orderCount + FILL_BYTES * fillCount));
+                        .visitOrderCounts(
+                                ownerFinder,
+                                (owner, orderCount, fillCount) ->
+                                        bytesByOwner.addTo(owner, ORDER_BYTES * orderCount + FILL_BYTES * fillCount));
             }
         }
         return bytesByOwner;

@@ -12,6 +12,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -107,9 +108,13 @@ public final class ShardQueries {
                 .sum();
     }
 
-    /** Returns the memory of the live orders by aggregator id. It visits every device. */
-    public Map<String, Long> estimateOrderBytesByOwner() {
-        return MemoryModel.estimateOrderBytesByOwner(markets.listParentsFirst());
+    /**
+     * Returns the memory of the live orders by owner. It visits every device.
+     *
+     * @param ownerFinder maps the id of a device without an aggregator id to its owner
+     */
+    public Map<String, Long> estimateOrderBytesByOwner(@Nullable UnaryOperator<String> ownerFinder) {
+        return MemoryModel.estimateOrderBytesByOwner(markets.listParentsFirst(), ownerFinder);
     }
 
     /** Returns the memory of those of {@code marketIds} that the shard has. */
@@ -236,11 +241,16 @@ public final class ShardQueries {
 
     /** Returns whether the device has fills that a recovery may have revived, and that its feeder's ancestors have not reserved yet. */
     public boolean hasUnreservedFills(String deviceId) {
+        return hasUnreservedFills(deviceId, orderId -> true);
+    }
+
+    boolean hasUnreservedFills(String deviceId, Predicate<String> orderIdFilter) {
         int location = deviceIndex.find(deviceId);
         return location != DeviceIndex.ABSENT
                 && deviceIndex.getMarket(location).isRecovering()
                 && Objects.requireNonNull(findDevice(deviceId)).orders().stream()
-                        .anyMatch(order -> !order.schedule().isEmpty());
+                        .anyMatch(order -> orderIdFilter.test(order.orderId())
+                                && !order.schedule().isEmpty());
     }
 
     /** As {@link #findDevice}, in constant time. */

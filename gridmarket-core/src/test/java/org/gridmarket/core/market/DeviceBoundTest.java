@@ -24,7 +24,12 @@ class DeviceBoundTest {
     @BeforeEach
     void addFeeder() {
         NetworkNode node = new NetworkNode(
-                "merged", "substation", NodeKind.FEEDER, 50_000, 50_000, new DeviceBound(DeviceBound.UNBOUNDED, 10_000));
+                "merged",
+                "substation",
+                NodeKind.FEEDER,
+                50_000,
+                50_000,
+                new DeviceBound(DeviceBound.UNBOUNDED, 10_000));
         grid.addMarket(new Operation.AddMarket(node, List.of("gsp", "substation"), List.of()), 0);
         enrolDevice("first", 6000);
         grid.getShard("merged").restart();

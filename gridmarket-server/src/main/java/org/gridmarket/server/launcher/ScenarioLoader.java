@@ -194,8 +194,9 @@ public final class ScenarioLoader {
                             .toList());
         }
         if (issuedMillis == Operation.Publication.INITIAL_TIME && hasOmissions()) {
-            LOGGER.warn("Release 0.1.0 loaded this cluster and did not record its base_load.csv, so no such file replaces a"
-                    + " stored value; to replace them, use 'gridmarket base-load --file'");
+            LOGGER.warn(
+                    "Release 0.1.0 loaded this cluster and did not record its base_load.csv, so no such file replaces a"
+                            + " stored value; to replace them, use 'gridmarket base-load --file'");
         }
     }
 

@@ -9,8 +9,12 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import org.gridmarket.client.ClientOptions;
+import org.gridmarket.client.CommandResult;
 import org.gridmarket.client.Futures;
 import org.gridmarket.client.GridClient;
+import org.gridmarket.core.order.Action;
+import org.gridmarket.core.order.Command;
+import org.gridmarket.core.order.OrderTerms;
 import org.gridmarket.protocol.control.MaintenanceGrpc;
 import org.gridmarket.protocol.control.NodeRequest;
 import org.gridmarket.protocol.control.NodeStatus;
@@ -33,6 +37,9 @@ class RecoveryConfirmationTest {
             TestClusters.moveMarkets(client, List.of("north-1"), 1);
             TestClusters.placeOrder(client, "ev-1", "north-1", "before");
             await().until(() -> countFills(client) > 0);
+            OrderTerms terms =
+                    client.getQueries().getDevice("ev-1").join().orders().get(0).terms();
+            Command amendment = new Command("ev-1", 2, Action.AMEND, "before", terms, Command.NO_QUOTE);
             TestClusters.stopCurrentSurvivor(cluster);
             ClusterMaintenance maintenance = new ClusterMaintenance(client);
             parentNodeIds.forEach(nodeId -> maintenance
@@ -45,9 +52,11 @@ class RecoveryConfirmationTest {
                 await().atMost(Duration.ofSeconds(60))
                         .untilAsserted(() ->
                                 assertThatThrownBy(() -> countFills(reader)).hasMessageContaining("are not firm"));
+                assertThat(reader.submit(amendment).join()).isNotInstanceOf(CommandResult.Decided.class);
             }
             maintenance.resumeCluster();
             assertThat(countFills(client)).isPositive();
+            TestClusters.assertDecided(client.submit(amendment).join());
         }
     }
 

@@ -76,7 +76,9 @@ public final class NetworkImporter {
         double usableWattsPerVa = options.powerFactor() * (100 - options.marginPercent()) / 100;
         NetworkReducer.reduceModel(model, importer.profiles::computeBounds, usableWattsPerVa, notes)
                 .forEach(root -> importer.addSection(root, null, 1, FlowBounds.UNBOUNDED));
-        long boundedCount = importer.nodes.stream().filter(node -> !node.deviceBound().equals(DeviceBound.NONE)).count();
+        long boundedCount = importer.nodes.stream()
+                .filter(node -> !node.deviceBound().equals(DeviceBound.NONE))
+                .count();
         if (boundedCount > 0) {
             notes.accept("the total ratings of the devices on " + boundedCount
                     + " feeders are bounded in network.csv, because more could overload a line that is no node");
@@ -90,7 +92,8 @@ public final class NetworkImporter {
      *
      * @param spareRatingAbove what the ancestors' branches let each feeder add to its devices' ratings
      */
-    private Map<Long, Long> addSection(Section section, @Nullable String parentId, int depth, FlowBounds spareRatingAbove) {
+    private Map<Long, Long> addSection(
+            Section section, @Nullable String parentId, int depth, FlowBounds spareRatingAbove) {
         InputBounds.checkRange("depth of '" + section.name() + "'", depth, 1, InputBounds.MAX_NETWORK_DEPTH);
         boolean isFeeder = parentId != null && section.children().isEmpty();
         NodeKind interiorKind = parentId == null ? NodeKind.GSP : NodeKind.SUBSTATION;
@@ -132,7 +135,8 @@ public final class NetworkImporter {
         Map<Long, Long> totalWatts = new HashMap<>();
         ownLoad.forEach(load -> totalWatts.put(load.startMillis(), load.watts()));
         for (Section child : section.children()) {
-            addSection(child, id, depth + 1, spareRating).forEach((start, watts) -> totalWatts.merge(start, watts, Long::sum));
+            addSection(child, id, depth + 1, spareRating)
+                    .forEach((start, watts) -> totalWatts.merge(start, watts, Long::sum));
         }
         reportOverload(id, Direction.IMPORT, importLimitWatts, totalWatts.values());
         reportOverload(id, Direction.EXPORT, exportLimitWatts, totalWatts.values());
@@ -145,7 +149,8 @@ public final class NetworkImporter {
                 .map(unit -> new FlowBounds(Math.round(unit.importWatts()), Math.round(unit.exportWatts())))
                 .reduce(spareRating, FlowBounds::plus)
                 .min(FlowBounds.UNBOUNDED);
-        nodes.add(nodes.remove(nodes.size() - 1).withDeviceBound(new DeviceBound(total.importWatts(), total.exportWatts())));
+        nodes.add(nodes.remove(nodes.size() - 1)
+                .withDeviceBound(new DeviceBound(total.importWatts(), total.exportWatts())));
     }
 
     private String addNode(String name, @Nullable String parentId, NodeKind kind, long importWatts, long exportWatts) {

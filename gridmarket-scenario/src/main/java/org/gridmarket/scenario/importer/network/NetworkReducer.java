@@ -143,7 +143,9 @@ final class NetworkReducer {
         if (spareExportVa >= 0) {
             return new FlowBounds(DeviceBound.UNBOUNDED, (long) (spareExportVa * usableWattsPerVa));
         }
-        return spareImportVa >= 0 ? new FlowBounds((long) (spareImportVa * usableWattsPerVa), DeviceBound.UNBOUNDED) : null;
+        return spareImportVa >= 0
+                ? new FlowBounds((long) (spareImportVa * usableWattsPerVa), DeviceBound.UNBOUNDED)
+                : null;
     }
 
     /** A branch of a mesh can carry the gross import or the gross export, so each limit leaves room for the other flow. */
@@ -158,8 +160,7 @@ final class NetworkReducer {
         // A direction whose limit is below the rating has exactly the room for the model's opposite flow.
         section.spareRatings()
                 .add(requireNonNull(selectBound(ratingVa - importVa, exportVa == 0 || importVa > ratingVa ? 0 : -1)));
-        section.spareRatings()
-                .add(requireNonNull(selectBound(0, ratingVa - exportVa)));
+        section.spareRatings().add(requireNonNull(selectBound(0, ratingVa - exportVa)));
         if (Math.min(section.importRatingVa(), section.exportRatingVa()) < ratingVa) {
             notes.accept("the loop '" + mesh.name() + "' is limited to " + Math.round(section.importRatingVa() / 1000)
                     + " kVA of import and " + Math.round(section.exportRatingVa() / 1000)

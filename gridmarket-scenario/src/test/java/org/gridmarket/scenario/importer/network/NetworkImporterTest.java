@@ -135,7 +135,10 @@ class NetworkImporterTest {
         String rows = "device_id,home_id,feeder_id,kind,max_import_kw,max_export_kw\ncharger,h1,ab,ev,500,0\n";
 
         Files.writeString(devicesFile, rows);
-        assertThat(Scenario.openPartial(outputDirectory).getNetwork().getNode("ab").deviceBound())
+        assertThat(Scenario.openPartial(outputDirectory)
+                        .getNetwork()
+                        .getNode("ab")
+                        .deviceBound())
                 .isEqualTo(new DeviceBound(DeviceBound.UNBOUNDED, 0));
         Files.writeString(devicesFile, rows + "battery,h2,ab,battery,5,5\n");
         assertThatThrownBy(() -> Scenario.openPartial(outputDirectory))
