@@ -1,5 +1,6 @@
 package org.gridmarket.core.allowance;
 
+import org.gridmarket.core.time.TickPace;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Objects;
@@ -36,6 +37,14 @@ public final class Link {
     private static final int HEARTBEAT_MILLIS = 500;
     private static final int MAX_HEARTBEATS_PER_PARENT_AND_SECOND = 3000;
     private static final int MAX_PACKED_SLOT_SECONDS = 300;
+
+    /** The cost of one row of an update to both ends, in the {@linkplain TickPace#getPromptBudget prompt budget}. */
+    public static final int ROW_UNITS = 2;
+
+    /** An update to a remote peer is encoded, sent, logged and decoded. */
+    private static final int REMOTE_UPDATE_UNITS = 10;
+
+    private static final int REMOTE_CURVES_UNITS = 100;
 
     private String peerId;
     private final boolean toParent;
@@ -154,6 +163,20 @@ public final class Link {
                 && curvesChangeVersion <= sentVersion
                 && canSendBetweenTicks()
                 && !changedRows.intersects(promptRows);
+    }
+
+    /** Returns whether the next {@link #flush} cannot wait without making the link stale, or delaying a recovery. */
+    public boolean isUpdateOverdue() {
+        return !canSendBetweenTicks()
+                || (isRemote()
+                        && horizon.getClock().getRealMillis() - sentMillis
+                                >= heartbeatMillis - ShardClock.TICK_MILLIS / 2);
+    }
+
+    /** Returns the cost of the unsent changes, in the unit of {@link #ROW_UNITS}. */
+    public int estimateUpdateUnits() {
+        int remoteUnits = REMOTE_UPDATE_UNITS + (curvesChangeVersion > sentVersion ? REMOTE_CURVES_UNITS : 0);
+        return hasUnsentChanges() ? ROW_UNITS * changedRows.cardinality() + (isRemote() ? remoteUnits : 0) : 0;
     }
 
     /** The first update and a recovery are left to ticks. */

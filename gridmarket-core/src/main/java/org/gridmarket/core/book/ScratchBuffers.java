@@ -1,5 +1,6 @@
 package org.gridmarket.core.book;
 
+import org.gridmarket.core.time.WorkBudget;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import org.gridmarket.core.allowance.Curve;
 import org.gridmarket.core.order.Schedule;

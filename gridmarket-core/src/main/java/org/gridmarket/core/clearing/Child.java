@@ -235,6 +235,15 @@ final class Child {
         return isTargetMandatory(row) || hasWaitingCurtailment(row);
     }
 
+    /** Returns whether a mandatory target is below the child's floor in one of {@code rows}. */
+    boolean mustCurtail(BitSet rows) {
+        int row = rows.nextSetBit(0);
+        while (row >= 0 && !(isTargetMandatory(row) && getTarget(row) < getSummary(row, Summary.FLOOR))) {
+            row = rows.nextSetBit(row + 1);
+        }
+        return row >= 0;
+    }
+
     /** Returns the floor, without the part above zero that a mandatory target has denied. A pledge is always returned. */
     long getGrantableFloor(int row) {
         long floor = getSummary(row, Summary.FLOOR);

@@ -1,5 +1,6 @@
 package org.gridmarket.core.clearing;
 
+import org.gridmarket.core.time.WorkBudget;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
@@ -44,6 +45,7 @@ public final class Clearing implements Allocator {
     private final QuoteHistory quotes;
     private final BiConsumer<String, Update> network;
     private final TickPace pace;
+    private final WorkBudget promptBudget;
     private final CurveSums sums;
     private final PledgeRebuild rebuild;
     private final ReliefRouter relief;
@@ -77,6 +79,7 @@ public final class Clearing implements Allocator {
             AllowanceState allowanceState, QuoteHistory quotes, TickPace pace, BiConsumer<String, Update> network) {
         this.quotes = quotes;
         this.pace = pace;
+        promptBudget = pace.getPromptBudget();
         this.allowanceState = allowanceState;
         this.network = network;
         horizon = allowanceState.getHorizon();
@@ -288,6 +291,7 @@ public final class Clearing implements Allocator {
         private final Child child;
         private long oldAllowance;
         private boolean wasRationed;
+        private boolean wasDrained;
 
         RowChange(Child child) {
             this.child = child;
@@ -296,6 +300,7 @@ public final class Clearing implements Allocator {
         void removeOldRow(int row) {
             oldAllowance = child.getAllowance(row);
             wasRationed = isRationed(row);
+            wasDrained = child.isStopped(row) && child.isDrained(row);
             sums.subtractCurve(child, row);
         }
 
@@ -303,7 +308,7 @@ public final class Clearing implements Allocator {
             sums.addCurve(child, row);
             rowsToReport.set(row);
             boolean hasIdleHeadroom = wasRationed ? !isRationed(row) : child.hasUnmetDemand(row);
-            boolean isCurtailing = child.isCurtailing(row) || child.isStopped(row);
+            boolean isCurtailing = child.isCurtailing(row) || (child.isStopped(row) && !staysDrained(row));
             if (isCurtailing
                     || child.getLink().isPeerRecovering()
                     || (hasIdleHeadroom && !pace.isSaturated() && child.hasLargeUnmetDemand(row))) {
@@ -331,6 +336,11 @@ public final class Clearing implements Allocator {
             if (child.hasUnreservedFlow(row)) {
                 allowanceState.getCapacity().requestCheck();
             }
+        }
+
+        /** Only the queue of such a child changes, which no limit waits for. An outage can last for hours. */
+        private boolean staysDrained(int row) {
+            return wasDrained && child.isDrained(row) && child.getAllowance(row) == oldAllowance;
         }
 
         private boolean isRationed(int row) {
@@ -387,14 +397,25 @@ public final class Clearing implements Allocator {
     }
 
     /** On the paths of a switch, the reservations follow the feeder's fills in each tick. */
-    private boolean isDeferring() {
-        return pace.isDeferring()
-                && allowanceState.getRecoveryPhase() == RecoveryPhase.NONE
+    private boolean mayDefer() {
+        return allowanceState.getRecoveryPhase() == RecoveryPhase.NONE
                 && !allowanceState.getCapacity().getSwitches().hasReservations();
     }
 
+    private boolean isDeferring() {
+        return pace.isDeferring() && mayDefer();
+    }
+
+    /** Returns whether the slot or the child with {@code index} needs no prompt budget. */
+    private boolean hasTurn(int index) {
+        return TickPace.isTurn(index, horizon.getClock().getQuoteVersion()) || !mayDefer();
+    }
+
     private boolean isDue(int row) {
-        return !isDeferring() || schedule.isDue(row, horizon.getClock().getQuoteVersion());
+        return hasTurn(Horizon.toSlot(row))
+                || ((!pace.isDeferring() || schedule.isPrompt(row))
+                        && (!promptBudget.isExhausted()
+                                || (!promptBudget.isOverdrawn() && signals.exceedsCurtailmentLimit(row))));
     }
 
     @Override
@@ -515,6 +536,9 @@ public final class Clearing implements Allocator {
     }
 
     private void clearRow(int row) {
+        if (!hasTurn(Horizon.toSlot(row)) && allowanceState.isOpen(row)) {
+            promptBudget.consume(children.length);
+        }
         signals.clearRow(row, schedule.needsGrants(row) && !relief.blocksGrants(row));
     }
 
@@ -553,16 +577,28 @@ public final class Clearing implements Allocator {
         }
         int importPressure = ColdStart.computePressurePermille(allowanceState, Direction.IMPORT);
         int exportPressure = ColdStart.computePressurePermille(allowanceState, Direction.EXPORT);
-        for (Child child : children) {
+        for (int index = 0; index < children.length; index++) {
+            Child child = children[index];
             child.getLink().setOutgoingHeader(Signal.Header.PRESSURE_PERMILLE, importPressure);
             child.getLink().setOutgoingHeader(Signal.Header.PRESSURE_PERMILLE + 1, exportPressure);
             child.getLink().setOutgoingHeader(Signal.Header.UNCONFIRMED, allowanceState.isPathUnconfirmed() ? 1 : 0);
             child.getLink().setCurves(allowanceState.getLink().getCurves());
             child.getLink().setPeriods(allowanceState.getLink().getPeriods());
             child.trackForecast(allowanceState.getCapacity());
-            if (!isDeferring() || child.isSwitching || !child.getLink().canDeferUpdate()) {
-                child.getLink().flush(network);
+            if (child.isSwitching || !isDeferring() || !child.getLink().canDeferUpdate()) {
+                sendSignal(child, index);
             }
+        }
+    }
+
+    private void sendSignal(Child child, int childIndex) {
+        Link link = child.getLink();
+        if (child.isSwitching || hasTurn(childIndex) || link.isUpdateOverdue()) {
+            link.flush(network);
+        } else if (!promptBudget.isExhausted()
+                || (!promptBudget.isOverdrawn() && child.mustCurtail(schedule.getPromptRows()))) {
+            promptBudget.consume(link.estimateUpdateUnits());
+            link.flush(network);
         }
     }
 

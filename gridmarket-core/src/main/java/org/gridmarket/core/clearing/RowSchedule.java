@@ -15,7 +15,7 @@ import org.gridmarket.core.time.TickPace;
  * clears in batches, so that each child gets one message for several rows.
  *
  * <p>While the shard {@linkplain TickPace defers} work, the slots take turns to be cleared over the ticks of a second. Only a <i>prompt</i> row, for which
- * a limit or a queued order waits, is handled in every tick.
+ * a limit or a queued order waits, is handled in every tick, if the prompt budget lasts.
  */
 final class RowSchedule {
     /** The most ticks that a drifted row waits, which it does only if all rows have drifted. */
@@ -79,9 +79,8 @@ final class RowSchedule {
         promptInterval += elapsedIntervals;
     }
 
-    /** Returns whether a shard that defers work handles {@code row} in {@code tick}. */
-    boolean isDue(int row, long tick) {
-        return (Horizon.toSlot(row) + tick) % TickPace.INTERVAL_TICKS == 0 || promptRows.get(row);
+    boolean isPrompt(int row) {
+        return promptRows.get(row);
     }
 
     void markDrifted(int row) {

@@ -1,5 +1,6 @@
 package org.gridmarket.core.market;
 
+import org.gridmarket.core.time.WorkBudget;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -51,6 +52,8 @@ import org.jspecify.annotations.Nullable;
  * root, from supply. Its {@link Allocator} hands that on, to orders or to children.
  */
 final class Market {
+    private static final int TURN_UNITS = 20;
+
     /**
      * Empty unless this is a feeder. It is the first reference, because a collector copies objects in the order in which it finds them, and
      * so packs these into adjacent cache lines.
@@ -228,6 +231,26 @@ final class Market {
 
     boolean isUrgent() {
         return urgent && isAwake();
+    }
+
+    /** Charges a feeder's turn to the prompt budget if that allows it. Its scans and curtailments have budgets of their own. */
+    boolean tryChargePromptTurn() {
+        WorkBudget budget = context.pace.getPromptBudget();
+        if (((Feeder) allocator).isCurtailmentDue() ? budget.isOverdrawn() : budget.isExhausted()) {
+            return false;
+        }
+        budget.consume(TURN_UNITS + (hasPendingChange() ? countAllRowUnits() : 0));
+        return true;
+    }
+
+    private boolean hasPendingChange() {
+        Capacity capacity = allowanceState.getCapacity();
+        return capacity.getEffectiveVersion() < capacity.getRequestedVersion();
+    }
+
+    /** Returns the cost, in the prompt budget, of recomputing and reporting every row. */
+    int countAllRowUnits() {
+        return Link.ROW_UNITS * horizon.getRowCount();
     }
 
     boolean canScan(Predicate<Feeder> canStart) {

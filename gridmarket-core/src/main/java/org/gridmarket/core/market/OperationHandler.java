@@ -1,5 +1,6 @@
 package org.gridmarket.core.market;
 
+import org.gridmarket.core.time.WorkBudget;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
@@ -134,12 +135,15 @@ final class OperationHandler {
         }
     }
 
-    private static void publish(Market market, Operation.Publication publication) {
+    private void publish(Market market, Operation.Publication publication) {
         if (publication instanceof Operation.SetBaseLoad baseLoad) {
             market.setBaseLoad(baseLoad.loads());
         } else {
             market.publishSupply(((Operation.PublishSupply) publication).slots());
         }
+        // A whole network's forecasts make a quiet shard defer its feeders' reports.
+        WorkBudget budget = context.pace.getPromptBudget();
+        budget.consume(budget.isExhausted() ? 0 : market.countAllRowUnits());
         market.getOperatorState()
                 .recordIssueTimes(publication, market.getAllowanceState().getCapacity());
     }

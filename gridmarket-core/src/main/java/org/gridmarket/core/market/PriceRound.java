@@ -20,7 +20,7 @@ import org.gridmarket.core.time.TickPace;
  * </ul>
  *
  * <p>While the shard {@linkplain TickPace defers} work, a tick visits only the parents, and records the feeders' quotes. A feeder has one
- * <i>turn</i> a second instead, in its phase, or one in each tick interval if it is urgent.
+ * <i>turn</i> a second instead, in its phase, or one in each tick interval if it is urgent and the prompt budget lasts.
  */
 final class PriceRound {
     private static final int PHASE_COUNT = 10;
@@ -108,9 +108,9 @@ final class PriceRound {
             int index = toIndex(position);
             Market market = parentsFirst[index];
             if (isInPhases(index, endPhase)
-                    && ((index / PHASE_COUNT + tick) % TickPace.INTERVAL_TICKS == 0
-                            || market.isUrgent()
-                            || market.canScan(Feeder::canStartPromptScan))) {
+                    && (TickPace.isTurn(index / PHASE_COUNT, tick)
+                            || ((market.isUrgent() || market.canScan(Feeder::canStartPromptScan))
+                                    && market.tryChargePromptTurn()))) {
                 market.fetchSignal();
                 if (market.isAwake() || market.canScan(PriceRound::canStartAnyScan)) {
                     answerReliefRequest(market);
@@ -162,7 +162,9 @@ final class PriceRound {
     /** Prepares the unfinished phases before {@code endPhase}, which end {@code endMillis} after the last tick. */
     private void startPhases(int endPhase, long endMillis) {
         int marketCount = markets.listParentsFirst().length;
-        context.scratch.renewBudgets(marketCount, endMillis - (long) finishedPhaseCount * PHASE_MILLIS);
+        long elapsedMillis = endMillis - (long) finishedPhaseCount * PHASE_MILLIS;
+        context.scratch.renewBudgets(marketCount, elapsedMillis);
+        context.pace.getPromptBudget().renew(elapsedMillis);
         rotation = Math.floorMod(
                 Hashing.combine(0, clock.getSteadyMillis()), Math.max(1, marketCount - markets.getParentCount()));
         for (int index = markets.getParentCount(); index < marketCount; index++) {

@@ -5,6 +5,9 @@ import org.gridmarket.core.state.Codec;
 /**
  * How much of a shard's periodic work is deferred in favour of its commands. Under load every feeder and nearly every row changes in
  * each tick interval, so handling each once a second does the work of four ticks at the cost of one. See journal/tick-cost.md.
+ *
+ * <p>Each feeder, each signal and each slot of a parent has such a <i>turn</i> whatever the load. Work before its turn needs the
+ * {@linkplain #getPromptBudget prompt budget}, so a change of every row of every market takes several entries. Curtailments may overdraw it.
  */
 public final class TickPace {
     /** Deferred work runs in every tick of this interval. */
@@ -19,8 +22,8 @@ public final class TickPace {
     /** The time constant of the mean, so that one short tick interval does not end the deferral. */
     private static final int SMOOTHING_TICKS = 8;
 
-    /** A tick interval that ends with the next round of entries is a little longer than planned, and earns its whole budget. */
-    private static final int MAX_BUDGET_MILLIS = ShardClock.TICK_MILLIS * 5 / 4;
+    /** A unit takes about a microsecond. A herd needs under half of this; see journal/work-budgets.md. */
+    private static final int PROMPT_UNITS_PER_MILLISECOND = 100;
 
     public enum Level {
         /** Nothing is deferred. */
@@ -31,6 +34,7 @@ public final class TickPace {
         SATURATED
     }
 
+    private final WorkBudget promptBudget = new WorkBudget(PROMPT_UNITS_PER_MILLISECOND);
     private Level level = Level.QUIET;
     private Level minLevel = Level.QUIET;
     private int commandCount;
@@ -46,8 +50,8 @@ public final class TickPace {
      * A fast market clock multiplies it, so that a simulation allocates as well as a real-time market. A jump of that clock does not.
      */
     public long computeBudgetMillis(long elapsedMarketMillis, long elapsedRealMillis) {
-        long budgetMillis = elapsedMarketMillis * MAX_BUDGET_MILLIS / Math.max(MAX_BUDGET_MILLIS, elapsedRealMillis);
-        long sustainedMillis = Math.min(budgetMillis, Math.max(MAX_BUDGET_MILLIS, previousBudgetMillis));
+        long budgetMillis = elapsedMarketMillis * WorkBudget.MAX_INTERVAL_MILLIS / Math.max(WorkBudget.MAX_INTERVAL_MILLIS, elapsedRealMillis);
+        long sustainedMillis = Math.min(budgetMillis, Math.max(WorkBudget.MAX_INTERVAL_MILLIS, previousBudgetMillis));
         previousBudgetMillis = budgetMillis;
         return Math.max(ShardClock.TICK_MILLIS, sustainedMillis);
     }
@@ -64,7 +68,8 @@ public final class TickPace {
         if (meanCount >= SATURATED_COMMANDS_PER_TICK) {
             level = Level.SATURATED;
         } else {
-            level = meanCount >= BUSY_COMMANDS_PER_TICK ? Level.BUSY : Level.QUIET;
+            boolean hasBacklog = feederCount >= MIN_FEEDER_COUNT && promptBudget.isExhausted();
+            level = hasBacklog || meanCount >= BUSY_COMMANDS_PER_TICK ? Level.BUSY : Level.QUIET;
         }
         level = level.compareTo(minLevel) < 0 ? minLevel : level;
     }
@@ -72,6 +77,15 @@ public final class TickPace {
     /** Lets a test run a small shard like a loaded one. */
     public void setMinLevel(Level minLevel) {
         this.minLevel = minLevel;
+    }
+
+    /** Returns whether the work with {@code index} has its turn in {@code tick}. */
+    public static boolean isTurn(int index, long tick) {
+        return (index + tick) % INTERVAL_TICKS == 0;
+    }
+
+    public WorkBudget getPromptBudget() {
+        return promptBudget;
     }
 
     public boolean isDeferring() {
@@ -91,6 +105,7 @@ public final class TickPace {
         }
         if (codec.hasFieldsOf(5)) {
             previousBudgetMillis = codec.readOrWriteField(previousBudgetMillis);
+            promptBudget.readOrWriteFields(codec);
         }
     }
 }

@@ -1,42 +1,91 @@
 package org.gridmarket.core.market;
 
-import static org.assertj.core.api.Assertions.assertThat;
-
-import java.util.HashSet;
-import java.util.List;
+import java.util.ArrayList;
 import java.util.Set;
-import org.gridmarket.core.fixture.ExpectedFailure;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.gridmarket.core.fixture.TestOrder.buy;
+
+import java.util.List;
+import org.gridmarket.core.config.Parameter;
 import org.gridmarket.core.fixture.GridBuilder;
 import org.gridmarket.core.fixture.TestGrid;
+import org.gridmarket.core.network.BaseLoad;
+import org.gridmarket.core.time.TickPace;
 import org.junit.jupiter.api.Test;
 
-/** No command interrupts a tick, so the work of one tick must not grow with a parent's child count. */
+/** No command interrupts a tick, so one tick must not do all the work that a change causes in thousands of markets. */
 class TickWorkTest {
-    private static final int FEEDER_COUNT = 1000;
+    private static final int FEEDER_COUNT = 6000;
 
     @Test
-    @ExpectedFailure("a parent computes the signals of all its children in one tick")
     void newPriceReachesTheChildrenInSeveralTicks() {
-        GridBuilder builder = new GridBuilder()
-                .setSuppliedHours(1)
-                .addNode("gsp", null, 100_000_000)
-                .assignShard("gsp", 1);
-        for (int index = 0; index < FEEDER_COUNT; index++) {
-            builder.addNode("feeder-" + index, "gsp", 100_000);
-        }
-        TestGrid grid = builder.build();
+        TestGrid grid = describeFlatTree(FEEDER_COUNT)
+                .set(Parameter.HORIZON_HOURS, 3)
+                .assignShard("gsp", 1)
+                .build();
         grid.setChecksEnabled(false);
-        Set<String> recipientIds = new HashSet<>();
+        grid.runPriceRounds();
+        List<String> recipientIds = new ArrayList<>();
         grid.getNetwork().setPolicy(message -> {
-            recipientIds.add(message.recipientId());
+            if (message.senderId().equals("gsp")) {
+                recipientIds.add(message.recipientId());
+            }
             return List.of(0);
         });
 
         grid.setPrice("gsp", 1, 2 * TestGrid.ENERGY_PRICE);
+
+        for (int tick = 0; tick < TickPace.INTERVAL_TICKS; tick++) {
+            int oldCount = recipientIds.size();
+            grid.runTicks(1);
+            assertThat(recipientIds.size() - oldCount).as("signals of tick %d", tick).isLessThan(FEEDER_COUNT / 2);
+        }
+        assertThat(Set.copyOf(recipientIds)).as("recipients within a second").hasSize(FEEDER_COUNT);
+    }
+
+    @Test
+    void quietShardReportsAWholeNetworksForecastsInSeveralTicks() {
+        int feederCount = 600;
+        TestGrid grid = describeFlatTree(feederCount).set(Parameter.HORIZON_HOURS, 36).build();
+        grid.setChecksEnabled(false);
+        ShardContext context = grid.getShard("gsp").getEngine().getContext();
+        for (int index = 0; index < feederCount; index++) {
+            grid.apply(new Operation.SetBaseLoad(
+                    "feeder-" + index, List.of(new BaseLoad(TestGrid.toSlotMillis(1), 1000))));
+        }
+        long oldVisitCount = context.feederVisitCount;
+
         grid.runTicks(1);
 
-        assertThat(recipientIds.size())
-                .as("markets that one tick has sent a message")
-                .isLessThan(FEEDER_COUNT / 2);
+        assertThat(context.feederVisitCount - oldVisitCount).isLessThan(feederCount / 2);
+        grid.runPriceRounds();
+        assertThat(grid.getQueries("gsp").listMarkets())
+                .noneMatch(market -> market.changeStatus().isPending());
+    }
+
+    @Test
+    void ordersThatQueueInAFinishedOutageMakeNoRowPrompt() {
+        TestGrid grid = describeFlatTree(2).addDevices("feeder-0", "a").build();
+        grid.setLimits("gsp", 0, 0);
+        grid.runPriceRounds();
+        ShardContext context = grid.getShard("gsp").getEngine().getContext();
+        context.pace.setMinLevel(TickPace.Level.BUSY);
+        grid.runPriceRounds();
+        long fullUnits = context.pace.getPromptBudget().getRemainingUnits();
+
+        grid.place("a", buy(5000).withSlots(1, 8));
+
+        for (int tick = 0; tick < 3 * TickPace.INTERVAL_TICKS; tick++) {
+            grid.runTicks(1);
+            assertThat(context.pace.getPromptBudget().getRemainingUnits()).isEqualTo(fullUnits);
+        }
+    }
+
+    private static GridBuilder describeFlatTree(int feederCount) {
+        GridBuilder builder = new GridBuilder().addNode("gsp", null, 100_000_000);
+        for (int index = 0; index < feederCount; index++) {
+            builder.addNode("feeder-" + index, "gsp", 100_000).assignShard("feeder-" + index, 0);
+        }
+        return builder;
     }
 }

@@ -1,8 +1,7 @@
-package org.gridmarket.core.book;
+package org.gridmarket.core.time;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.gridmarket.core.time.ShardClock;
 import org.junit.jupiter.api.Test;
 
 class WorkBudgetTest {
