@@ -24,6 +24,9 @@ import org.gridmarket.core.time.Horizon;
  * A removed device follows none of its fills, so they are all remainders, like a fill above a lowered rating that others rely on.
  */
 final class Curtailer {
+    /** Storing and sending an event costs as much as this many of its fills. */
+    private static final int ORDER_UNITS = 6;
+
     private final Book book;
     private final OrderTable orders;
     private final Horizon horizon;
@@ -169,7 +172,7 @@ final class Curtailer {
 
     /** Returns the budget that curtailing an order with {@code schedule} takes. */
     static int countUnits(Schedule schedule) {
-        return 1 + schedule.size();
+        return ORDER_UNITS + schedule.size();
     }
 
     /** Curtails the power that {@code getWatts} returns for each of the order's fills, whatever the headroom. */

@@ -18,7 +18,7 @@ import org.gridmarket.core.time.Horizon;
  */
 final class CurtailmentPass {
     /** A pass curtails this much before the budget can end it, so that no other work can starve it. */
-    private static final int MIN_UNITS = 4096;
+    private static final int MIN_UNITS = 8192;
 
     private static final int NOT_WAITING = -1;
 

@@ -18,11 +18,11 @@ public final class ScratchBuffers {
     /** A unit is an order that a crossing reads. */
     private static final int CROSSING_UNITS_PER_MILLISECOND = 300;
 
-    /** A unit is a curtailed order or one of its fills. With its events, this takes about a fifth of a core; see journal/work-budgets.md. */
-    private static final int CURTAILMENT_UNITS_PER_MILLISECOND = 100;
+    /** A unit is a curtailed fill. With the events, this takes about a fifth of a core; see journal/work-budgets.md. */
+    private static final int CURTAILMENT_UNITS_PER_MILLISECOND = 220;
 
     /** A book that takes longer than usual to curtail delays quotes, so that its derating still finishes within a minute. */
-    private static final int MAX_CURTAILMENT_UNITS_PER_MILLISECOND = 500;
+    private static final int MAX_CURTAILMENT_UNITS_PER_MILLISECOND = 1100;
 
     /** A unit is an order that expires unfilled. Each command adds one, so that steady traffic leaves no backlog. */
     private static final int EXPIRY_UNITS_PER_MILLISECOND = 40;

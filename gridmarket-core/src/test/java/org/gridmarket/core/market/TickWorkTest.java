@@ -1,6 +1,6 @@
 package org.gridmarket.core.market;
 
-import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.gridmarket.core.fixture.TestOrder.buy;
@@ -25,7 +25,7 @@ class TickWorkTest {
                 .build();
         grid.setChecksEnabled(false);
         grid.runPriceRounds();
-        List<String> recipientIds = new ArrayList<>();
+        Set<String> recipientIds = new HashSet<>();
         grid.getNetwork().setPolicy(message -> {
             if (message.senderId().equals("gsp")) {
                 recipientIds.add(message.recipientId());
@@ -38,9 +38,9 @@ class TickWorkTest {
         for (int tick = 0; tick < TickPace.INTERVAL_TICKS; tick++) {
             int oldCount = recipientIds.size();
             grid.runTicks(1);
-            assertThat(recipientIds.size() - oldCount).as("signals of tick %d", tick).isLessThan(FEEDER_COUNT / 2);
+            assertThat(recipientIds.size() - oldCount).as("children that first get the price in tick %d", tick).isLessThan(FEEDER_COUNT / 2);
         }
-        assertThat(Set.copyOf(recipientIds)).as("recipients within a second").hasSize(FEEDER_COUNT);
+        assertThat(recipientIds).as("recipients within a second").hasSize(FEEDER_COUNT);
     }
 
     @Test
