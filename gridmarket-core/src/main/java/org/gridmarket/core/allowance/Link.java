@@ -1,6 +1,5 @@
 package org.gridmarket.core.allowance;
 
-import org.gridmarket.core.time.TickPace;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Objects;
@@ -19,6 +18,7 @@ import org.gridmarket.core.state.RowStore;
 import org.gridmarket.core.state.Table;
 import org.gridmarket.core.time.Horizon;
 import org.gridmarket.core.time.ShardClock;
+import org.gridmarket.core.time.TickPace;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,6 +1,5 @@
 package org.gridmarket.core.book;
 
-import org.gridmarket.core.time.WorkBudget;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
@@ -12,6 +11,7 @@ import org.gridmarket.core.order.OrderTable;
 import org.gridmarket.core.order.Schedule;
 import org.gridmarket.core.state.Codec;
 import org.gridmarket.core.time.Horizon;
+import org.gridmarket.core.time.WorkBudget;
 
 /**
  * Pairs changes that wait for opposite headroom, in slots with almost none either way: a queued buy or the release of a

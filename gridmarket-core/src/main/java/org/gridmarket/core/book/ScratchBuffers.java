@@ -1,12 +1,12 @@
 package org.gridmarket.core.book;
 
-import org.gridmarket.core.time.WorkBudget;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import org.gridmarket.core.allowance.Curve;
 import org.gridmarket.core.order.Schedule;
 import org.gridmarket.core.state.Codec;
 import org.gridmarket.core.time.Horizon;
 import org.gridmarket.core.time.ShardClock;
+import org.gridmarket.core.time.WorkBudget;
 
 /** What all feeders of a shard share: the scan budgets, and scratch space that stays in cache and outlives no input. */
 public final class ScratchBuffers {

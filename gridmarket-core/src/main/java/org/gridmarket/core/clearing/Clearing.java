@@ -1,6 +1,5 @@
 package org.gridmarket.core.clearing;
 
-import org.gridmarket.core.time.WorkBudget;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
@@ -33,6 +32,7 @@ import org.gridmarket.core.state.Codec;
 import org.gridmarket.core.supply.SupplyBalancer;
 import org.gridmarket.core.time.Horizon;
 import org.gridmarket.core.time.TickPace;
+import org.gridmarket.core.time.WorkBudget;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,6 +1,5 @@
 package org.gridmarket.core.market;
 
-import org.gridmarket.core.time.WorkBudget;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -44,6 +43,7 @@ import org.gridmarket.core.supply.ClosingCorrections;
 import org.gridmarket.core.supply.FeederSupply;
 import org.gridmarket.core.time.Horizon;
 import org.gridmarket.core.time.TickPace;
+import org.gridmarket.core.time.WorkBudget;
 import org.gridmarket.core.view.Quote;
 import org.jspecify.annotations.Nullable;
 

@@ -28,6 +28,7 @@ final class MarketRegistry {
     private final HomeIndex homeIndex = new HomeIndex();
     private final Map<String, SupplyPosition> positionsByRootId = new HashMap<>();
     private Market @Nullable [] marketsByDepth;
+    private @Nullable List<String> sortedIds;
     private int parentCount;
 
     DeviceIndex getDeviceIndex() {
@@ -63,6 +64,11 @@ final class MarketRegistry {
         return marketsByDepth;
     }
 
+    List<String> listSortedIds() {
+        sortedIds = sortedIds == null ? List.copyOf(marketsById.keySet()) : sortedIds;
+        return sortedIds;
+    }
+
     int getParentCount() {
         return parentCount;
     }
@@ -74,6 +80,7 @@ final class MarketRegistry {
             throw new InvalidInputException("market '" + market.getNode().id() + "' already exists");
         }
         marketsByDepth = null;
+        sortedIds = null;
         if (market.getAllocator() instanceof Feeder feeder) {
             deviceIndex.addDevices(market, feeder.getDevices(), 0);
             homeIndex.addHomes(market, 0);
@@ -97,6 +104,7 @@ final class MarketRegistry {
     void remove(Market market) {
         marketsById.remove(market.getNode().id());
         marketsByDepth = null;
+        sortedIds = null;
         if (market.getAllocator() instanceof Feeder feeder) {
             deviceIndex.removeDevices(market, feeder.getDevices());
             homeIndex.removeHomes(market);

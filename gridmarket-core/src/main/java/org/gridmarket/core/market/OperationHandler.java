@@ -1,6 +1,5 @@
 package org.gridmarket.core.market;
 
-import org.gridmarket.core.time.WorkBudget;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
@@ -17,6 +16,7 @@ import org.gridmarket.core.config.Parameter;
 import org.gridmarket.core.network.Direction;
 import org.gridmarket.core.network.NetworkNode;
 import org.gridmarket.core.order.CauseKind;
+import org.gridmarket.core.time.WorkBudget;
 
 /** Checks an operator's input against the shard's state, and applies it. */
 final class OperationHandler {

@@ -185,6 +185,11 @@ public final class ShardQueries {
         return context.rules.getParameters();
     }
 
+    /** Returns the ids alphabetically, in constant time while no market is added or removed. */
+    public List<String> listSortedMarketIds() {
+        return markets.listSortedIds();
+    }
+
     /** Returns the ids by depth, then alphabetically. */
     public List<String> listMarketIds() {
         return Arrays.stream(markets.listParentsFirst())

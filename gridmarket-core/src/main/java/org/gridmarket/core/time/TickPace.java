@@ -50,7 +50,9 @@ public final class TickPace {
      * A fast market clock multiplies it, so that a simulation allocates as well as a real-time market. A jump of that clock does not.
      */
     public long computeBudgetMillis(long elapsedMarketMillis, long elapsedRealMillis) {
-        long budgetMillis = elapsedMarketMillis * WorkBudget.MAX_INTERVAL_MILLIS / Math.max(WorkBudget.MAX_INTERVAL_MILLIS, elapsedRealMillis);
+        long budgetMillis = elapsedMarketMillis
+                * WorkBudget.MAX_INTERVAL_MILLIS
+                / Math.max(WorkBudget.MAX_INTERVAL_MILLIS, elapsedRealMillis);
         long sustainedMillis = Math.min(budgetMillis, Math.max(WorkBudget.MAX_INTERVAL_MILLIS, previousBudgetMillis));
         previousBudgetMillis = budgetMillis;
         return Math.max(ShardClock.TICK_MILLIS, sustainedMillis);

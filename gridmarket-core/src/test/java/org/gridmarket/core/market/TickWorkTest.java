@@ -1,11 +1,11 @@
 package org.gridmarket.core.market;
 
-import java.util.HashSet;
-import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.gridmarket.core.fixture.TestOrder.buy;
 
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.gridmarket.core.config.Parameter;
 import org.gridmarket.core.fixture.GridBuilder;
 import org.gridmarket.core.fixture.TestGrid;
@@ -38,7 +38,9 @@ class TickWorkTest {
         for (int tick = 0; tick < TickPace.INTERVAL_TICKS; tick++) {
             int oldCount = recipientIds.size();
             grid.runTicks(1);
-            assertThat(recipientIds.size() - oldCount).as("children that first get the price in tick %d", tick).isLessThan(FEEDER_COUNT / 2);
+            assertThat(recipientIds.size() - oldCount)
+                    .as("children that first get the price in tick %d", tick)
+                    .isLessThan(FEEDER_COUNT / 2);
         }
         assertThat(recipientIds).as("recipients within a second").hasSize(FEEDER_COUNT);
     }
@@ -46,7 +48,8 @@ class TickWorkTest {
     @Test
     void quietShardReportsAWholeNetworksForecastsInSeveralTicks() {
         int feederCount = 600;
-        TestGrid grid = describeFlatTree(feederCount).set(Parameter.HORIZON_HOURS, 36).build();
+        TestGrid grid =
+                describeFlatTree(feederCount).set(Parameter.HORIZON_HOURS, 36).build();
         grid.setChecksEnabled(false);
         ShardContext context = grid.getShard("gsp").getEngine().getContext();
         for (int index = 0; index < feederCount; index++) {

@@ -36,6 +36,10 @@ public final class CallerCounter {
         return totalCount.get() >= Math.min(tokenLimit, roleLimit) && getRemaining(caller) <= 0;
     }
 
+    public long getTotalCount() {
+        return totalCount.get();
+    }
+
     /** Returns whether the caller's token has at least {@code tokenCount}, and its role at least {@code roleCount}. */
     public boolean hasAtLeast(Caller caller, long tokenCount, long roleCount) {
         return countsByRole.get(caller.role().ordinal()) >= roleCount

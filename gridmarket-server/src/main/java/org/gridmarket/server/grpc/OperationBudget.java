@@ -12,6 +12,9 @@ final class OperationBudget {
     private static final long OPERATION_COST = 500;
     private static final long SLOT_COST = 3;
 
+    /** The feeder's and its ancestors' rows in the next tick. A whole network's forecasts thus take several entries. */
+    private static final long FORECAST_COST = 6000;
+
     /** A change of capacity or supply revisits every slot of its market. */
     private final long reviewCost;
 
@@ -29,7 +32,9 @@ final class OperationBudget {
     boolean tryAdd(OperationProto.Operation operation, int limitCount) {
         if (MemoryAdmission.changesLimits(operation)) {
             totalCost += reviewCost + limitCount;
-        } else if (operation.hasSetMargin() || operation.hasSetBaseLoad() || operation.hasPublishSupply()) {
+        } else if (operation.hasSetBaseLoad()) {
+            totalCost += reviewCost + FORECAST_COST;
+        } else if (operation.hasSetMargin() || operation.hasPublishSupply()) {
             totalCost += reviewCost;
         }
         return totalCost <= MAX_COST;

@@ -43,14 +43,20 @@ final class OrderScan {
 
     private static final int MAX_RESPONSE_COST = 100_000;
 
+    /** For one response to each of the waiting calls, so that the last does not time out however many there are. */
+    private static final int MAX_QUEUE_COST = 1_000_000;
+
     private final Caller caller;
     private final DeviceScope scope;
     private final List<String> idPrefixes;
     private final OrderScanState.Builder state;
     private final ScanOrdersResponse.Builder response = ScanOrdersResponse.newBuilder();
+    private final int maxResponseCost;
     private long responseCost;
 
-    OrderScan(Caller caller, ScanOrdersRequest request) {
+    /** @param scanCount the calls in progress on this node, with this one */
+    OrderScan(Caller caller, ScanOrdersRequest request, int scanCount) {
+        maxResponseCost = Math.min(MAX_RESPONSE_COST, MAX_QUEUE_COST / scanCount);
         InputBounds.checkRange(
                 "device_index",
                 Integer.toUnsignedLong(request.getState().getDeviceIndex()),
@@ -73,8 +79,7 @@ final class OrderScan {
             state.clear().setEpochsHash(view.epochs().hashCode());
             response.clear().setIsStart(true);
         }
-        List<String> marketIds =
-                view.queries().listMarketIds().stream().sorted().toList();
+        List<String> marketIds = view.queries().listSortedMarketIds();
         boolean startsPass = !state.hasPassStart();
         if (startsPass) {
             state.setPassStart(createMark(view, marketIds)).clearMarketId().clearDeviceIndex();
@@ -90,7 +95,7 @@ final class OrderScan {
                         .setMoveStamp(progress.getMoveId() + " " + progress.getPhaseValue());
             }
         }
-        return response.hasCompletion() || responseCost >= MAX_RESPONSE_COST;
+        return response.hasCompletion() || responseCost >= maxResponseCost;
     }
 
     ScanOrdersResponse createResponse() {

@@ -34,6 +34,10 @@ final class QueryRunner {
         this.executor = executor;
     }
 
+    int countQueries() {
+        return (int) queryCounts.getTotalCount();
+    }
+
     /** Runs {@code query} on a state that includes every entry that was committed before the call. */
     <T> void runLinearizable(int shardId, StreamObserver<T> observer, Query<T> query) {
         runAfter(leader -> leader.getReplica().getLog().requestReadBarrier(), shardId, observer, query);

@@ -27,28 +27,47 @@ class OrderScanCostTest {
     @Test
     void scanOfATokenWithOneDeviceTakesOneSlice(@TempDir Path directory) throws IOException {
         try (UnreplicatedShard shard = new UnreplicatedShard(directory, ShardObserver.NONE)) {
-            applyOperation(
-                    shard,
-                    new Operation.AddMarket(
-                            new NetworkNode("f", "g", NodeKind.FEEDER, 100_000, 0), List.of("g"), List.of()));
-            applyOperation(
-                    shard,
-                    new Operation.EnrolDevices(
-                            "f",
-                            IntStream.range(0, 10_000)
-                                    .mapToObj(index -> createDevice("other-" + index))
-                                    .toList()));
+            addFeederWithOtherDevices(shard);
             applyOperation(shard, new Operation.EnrolDevices("f", List.of(createDevice("own"))));
-            OrderScan scan = new OrderScan(
-                    new Caller("owner", Role.AGGREGATOR, List.of("own")), ScanOrdersRequest.getDefaultInstance());
 
-            int sliceCount = 1;
-            while (!shard.getState().query(scan::readSlice)) {
-                sliceCount++;
-            }
-
-            assertThat(sliceCount).as("slices").isEqualTo(1);
+            assertThat(countSlices(shard, new Caller("owner", Role.AGGREGATOR, List.of("own")), 1))
+                    .as("slices")
+                    .isEqualTo(1);
         }
+    }
+
+    @Test
+    void responseEndsSoonerWhileManyScansWait(@TempDir Path directory) throws IOException {
+        try (UnreplicatedShard shard = new UnreplicatedShard(directory, ShardObserver.NONE)) {
+            addFeederWithOtherDevices(shard);
+            Caller operator = new Caller("operator", Role.OPERATOR, List.of());
+
+            assertThat(countSlices(shard, operator, 1)).isEqualTo(10);
+            assertThat(countSlices(shard, operator, 100)).isEqualTo(1);
+        }
+    }
+
+    private static void addFeederWithOtherDevices(UnreplicatedShard shard) {
+        applyOperation(
+                shard,
+                new Operation.AddMarket(
+                        new NetworkNode("f", "g", NodeKind.FEEDER, 100_000, 0), List.of("g"), List.of()));
+        applyOperation(
+                shard,
+                new Operation.EnrolDevices(
+                        "f",
+                        IntStream.range(0, 10_000)
+                                .mapToObj(index -> createDevice("other-" + index))
+                                .toList()));
+    }
+
+    private static int countSlices(UnreplicatedShard shard, Caller caller, int scanCount) {
+        OrderScan scan = new OrderScan(caller, ScanOrdersRequest.getDefaultInstance(), scanCount);
+        int sliceCount = 1;
+        while (!shard.getState().query(scan::readSlice)) {
+            sliceCount++;
+        }
+        return sliceCount;
     }
 
     private static Device createDevice(String deviceId) {
