@@ -145,11 +145,11 @@ final class ShardStream {
 
     private void detectCutOffRelay(long nowNanos) {
         if (call instanceof CellStream.Call relayedCall && !relayedCall.hasRelayResponded()) {
-            fallback.recordRefusal(nowNanos);
+            fallback.recordRefusal(unansweredSinceNanos, nowNanos);
         }
         if (prefersRelay(nowNanos)
                 && !canSend()
-                && fallback.hasRefusalAfter(unansweredSinceNanos + Target.SILENCE_NANOS)) {
+                && fallback.isSearchDue(unansweredSinceNanos)) {
             searchLeader();
             if (fallback.recordSearch(leader.hasClaimAfter(unansweredSinceNanos), nowNanos)) {
                 disconnect();
@@ -260,7 +260,7 @@ final class ShardStream {
             if (source instanceof DirectCall) {
                 leader.reportFailure(source.getAddress());
             } else {
-                fallback.recordRefusal(System.nanoTime());
+                fallback.recordRefusal(unansweredSinceNanos, System.nanoTime());
             }
             disconnect();
             flush();
