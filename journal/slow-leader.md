@@ -1,5 +1,7 @@
 # Replacing a slow leader
 
+[Later rules](leader-changes.md) have replaced the ones that this entry describes.
+
 ## Problem
 
 A machine that took up to 8 s per entry [kept its shard for 20 s](real-machines.md#a-slow-leader-keeps-its-shard). Raft looks only at
