@@ -147,9 +147,7 @@ final class ShardStream {
         if (call instanceof CellStream.Call relayedCall && !relayedCall.hasRelayResponded()) {
             fallback.recordRefusal(unansweredSinceNanos, nowNanos);
         }
-        if (prefersRelay(nowNanos)
-                && !canSend()
-                && fallback.isSearchDue(unansweredSinceNanos)) {
+        if (prefersRelay(nowNanos) && !canSend() && fallback.isSearchDue(unansweredSinceNanos)) {
             searchLeader();
             if (fallback.recordSearch(leader.hasClaimAfter(unansweredSinceNanos), nowNanos)) {
                 disconnect();
