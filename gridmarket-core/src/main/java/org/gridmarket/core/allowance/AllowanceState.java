@@ -334,11 +334,11 @@ public final class AllowanceState {
     }
 
     /**
-     * Returns the exposure up to which gold may take allowance that has been recalled. The ancestors can meet every claim of gold, so they
+     * Returns the exposure up to which gold may take allowance that has been recalled. The parent has met the claim that it knew, so it
      * would grant it again, but a lower level elsewhere may have booked it by then.
      */
     public long getGoldLimit(int row) {
-        int closingFlags = Signal.GOLD_ONLY | Signal.MANDATORY | Signal.OVERLOADED | Signal.RELEASE_REQUIRED;
+        int closingFlags = Signal.CLAIM_DENIED | Signal.MANDATORY | Signal.OVERLOADED | Signal.RELEASE_REQUIRED;
         return isRoot() || isHeld() || (rows.get(row, Row.TERMS) & closingFlags) != 0
                 ? getTradingLimit(row)
                 : Math.min(getAllowance(row) - getWithheldWatts(row), capacity.getWatts(row));

@@ -61,6 +61,9 @@ public final class Signal {
     /** The flag in {@link #TERMS} that says that the published supply, and not its capacity, limits the root. */
     public static final int SUPPLY_LIMITED = 1 << 24;
 
+    /** The flag in {@link #TERMS} that says that the target does not meet the child's own {@link Summary#GOLD_CLAIM}. */
+    public static final int CLAIM_DENIED = 1 << 25;
+
     private static final int OPEN = 1;
 
     private Signal() {}

@@ -138,10 +138,13 @@ final class Child {
         if (maySell(row) && (terms & Signal.OVERLOADED) != 0) {
             link.stampOutgoing(row, Signal.STOP_VERSION);
         }
+        boolean isClaimDenied =
+                link.getIncoming(row, Summary.GOLD_CLAIM) > 0 && getTarget(row) < getClaimedAllowance(row, 1);
+        int ownTerms = isClaimDenied ? terms | Signal.CLAIM_DENIED : terms;
         // In a gross row, no claim elsewhere can use what the child's opposite fills free.
         boolean hasOnlyOwnHeadroom = isGross(row) && getTarget(row) <= 0 && link.getIncoming(row, Summary.FLOOR) < 0;
         link.setOutgoing(
-                row, Signal.TERMS, hasOnlyOwnHeadroom ? terms & ~(Signal.GOLD_ONLY | Signal.NO_BRONZE) : terms);
+                row, Signal.TERMS, hasOnlyOwnHeadroom ? ownTerms & ~(Signal.GOLD_ONLY | Signal.NO_BRONZE) : ownTerms);
     }
 
     /** Signals the floor plus {@code unsoldWatts}. A value that separates no orders is left out, which saves its messages. */
@@ -220,9 +223,11 @@ final class Child {
         return Math.min(watts, getSummary(row, Summary.RENT_POINTS));
     }
 
-    /** Returns the allowance that meets gold's claim, or the present one if there is no claim. */
-    long getGoldAllowance(int row) {
-        return getSummary(row, Summary.GOLD_CLAIM) > 0 ? getClaimedAllowance(row, 1) : getAllowance(row);
+    /** Returns the part of the target that meets gold's claim, or the allowance if there is no claim. */
+    long getGoldTarget(int row) {
+        return getSummary(row, Summary.GOLD_CLAIM) > 0
+                ? Math.min(getTarget(row), getClaimedAllowance(row, 1))
+                : getAllowance(row);
     }
 
     /** Returns the highest service level that has a claim, or bronze. */

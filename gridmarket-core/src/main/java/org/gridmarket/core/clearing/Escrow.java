@@ -4,6 +4,7 @@ import java.util.Arrays;
 import java.util.Map;
 import org.gridmarket.core.Apportionment;
 import org.gridmarket.core.allowance.AllowanceState;
+import org.gridmarket.core.allowance.Link;
 import org.gridmarket.core.allowance.RecoveryPhase;
 import org.gridmarket.core.allowance.Signal;
 import org.gridmarket.core.allowance.Summary;
@@ -115,34 +116,33 @@ final class Escrow {
         }
     }
 
-    /** The parent meets no claim that a capacity has cut below its step, so keeping that part would idle it. */
     private boolean hasRecalledGoldWatts(int row) {
         return sums.get(row, Summary.GOLD_CLAIM) > 0
-                && allowanceState.getGoldLimit(row) - sums.get(row, Summary.FLOOR)
-                        >= allowanceState.getLink().getOutgoing(row, Summary.MIN_STEP)
                 && allowanceState.getGoldLimit(row) > allowanceState.getTradingLimit(row);
     }
 
-    /** Returns the power to divide between the children, which covers gold's claims as far as the {@linkplain AllowanceState#getGoldLimit gold limit} allows. */
+    /** Returns the power to divide between the children. It covers only gold's reported claim, which the parent will meet or deny. */
     long getBudget(int row) {
-        long claimedWatts = sums.get(row, Summary.FLOOR) + sums.get(row, Summary.GOLD_CLAIM);
-        return hasRecalledGoldWatts(row)
-                ? Math.max(allowanceState.getBudget(row), Math.min(claimedWatts, allowanceState.getGoldLimit(row)))
-                : allowanceState.getBudget(row);
+        if (!hasRecalledGoldWatts(row)) {
+            return allowanceState.getBudget(row);
+        }
+        Link link = allowanceState.getLink();
+        long claimedWatts = Math.min(
+                (long) link.getOutgoing(row, Summary.FLOOR) + link.getOutgoing(row, Summary.GOLD_CLAIM),
+                link.getOutgoing(row, Summary.RENT_POINTS));
+        return Math.max(allowanceState.getBudget(row), Math.min(claimedWatts, allowanceState.getGoldLimit(row)));
     }
 
     /** Returns the allowance that a recall leaves: what the children hold, and what their gold is about to get. */
     long sumKeptWatts(int row) {
         long watts = sumAllowances(row);
-        if (!hasRecalledGoldWatts(row)) {
-            return watts;
+        if (hasRecalledGoldWatts(row)) {
+            for (Child child : children) {
+                watts +=
+                        child.getLink().isFresh() ? Math.max(0, child.getGoldTarget(row) - child.getAllowance(row)) : 0;
+            }
         }
-        long claimedWatts = 0;
-        for (Child child : children) {
-            claimedWatts +=
-                    child.getLink().isFresh() ? Math.max(0, child.getGoldAllowance(row) - child.getAllowance(row)) : 0;
-        }
-        return Math.max(watts, Math.min(watts + claimedWatts, allowanceState.getGoldLimit(row)));
+        return watts;
     }
 
     void grantFloors(int row) {
@@ -207,7 +207,7 @@ final class Escrow {
             }
             long goal = switch (kind) {
                 case FLOOR -> child.getGrantableFloor(row);
-                case GOLD_CLAIM -> Math.min(child.getTarget(row), child.getGoldAllowance(row));
+                case GOLD_CLAIM -> child.getGoldTarget(row);
                 case TARGET -> child.getTarget(row);
             };
             if (goal > allowances[index]

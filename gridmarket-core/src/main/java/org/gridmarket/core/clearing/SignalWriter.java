@@ -50,7 +50,8 @@ final class SignalWriter {
     boolean hasOutdatedTerms(int row, Curve sum) {
         return exceedsCurtailmentLimit(row)
                 || (children.length > 0
-                        && computeTerms(row, sum) != children[0].getLink().getOutgoing(row, Signal.TERMS));
+                        && computeTerms(row, sum)
+                                != (children[0].getLink().getOutgoing(row, Signal.TERMS) & ~Signal.CLAIM_DENIED));
     }
 
     boolean exceedsCurtailmentLimit(int row) {

@@ -195,7 +195,12 @@ class MixedSimulationTest {
 
     @Test
     void goldKeepsItsClaimWhileAnAncestorRecalls() {
-        assertAllChecksHold(6_001_427, 2_210_281, 8_110_831);
+        assertAllChecksHold(6_001_427, 2_210_281);
+    }
+
+    @Test
+    void deniedClaimKeepsNoRecalledAllowance() {
+        assertAllChecksHold(8_110_831, 8_302_045);
     }
 
     @Test
