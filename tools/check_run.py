@@ -160,7 +160,8 @@ def check_fills(scenario: Scenario, fills: list[Row], grace_ms: int) -> Iterator
         slot_energy[slot_key] += energy
         slot_amount[slot_key] += Decimal(fill["amount_gbp"])
         if fill["kind"] == "release":
-            if len(commands) == 1:
+            is_rebate = power == 0 and Decimal(fill["amount_gbp"]) < 0 and len(intervals[slot_key]) > 1
+            if len(commands) == 1 and not is_rebate:
                 yield "release without an amendment or cancel", fill
             if slot_energy[slot_key] == 0 and slot_amount[slot_key] < 0:
                 yield "round trip gained money", fill

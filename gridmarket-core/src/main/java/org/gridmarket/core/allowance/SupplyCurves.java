@@ -1,6 +1,7 @@
 package org.gridmarket.core.allowance;
 
 import java.util.Arrays;
+import org.gridmarket.core.IntegerMath;
 import org.gridmarket.core.migration.VersionOneState;
 import org.gridmarket.core.network.Direction;
 import org.gridmarket.core.state.Codec;
@@ -82,6 +83,15 @@ public final class SupplyCurves {
         return direction == Direction.IMPORT
                 ? getUpperEdgeWh(epochSlot, share, tranche)
                 : getLowerEdgeWh(epochSlot, share, tranche);
+    }
+
+    /** Returns the load nearest to {@code loadWh} that has the same tranche of the whole curve as {@code referenceWh}. */
+    public long clampToTranche(long epochSlot, long referenceWh, long loadWh) {
+        int tranche = findTranche(epochSlot, WHOLE_SHARE, referenceWh);
+        return IntegerMath.clamp(
+                loadWh,
+                getLowerEdgeWh(epochSlot, WHOLE_SHARE, tranche),
+                getUpperEdgeWh(epochSlot, WHOLE_SHARE, tranche) - 1);
     }
 
     /** Returns the cost of moving the load from {@code fromWh} to {@code toWh}. The opposite move has the opposite cost. */

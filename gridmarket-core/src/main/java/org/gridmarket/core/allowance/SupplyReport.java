@@ -18,6 +18,8 @@ import org.gridmarket.core.state.Codec;
  * @param hasExcessShare whether a reachable feeder holds more than its target
  * @param transferredWh in the answer to a {@linkplain SupplySignal.Round#isRecovery recovery round}, the transfers that it has received
  * @param requestsRound whether a load has changed since that answer, or a feeder has missed the round
+ * @param requestedWh the net import that orders with a limit price would add if their shards had the depth
+ * @param traderCount about the number of devices that have recently traded at reachable feeders, if the tree is on several shards
  */
 public record SupplyReport(
         long weight,
@@ -29,13 +31,27 @@ public record SupplyReport(
         int releasedShare,
         boolean hasExcessShare,
         SlotValues transferredWh,
-        boolean requestsRound) {
-    static final SupplyReport NONE =
-            new SupplyReport(0, 0, 0, SlotValues.ZEROS, 0, SlotValues.ZEROS, 0, false, SlotValues.ZEROS, false);
+        boolean requestsRound,
+        SlotValues requestedWh,
+        int traderCount) {
+    static final SupplyReport NONE = new SupplyReport(
+            0, 0, 0, SlotValues.ZEROS, 0, SlotValues.ZEROS, 0, false, SlotValues.ZEROS, false, SlotValues.ZEROS, 0);
 
     /** Returns a report of an earlier format, which requests a round. */
     static SupplyReport createUpgraded(long weight, int heldShare, SlotValues importsWh) {
-        return new SupplyReport(weight, heldShare, 0, importsWh, 0, SlotValues.ZEROS, 0, false, SlotValues.ZEROS, true);
+        return new SupplyReport(
+                weight,
+                heldShare,
+                0,
+                importsWh,
+                0,
+                SlotValues.ZEROS,
+                0,
+                false,
+                SlotValues.ZEROS,
+                true,
+                SlotValues.ZEROS,
+                0);
     }
 
     SupplyReport readOrWriteFields(Codec codec, Supplier<LegacyEdgeShifts> shifts) {
@@ -54,6 +70,8 @@ public record SupplyReport(
                 codec.readOrWriteField(releasedShare),
                 codec.readOrWriteField(hasExcessShare),
                 transferredWh.readOrWriteFields(codec),
-                codec.readOrWriteField(requestsRound));
+                codec.readOrWriteField(requestsRound),
+                codec.hasFieldsOf(5) ? requestedWh.readOrWriteFields(codec) : SlotValues.ZEROS,
+                codec.hasFieldsOf(5) ? codec.readOrWriteField(traderCount) : 0);
     }
 }

@@ -12,24 +12,28 @@ import org.gridmarket.core.state.Codec;
  * @param targetShare the part that its weight gives it. A feeder releases any more in a {@linkplain Round#movesShares share round}
  * @param transferredWh the total load that has been moved from the child's subtree to the rest of the tree
  * @param cutOff whether an ancestor cannot reach the root
+ * @param recoveryVersion it rises when an ancestor has lost entries. That ancestor can commit offers of different rounds together
  */
-public record SupplySignal(int share, int targetShare, Round round, SlotValues transferredWh, boolean cutOff) {
-    public static final SupplySignal NONE = new SupplySignal(0, 0, Round.NONE, SlotValues.ZEROS, false);
+public record SupplySignal(
+        int share, int targetShare, Round round, SlotValues transferredWh, boolean cutOff, long recoveryVersion) {
+    public static final SupplySignal NONE = new SupplySignal(0, 0, Round.NONE, SlotValues.ZEROS, false, 0);
 
     /** The signal that a root starts from. */
-    static final SupplySignal WHOLE =
-            new SupplySignal(SupplyCurves.WHOLE_SHARE, SupplyCurves.WHOLE_SHARE, Round.NONE, SlotValues.ZEROS, false);
+    static final SupplySignal WHOLE = new SupplySignal(
+            SupplyCurves.WHOLE_SHARE, SupplyCurves.WHOLE_SHARE, Round.NONE, SlotValues.ZEROS, false, 0);
 
     /**
      * A root's latest transfer of load between shards.
      *
      * @param open whether the feeders should make offers. Otherwise the round has been committed
-     * @param levelsWh the tree's reported net import when the round opened
+     * @param levelsWh the tree's reported net import when the round opened. A quiet round stops at the next tranche edge on the way there
      * @param connected whether every feeder was reachable then
      * @param movesShares whether the feeders release their excess share, with its part of their shard's load, and make no offers
+     * @param quiet whether the tree was connected, and only a few devices had traded
      */
-    public record Round(long id, boolean open, SlotValues levelsWh, boolean connected, boolean movesShares) {
-        static final Round NONE = new Round(0, false, SlotValues.ZEROS, false, false);
+    public record Round(
+            long id, boolean open, SlotValues levelsWh, boolean connected, boolean movesShares, boolean quiet) {
+        static final Round NONE = new Round(0, false, SlotValues.ZEROS, false, false, false);
 
         public boolean isOpen(long roundId) {
             return open && id == roundId;
@@ -55,11 +59,12 @@ public record SupplySignal(int share, int targetShare, Round round, SlotValues t
     }
 
     public SupplySignal withRound(Round newRound, boolean newCutOff) {
-        return new SupplySignal(share, targetShare, newRound, transferredWh, newCutOff);
+        return new SupplySignal(share, targetShare, newRound, transferredWh, newCutOff, recoveryVersion);
     }
 
     SupplySignal withRecoveryRound(long linkVersion) {
-        return withRound(new Round(-linkVersion, true, round.levelsWh, false, false), cutOff);
+        Round recoveryRound = new Round(-linkVersion, true, round.levelsWh, false, false, false);
+        return new SupplySignal(share, targetShare, recoveryRound, transferredWh, cutOff, linkVersion);
     }
 
     SupplySignal readOrWriteFields(Codec codec, Supplier<LegacyEdgeShifts> shifts) {
@@ -69,9 +74,10 @@ public record SupplySignal(int share, int targetShare, Round round, SlotValues t
             return new SupplySignal(
                     stored.share(),
                     stored.share(),
-                    new Round(0, false, stored.levelsWh(), false, false),
+                    new Round(0, false, stored.levelsWh(), false, false, false),
                     stored.transferredWh(),
-                    stored.cutOff());
+                    stored.cutOff(),
+                    0);
         }
         return new SupplySignal(
                 codec.readOrWriteField(share),
@@ -81,8 +87,10 @@ public record SupplySignal(int share, int targetShare, Round round, SlotValues t
                         codec.readOrWriteField(round.open),
                         round.levelsWh.readOrWriteFields(codec),
                         codec.readOrWriteField(round.connected),
-                        codec.readOrWriteField(round.movesShares)),
+                        codec.readOrWriteField(round.movesShares),
+                        codec.hasFieldsOf(5) && codec.readOrWriteField(round.quiet)),
                 transferredWh.readOrWriteFields(codec),
-                codec.readOrWriteField(cutOff));
+                codec.readOrWriteField(cutOff),
+                codec.hasFieldsOf(5) ? codec.readOrWriteField(recoveryVersion) : 0);
     }
 }

@@ -242,7 +242,9 @@ public final class SupplyAudit {
         reliefPostings.forEach(posting -> addRelief(posting, event.getTimeMillis()));
         reliefPostings.clear();
         for (int index = 0; index < event.getChangeCount(); index++) {
-            if (event.getChangeKind(index) == FillKind.RELEASE && event.getCommand() == null) {
+            if (event.getChangeKind(index) == FillKind.RELEASE
+                    && event.getCommand() == null
+                    && (event.getChangePowerWatts(index) != 0 || event.getChangeAmount(index) > 0)) {
                 addRelease(event.getFeederId(), event.getDeviceId(), event.getTimeMillis());
             }
             addImport(

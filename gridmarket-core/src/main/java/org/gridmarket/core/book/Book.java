@@ -49,12 +49,14 @@ final class Book {
     final RatingChanges ratingChanges = new RatingChanges(this);
     final ForcedReleases forcedReleases = new ForcedReleases(this);
     final PartSlotLimits partSlotLimits = new PartSlotLimits(this);
+    final DepthRequests depthRequests = new DepthRequests(this);
     final LowestFloors lowestFloors = new LowestFloors(this);
     final FillCloser fillCloser = new FillCloser(this);
     final PartSlotFlow partSlotFlow = new PartSlotFlow(this);
     final WaitRecorder waitRecorder = new WaitRecorder(this);
     final EventCauses causes;
     final MarketMaker maker;
+    final Rebates rebates;
     final SlotAvailability availability;
 
     /** By direction, how the queue has changed since the curves were built. */
@@ -100,6 +102,7 @@ final class Book {
         supply = new FeederSupply(allowanceState, ledger);
         energy = new EnergyPricer(allowanceState, ledger, supply);
         maker = new MarketMaker(allowanceState, ledger, energy);
+        rebates = new Rebates(this);
         availability =
                 new SlotAvailability(allowanceState, maker, energy, quotes, positions, orders, policy, queueTimer);
     }
@@ -332,6 +335,7 @@ final class Book {
         positions.readOrWriteFields(codec, this);
         if (codec.hasFieldsOf(5)) {
             lowestFloors.readOrWriteFields(codec);
+            depthRequests.readOrWriteFields(codec);
             maxMinimumWatts = codec.readOrWriteField(maxMinimumWatts);
         }
     }
@@ -357,6 +361,9 @@ final class Book {
                 ratingChanges.pendingSides,
                 ratingChanges.blockedSides,
                 supply,
+                supply.getClaims(),
+                rebates,
+                depthRequests,
                 changedRows,
                 urgentRows,
                 curveTimer,

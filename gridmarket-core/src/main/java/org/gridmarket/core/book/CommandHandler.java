@@ -202,6 +202,7 @@ final class CommandHandler {
             long oldAdvanceLimitWh,
             BooleanSupplier mayRelease) {
         book.reliefReservations.markChanged(order);
+        book.depthRequests.removeRequests(order);
         scheduleUpdater.begin(order);
         long oldClaimedWh = isRevision ? book.policy.beginRevision(order) : 0;
         long oldFillCount = isRevision ? estimateFillCount(order) : 0;

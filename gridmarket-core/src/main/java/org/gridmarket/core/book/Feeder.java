@@ -252,6 +252,7 @@ public final class Feeder implements Allocator {
     public void closeSlot() {
         long endSecond = horizon.getEndSecond(0);
         reliefTrader.closeSlot();
+        book.rebates.closeSlot(scheduleUpdater, closer);
         book.waitRecorder.closeSlot();
         closer.expireOrders(endSecond);
         book.policy.closeSlot();
@@ -271,6 +272,7 @@ public final class Feeder implements Allocator {
     public void report() {
 
         ShardClock clock = horizon.getClock();
+        book.rebates.payDueAmounts(scheduleUpdater, closer);
         closer.expireOrders(clock.getMarketMillis() / 1000);
         book.fillCloser.closeFills(scheduleUpdater, clock.getMarketMillis() / 1000);
         reportPresentFlow();
@@ -287,6 +289,7 @@ public final class Feeder implements Allocator {
             }
         }
         book.urgentRows.clear();
+        book.depthRequests.expireRequests();
         book.supply.report();
         book.allowanceState.getLink().setOutgoingHeader(Summary.Header.MAX_MINIMUM_WATTS, book.maxMinimumWatts);
         if (canBuildCurves()) {
@@ -374,6 +377,7 @@ public final class Feeder implements Allocator {
     public long getIdleUntilMillis() {
         boolean busy = hasUrgentWork()
                 || book.supply.isReportDue()
+                || !book.depthRequests.isEmpty()
                 || releaser.isRetryDue()
                 || oppositeOrderMatcher.hasUnfinishedSweep()
                 || !book.urgentRows.isEmpty();

@@ -2,6 +2,7 @@ package org.gridmarket.core.book;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
 import org.gridmarket.core.IntegerMath;
@@ -39,7 +40,7 @@ final class Matcher {
     private final HoldbackWait holdbackWait;
     private final MinimumPowerRoom room;
 
-    /** The energy of the order being filled that it has committed to a relief round. */
+    /** The energy of the order being filled that it has committed to a relief round, or to its {@link DepthRequests}. */
     private long committedWh;
 
     /** The energy of that order that waits for held-back headroom in cheaper slots. */
@@ -133,8 +134,14 @@ final class Matcher {
 
     private void fillSegments(int order, long quoteVersion, long advanceLimitWh, boolean othersWait) {
         committedWh = book.reliefReservations.sumCommittedWh(order);
-        long advanceWh = advanceLimitWh - orders.getFilledWh(order);
+        BitSet requestedSlots = book.depthRequests.sumEnergyWh(order) > 0 ? fillRequests(order, othersWait) : null;
+        long requestedWh = book.depthRequests.sumEnergyWh(order);
+        long advanceWh = advanceLimitWh - orders.getFilledWh(order) - requestedWh;
+        committedWh += requestedWh;
         collectSlots(order, quoteVersion, advanceWh <= 0, othersWait);
+        if (requestedSlots != null) {
+            slots.retainSlots(slot -> !requestedSlots.get(slot));
+        }
         boolean hasAlternatives = slots.size() > 1;
         boolean mayWait = quoteVersion == Command.NO_QUOTE && book.policy.hasHoldback();
         boolean isIdle = mayWait && !slots.isEmpty() && holdbackWait.isWindowIdle(order);
@@ -185,6 +192,27 @@ final class Matcher {
         if (!slotsBelowMinimum.isEmpty() && needsMore(order) && outranksLowerLevels(order)) {
             reserveSlotsBelowMinimum(order);
         }
+    }
+
+    /** Fills what the shard now has of the order's requested depth, and returns the slots that it has tried. */
+    private BitSet fillRequests(int order, boolean othersWait) {
+        BitSet requestedSlots = new BitSet();
+        collectSlots(order, Command.NO_QUOTE, false, othersWait);
+        while (!slots.isEmpty()) {
+            int slot = slots.pollCheapest();
+            long requestedWh = book.depthRequests.getEnergyWh(order, slot);
+            if (requestedWh > 0) {
+                requestedSlots.set(slot);
+                collectSegments(order, slot);
+                long filledWh = fillSlot(order, requestedWh);
+                if (filledWh > 0) {
+                    book.depthRequests.setRequest(order, slot, requestedWh - filledWh);
+                    // The slot may have more headroom than when the order made the request.
+                    book.markWindowImproved(order, ScanPriority.PROMPT);
+                }
+            }
+        }
+        return requestedSlots;
     }
 
     /** Returns whether the policy ranks the order's level above the next. A first-come policy does not. */
@@ -265,13 +293,14 @@ final class Matcher {
             return NOT_RESERVED;
         }
         long energyWh = limitByCost(order, availableWh);
+        energyWh += computeRequestableWh(order, energyWh, availableWh);
         // Less energy would take the same headroom, so this part counts at its mean cost.
         long minWh = Math.min(energyWh, Math.max(1, computeMinWh(order, 0)));
         if (!slots.wasReturned() && minWh > 0 && book.energy.computeSlippage(row, 0, minWh) > 0) {
             slots.returnPolledSlot(book.energy.computeSlippage(row, 0, minWh), 0);
             return 0;
         }
-        long cheapWh = Math.max(minWh, book.energy.findTrancheEndWh(row, slots.getPolledReservedWh()));
+        long cheapWh = Math.max(minWh, book.energy.findExpectedTrancheEndWh(row, slots.getPolledReservedWh()));
         if (cheapWh >= energyWh) {
             return NOT_RESERVED;
         }
@@ -279,7 +308,7 @@ final class Matcher {
         return cheapWh;
     }
 
-    /** Fills the collected segments, and returns the energy that was filled. */
+    /** Fills the collected segments, and returns the energy that was filled or requested. */
     private long fillSlot(int order, long advanceWh) {
         long energyWh = 0;
         for (int segment = 0;
@@ -313,20 +342,37 @@ final class Matcher {
         return book.availability.isLimitedByAdvanceShare(Horizon.toRow(slot, orders.getDirection(order)));
     }
 
-    /** Returns the energy that was filled. */
+    /** Returns the energy that was filled or requested. */
     private long fillSegment(int order, int segment, long maxWh) {
         long maxWatts = computeMaxWatts(order, segment);
-        long energyWh = limitByCost(order, computeAvailableWh(segment, maxWatts, maxWh));
+        long availableWh = computeAvailableWh(segment, maxWatts, maxWh);
+        long energyWh = limitByCost(order, availableWh);
+        long requestedWh = computeRequestableWh(order, energyWh, availableWh);
+        if (requestedWh > 0) {
+            book.depthRequests.setRequest(order, segments.getSlot(), requestedWh);
+            committedWh += requestedWh;
+        }
         if (energyWh == 0) {
-            return 0;
+            return requestedWh;
         }
         int watts = computeFillWatts(segment, energyWh, maxWatts);
         if (orders.isBelowMinimum(order, watts)) {
-            return fillStartOfSegment(order, segment, energyWh, maxWatts);
+            return requestedWh + fillStartOfSegment(order, segment, energyWh, maxWatts);
         }
         scheduleUpdater.increase(
                 order, segments.getSlot(), segments.getStart(segment), segments.getSeconds(segment), watts, false);
-        return energyWh;
+        return requestedWh + energyWh;
+    }
+
+    /** Returns how much of {@code availableWh} the tree has within the order's limit price, beyond the {@code shardWh} of its shard. */
+    private long computeRequestableWh(int order, long shardWh, long availableWh) {
+        if (shardWh >= availableWh || evaluator.namesQuote()) {
+            return 0;
+        }
+        int row = getSegmentRow(order);
+        long maxCost = (long) orders.getMaxCost(order) - book.maker.computeNetRent(row, availableWh - 1);
+        long energyWh = Math.min(availableWh, book.energy.estimateTreeDepthWh(row, maxCost)) - shardWh;
+        return energyWh <= 0 || book.depthRequests.hasRequest(order, segments.getSlot()) ? 0 : energyWh;
     }
 
     /** Returns the power at which the segment holds {@code energyWh} more. */

@@ -59,7 +59,9 @@ final class OrderCloser {
     }
 
     private boolean canEnd(int order) {
-        return !orders.isReleasePending(order) && !book.reliefReservations.mayOwePremium(order);
+        return !orders.isReleasePending(order)
+                && !book.reliefReservations.mayOwePremium(order)
+                && !book.rebates.hasClaim(order);
     }
 
     private void expire(int order) {

@@ -11,6 +11,7 @@ import org.gridmarket.core.order.FillKind;
 import org.gridmarket.core.order.OrderStatus;
 import org.gridmarket.core.order.OrderTable;
 import org.gridmarket.core.order.Schedule;
+import org.gridmarket.core.supply.EnergyPricer;
 import org.gridmarket.core.time.Horizon;
 import org.jspecify.annotations.Nullable;
 
@@ -163,7 +164,7 @@ final class ScheduleUpdater {
             return;
         }
         long amount = IntegerMath.scale(paidAmount, energyWh, paidWh);
-        long value = postTrade(order, slot, energyWh, amount, amount, false, 0);
+        long value = postTrade(order, slot, fill, energyWh, amount, amount, false, 0);
         recordUniformCost(fill, energyWh, amount);
         updateFill(order, slot, fill, newWatts, FillKind.FILL, amount, amount - value, amount);
     }
@@ -215,7 +216,7 @@ final class ScheduleUpdater {
         int releasedWh = oldWh - (int) Units.computeEnergyWh(watts, seconds);
         long paidAmount = schedule.getPrices().removeDearestEnergy(fill, releasedWh);
         long maxAmount = book.forcedReleases.isForcedByOperator(order, fill) ? -paidAmount : Long.MAX_VALUE;
-        long value = postTrade(order, slot, -releasedWh, -paidAmount, maxAmount, false, 0);
+        long value = postTrade(order, slot, fill, -releasedWh, -paidAmount, maxAmount, false, 0);
         Release release = new Release(sign, releasedWh, IntegerMath.clamp(value, -paidAmount, maxAmount), value);
         addReleasePart(release, oldStart, oldEnd, oldWatts - watts, 0, loweredWh);
         addReleasePart(release, oldStart, startSecond, watts, loweredWh, loweredAndLeadingWh);
@@ -329,7 +330,7 @@ final class ScheduleUpdater {
         boolean refundsPaidAmount = kind == FillKind.CURTAILMENT
                 || (kind == FillKind.RELEASE && book.forcedReleases.isForcedByOperator(order, fill));
         long maxAmount = refundsPaidAmount ? minAmount : Long.MAX_VALUE;
-        long value = postTrade(order, slot, energyWh, minAmount, maxAmount, crossed, surplusWh);
+        long value = postTrade(order, slot, fill, energyWh, minAmount, maxAmount, crossed, surplusWh);
         long amount = IntegerMath.clamp(value, minAmount, maxAmount);
         if (kind == FillKind.FILL && crossed) {
             recordUniformCost(fill, energyWh, amount);
@@ -371,16 +372,28 @@ final class ScheduleUpdater {
 
     /** Trades {@code energyWh} more for the order, and returns its value with any repaid premium. The device pays that, clamped to the two amounts. */
     private long postTrade(
-            int order, int slot, int energyWh, long minAmount, long maxAmount, boolean crossed, int surplusWh) {
+            int order,
+            int slot,
+            int fill,
+            int energyWh,
+            long minAmount,
+            long maxAmount,
+            boolean crossed,
+            int surplusWh) {
         Direction direction = orders.getDirection(order);
         int importWh = direction.getSign() * energyWh;
         long[] oldAccounts = book.beginPosting(slot);
         int surplusImportWh = direction.getSign() * surplusWh;
+        EnergyPricer.Excess excess = crossed ? null : book.energy.findExcess(slot, importWh);
         long value = book.maker.trade(slot, importWh - surplusImportWh, crossed);
         if (surplusWh != 0) {
             value += book.maker.trade(slot, surplusImportWh, false);
         }
         long amount = IntegerMath.clamp(value, minAmount, maxAmount);
+        book.rebates.recordTrade(order, slot, importWh);
+        if (excess != null) {
+            book.rebates.addClaim(order, fill, energyWh < 0, excess, amount - minAmount);
+        }
         if (amount > value && book.unconfirmedSales.hasRemovedSeller()) {
             value += book.unconfirmedSales.repayPremium(order, slot, -energyWh, amount - value);
         }
@@ -407,6 +420,7 @@ final class ScheduleUpdater {
         book.ledger.postDevice(slot, orders.getDirection(order), amount);
         long energyAmount = book.energy.tradeRelief(slot, importWh, lot.energyPrice(), request.movesLoad());
         book.ledger.postPremium(slot, request.depth(), value - energyAmount);
+        book.rebates.recordTrade(order, slot, importWh);
         if (orders.getDirection(order) != Horizon.toDirection(congestedRow)) {
             book.unconfirmedSales.addSale(order, congestedRow, energyWh, lot, request.depth());
         }
@@ -436,6 +450,15 @@ final class ScheduleUpdater {
         book.ledger.postReleaseMargin(slot, amount);
         book.emitPosting(slot, oldAccounts, 0, false);
         addCharge(order, slot, amount, amount);
+    }
+
+    /** Returns {@code amount} of what the order has paid the supplier in {@code slot}, as a release of no power. */
+    void payRebate(int order, int slot, long amount) {
+        long[] oldAccounts = book.beginPosting(slot);
+        book.ledger.postDevice(slot, Direction.IMPORT, -amount);
+        book.ledger.postSupply(slot, -amount);
+        book.emitPosting(slot, oldAccounts, 0, false);
+        addCharge(order, slot, -amount, 0);
     }
 
     private void addCharge(int order, int slot, long amount, long releaseMargin) {

@@ -159,6 +159,7 @@ public final class ChildTransfer {
                 signal.targetShare() + sign * supply.targetShare(),
                 supply.round(),
                 SlotValues.copyOf(firstEpochSlot, transferredWh),
-                signal.cutOff()));
+                signal.cutOff(),
+                signal.recoveryVersion()));
     }
 }

@@ -118,6 +118,26 @@ public final class FillPrices {
         }
     }
 
+    /** Lowers the fill's dearest Wh to {@code cost}, until that has saved {@code amount}. The fill's {@link Schedule#update} must follow. */
+    public void lowerDearestCosts(int fill, int cost, long amount) {
+        addEnergy(fill, cost, 0);
+        long keptWh = schedule.getEnergyWh(fill);
+        for (long remainingAmount = amount; keptWh > 0 && getMarginalCost(fill, keptWh) > cost; ) {
+            long saving = getMarginalCost(fill, keptWh) - cost;
+            long energyWh = Math.min(keptWh - computeCheaperWh(fill, keptWh), remainingAmount / saving);
+            if (energyWh == 0) {
+                break;
+            }
+            keptWh -= energyWh;
+            remainingAmount -= energyWh * saving;
+        }
+        long loweredWh = schedule.getEnergyWh(fill) - keptWh;
+        if (loweredWh > 0) {
+            beginTrade(fill, loweredWh);
+            addPart(fill, cost, (int) loweredWh);
+        }
+    }
+
     private void addPart(int fill, int cost, int energyWh) {
         int start = findStart(fill);
         int end = findEnd(start);

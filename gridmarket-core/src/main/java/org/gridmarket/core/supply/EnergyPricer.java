@@ -1,10 +1,14 @@
 package org.gridmarket.core.supply;
 
+import static org.gridmarket.core.allowance.SupplyCurves.WHOLE_SHARE;
+
 import org.gridmarket.core.allowance.AllowanceState;
 import org.gridmarket.core.allowance.SupplyCurves;
+import org.gridmarket.core.allowance.SupplySignal.Round;
 import org.gridmarket.core.network.Direction;
 import org.gridmarket.core.settlement.Ledger;
 import org.gridmarket.core.time.Horizon;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Prices a feeder's trades on its shard's {@link SupplyPosition}, and pays the supplier. An open slot that the curves lack, as when the
@@ -46,7 +50,7 @@ public final class EnergyPricer {
                 : allowanceState.getEnergyPrice(row);
     }
 
-    /** Returns the energy in the row's direction at which the tranche of the Wh after {@code tradedWh} ends. */
+    /** Returns the energy in the row's direction at which the shard's tranche of the Wh after {@code tradedWh} ends. */
     public long findTrancheEndWh(int row, long tradedWh) {
         return hasSupply(row)
                 ? supply.getPosition().findTrancheEndWh(toEpochSlot(row), Horizon.toDirection(row), tradedWh)
@@ -60,10 +64,82 @@ public final class EnergyPricer {
                 : Horizon.toDirection(row).getSign() * energyWh * allowanceState.getEnergyPrice(row);
     }
 
-    /** Returns by how much the mean cost of the energy from {@code startWh} to {@code endWh} exceeds that of the next Wh. */
+    /** Returns the round from which a trade in {@code row} can expect a rebate, or null. */
+    private @Nullable Round findRebatingRound(int row) {
+        Round round = supply.findQuietRound();
+        return round != null && hasSupply(row) ? round : null;
+    }
+
+    /** Like {@link #findTrancheEndWh}, but on the tree's curve if a rebate is expected. */
+    public long findExpectedTrancheEndWh(int row, long tradedWh) {
+        Round round = findRebatingRound(row);
+        if (round == null) {
+            return findTrancheEndWh(row, tradedWh);
+        }
+        SupplyCurves curves = supply.getPosition().getCurves();
+        Direction direction = Horizon.toDirection(row);
+        long loadWh = supply.getPosition().estimateTreeLoadWh(toEpochSlot(row), round);
+        int tranche = curves.findTranche(
+                toEpochSlot(row), WHOLE_SHARE, loadWh + direction.getSign() * tradedWh - direction.getIndex());
+        return direction.getSign() * (curves.getEndWh(toEpochSlot(row), WHOLE_SHARE, tranche, direction) - loadWh);
+    }
+
+    /** Returns the energy that the tree has in the row's direction at up to {@code maxCost}, or 0 unless a round can be expected to bring it. */
+    public long estimateTreeDepthWh(int row, long maxCost) {
+        long depthWh = 0;
+        while (findRebatingRound(row) != null
+                && depthWh < Integer.MAX_VALUE
+                && computeExpectedAmount(row, depthWh + 1) - computeExpectedAmount(row, depthWh) <= maxCost) {
+            depthWh = findExpectedTrancheEndWh(row, depthWh);
+        }
+        return depthWh;
+    }
+
+    /** Like {@link #computeAmount}, less the expected rebate. */
+    private long computeExpectedAmount(int row, long energyWh) {
+        Round round = findRebatingRound(row);
+        if (round == null) {
+            return computeAmount(row, energyWh);
+        }
+        long loadWh = supply.getPosition().estimateTreeLoadWh(toEpochSlot(row), round);
+        return supply.getPosition()
+                .getCurves()
+                .computeCost(
+                        toEpochSlot(row),
+                        WHOLE_SHARE,
+                        loadWh,
+                        loadWh + Horizon.toDirection(row).getSign() * energyWh);
+    }
+
+    /** Returns by how much the expected mean cost of the energy from {@code startWh} to {@code endWh} exceeds the cost of the next Wh. */
     public int computeSlippage(int row, long startWh, long endWh) {
-        return (int) ((computeAmount(row, endWh) - computeAmount(row, startWh)) / (endWh - startWh))
+        return (int) ((computeExpectedAmount(row, endWh) - computeExpectedAmount(row, startWh)) / (endWh - startWh))
                 - Horizon.toDirection(row).getSign() * computePrice(row, 0);
+    }
+
+    /**
+     * The part of a trade that lies beyond the tranche of the tree's level.
+     *
+     * @param amount what it costs above {@code levelCost} per Wh
+     */
+    public record Excess(long energyWh, long amount, int levelCost) {}
+
+    /** Returns the excess of a trade of {@code importWh}, or null if it cannot get a rebate. */
+    public @Nullable Excess findExcess(int slot, int importWh) {
+        int row = Horizon.toRow(slot, importWh >= 0 ? Direction.IMPORT : Direction.EXPORT);
+        long energyWh = Math.abs(importWh);
+        Round round = findRebatingRound(row);
+        if (round == null) {
+            return null;
+        }
+        Direction direction = Horizon.toDirection(row);
+        long depthWh = Math.max(0, supply.getPosition().computeLevelDepthWh(toEpochSlot(row), direction, round));
+        if (energyWh <= depthWh) {
+            return null;
+        }
+        int levelCost = direction.getSign() * supply.getPosition().findLevelPrice(toEpochSlot(row), round);
+        long amount = computeAmount(row, energyWh) - computeAmount(row, depthWh) - (energyWh - depthWh) * levelCost;
+        return new Excess(energyWh - depthWh, amount, levelCost);
     }
 
     /** Returns the price of opposite trades that cross. */

@@ -7,6 +7,7 @@ import java.util.Objects;
 import org.gridmarket.core.IntegerMath;
 import org.gridmarket.core.allowance.AllowanceState;
 import org.gridmarket.core.allowance.Link;
+import org.gridmarket.core.allowance.RecoveryPhase;
 import org.gridmarket.core.allowance.Row;
 import org.gridmarket.core.allowance.SlotValues;
 import org.gridmarket.core.allowance.SupplyCurves;
@@ -34,6 +35,7 @@ public final class FeederSupply {
     private final Link link;
     private final Ledger ledger;
     private final PeriodReporter periodReporter;
+    private final RebateClaims claims;
 
     /** A feeder has one of its own until it {@linkplain #join joins} a shard. */
     private SupplyPosition position;
@@ -59,7 +61,7 @@ public final class FeederSupply {
     /** The offers to the open round, if the feeder has answered it. */
     private long[] offeredWh;
 
-    /** By row, the energy of recent trades. Each answer to a round halves it. */
+    /** By row, the energy of recent trades. Each answer to a round halves it, and one to a quiet round leaves only that of the claims. */
     private long[] turnoversWh;
 
     /** By row, the depth that an earlier release had lent. Prices omit it until the feeder has answered {@link #withheldRoundCount} more rounds. */
@@ -75,12 +77,27 @@ public final class FeederSupply {
 
     private boolean tradeReported;
 
+    /** Whether the last round that the feeder has answered was quiet. */
+    private boolean quiet;
+
+    /** How often the trading device has changed, up to one more than a quiet round allows. Each answer to a round halves it. */
+    private int traderCount;
+
+    private int lastTradingDevice;
+
+    /** The last {@link SupplySignal#recoveryVersion}. */
+    private long recoveryVersion;
+
+    /** See {@link SupplyReport#requestedWh}. */
+    private SlotValues requestedWh = SlotValues.ZEROS;
+
     public FeederSupply(AllowanceState allowanceState, Ledger ledger) {
         this.allowanceState = allowanceState;
         this.ledger = ledger;
         horizon = allowanceState.getHorizon();
         link = allowanceState.getLink();
         periodReporter = new PeriodReporter(allowanceState, ledger);
+        claims = new RebateClaims(horizon.getClock());
         position = new SupplyPosition(horizon.getSlotCount());
         transferredWh = new long[horizon.getSlotCount()];
         offsetsWh = new long[horizon.getSlotCount()];
@@ -91,6 +108,38 @@ public final class FeederSupply {
 
     SupplyPosition getPosition() {
         return position;
+    }
+
+    public RebateClaims getClaims() {
+        return claims;
+    }
+
+    /** Returns the latest round, if its level probably shows the load of the other shards, and otherwise null. */
+    SupplySignal.@Nullable Round findQuietRound() {
+        if (!quiet || position.isWhole()) {
+            return null;
+        }
+        SupplySignal.Round round = link.getSupplySignal().round();
+        return round.quiet() ? round : null;
+    }
+
+    /** Must accompany each trade of a device. */
+    public void countTrader(int device) {
+        if (traderCount <= SupplyBalancer.MAX_QUIET_TRADER_COUNT
+                && (device != lastTradingDevice || traderCount == 0)
+                && !position.isWhole()) {
+            lastTradingDevice = device;
+            traderCount++;
+        }
+    }
+
+    public void setRequestedImports(SlotValues importsWh) {
+        for (int slot = 0; slot < horizon.getSlotCount(); slot++) {
+            long epochSlot = horizon.toEpochSlot(slot);
+            position.addRequest(epochSlot, importsWh.get(epochSlot) - requestedWh.get(epochSlot));
+        }
+        changed |= !importsWh.equals(requestedWh);
+        requestedWh = importsWh;
     }
 
     public void join(SupplyPosition shardPosition) {
@@ -115,6 +164,7 @@ public final class FeederSupply {
     private void addSlotToPosition(SupplyPosition sums, int slot, int sign) {
         sums.addLoad(horizon.toEpochSlot(slot), sign * getLoadWh(slot));
         sums.addOffer(horizon.toEpochSlot(slot), offeredWh[slot], sign);
+        sums.addRequest(horizon.toEpochSlot(slot), sign * requestedWh.get(horizon.toEpochSlot(slot)));
         for (Direction direction : Direction.BOTH) {
             sums.addTurnover(horizon.toEpochSlot(slot), direction, sign * turnoversWh[Horizon.toRow(slot, direction)]);
             sums.addWithheldDepth(
@@ -210,7 +260,9 @@ public final class FeederSupply {
         if (position.getCurveVersion() <= knownVersion) {
             return false;
         }
+        SupplyCurves oldCurves = curves;
         curves = position.getCurves();
+        claims.cancelClaims(trade -> !curves.hasSameSteps(oldCurves, trade.epochSlot()));
         return periodReporter.adoptPeriods(position.getPeriods());
     }
 
@@ -258,6 +310,11 @@ public final class FeederSupply {
 
     private void applyTransfers(SupplySignal signal) {
         appliedSignal = signal;
+        if (signal.recoveryVersion() != recoveryVersion || allowanceState.getRecoveryPhase() != RecoveryPhase.NONE) {
+            // The transfers may not have had the price of the feeder's round.
+            recoveryVersion = signal.recoveryVersion();
+            claims.cancelClaims(trade -> true);
+        }
         boolean offering = signal.round().isOpen(link.getSupplyReport().roundId());
         if (signal.round().isRecovery() || (offering && releasedShare > 0)) {
             return;
@@ -265,7 +322,8 @@ public final class FeederSupply {
         releasedShare = 0;
         changed |=
                 signal.share() > signal.targetShare() != link.getSupplyReport().hasExcessShare();
-        if (signal.share() != share) {
+        boolean hasSameShare = signal.share() == share;
+        if (!hasSameShare) {
             position.addShare(signal.share() - share, 0);
             share = signal.share();
             changed = true;
@@ -274,12 +332,17 @@ public final class FeederSupply {
             long epochSlot = horizon.toEpochSlot(slot);
             long transferWh = signal.transferredWh().get(epochSlot) - transferredWh[slot];
             transferredWh[slot] += transferWh;
-            position.addLoad(epochSlot, -transferWh);
             changed |= transferWh != 0;
             if (!offering) {
                 position.addOffer(epochSlot, offeredWh[slot], -1);
+                if (hasSameShare && transferWh != 0) {
+                    long acceptedWh =
+                            IntegerMath.clamp(transferWh, Math.min(0, offeredWh[slot]), Math.max(0, offeredWh[slot]));
+                    claims.addTransfer(epochSlot, acceptedWh, position);
+                }
                 offeredWh[slot] = 0;
             }
+            position.addLoad(epochSlot, -transferWh);
         }
     }
 
@@ -290,6 +353,7 @@ public final class FeederSupply {
     public boolean isReportDue() {
         return !allowanceState.isRoot()
                 && (isAnswerDue()
+                        || !claims.isEmpty()
                         || (changed && !link.getSupplyReport().requestsRound())
                         || (tradeUnreported && !tradeReported));
     }
@@ -300,6 +364,7 @@ public final class FeederSupply {
     }
 
     public void report() {
+        changed |= getTraderCount() != link.getSupplyReport().traderCount();
         SupplySignal signal = link.getSupplySignal();
         SupplySignal.Round round = signal.round();
         boolean answering = isAnswerDue();
@@ -327,7 +392,13 @@ public final class FeederSupply {
                 isReleasing ? releasedShare : 0,
                 share > signal.targetShare(),
                 round.isRecovery() ? SlotValues.copyOf(firstEpochSlot, transferredWh) : SlotValues.ZEROS,
-                requestsRound));
+                requestsRound,
+                requestedWh,
+                getTraderCount()));
+    }
+
+    private int getTraderCount() {
+        return claims.isEmpty() && requestedWh.equals(SlotValues.ZEROS) ? traderCount : Math.max(1, traderCount);
     }
 
     /**
@@ -358,22 +429,43 @@ public final class FeederSupply {
 
     /** Returns whether the offers cover the feeder's part of the whole imbalance. Otherwise a later round must move the rest. */
     private boolean makeOffers(SupplySignal.Round round) {
-        boolean complete = withheldRoundCount == 0 || releaseWithheldDepth(round);
+        // The last round before a tree falls idle must be a quiet one.
+        boolean complete =
+                (withheldRoundCount == 0 || releaseWithheldDepth(round)) && (round.quiet() || position.isWhole());
+        quiet = round.quiet();
+        traderCount /= 2;
+        claims.beginRound(round, position);
         for (int slot = 0; slot < horizon.getSlotCount(); slot++) {
             long epochSlot = horizon.toEpochSlot(slot);
-            long targetWh = round.computeTargetWh(epochSlot, position.getShare());
-            long toleranceWh = position.computeToleranceWh(epochSlot, targetWh);
+            long targetWh = quiet
+                    ? position.computeQuietTargetWh(epochSlot, round)
+                    : round.computeTargetWh(epochSlot, position.getShare());
+            long toleranceWh = quiet ? 0 : position.computeToleranceWh(epochSlot, targetWh);
             long toleratedLoadWh =
                     IntegerMath.clamp(position.getLoadWh(epochSlot), targetWh - toleranceWh, targetWh + toleranceWh);
             complete &= toleratedLoadWh == targetWh;
-            offeredWh[slot] = position.computeOfferWh(epochSlot, toleratedLoadWh, share);
+            offeredWh[slot] = computeOfferWh(slot, toleratedLoadWh);
             position.addOffer(epochSlot, offeredWh[slot], 1);
             for (Direction direction : Direction.BOTH) {
                 long turnoverWh = turnoversWh[Horizon.toRow(slot, direction)];
-                addTurnover(slot, direction, turnoverWh / 2 - turnoverWh);
+                addTurnover(
+                        slot,
+                        direction,
+                        (quiet ? claims.sumEnergyWh(epochSlot, direction) : turnoverWh / 2) - turnoverWh);
             }
         }
         return complete;
+    }
+
+    /** In a quiet round the feeders that have traded make the shard's offer, so that the saving arises where the claims are. */
+    private long computeOfferWh(int slot, long targetWh) {
+        long epochSlot = horizon.toEpochSlot(slot);
+        Direction direction = position.getLoadWh(epochSlot) > targetWh ? Direction.IMPORT : Direction.EXPORT;
+        long totalTurnoverWh = quiet ? position.getTurnoverWh(epochSlot, direction) : 0;
+        return totalTurnoverWh > 0
+                ? position.computeOfferWh(
+                        epochSlot, targetWh, turnoversWh[Horizon.toRow(slot, direction)], totalTurnoverWh)
+                : position.computeOfferWh(epochSlot, targetWh, share, position.getShare());
     }
 
     /** Counts {@code round}, and returns whether it was the last one. A feeder that is cut off may still hold the lent depth. */
@@ -435,5 +527,13 @@ public final class FeederSupply {
         changed = codec.readOrWriteField(changed);
         tradeUnreported = codec.readOrWriteField(tradeUnreported);
         tradeReported = codec.readOrWriteField(tradeReported);
+        if (codec.hasFieldsOf(5)) {
+            quiet = codec.readOrWriteField(quiet);
+            traderCount = codec.readOrWriteField(traderCount);
+            lastTradingDevice = codec.readOrWriteField(lastTradingDevice);
+            requestedWh = requestedWh.readOrWriteFields(codec);
+            recoveryVersion = codec.readOrWriteField(recoveryVersion);
+            claims.readOrWriteFields(codec);
+        }
     }
 }

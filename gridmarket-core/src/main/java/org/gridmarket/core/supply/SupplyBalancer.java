@@ -38,6 +38,9 @@ public final class SupplyBalancer {
     /** The same while the root's shard defers work. Each round sends every feeder two signals. */
     private static final int BUSY_ROUND_INTERVAL_MILLIS = 4000;
 
+    /** The highest {@link SupplyReport#traderCount} of a quiet round. */
+    static final int MAX_QUIET_TRADER_COUNT = 4;
+
     private final AllowanceState allowanceState;
     private final Horizon horizon;
     private final Link link;
@@ -148,7 +151,12 @@ public final class SupplyBalancer {
         SupplyReport report = child.getSupplyReport();
         return hasRecoveryRound(child)
                 ? new SupplySignal(
-                        report.heldShare(), sent.targetShare(), sent.round(), report.transferredWh(), sent.cutOff())
+                        report.heldShare(),
+                        sent.targetShare(),
+                        sent.round(),
+                        report.transferredWh(),
+                        sent.cutOff(),
+                        sent.recoveryVersion())
                 : sent;
     }
 
@@ -221,7 +229,10 @@ public final class SupplyBalancer {
                     division.getTargetShare(index),
                     signal.round(),
                     SlotValues.copyOf(firstEpochSlot, transferredWh[index]),
-                    !allowanceState.canReachRoot()));
+                    !allowanceState.canReachRoot(),
+                    Math.max(
+                            signal.recoveryVersion(),
+                            children[index].getSupplySignal().recoveryVersion())));
         }
     }
 
@@ -333,6 +344,7 @@ public final class SupplyBalancer {
         long[] importsWh = new long[horizon.getSlotCount()];
         long[] offeredWh = new long[horizon.getSlotCount()];
         long[] transferredWh = new long[horizon.getSlotCount()];
+        long[] requestedWh = new long[horizon.getSlotCount()];
         long weight = 0;
         int releasedShare = 0;
         boolean hasExcessShare = false;
@@ -341,6 +353,7 @@ public final class SupplyBalancer {
             SupplyReport report = child.getSupplyReport();
             weight += report.weight();
             report.importsWh().addTo(importsWh, firstEpochSlot);
+            report.requestedWh().addTo(requestedWh, firstEpochSlot);
             requestsRound |= report.requestsRound() || hasMissedRound(child);
             hasExcessShare |= report.hasExcessShare() && child.isResponsive();
             // The answer to a recovery round leaves a released share with the child.
@@ -367,38 +380,66 @@ public final class SupplyBalancer {
                 releasedShare,
                 hasExcessShare,
                 SlotValues.copyOf(firstEpochSlot, transferredWh),
-                requestsRound);
+                requestsRound,
+                SlotValues.copyOf(firstEpochSlot, requestedWh),
+                sumChildren(
+                        child -> child.isResponsive() ? child.getSupplyReport().traderCount() : 0));
     }
 
     /** Returns the next round if one is needed and due, and otherwise the present one as committed. Its id is the time of its opening. */
     private Round planNextRound() {
         Round round = signal.round();
         SupplyReport report = link.getSupplyReport();
+        boolean connected = report.cutOffShare() == 0;
+        boolean quiet = connected && report.traderCount() <= MAX_QUIET_TRADER_COUNT;
+        boolean stopsAtEdges = quiet && round.quiet() && report.traderCount() > 0 && !report.hasExcessShare();
+        // A rebate or a limit order may wait for the round.
+        boolean mayBeAwaited = false;
         long[] levelsWh = new long[horizon.getSlotCount()];
         roundDue |= report.requestsRound() || report.hasExcessShare();
         for (int slot = 0; slot < levelsWh.length; slot++) {
             long epochSlot = horizon.toEpochSlot(slot);
-            levelsWh[slot] = IntegerMath.saturate(report.importsWh().get(epochSlot));
-            roundDue |= levelsWh[slot] != round.levelsWh().get(epochSlot);
+            long oldLevelWh = round.levelsWh().get(epochSlot);
+            long importWh = IntegerMath.saturate(report.importsWh().get(epochSlot));
+            boolean isStepping = stopsAtEdges && link.getCurves().countTranches(epochSlot) > 1;
+            levelsWh[slot] = isStepping ? computeQuietLevelWh(epochSlot, oldLevelWh, importWh) : importWh;
+            boolean isMoving = importWh != oldLevelWh || importWh != levelsWh[slot];
+            roundDue |= isMoving;
+            mayBeAwaited |= isStepping && isMoving;
         }
         long nowMillis = horizon.getClock().getRealMillis();
-        boolean connected = report.cutOffShare() == 0;
+        SlotValues levels = SlotValues.copyOf(horizon.toEpochSlot(0), levelsWh);
         // The open offer of a feeder that is cut off keeps its shard from releasing, which must not stop the balancing.
         if (report.hasExcessShare() && (connected || !round.movesShares()) && nowMillis != round.id()) {
-            return new Round(nowMillis, true, SlotValues.copyOf(horizon.toEpochSlot(0), levelsWh), connected, true);
+            return new Round(nowMillis, true, levels, connected, true, false);
         }
         int minIntervalMillis = pace.isDeferring() ? BUSY_ROUND_INTERVAL_MILLIS : ROUND_INTERVAL_MILLIS;
         // New curves can put the loads into different tranches, so they carry the level without a delay. A share round
         // has balanced nothing.
-        boolean isUrgent = link.getPeriods().lastId() != roundPeriodId || (round.movesShares() && connected);
+        boolean isUrgent =
+                link.getPeriods().lastId() != roundPeriodId || mayBeAwaited || (round.movesShares() && connected);
         long intervalMillis = isUrgent ? 1 : minIntervalMillis;
         if (roundDue && Math.abs(nowMillis - round.id()) >= intervalMillis) {
             roundPeriodId = link.getPeriods().lastId();
             roundDue = false;
-            return new Round(nowMillis, true, SlotValues.copyOf(horizon.toEpochSlot(0), levelsWh), connected, false);
+            return new Round(nowMillis, true, levels, connected, false, quiet);
         }
         reportDue = roundDue;
-        return new Round(round.id(), false, round.levelsWh(), round.connected(), round.movesShares());
+        return new Round(round.id(), false, round.levelsWh(), round.connected(), round.movesShares(), round.quiet());
+    }
+
+    /**
+     * Returns the next level on the way to {@code importWh} and the requested depth in its tranche. It passes one tranche in each round, so that
+     * idle shards take all load at the level's price, and the whole saving arises on the shard that has traded.
+     */
+    private long computeQuietLevelWh(long epochSlot, long oldLevelWh, long importWh) {
+        SupplyCurves curves = link.getCurves();
+        long requestedWh = link.getSupplyReport().requestedWh().get(epochSlot);
+        long levelWh = curves.clampToTranche(epochSlot, importWh, IntegerMath.saturate(importWh + requestedWh));
+        // A shard can take only its own part of a tranche in one round, so the others may still offer some.
+        int sign = Long.signum(levelWh - oldLevelWh);
+        boolean hasUnusedDepth = sign * link.getSupplyReport().offeredWh().get(epochSlot) < 0;
+        return curves.clampToTranche(epochSlot, oldLevelWh + (hasUnusedDepth ? 0 : sign), levelWh);
     }
 
     /** Must follow the reading of the boundary. */

@@ -27,6 +27,8 @@ public final class SupplyPosition {
     private final long[] offeredRisesWh;
 
     private final long[] offeredFallsWh;
+    /** The net import for which the feeders' orders have requested depth. */
+    private final long[] requestedWh;
     /** The {@link #version} at which a price of the slot last changed. */
     private final long[] priceVersions;
     /** By direction and then as a ring, the energy of recent trades. */
@@ -63,6 +65,7 @@ public final class SupplyPosition {
         loadsWh = new long[ringSize];
         offeredRisesWh = new long[ringSize];
         offeredFallsWh = new long[ringSize];
+        requestedWh = new long[ringSize];
         priceVersions = new long[ringSize];
         turnoversWh = new long[Direction.BOTH.size()][ringSize];
         withheldWh = new long[Direction.BOTH.size()][ringSize];
@@ -221,6 +224,25 @@ public final class SupplyPosition {
         turnoversWh[direction.getIndex()][toIndex(epochSlot)] += energyWh;
     }
 
+    void addRequest(long epochSlot, long importWh) {
+        requestedWh[toIndex(epochSlot)] += importWh;
+    }
+
+    /** Returns the load at which the shard has room for its requests. It stays in the level's tranche, where any load has the same price. */
+    long computeQuietTargetWh(long epochSlot, Round round) {
+        long targetWh = round.computeTargetWh(epochSlot, getShare()) - requestedWh[toIndex(epochSlot)];
+        return hasSupply(epochSlot)
+                ? IntegerMath.clamp(
+                        targetWh,
+                        findLevelEdgeWh(epochSlot, Direction.EXPORT, round),
+                        findLevelEdgeWh(epochSlot, Direction.IMPORT, round))
+                : targetWh;
+    }
+
+    long getTurnoverWh(long epochSlot, Direction direction) {
+        return turnoversWh[direction.getIndex()][toIndex(epochSlot)];
+    }
+
     private void addToSlot(long[] sumsWh, long epochSlot, long energyWh) {
         if (energyWh == 0) {
             return;
@@ -290,15 +312,16 @@ public final class SupplyPosition {
     }
 
     /**
-     * Returns the load that a feeder with {@code share} offers to give away, or to take if negative. No result of the shard's open offers
-     * then passes {@code targetWh}, so none raises the cost of the tree.
+     * Returns the load that a feeder with {@code weight} of the shard's {@code totalWeight} offers to give away, or to take if negative. No
+     * result of the shard's open offers then passes {@code targetWh}, so none raises the cost of the tree.
      */
-    long computeOfferWh(long epochSlot, long targetWh, int share) {
+    long computeOfferWh(long epochSlot, long targetWh, long weight, long totalWeight) {
         long excessWh = isWhole() ? 0 : getLoadWh(epochSlot) - targetWh;
         int sign = Long.signum(excessWh);
         long unofferedWh =
                 sign * (getWorstLoadWh(epochSlot, sign > 0 ? Direction.EXPORT : Direction.IMPORT) - targetWh);
-        long roundedUpWh = totalShare == 0 ? unofferedWh : -IntegerMath.scale(-Math.abs(excessWh), share, totalShare);
+        long roundedUpWh =
+                totalWeight == 0 ? unofferedWh : -IntegerMath.scale(-Math.abs(excessWh), weight, totalWeight);
         return sign * Math.max(0, Math.min(roundedUpWh, unofferedWh));
     }
 
@@ -326,8 +349,7 @@ public final class SupplyPosition {
 
     /** Returns the most by which the cost of {@code part} exceeds the price of the round's level, over all results of its open offers. */
     private long computeExcessCost(long epochSlot, Round round, SupplyPosition part) {
-        long levelPrice = curves.findPrice(
-                epochSlot, SupplyCurves.WHOLE_SHARE, round.levelsWh().get(epochSlot));
+        long levelPrice = findLevelPrice(epochSlot, round);
         long targetWh = round.computeTargetWh(epochSlot, part.getShare());
         long excessCost = 0;
         for (Direction direction : Direction.BOTH) {
@@ -338,6 +360,36 @@ public final class SupplyPosition {
                             - levelPrice * (loadWh - targetWh));
         }
         return excessCost;
+    }
+
+    private int findLevelTranche(long epochSlot, Round round) {
+        return curves.findTranche(
+                epochSlot, SupplyCurves.WHOLE_SHARE, round.levelsWh().get(epochSlot));
+    }
+
+    int findLevelPrice(long epochSlot, Round round) {
+        return curves.getPrice(findLevelTranche(epochSlot, round));
+    }
+
+    /** Returns the shard's load at which the tranche of the round's level ends in {@code direction}. */
+    long findLevelEdgeWh(long epochSlot, Direction direction, Round round) {
+        return curves.getEndWh(epochSlot, getShare(), findLevelTranche(epochSlot, round), direction);
+    }
+
+    /** Returns the energy that can trade in {@code direction} before it leaves the tranche of the round's level. It can be negative. */
+    long computeLevelDepthWh(long epochSlot, Direction direction, Round round) {
+        return direction.getSign()
+                * (findLevelEdgeWh(epochSlot, direction, round) - getPricedLoadWh(epochSlot, direction));
+    }
+
+    /** Returns the tree's load, if the open offers are accepted and no other shard has traded since {@code round} opened. */
+    long estimateTreeLoadWh(long epochSlot, Round round) {
+        int index = toIndex(epochSlot);
+        long imbalanceWh = loadsWh[index]
+                + offeredRisesWh[index]
+                - offeredFallsWh[index]
+                - round.computeTargetWh(epochSlot, getShare());
+        return round.levelsWh().get(epochSlot) + imbalanceWh;
     }
 
     boolean hasSupply(long epochSlot) {

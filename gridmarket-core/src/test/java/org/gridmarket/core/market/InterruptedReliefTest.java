@@ -600,11 +600,11 @@ class InterruptedReliefTest {
         }
     }
 
-    /** Returns the amounts of the device's releases of no power. */
+    /** Returns the amounts of the device's releases of no power, except rebates. */
     private static List<Long> listCharges(TestGrid grid, String deviceId) {
         return grid.listEvents(deviceId).stream()
                 .flatMap(event -> event.changes().stream())
-                .filter(change -> change.kind() == FillKind.RELEASE && change.watts() == 0)
+                .filter(change -> change.kind() == FillKind.RELEASE && change.watts() == 0 && !change.isRebate())
                 .map(RecordedEvent.Change::amount)
                 .toList();
     }

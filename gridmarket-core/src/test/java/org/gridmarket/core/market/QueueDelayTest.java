@@ -6,6 +6,7 @@ import static org.gridmarket.core.fixture.TestOrder.buy;
 import static org.gridmarket.core.order.ServiceLevel.BRONZE;
 import static org.gridmarket.core.order.ServiceLevel.GOLD;
 
+import java.util.stream.Stream;
 import org.gridmarket.core.config.Parameter;
 import org.gridmarket.core.fixture.ExpectedFailure;
 import org.gridmarket.core.fixture.GridBuilder;
@@ -23,8 +24,23 @@ class QueueDelayTest {
     private static final int MINUTE_TICK_COUNT = 240;
 
     @Test
-    @ExpectedFailure("each supply round gives a shard only its share of the rest of a tranche")
-    void limitOrderOnASmallShardGetsItsTrancheWithinAMinute() {
+    void limitOrderOnASmallShardGetsItsTrancheInOneRound() {
+        assertThat(fillOnASmallShard(0, 12)).isGreaterThan(3990);
+    }
+
+    @Test
+    @ExpectedFailure("a round gives a shard at most its share of a tranche that has a lower edge")
+    void limitOrderOnASmallShardGetsANarrowTrancheWithinTenSeconds() {
+        assertThat(fillOnASmallShard(2, 40)).isGreaterThan(3990);
+    }
+
+    @Test
+    void limitOrderOnASmallShardGetsANarrowTrancheWithinAMinute() {
+        assertThat(fillOnASmallShard(2, MINUTE_TICK_COUNT)).isGreaterThan(3600);
+    }
+
+    /** Returns how much of a tranche of 4 kWh, above one of {@code cheaperWatts}, a shard with a share of 2% gets. */
+    private static long fillOnASmallShard(int cheaperWatts, int tickCount) {
         TestGrid grid = new GridBuilder()
                 .addNode("gsp", null, 1_000_000)
                 .addNode("small", "gsp", 10_000)
@@ -32,18 +48,18 @@ class QueueDelayTest {
                 .addDevices("small", "a")
                 .assignShards(3)
                 .build();
-        grid.publishSupply(
-                "gsp",
-                toSlotMillis(SLOT),
-                toSlotMillis(SLOT + 1),
-                new Tranche(CHEAP_PRICE, 8000),
-                new Tranche(TestGrid.ENERGY_PRICE, 1_000_000));
+        Tranche[] tranches = Stream.of(
+                        new Tranche(0, cheaperWatts),
+                        new Tranche(CHEAP_PRICE, 8000),
+                        new Tranche(TestGrid.ENERGY_PRICE, 1_000_000))
+                .filter(tranche -> tranche.quantityWatts() > 0)
+                .toArray(Tranche[]::new);
+        grid.publishSupply("gsp", toSlotMillis(SLOT), toSlotMillis(SLOT + 1), tranches);
         grid.runPriceRounds();
 
         grid.place("a", createBuy(8000).withLimitPrice(CHEAP_PRICE));
-        grid.runTicks(MINUTE_TICK_COUNT);
-
-        assertThat(grid.sumEnergyWh("a")).isGreaterThan(3600);
+        grid.runTicks(tickCount);
+        return grid.sumEnergyWh("a");
     }
 
     /** "silver" leaves room for another minimum power of 5 kW, of which "a" then takes a part. */

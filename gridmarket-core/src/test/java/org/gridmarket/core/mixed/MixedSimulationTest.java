@@ -176,7 +176,6 @@ class MixedSimulationTest {
     }
 
     @Test
-    @ExpectedFailure("a price falls between a claim and its grant, and admits gold that has made no claim")
     void goldWithALimitPriceLeavesTheGrantToItsClaim() {
         assertAllChecksHold(1_055_314);
     }

@@ -39,6 +39,10 @@ final class MoneyChecker {
             SlotAccounts.Total total = new SlotAccounts.Total(change.energyWh(), change.amount());
             accounts.total = accounts.total.plus(total);
             accounts.totalsByHomeId.merge(order.device.homeId(), total, SlotAccounts.Total::plus);
+            if (change.isRebate()) {
+                checkRebate(change, order, slot);
+                continue;
+            }
             accounts.changeCount++;
             accounts.hasCurtailment |= change.kind() == FillKind.CURTAILMENT
                     || (change.kind() == FillKind.RELEASE && (order.isRestricted || order.feeder.isRetired));
@@ -61,6 +65,11 @@ final class MoneyChecker {
                 .mapToInt(change -> Slots.toSlot(change.startMillis()))
                 .distinct()
                 .forEach(slot -> checkRefund(order, slot));
+    }
+
+    private void checkRebate(RecordedEvent.Change rebate, OrderLedger order, int slot) {
+        findings.addCount("rebates");
+        findings.require(Check.REFUND, shardCount > 1 && order.hasFilled[slot], () -> order + " got " + rebate);
     }
 
     /** On one shard, the next tick applies a publication, and may first serve a queue. */

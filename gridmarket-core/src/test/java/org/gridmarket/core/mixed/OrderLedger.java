@@ -73,6 +73,10 @@ final class OrderLedger {
         int sign = getDirection().getSign();
         for (RecordedEvent.Change change : event.changes()) {
             int slot = Slots.toSlot(change.startMillis());
+            if (change.isRebate()) {
+                amounts[slot] += change.amount();
+                continue;
+            }
             if (change.kind() == FillKind.CURTAILMENT && hasPartSlotChange[slot]) {
                 partSlotCurtailments.add(change);
             }

@@ -246,6 +246,7 @@ final class ProgressChecker {
             expectProgress(
                     Invariant.UNUSED_OBLIGATIONS_LIFTED,
                     fill.endMillis() <= grid.getMarketMillis() + 1000
+                            || hasReachedHoldback(device.feederId(), slot, direction)
                             || headroomWatts
                                     < MIN_USABLE_WATTS
                                             + getMinWatts(device, order.terms())
@@ -267,7 +268,34 @@ final class ProgressChecker {
 
     /** Returns whether {@code order} may stay queued beside headroom in {@code slot}. */
     boolean mayWait(DeviceDetail device, DeviceDetail.Order order, int slot) {
-        return !canUsePower(device, order, slot) || !acceptsEnergyPrice(device.device(), order.terms(), slot);
+        return !canUsePower(device, order, slot)
+                || !acceptsEnergyPrice(device.device(), order.terms(), slot)
+                || awaitsCheaperHoldback(device, order, slot);
+    }
+
+    /** Returns whether the feeder has sold all that its holdback can be keeping open for bronze. */
+    private boolean hasReachedHoldback(String feederId, int slot, Direction direction) {
+        long heldPermille = 3L * getParameter(Parameter.HOLDBACK_PERMILLE);
+        MarketDetail.Flow flow = getSlot(feederId, slot).getFlow(direction);
+        return heldPermille > 0
+                && slot > findLastGatedSlot()
+                && flow.positionWatts() >= flow.capacityWatts() * (1000 - heldPermille) / 1000;
+    }
+
+    /** Returns whether a slot that is cheaper than {@code slot} has held-back headroom that the order can use. */
+    private boolean awaitsCheaperHoldback(DeviceDetail device, DeviceDetail.Order order, int slot) {
+        String feederId = device.device().feederId();
+        Direction direction = order.terms().side().getDirection();
+        List<MarketDetail.Slot> slots = grid.getMarket(feederId).slots();
+        return IntStream.range(slot + 1, slots.size())
+                .anyMatch(other -> slots.get(other).price() != null
+                        && direction.getSign()
+                                        * (slots.get(other).price().price()
+                                                - slots.get(slot).price().price())
+                                < 0
+                        && hasReachedHoldback(feederId, other, direction)
+                        && computePathHeadroomWatts(feederId, other, direction) >= MIN_USABLE_WATTS
+                        && canUsePower(device, order, other));
     }
 
     /** Returns the headroom that the markets' deadbands may leave unassigned. From the gate on there is none. */
@@ -349,9 +377,14 @@ final class ProgressChecker {
     private boolean acceptsDeliveredPrices(Device device, OrderTerms terms) {
         int sign = terms.side().getDirection().getSign();
         long slotStartMillis = getSlot(RandomWorkload.ROOT_ID, 0).startMillis();
+        // A rebate lowers a part of a fill to a price that no event shows.
+        boolean hasRebate = grid.listEvents(device.id()).stream()
+                .flatMap(event -> event.changes().stream())
+                .anyMatch(change -> change.isRebate() && toSlot(change.startMillis()) == 0);
         return listStartedFills(device).stream()
                 .filter(fill -> sign * fill.energyWh() < 0)
-                .allMatch(fill -> fill.amount() >= terms.limitPrice() * fill.energyWh()
+                .allMatch(fill -> !hasRebate
+                        && fill.amount() >= terms.limitPrice() * fill.energyWh()
                         && grid.getFillPrices()
                                 .findLowestCost(device.feederId(), slotStartMillis, fill.energyWh(), fill.amount())
                                 .map(cost -> sign * terms.limitPrice() >= -cost)

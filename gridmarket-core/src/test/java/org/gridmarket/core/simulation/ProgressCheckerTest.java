@@ -104,8 +104,12 @@ class ProgressCheckerTest {
         grid.runPriceRounds();
     }
 
+    /** The partition outlasts the buy's claim to a rebate. */
     private void placeBuy() {
+        grid.getNetwork().isolateMarket("north-1");
         grid.place("north-1", buy(1000).withWindow(toSlotMillis(1), BUY_END_MILLIS));
+        grid.runTicks(61);
+        grid.getNetwork().clearFaults();
         grid.runTicks(60);
     }
 

@@ -1,7 +1,6 @@
 package org.gridmarket.core.supply;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.within;
 import static org.gridmarket.core.fixture.TestGrid.toSlotMillis;
 import static org.gridmarket.core.fixture.TestOrder.buy;
 
@@ -61,16 +60,14 @@ class CheapestEnergyTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"1, 100000, 3500", "4, 100000, 2500", "1, 15000, 3500", "4, 15000, 2500"})
-    void orderTakesTheCheapSupplyOfItsShardAndThenTheNextSlot(int shardCount, int limitPrice, long lowPriceWh) {
+    @CsvSource({"1, 100000", "4, 100000", "1, 15000", "4, 15000"})
+    void orderTakesTheCheapSupplyOfTheTreeBeforeTheNextSlot(int shardCount, int limitPrice) {
         buildGrid(20, 100_000, shardCount);
         publishSupply(20_000);
 
         assertThat(placeAndSumAmounts(
                         "a", buy(3500).withPower(7000).withSlots(1, 2).withLimitPrice(limitPrice)))
-                .isCloseTo(
-                        lowPriceWh * LOW_PRICE + (3500 - lowPriceWh) * MIDDLE_PRICE,
-                        within((shardCount - 1L) * MIDDLE_PRICE));
+                .isEqualTo(3500L * LOW_PRICE);
     }
 
     /** The next slot's price, the limit price, the window and the headroom each end the fill at the edge. */

@@ -65,8 +65,7 @@ class RentAccountsTest {
         placeOrder(grid, sellerId, sell(5000).withLimitPrice(10_000));
 
         assertThat(grid.sumEnergyWh("b")).isEqualTo(5000);
-        // On a shard of its own, the first buy passes its half of the low price.
-        assertAccounts(grid, 0, shardCount == 1 ? 0 : 2250L * 36_000);
+        assertAccounts(grid, 0, 0);
     }
 
     @ParameterizedTest

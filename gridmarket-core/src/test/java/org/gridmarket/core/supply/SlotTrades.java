@@ -40,6 +40,7 @@ final class SlotTrades {
     /** The amounts per Wh of each order's fills. */
     private final Map<String, LongSummaryStatistics> fillCostsByOrderId = new HashMap<>();
 
+    private final Map<String, Long> rebatesByDeviceId = new HashMap<>();
     private final Map<String, OrderTerms> termsByOrderId = new HashMap<>();
     private final SupplyModel supply;
     private final Map<String, Integer> wattsByFeederId;
@@ -59,18 +60,31 @@ final class SlotTrades {
         this.oldImportWh = oldImportWh;
         this.supply = supply;
         long importWh = oldImportWh;
+        Map<String, Long> filledWhByOrderId = new HashMap<>();
+        Map<String, Long> paidAmountsByOrderId = new HashMap<>();
         for (int index = 0; index < events.size(); index++) {
             RecordedEvent event = events.get(index);
             if (event.type() == EventType.ACCEPTED || event.type() == EventType.AMENDED) {
                 termsByOrderId.put(event.orderId(), event.command().terms());
             }
             for (RecordedEvent.Change change : event.changes()) {
-                if (change.energyWh() == 0
+                if ((change.energyWh() == 0 && !change.isRebate())
                         || change.startMillis() < toSlotMillis(slot)
                         || change.startMillis() >= toSlotMillis(slot + 1)) {
                     continue;
                 }
+                if (change.isRebate()) {
+                    long paidAmount = paidAmountsByOrderId.merge(event.orderId(), change.amount(), Long::sum);
+                    fillCostsByOrderId
+                            .get(event.orderId())
+                            .accept(Math.floorDiv(paidAmount, filledWhByOrderId.get(event.orderId())));
+                    rebatesByDeviceId.merge(
+                            event.deviceId(), index >= firstEventIndex ? change.amount() : 0, Long::sum);
+                    continue;
+                }
                 if (change.kind() == FillKind.FILL) {
+                    filledWhByOrderId.merge(event.orderId(), Math.abs(change.energyWh()), Long::sum);
+                    paidAmountsByOrderId.merge(event.orderId(), change.amount(), Long::sum);
                     fillCostsByOrderId
                             .computeIfAbsent(event.orderId(), id -> new LongSummaryStatistics())
                             .accept(Math.floorDiv(change.amount(), Math.abs(change.energyWh())));
@@ -98,6 +112,8 @@ final class SlotTrades {
             Amounts amounts = computeAmounts(trade, Math.max(0, maxSpread));
             amountsByDeviceId.merge(trade.event.deviceId(), amounts, Amounts::plus);
         }
+        rebatesByDeviceId.forEach(
+                (deviceId, amount) -> amountsByDeviceId.merge(deviceId, new Amounts(amount, 0, 0, 0), Amounts::plus));
         return amountsByDeviceId;
     }
 

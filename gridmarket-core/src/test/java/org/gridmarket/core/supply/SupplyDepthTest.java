@@ -16,6 +16,7 @@ import org.gridmarket.core.network.BaseLoad;
 import org.gridmarket.core.network.NetworkNode;
 import org.gridmarket.core.network.NodeKind;
 import org.gridmarket.core.order.Action;
+import org.gridmarket.core.order.Command;
 import org.gridmarket.core.order.RefusalReason;
 import org.gridmarket.core.pricing.Tranche;
 import org.gridmarket.core.settlement.Money;
@@ -28,6 +29,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 class SupplyDepthTest {
     private static final int LOW_PRICE = 5000;
     private static final int HIGH_PRICE = 30_000;
+
+    /** A partition of this length outlasts a claim to a rebate. */
+    private static final int CLAIM_TICK_COUNT = 61;
 
     private static GridBuilder describeTree(int shardCount) {
         return GridBuilder.describeTree(400_000, 400_000, 100_000).assignShards(shardCount);
@@ -71,11 +75,10 @@ class SupplyDepthTest {
         TestGrid grid = buildTree(shardCount);
 
         assertThat(grid.place("a", buy(5000).withLimitPrice(6000)).filledWh()).isEqualTo(depthWh);
-        grid.runTicks(120);
+        grid.runTicks(12);
 
         assertThat(grid.getLastEvent("a").filledWh()).isBetween(3998L, 4000L);
-        // Each round halves the rest.
-        assertThat(grid.listEvents("a")).hasSizeLessThanOrEqualTo(shardCount == 1 ? 1 : 12);
+        assertThat(grid.listEvents("a")).hasSize(shardCount == 1 ? 1 : 2);
         assertThat(sumSettlement(grid).charged())
                 .isEqualTo(grid.getLastEvent("a").filledWh() * LOW_PRICE);
         grid.finishAudit();
@@ -92,12 +95,25 @@ class SupplyDepthTest {
         assertThat(grid.place("d", sell(100).withSlots(1, 2)).sumAmounts()).isEqualTo(-100L * HIGH_PRICE);
     }
 
+    /** Keeps the rounds from being quiet, with orders in a slot without an edge. */
+    private static void runBusyTicks(TestGrid grid, int tickCount) {
+        for (int tick = 0; tick < tickCount; tick++) {
+            for (String deviceId : List.of("c", "d", "c", "d", "c")) {
+                String orderId = "busy-" + grid.getEvents().size();
+                grid.submit(deviceId, Action.PLACE, orderId, buy(1).withSlots(2, 2), Command.NO_QUOTE);
+                grid.submit(deviceId, Action.CANCEL, orderId, null, Command.NO_QUOTE);
+            }
+            grid.runTicks(1);
+        }
+    }
+
     /** The second round must have the level after the fill that the first has allowed. */
     @Test
-    void limitOrderGetsItsShareOfTheRestInEachRound() {
+    void limitOrderOnABusyTreeGetsItsShareOfTheRestInEachRound() {
         TestGrid grid = buildTree(4);
+        runBusyTicks(grid, 16);
         grid.place("a", buy(5000).withLimitPrice(LOW_PRICE));
-        grid.runTicks(40);
+        runBusyTicks(grid, 40);
 
         assertThat(grid.listEvents("a"))
                 .extracting(event -> (long) event.filledWh())
@@ -130,8 +146,7 @@ class SupplyDepthTest {
                 "gsp", toSlotMillis(1), toSlotMillis(2), new Tranche(8000, 120_000), new Tranche(HIGH_PRICE, 400_000));
         grid.runPriceRounds();
         assertThat(grid.cancel("c").sumAmounts()).isEqualTo(-5_000_000);
-        assertThat(closeSlots(grid, 2))
-                .isEqualTo(new Money(115_000_000, 0, 37_000_000, 78_000_000, 3_000_000, 75_000_000));
+        assertThat(closeSlots(grid, 2)).isEqualTo(new Money(40_000_000, 0, 37_000_000, 3_000_000, 3_000_000, 0));
     }
 
     @Test
@@ -176,6 +191,7 @@ class SupplyDepthTest {
         grid.getNetwork().isolateMarket("left");
         grid.runPriceRounds();
         assertThat(grid.place("a", buy(3000)).filledWh()).isEqualTo(3000);
+        grid.runTicks(CLAIM_TICK_COUNT);
         grid.getNetwork().clearFaults();
         grid.runPriceRounds();
 
@@ -275,6 +291,7 @@ class SupplyDepthTest {
         grid.getNetwork().isolateMarket("left");
         grid.runPriceRounds();
         assertThat(grid.place("b", buy(energyWh)).filledWh()).isEqualTo(energyWh);
+        grid.runTicks(CLAIM_TICK_COUNT);
     }
 
     @Test
@@ -356,12 +373,13 @@ class SupplyDepthTest {
     @Test
     void busyShardKeepsTheDepthThatItsOwnTradesRefill() {
         TestGrid grid = buildTreeAtAnEdge();
+        runBusyTicks(grid, 16);
         long amount = 0;
         for (int step = 0; step < 10; step++) {
             amount += amendTwice(grid, 20_000, 18_000);
-            grid.runTicks(8);
+            runBusyTicks(grid, 8);
             amount += amendTwice(grid, 18_000, 20_000);
-            grid.runTicks(8);
+            runBusyTicks(grid, 8);
         }
 
         assertThat(amount).isZero();

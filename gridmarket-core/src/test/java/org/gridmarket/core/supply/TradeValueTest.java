@@ -155,13 +155,15 @@ class TradeValueTest {
         grid.finishAudit();
     }
 
-    /** No other order has a fill, so no concurrent cancel could take the tree's load below the edge. */
     @Test
-    @ExpectedFailure("a round gives other shards their share of the depth that the cancelled fill created")
     void cancelOfTheOnlyFillIsRefundedWhatWasPaid() {
         buyAboveTheEdge(4, 1);
+        grid.cancel("ev");
+        grid.runPriceRounds();
 
-        assertThat(grid.cancel("ev").sumAmounts()).isEqualTo(-3500L * HIGH_PRICE);
+        assertThat(sumAmounts(grid, "ev")).isZero();
+        assertThat(closeSlots(grid, 2)).isEqualTo(Money.ZERO);
+        grid.finishAudit();
     }
 
     @Test

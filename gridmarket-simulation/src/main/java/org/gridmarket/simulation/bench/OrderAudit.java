@@ -82,6 +82,7 @@ final class OrderAudit {
         long maxPowerWatts;
         int limitPrice;
         long filledWh;
+        long amount;
         boolean isQueued;
 
         /** The pending release of the latest event, and what has been delivered of earlier ones. */
@@ -132,7 +133,9 @@ final class OrderAudit {
         }
         Order order = device.find(event.getOrderId());
         if (order == null || event.getType() == EventType.REFUSED) {
-            if (event.getChangeCount() > 0 && !withdrawnOrders.acceptPremium(event)) {
+            if (event.getChangeCount() > 0
+                    && !withdrawnOrders.acceptPremium(event)
+                    && !withdrawnOrders.acceptRebates(event)) {
                 report(Check.SCHEDULE, event, "changes the schedule of an order that is not live");
             }
             return;
@@ -157,6 +160,11 @@ final class OrderAudit {
                 && event.getPendingReleaseWh() == 0
                 && order.schedule.isWithin(0, 0, event.getTimeMillis() + NOTICE_MILLIS)) {
             device.remove(order);
+            // What was delivered may have had a price of either sign.
+            long maxRebate = order.amount + order.filledWh * WithdrawnOrders.MAX_CHARGE_PRICE;
+            if (maxRebate > 0) {
+                withdrawnOrders.allowRebates(event, maxRebate);
+            }
             if (order.withdrawnDeadlineMillis > 0) {
                 withdrawnOrders.addOrder(
                         event, order.withdrawnStartMillis, order.withdrawnDeadlineMillis, order.maxPowerWatts);
@@ -196,6 +204,7 @@ final class OrderAudit {
             int watts = event.getChangePowerWatts(index);
             order.schedule.add(event.getChangeStartMillis(index), event.getChangeEndMillis(index), watts);
             order.filledWh += (long) order.sign * event.getChangeEnergyWh(index);
+            order.amount += event.getChangeAmount(index);
             boolean isCurtailment =
                     event.getChangeKind(index) == FillKind.CURTAILMENT && isCurtailableFeeder.test(event.getFeederId());
             FillKind reductionKind = isCurtailment ? FillKind.CURTAILMENT : FillKind.RELEASE;

@@ -14,7 +14,7 @@ import org.gridmarket.core.order.FillKind;
 
 /**
  * One client's ended orders that were amended or cancelled with energy queued. Such an order may have committed to relief, and
- * is then charged the premium in a later event. It stores no object per order, which would lengthen the load generator's GC pauses.
+ * is then charged the premium in a later event. An order whose releases lost money may get a rebate. It stores no object per order, which would lengthen the load generator's GC pauses.
  */
 final class WithdrawnOrders {
     /** An order is kept for at least this long, which exceeds every benchmark fault that delays a relief round. */
@@ -30,7 +30,7 @@ final class WithdrawnOrders {
 
     private static final long FIELD_MASK = (1L << FIELD_BITS) - 1;
 
-    /** From its high bits on, a value has the window's start and end, in seconds from the benchmark's start, and the maximum power. */
+    /** From its high bits on, a value has the window's start and end, in seconds from the benchmark's start, and the maximum power. The complement of a key has the order's remaining rebate. */
     private Long2LongMap termsByKey = new Long2LongOpenHashMap();
 
     private Long2LongMap olderTermsByKey = new Long2LongOpenHashMap();
@@ -39,13 +39,40 @@ final class WithdrawnOrders {
 
     /** Adds an order that was queued from {@code startMillis} to {@code deadlineMillis} when a command changed it. */
     void addOrder(DeviceEvent lastEvent, long startMillis, long deadlineMillis, long maxPowerWatts) {
+        long window = toSeconds(startMillis) << FIELD_BITS | toSeconds(deadlineMillis);
+        putValue(lastEvent, computeKey(lastEvent), window << FIELD_BITS | maxPowerWatts);
+    }
+
+    /** Adds an ended order that may get rebates of up to {@code maxAmount} in all. */
+    void allowRebates(DeviceEvent lastEvent, long maxAmount) {
+        putValue(lastEvent, ~computeKey(lastEvent), maxAmount);
+    }
+
+    private void putValue(DeviceEvent lastEvent, long key, long value) {
         if (lastEvent.getTimeMillis() >= rotationMillis) {
             rotationMillis = lastEvent.getTimeMillis() + RETENTION_MILLIS;
             olderTermsByKey = termsByKey;
             termsByKey = new Long2LongOpenHashMap(olderTermsByKey.size());
         }
-        long window = toSeconds(startMillis) << FIELD_BITS | toSeconds(deadlineMillis);
-        termsByKey.put(computeKey(lastEvent), window << FIELD_BITS | maxPowerWatts);
+        termsByKey.put(key, value);
+    }
+
+    private long getValue(long key) {
+        return termsByKey.getOrDefault(key, olderTermsByKey.get(key));
+    }
+
+    /** Returns whether {@code event} has only rebates, and they are within what {@link #allowRebates} has left. */
+    boolean acceptRebates(DeviceEvent event) {
+        long key = ~computeKey(event);
+        long remainingAmount = getValue(key);
+        for (int index = 0; index < event.getChangeCount(); index++) {
+            if (!isAmountOnly(event, index) || event.getChangeAmount(index) >= 0) {
+                return false;
+            }
+            remainingAmount += event.getChangeAmount(index);
+        }
+        termsByKey.put(key, remainingAmount);
+        return remainingAmount >= 0;
     }
 
     private static long toSeconds(long millis) {
@@ -57,11 +84,11 @@ final class WithdrawnOrders {
      * its slot, so both the change and the order's window must.
      */
     boolean acceptPremium(DeviceEvent event) {
-        if (!isChargeOnly(event)) {
+        if (event.getChangeCount() != 1 || !isAmountOnly(event, 0) || event.getChangeAmount(0) <= 0) {
             return false;
         }
         long key = computeKey(event);
-        long terms = termsByKey.getOrDefault(key, olderTermsByKey.get(key));
+        long terms = getValue(key);
         long startMillis = event.getChangeStartMillis(0);
         long endMillis = event.getChangeEndMillis(0);
         long slotStartMillis = endMillis - SLOT_SECONDS * 1000;
@@ -77,15 +104,13 @@ final class WithdrawnOrders {
                 && chargedSlotKeys.add(Hashing.combine(key, endMillis));
     }
 
-    private static boolean isChargeOnly(DeviceEvent event) {
+    private static boolean isAmountOnly(DeviceEvent event, int index) {
         return event.getType() == EventType.RELEASED
                 && event.getQueuedWh() == 0
                 && event.getPendingReleaseWh() == 0
-                && event.getChangeCount() == 1
-                && event.getChangeKind(0) == FillKind.RELEASE
-                && event.getChangePowerWatts(0) == 0
-                && event.getChangeEnergyWh(0) == 0
-                && event.getChangeAmount(0) > 0;
+                && event.getChangeKind(index) == FillKind.RELEASE
+                && event.getChangePowerWatts(index) == 0
+                && event.getChangeEnergyWh(index) == 0;
     }
 
     /** The key includes the filled energy, which a premium must not change. */

@@ -57,6 +57,18 @@ class OrderAuditTest {
         assertThat(violations.listExamples()).isEmpty();
     }
 
+    @Test
+    void acceptsRebatesUpToWhatACancelledOrderHasLost() {
+        placeAndCancel("o1", 0, CANCEL_MILLIS, 1000);
+
+        audit.accept(createPremium(Map.of("getChangeAmount", -600L)));
+        audit.accept(createPremium(Map.of("getChangeAmount", -400L)));
+        assertThat(violations.listExamples()).isEmpty();
+        audit.accept(createPremium(Map.of("getChangeAmount", -1L)));
+
+        assertOneViolation();
+    }
+
     static Stream<Map<String, Object>> listPremiumDefects() {
         return Stream.of(
                 Map.of("getType", EventType.FILLED),
@@ -146,6 +158,11 @@ class OrderAuditTest {
     }
 
     private void placeAndCancel(String orderId, long queuedWh, long timeMillis) {
+        placeAndCancel(orderId, queuedWh, timeMillis, 0);
+    }
+
+    /** @param lostAmount what the cancel charges */
+    private void placeAndCancel(String orderId, long queuedWh, long timeMillis, long lostAmount) {
         OrderTerms terms = new OrderTerms(
                 Side.SELL,
                 7302,
@@ -173,6 +190,10 @@ class OrderAuditTest {
                 EventType.CANCELLED,
                 "getQueuedWh",
                 0L,
+                "getChangeCount",
+                Long.signum(lostAmount),
+                "getChangeAmount",
+                lostAmount,
                 "getCommand",
                 new Command("d", 2, Action.CANCEL, orderId, null, Command.NO_QUOTE)));
         audit.accept(createPremium(values));
