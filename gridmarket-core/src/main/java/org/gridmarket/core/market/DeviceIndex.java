@@ -19,13 +19,8 @@ import org.jspecify.annotations.Nullable;
 final class DeviceIndex {
     static final int ABSENT = -1;
 
-    private static final Object[] NO_OBJECTS = {};
-
     private final Long2IntOpenHashMap locationsByHash = new Long2IntOpenHashMap();
     private final List<@Nullable Market> feeders = new ArrayList<>();
-
-    /** Saves the cache miss on the market. */
-    private final List<Object[]> hotObjectsByFeeder = new ArrayList<>();
 
     // The result of the last locateAll, which find tries first, in the same order.
     private final long[] hashes = new long[CommandPrefetcher.WINDOW_SIZE];
@@ -63,10 +58,7 @@ final class DeviceIndex {
         }
         for (int index = 0; index < locatedCount; index++) {
             if (locations[index] != ABSENT) {
-                prefetcher.add(
-                        hotObjectsByFeeder.get(locations[index] / InputBounds.MAX_DEVICES_PER_FEEDER),
-                        getRow(locations[index]),
-                        commands.get(index));
+                prefetcher.add(getMarket(locations[index]).hotObjects, getRow(locations[index]), commands.get(index));
             }
         }
     }
@@ -92,9 +84,7 @@ final class DeviceIndex {
         if (!feeders.contains(market)) {
             if (!feeders.contains(null)) {
                 feeders.add(null);
-                hotObjectsByFeeder.add(NO_OBJECTS);
             }
-            hotObjectsByFeeder.set(feeders.indexOf(null), market.hotObjects);
             feeders.set(feeders.indexOf(null), market);
         }
         int firstLocation = feeders.indexOf(market) * InputBounds.MAX_DEVICES_PER_FEEDER;
@@ -105,7 +95,6 @@ final class DeviceIndex {
 
     void removeDevices(Market market, DeviceTable devices) {
         locatedCount = 0;
-        hotObjectsByFeeder.set(feeders.indexOf(market), NO_OBJECTS);
         feeders.set(feeders.indexOf(market), null);
         for (int row = 0; row < devices.getDeviceCount(); row++) {
             locationsByHash.remove(Hashing.hashText(devices.getId(row)));
