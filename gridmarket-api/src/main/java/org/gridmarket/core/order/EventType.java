@@ -8,7 +8,7 @@ public enum EventType {
     REFUSED,
     /** Queued energy was filled. */
     FILLED,
-    /** A release that had waited for headroom was executed, or a release of no power charged the premium of withdrawn relief. */
+    /** A release that had waited for headroom was executed, or a release of no power charged the premium of withdrawn relief or paid a rebate. */
     RELEASED,
     CURTAILED,
     /** The deadline passed with energy unfilled. */

@@ -15,10 +15,15 @@
  *   <li>Each parent commits equal amounts in both directions, among the children that have answered.
  * </ol>
  *
+ * <p>A round is <i>quiet</i> if the tree is connected and only a few devices have traded. Its level passes one tranche at a time, and only the
+ * feeders that have traded offer load. The other shards thus take it at the level's price, and a feeder can value what its own shard saves.
+ * It pays that to its {@linkplain org.gridmarket.core.supply.RebateClaim claims}, which never takes the shard below the cost of its load.
+ * For an order that its limit price has stopped, the level also includes the <i>requested</i> energy, and the shard offers that much more.
+ *
  * <p>A new feeder lowers the others' <i>targets</i>. In a <i>share round</i>, each of them takes its excess share out of its position, with
  * the same part of the position's load, and the parents pass both on. Neither that division nor the merge at the receiver raises the cost.
  *
- * <p>A feeder pays the supplier what its devices pay. When a curve has been replaced or a slot has closed at every feeder, the root
+ * <p>A feeder pays the supplier what its devices pay, less their rebates. When a curve has been replaced or a slot has closed at every feeder, the root
  * moves the excess over the merit-order cost to the supply spread.
  */
 package org.gridmarket.core.supply;
