@@ -41,7 +41,8 @@
  *   <tr><td>Any other checksum failure, a missing file, or {@code reportCorruption} <td>Once both peers have reported,
  *       and one has a log as complete, the data moves to {@code quarantine/} and the replica recovers from the leader.
  *       <td>Delete {@code quarantine/} after inspection
- *   <tr><td>The same, but all three restart and no peer has the damaged log's last entries <td>The group waits
+ *   <tr><td>The same, but all three restart and no peer has the damaged log's last entries, or their header is unreadable
+ *       <td>The group waits
  *       <td>Override
  *   <tr><td>Two damaged replicas <td>Both keep their data and wait <td>Override or forced recovery
  *   <tr><td>A restart while another replica is permanently dead <td>The replica waits <td>Override, then replace the

@@ -48,13 +48,13 @@ public record ReplicaStorage(VoteFile vote, SnapshotStore snapshots, SegmentedLo
         return new VoteFile(directory.resolve(VOTE)).getState().getNodeId();
     }
 
-    /** Returns the last position of which a storage that does not load has an intact trace, or null if a read fails. */
+    /** Returns the last position of which a storage that does not load has an intact trace, or null if a failed read hides it. */
     public static @Nullable LogPosition findLastPosition(Path directory) throws IOException {
         try {
             for (Path file : LogFiles.listByIndex(directory.resolve(LOG), Segment.SUFFIX)
                     .descendingMap()
                     .values()) {
-                LogPosition position = Segment.findLastPosition(file);
+                LogPosition position = SegmentTail.findLastPosition(file);
                 if (position.index() > 0) {
                     return position;
                 }

@@ -66,18 +66,6 @@ final class Segment implements Closeable {
         return false;
     }
 
-    /** Returns the position in the last intact record header of a file that may be damaged, or {@link LogPosition#EMPTY}. */
-    static LogPosition findLastPosition(Path file) throws IOException {
-        ByteBuffer content = ByteBuffer.wrap(LogFiles.readAllBytes(file));
-        for (int offset = content.limit() - RecordHeader.BYTES; offset >= 0; offset--) {
-            RecordHeader header = RecordHeader.decode(content, offset);
-            if (header != null) {
-                return header.position();
-            }
-        }
-        return LogPosition.EMPTY;
-    }
-
     synchronized long getNextIndex() {
         return firstIndex + offsets.size() - 1;
     }
