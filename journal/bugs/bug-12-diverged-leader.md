@@ -7,17 +7,25 @@
   peer confirms, is disputed: it proposes nothing, answers no call, and neither saves nor offers a snapshot. That also covers a diverged replica that wins an election.
 - **Tests:** `DivergedLeaderTest` and `DivergenceDetectorTest`. Both cases of the first failed without the fix.
 - **Cost:** a shard stops from the first differing hash until the third replica votes. If that one is down, the shard waits for it or for its replacement.
-- **Limit:** a leader answers until a hash shows the fault. If its snapshot already holds the fault, the arbitration confirms the state from which clients were answered.
+- **Limit:** a leader answers until a hash shows the fault, which for any fault that changes an answer is the next second's. Preventing that would make every command wait for a follower's execution, which runs up to 1 s behind.
 
-## The limit, examined again
+## A snapshot that holds the fault
 
-It is still open, and `DivergedLeaderTest.divergedLeaderRecoversAlthoughItsSnapshotHoldsTheFault` shows it as an expected failure. None of these options was built.
+The arbitration then confirmed the leader, and the correct follower set its data aside. A busy leader writes a snapshot long before each market has been hashed once, so that was the usual end of a fault without output.
 
-| Option | Obstacle |
+The standby's run from the leader's snapshot can now only contradict the leader. If it agrees, either snapshot may be wrong, and the standby withholds its hashes. It recomputes that snapshot from the latest kept state that is
+older by four rounds of market hashes, and from the archive, and votes with the result.
+
+| Option | Verdict |
 |---|---|
-| A follower confirms each entry's output before the leader answers | Followers apply in batches and up to 1 s behind, so every command would wait for that |
-| The standby arbitrates from the previous kept snapshot | That replays up to 1.75 days of entries while the shard is stopped |
-| Keep each snapshot until every market has been hashed after the next one | It needs another class of retained states, and an arbitration that replays archived entries. This is the option to try |
-| Stop for an operator if the leader's snapshot is too recent | The shard stays down, although clients have already acted on the leader's state |
+| Prefer the follower, or the older snapshot | Moves the bug to the other replica |
+| Publish a snapshot only after a round of market hashes | A round takes a second for each market, so restarts would replay up to an hour |
+| Hash all markets at each snapshot | Both executing replicas would encode the state once more for each snapshot |
+| Stop for an operator | Nothing tells the operator which state is right |
+| **Replay from a kept state** | Chosen. It stores nothing new, and costs nothing until this case occurs |
+
+- **Tests:** `DivergedLeaderTest.divergedLeaderRecoversAlthoughItsSnapshotHoldsTheFault`, which was an expected failure and replays from entry 1, and `DivergenceDetectorTest`. `OlderStateTest` has the choice of a kept state.
+- **Cost:** the shard is stopped during the replay, of up to a quarter of the retention, or 1.75 days of entries. That was not timed, and can take hours. More frequent kept states would shorten it, for a copy of the state each.
+  The standby also copies the leader's data twice.
 
 One way for a fault to enter is closed: [every state is now verified](bug-unverified-kept-snapshot.md) before it is loaded.

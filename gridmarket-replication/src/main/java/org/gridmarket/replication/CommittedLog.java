@@ -210,7 +210,7 @@ public final class CommittedLog implements Closeable {
     }
 
     /** Checks that records are consecutive, and passes on those of the state machine. */
-    private static final class Cursor implements RecordVisitor {
+    static final class Cursor implements RecordVisitor {
         private final EntryVisitor visitor;
         private long nextIndex;
 

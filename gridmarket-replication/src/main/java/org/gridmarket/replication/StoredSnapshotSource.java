@@ -2,7 +2,10 @@ package org.gridmarket.replication;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
+import org.gridmarket.replication.proto.KeptSnapshot;
 import org.gridmarket.replication.storage.StoredSnapshot;
+import org.jspecify.annotations.Nullable;
 
 /** The state machine's view of one state in a {@link StoredSnapshot}. */
 record StoredSnapshotSource(StoredSnapshot snapshot, long index, boolean copiesFiles) implements SnapshotSource {
@@ -25,6 +28,20 @@ record StoredSnapshotSource(StoredSnapshot snapshot, long index, boolean copiesF
     @Override
     public Path getDirectory() {
         return snapshot.getStateDirectory(index);
+    }
+
+    @Override
+    public @Nullable SnapshotSource openOlderState(Duration minAge, int rulesVersion) throws IOException {
+        long olderIndex = snapshot.manifest().getKeptSnapshotsList().stream()
+                .filter(kept -> snapshot.manifest().getUptimeMillis() - kept.getUptimeMillis() >= minAge.toMillis())
+                .mapToLong(KeptSnapshot::getIndex)
+                .reduce(snapshot.findReplayBaseIndex(rulesVersion), Math::max);
+        return olderIndex == 0 ? null : openBaseState(snapshot, olderIndex);
+    }
+
+    @Override
+    public void forEachArchivedEntry(long firstIndex, CommittedLog.EntryVisitor visitor) throws IOException {
+        snapshot.forEachArchivedRecord(firstIndex, new CommittedLog.Cursor(firstIndex, visitor));
     }
 
     @Override

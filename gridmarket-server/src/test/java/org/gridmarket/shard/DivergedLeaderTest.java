@@ -63,7 +63,6 @@ class DivergedLeaderTest {
     }
 
     @Test
-    @ExpectedFailure("If a diverged leader's snapshot holds the fault, an arbitrating standby confirms the wrong state")
     void divergedLeaderRecoversAlthoughItsSnapshotHoldsTheFault() throws IOException {
         cluster.takeSnapshots();
         ShardRecoveryTest.moveLeader(cluster, "a");
@@ -81,6 +80,8 @@ class DivergedLeaderTest {
         awaitCondition().until(() -> isQuarantined("a") || isQuarantined("b"));
 
         assertThat(isQuarantined("a")).isTrue();
+        client.submit(createCommands("far-0", 2, 1));
+        assertThat(isQuarantined("b")).isFalse();
     }
 
     @Test

@@ -1,10 +1,12 @@
 package org.gridmarket.shard;
 
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.stream.Stream;
 import org.gridmarket.protocol.v1.log.StateHash;
@@ -15,13 +17,30 @@ import org.jspecify.annotations.Nullable;
 final class DivergenceDetector {
     private static final int RETAINED_HASH_COUNT = 16;
 
+    /** Four times the usual interval, since ticks are slower under load. */
+    private static final Duration MAX_HASH_INTERVAL = Duration.ofSeconds(4);
+
+    /** How a standby whose state is a copy decides between its peers. Either one's snapshot may hold the fault. */
+    private enum Arbitration {
+        NONE,
+        AWAITS_LEADER_SNAPSHOT,
+
+        /** Its execution can contradict the leader, but cannot confirm it. */
+        HAS_LEADER_SNAPSHOT,
+
+        /** The state must be recomputed from one after which every market has been hashed. */
+        AWAITS_REPLAY
+    }
+
     private final ArrayDeque<StateHash> ownHashes = new ArrayDeque<>();
     private final Map<String, StateHashReport> reportsByNodeId = new HashMap<>();
     private int unverifiedMarketCount;
     private int hashRecoveryEpoch;
     private int logRecoveryEpoch;
     private @Nullable StateHash loggedHash;
-    private boolean arbitrating;
+    private int hashCycleLength;
+    private Arbitration arbitration = Arbitration.NONE;
+    private @Nullable String arbitratedLeaderId;
     private volatile boolean peersDisagree;
     private volatile boolean disputed;
 
@@ -39,8 +58,9 @@ final class DivergenceDetector {
             ownHashes.remove();
         }
         ownHashes.add(hash);
-        arbitrating &= unverifiedMarketCount > 0;
-        if (unverifiedMarketCount > 0 && !peersDisagree) {
+        if (unverifiedMarketCount == 0) {
+            arbitration = Arbitration.NONE;
+        } else if (!peersDisagree) {
             unverifiedMarketCount--;
         }
     }
@@ -65,7 +85,13 @@ final class DivergenceDetector {
 
     /** Records that the state may be a follower's. A fault in it can stay hidden until each market has been hashed. */
     synchronized void recordCopiedState(int marketCount) {
-        unverifiedMarketCount = arbitrating ? 0 : marketCount + RETAINED_HASH_COUNT;
+        hashCycleLength = marketCount + RETAINED_HASH_COUNT;
+        unverifiedMarketCount = arbitration == Arbitration.AWAITS_REPLAY ? 0 : hashCycleLength;
+        if (arbitration == Arbitration.AWAITS_LEADER_SNAPSHOT) {
+            arbitration = Arbitration.HAS_LEADER_SNAPSHOT;
+        } else if (arbitration == Arbitration.HAS_LEADER_SNAPSHOT && !peersDisagree) {
+            arbitration = Arbitration.NONE;
+        }
     }
 
     /** Records that the state is the initial one, or this replica's own. */
@@ -73,19 +99,41 @@ final class DivergenceDetector {
         unverifiedMarketCount = 0;
     }
 
-    /**
-     * Returns whether this replica must recover from the leader, because its peers disagree and its copy of the follower's state
-     * cannot outvote the leader. It then executes the entries after the leader's snapshot, and that hash decides.
-     */
-    synchronized boolean tryStartArbitration(@Nullable String leaderId) {
-        StateHashReport leaderReport = reportsByNodeId.getOrDefault(leaderId, StateHashReport.getDefaultInstance());
-        if (unverifiedMarketCount == 0
-                || !peersDisagree
-                || leaderReport.getHashesList().stream().noneMatch(this::contradictsOwnHash)) {
+    /** Returns the age of the state from which the next snapshot must be recomputed, or null if it may be loaded. */
+    synchronized @Nullable Duration findMinStateAge() {
+        return arbitration == Arbitration.AWAITS_REPLAY ? MAX_HASH_INTERVAL.multipliedBy(hashCycleLength) : null;
+    }
+
+    /** Follows {@link #compare}. Returns whether this replica must recover from the leader, because its copy cannot decide between its peers. */
+    synchronized boolean advanceArbitration(@Nullable String leaderId) {
+        if (unverifiedMarketCount == 0 || !peersDisagree) {
             return false;
         }
-        arbitrating = true;
-        return true;
+        StateHashReport leaderReport = reportsByNodeId.getOrDefault(leaderId, StateHashReport.getDefaultInstance());
+        if (arbitration == Arbitration.NONE && contradictsOwnHashes(leaderReport)) {
+            arbitration = Arbitration.AWAITS_LEADER_SNAPSHOT;
+            arbitratedLeaderId = leaderId;
+            return true;
+        }
+        if (arbitration != Arbitration.HAS_LEADER_SNAPSHOT) {
+            return false;
+        }
+        if (Objects.equals(leaderId, arbitratedLeaderId) && contradictsHashesOf(leaderReport)) {
+            arbitration = Arbitration.NONE;
+            unverifiedMarketCount = 0;
+        } else if (reportsByNodeId.values().stream().anyMatch(this::contradictsOwnHashes)) {
+            arbitration = Arbitration.AWAITS_REPLAY;
+        }
+        return arbitration == Arbitration.AWAITS_REPLAY;
+    }
+
+    private boolean contradictsOwnHashes(StateHashReport report) {
+        return report.getHashesList().stream().anyMatch(this::contradictsOwnHash);
+    }
+
+    /** Also finds a difference that only the longer span of {@code report} shows. */
+    private boolean contradictsHashesOf(StateHashReport report) {
+        return contradictsOwnHashes(report) || ownHashes.stream().anyMatch(hash -> contradictsHashes(report.getHashesList(), hash));
     }
 
     /** Returns whether a peer or the log contradicts this replica's state, and no peer with a verified state confirms it. */
@@ -95,7 +143,7 @@ final class DivergenceDetector {
 
     synchronized StateHashReport createReport() {
         return StateHashReport.newBuilder()
-                .addAllHashes(ownHashes)
+                .addAllHashes(arbitration == Arbitration.NONE ? ownHashes : List.of())
                 .setRecoveryEpoch(hashRecoveryEpoch)
                 .setUnverifiedCopy(unverifiedMarketCount > 0)
                 .build();

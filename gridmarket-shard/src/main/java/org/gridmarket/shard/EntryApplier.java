@@ -2,6 +2,7 @@ package org.gridmarket.shard;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -72,6 +73,21 @@ public final class EntryApplier {
         }
         return SnapshotFile.read(
                 snapshot.getDirectory(), (header, chunks) -> new EntryApplier(header, chunks, skippedInputs, observer));
+    }
+
+    /** As {@link #load}, but recomputes the state of {@code snapshot} from one that is at least {@code minAge} older, and from the archive. */
+    static EntryApplier recompute(
+            SnapshotSource snapshot, Duration minAge, int rulesVersion, SkippedInputs skippedInputs, ShardObserver observer)
+            throws IOException {
+        SnapshotFile.read(snapshot.getDirectory(), (header, chunks) -> header.getSkippedInputs())
+                .getInputsList()
+                .forEach(skippedInputs::add);
+        SnapshotSource base = snapshot.openOlderState(minAge, rulesVersion);
+        EntryApplier applier = load(base, skippedInputs, observer);
+        snapshot.forEachArchivedEntry(
+                base == null ? 1 : base.getIndex() + 1,
+                (index, term, data) -> applier.apply(index, term, parseEntry(index, data, rulesVersion)));
+        return applier;
     }
 
     /** Refuses an entry of other rules, because executing it would give other fills than its clients received. */

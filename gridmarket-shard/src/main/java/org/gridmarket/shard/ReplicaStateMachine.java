@@ -85,17 +85,17 @@ final class ReplicaStateMachine implements StateMachine<Proposal> {
                 RecoveryEpochs.getEpoch(replica.getLog().getStatus().term()));
         DivergenceDetector.Divergence divergence =
                 divergenceDetector.compare(peerId, report, node.routing().getReplicaNodeIds(shardId), leader != null);
+        boolean startsArbitration = divergenceDetector.advanceArbitration(replica.getLog().getLeaderHint());
         if (divergence == null) {
             return;
         }
         LOGGER.error("The replicas of shard {} have different state hashes at entry {}", shardId, divergence.index());
-        if (divergence.outvoted()
-                || divergenceDetector.tryStartArbitration(replica.getLog().getLeaderHint())) {
+        if (divergence.outvoted() || startsArbitration) {
             diverged = true;
             divergenceDetector.reset();
             replica.getLog()
-                    .reportCorruption("the state hash at entry " + divergence.index() + " differs from the "
-                            + (divergence.outvoted() ? "majority's" : "leader's"));
+                    .reportCorruption("the state hash at entry " + divergence.index() + " differs from "
+                            + (divergence.outvoted() ? "the majority's" : "a peer's"));
         }
     }
 
@@ -130,7 +130,10 @@ final class ReplicaStateMachine implements StateMachine<Proposal> {
         } else {
             snapshot.restoreAppendOnlyFiles(historyDirectory);
         }
-        EntryApplier applier = EntryApplier.load(snapshot, skippedInputs, node.observer());
+        Duration minAge = divergenceDetector.findMinStateAge();
+        EntryApplier applier = snapshot == null || minAge == null
+                ? EntryApplier.load(snapshot, skippedInputs, node.observer())
+                : EntryApplier.recompute(snapshot, minAge, node.rulesVersion(), skippedInputs, node.observer());
         if (skippedInputs.getCount() > 0) {
             skippedInputs.save(skippedInputsFile);
         }

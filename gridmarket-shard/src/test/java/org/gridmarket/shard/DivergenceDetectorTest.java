@@ -59,13 +59,39 @@ class DivergenceDetectorTest {
                 "b", StateHashReport.newBuilder().addHashes(createHash(200)).build(), memberIds, false);
         receiveHash("b", 200);
 
-        assertThat(copy.tryStartArbitration("b")).isFalse();
-        assertThat(copy.tryStartArbitration("a")).isTrue();
+        assertThat(copy.advanceArbitration("b")).isFalse();
+        assertThat(copy.advanceArbitration("a")).isTrue();
         copy.reset();
         copy.recordCopiedState(3);
         copy.recordOwnHash(createHash(200), 0);
+        assertThat(copy.advanceArbitration("a")).isFalse();
 
         assertThat(detector.compare("c", copy.createReport(), memberIds, true)).isEqualTo(new Divergence(7, true));
+    }
+
+    @Test
+    void aCopyOfTheLeaderConfirmsItOnlyAfterAReplay() {
+        List<String> memberIds = List.of("a", "b", "c");
+        DivergenceDetector copy = new DivergenceDetector();
+        copy.recordCopiedState(4);
+        copy.recordOwnHash(createHash(200), 0);
+        copy.compare("a", detector.createReport(), memberIds, false);
+        copy.compare("b", StateHashReport.newBuilder().addHashes(createHash(200)).build(), memberIds, false);
+        assertThat(copy.advanceArbitration("a")).isTrue();
+        assertThat(copy.findMinStateAge()).isNull();
+        copy.reset();
+        copy.recordCopiedState(4);
+        copy.recordOwnHash(createHash(100), 0);
+
+        assertThat(copy.createReport().getHashesList()).isEmpty();
+        assertThat(copy.advanceArbitration("a")).isTrue();
+        assertThat(copy.findMinStateAge()).hasSeconds(80);
+
+        copy.reset();
+        copy.recordCopiedState(4);
+        copy.recordOwnHash(createHash(100), 0);
+        assertThat(copy.createReport()).isEqualTo(detector.createReport());
+        assertThat(copy.findMinStateAge()).isNull();
     }
 
     @Test
