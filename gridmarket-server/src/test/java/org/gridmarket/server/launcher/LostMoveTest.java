@@ -10,11 +10,12 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.LongStream;
 import org.gridmarket.client.ChargeStream;
 import org.gridmarket.client.ClientException;
@@ -26,9 +27,13 @@ import org.gridmarket.client.RoutingTable;
 import org.gridmarket.control.ControlView;
 import org.gridmarket.core.config.Parameter;
 import org.gridmarket.core.fixture.ExpectedFailure;
+import org.gridmarket.core.order.Action;
+import org.gridmarket.core.order.Command;
 import org.gridmarket.core.order.DeviceEvent;
+import org.gridmarket.core.order.OrderTerms;
 import org.gridmarket.core.settlement.Money;
 import org.gridmarket.core.settlement.SettlementRow;
+import org.gridmarket.core.view.DeviceDetail;
 import org.gridmarket.protocol.control.ControlGrpc;
 import org.gridmarket.protocol.control.DeviceSearch;
 import org.gridmarket.protocol.control.MarketCopy;
@@ -124,12 +129,13 @@ class LostMoveTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"4", "4 2", "3 4"})
-    void tradeThatWasLostWithADepartureIsStreamedAndAudited(String laterShardIds) throws Exception {
+    @CsvSource({"4, 20000", "4 2, 0", "3 4, 0"})
+    void tradeThatWasLostWithADepartureIsStreamedAndAudited(String laterShardIds, int amendmentCount) throws Exception {
         moveMarkets(List.of(FEEDER_ID), 1);
         placeOrder("before");
         stopSurvivor();
         placeOrder("missed");
+        amendOrder("missed", amendmentCount);
         for (String shardId : Splitter.on(' ').split(laterShardIds)) {
             moveMarkets(List.of(FEEDER_ID), Integer.parseInt(shardId));
         }
@@ -158,15 +164,24 @@ class LostMoveTest {
                 .contains("missed");
     }
 
+    private void amendOrder(String orderId, int count) {
+        DeviceDetail device = client.getQueries().getDevice("ev-1").join();
+        OrderTerms terms = device.orders().get(0).terms();
+        LongStream.range(0, count)
+                .mapToObj(index -> client.submit(
+                        new Command("ev-1", device.nextSequence() + index, Action.AMEND, orderId, terms, Command.NO_QUOTE)))
+                .toList()
+                .forEach(result -> TestClusters.assertDecided(result.join()));
+    }
+
     /** Returns the stream of all events up to the first one of {@code orderId}, or up to its failure. */
     private List<DeviceEvent> streamUntilOrder(String orderId) {
-        List<DeviceEvent> events = new CopyOnWriteArrayList<>();
+        List<DeviceEvent> events = Collections.synchronizedList(new ArrayList<>());
         try (var subscription =
                 client.subscribeEvents(EventSelection.FROM_START, (shardId, event) -> events.add(event))) {
             awaitCondition()
                     .until(() -> subscription.getCompletion().isDone()
-                            || events.stream()
-                                    .anyMatch(event -> event.getOrderId().equals(orderId)));
+                            || List.copyOf(events).stream()                                    .anyMatch(event -> event.getOrderId().equals(orderId)));
         }
         return events;
     }
