@@ -8,4 +8,6 @@
 - **Not built:** Refusing the upgrade. The earlier release runs the pause, so the new one could refuse only after the nodes have stopped, and a recovery can leave the same state.
 - **Tests:** `InterruptedTradesUpgradeTest` has the derating on one shard, which was an expected failure, and the outage on several. `JointCurtailmentMoverTest` has the choice of moves.
 - **Cost:** All fills of the slot in that subtree go, although a part might fit. The markets stay on that shard until the next `rebalance`.
-- **Open:** If the shard has no memory for those markets, the move is refused, and repeated every 30 s.
+- **Memory:** the move was refused from 80% of the destination's limit, like any other. It may now go up to 112.5%, as an operator's limits do, although orders stop at 100%. `MemoryAdmissionTest` has the case.
+- **Open:** beyond that the move is still refused, and repeated every 30 s, since the node could run out of heap. The change stays pending until the operator moves other markets away or raises the heap.
+  Choosing the shard with the most room was not built: the ancestor would have to move too, and no shard may fit the subtree.

@@ -31,7 +31,11 @@ final class MemoryAdmission {
     }
 
     void checkMemory(List<String> nodeIds, long addedBytes) {
-        Optional<String> shortage = findShortage(nodeIds, addedBytes);
+        checkMemory(nodeIds, addedBytes, /* isUrgent= */ false);
+    }
+
+    private void checkMemory(List<String> nodeIds, long addedBytes, boolean isUrgent) {
+        Optional<String> shortage = findShortage(nodeIds, addedBytes, isUrgent);
         if (shortage.isPresent()) {
             throw new InvalidInputException(shortage.get());
         }
@@ -47,7 +51,7 @@ final class MemoryAdmission {
             MarketMove move, long marketBytes, List<MarketMove> runningMoves, IntFunction<List<String>> replicaNodeIds)
             throws IOException {
         List<String> nodeIds = listReceivingNodeIds(move, replicaNodeIds);
-        checkMemory(nodeIds, marketBytes);
+        checkMemory(nodeIds, marketBytes, move.getIsUrgent());
 
         long firstRunningId =
                 runningMoves.stream().mapToLong(MarketMove::getId).min().orElse(0);
@@ -68,7 +72,7 @@ final class MemoryAdmission {
 
         long otherBytes =
                 otherBytesByMoveId.values().stream().mapToLong(Long::longValue).sum();
-        if (findShortage(nodeIds, marketBytes + otherBytes).isPresent()) {
+        if (findShortage(nodeIds, marketBytes + otherBytes, move.getIsUrgent()).isPresent()) {
             // The earliest move keeps its reservation, so that the moves cannot block each other in turn.
             if (otherBytesByMoveId.lowerKey(move.getId()) != null) {
                 reservedBytesByMoveId.remove(move.getId());
@@ -83,14 +87,15 @@ final class MemoryAdmission {
         return nodeIds;
     }
 
-    private Optional<String> findShortage(List<String> nodeIds, long addedBytes) {
+    private Optional<String> findShortage(List<String> nodeIds, long addedBytes, boolean isUrgent) {
         for (String id : nodeIds) {
             NodeStatus status = statusReader.apply(id);
             MarketMemory memory = new MarketMemory(status.getMemoryUsedBytes(), status.getMemoryLimitBytes());
-            if (memory.limitBytes() > 0 && memory.usedBytes() + addedBytes > memory.getEnrolmentLimitBytes()) {
+            long maxBytes = isUrgent ? memory.getOperatorLimitBytes() : memory.getEnrolmentLimitBytes();
+            if (memory.limitBytes() > 0 && memory.usedBytes() + addedBytes > maxBytes) {
                 return Optional.of(id + " has no memory for " + (addedBytes >> 10)
                         + " KiB more: its markets take " + (memory.usedBytes() >> 20) + " of "
-                        + (memory.getEnrolmentLimitBytes() >> 20) + " MiB");
+                        + (maxBytes >> 20) + " MiB");
             }
         }
         return Optional.empty();

@@ -42,6 +42,23 @@ class MemoryAdmissionTest {
         assertThat(admission.getReservations()).containsEntry(3L, MOVE_BYTES);
     }
 
+    @Test
+    void moveForACurtailmentTakesTheMemoryThatIsKeptForOrders() throws IOException {
+        usedBytes = 1125 - MOVE_BYTES;
+        assertThatThrownBy(() -> admitMove(0, MOVES)).isInstanceOf(InvalidInputException.class);
+
+        admitUrgentMove();
+
+        assertThat(admission.getReservations()).containsEntry(1L, MOVE_BYTES);
+        usedBytes++;
+        assertThatThrownBy(this::admitUrgentMove).isInstanceOf(InvalidInputException.class);
+    }
+
+    private void admitUrgentMove() throws IOException {
+        MarketMove move = MOVES.get(0).toBuilder().setIsUrgent(true).build();
+        admission.admitMove(move, MOVE_BYTES, List.of(move), shardId -> List.of(shardId <= 3 ? "a" : "b"));
+    }
+
     private void admitMove(int index, List<MarketMove> runningMoves) throws IOException {
         admission.admitMove(MOVES.get(index), MOVE_BYTES, runningMoves, shardId -> List.of(shardId <= 3 ? "a" : "b"));
     }

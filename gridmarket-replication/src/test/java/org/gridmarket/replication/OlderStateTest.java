@@ -38,15 +38,21 @@ class OlderStateTest {
                 Files.writeString(builder.getDirectory().resolve("state"), "state " + index);
                 builder.commitSnapshot();
             }
-            SnapshotSource latest = StoredSnapshotSource.openLatestState(storage.snapshots().getLatest());
+            SnapshotSource latest =
+                    StoredSnapshotSource.openLatestState(storage.snapshots().getLatest());
 
             SnapshotSource older = latest.openOlderState(Duration.ofSeconds(minAgeSeconds), 0);
             List<Long> indexes = new ArrayList<>();
             latest.forEachArchivedEntry(expectedIndex + 1, (index, term, data) -> indexes.add(index));
 
-            assertThat(older == null ? "state 0" : Files.readString(older.getDirectory().resolve("state")))
+            assertThat(
+                            older == null
+                                    ? "state 0"
+                                    : Files.readString(older.getDirectory().resolve("state")))
                     .isEqualTo("state " + expectedIndex);
-            assertThat(indexes).isEqualTo(LongStream.rangeClosed(expectedIndex + 1, 6).boxed().toList());
+            assertThat(indexes)
+                    .isEqualTo(
+                            LongStream.rangeClosed(expectedIndex + 1, 6).boxed().toList());
         }
     }
 }

@@ -133,7 +133,8 @@ final class DivergenceDetector {
 
     /** Also finds a difference that only the longer span of {@code report} shows. */
     private boolean contradictsHashesOf(StateHashReport report) {
-        return contradictsOwnHashes(report) || ownHashes.stream().anyMatch(hash -> contradictsHashes(report.getHashesList(), hash));
+        return contradictsOwnHashes(report)
+                || ownHashes.stream().anyMatch(hash -> contradictsHashes(report.getHashesList(), hash));
     }
 
     /** Returns whether a peer or the log contradicts this replica's state, and no peer with a verified state confirms it. */

@@ -77,7 +77,11 @@ public final class EntryApplier {
 
     /** As {@link #load}, but recomputes the state of {@code snapshot} from one that is at least {@code minAge} older, and from the archive. */
     static EntryApplier recompute(
-            SnapshotSource snapshot, Duration minAge, int rulesVersion, SkippedInputs skippedInputs, ShardObserver observer)
+            SnapshotSource snapshot,
+            Duration minAge,
+            int rulesVersion,
+            SkippedInputs skippedInputs,
+            ShardObserver observer)
             throws IOException {
         SnapshotFile.read(snapshot.getDirectory(), (header, chunks) -> header.getSkippedInputs())
                 .getInputsList()

@@ -85,7 +85,8 @@ final class ReplicaStateMachine implements StateMachine<Proposal> {
                 RecoveryEpochs.getEpoch(replica.getLog().getStatus().term()));
         DivergenceDetector.Divergence divergence =
                 divergenceDetector.compare(peerId, report, node.routing().getReplicaNodeIds(shardId), leader != null);
-        boolean startsArbitration = divergenceDetector.advanceArbitration(replica.getLog().getLeaderHint());
+        boolean startsArbitration =
+                divergenceDetector.advanceArbitration(replica.getLog().getLeaderHint());
         if (divergence == null) {
             return;
         }

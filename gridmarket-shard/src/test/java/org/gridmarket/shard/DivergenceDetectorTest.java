@@ -76,7 +76,8 @@ class DivergenceDetectorTest {
         copy.recordCopiedState(4);
         copy.recordOwnHash(createHash(200), 0);
         copy.compare("a", detector.createReport(), memberIds, false);
-        copy.compare("b", StateHashReport.newBuilder().addHashes(createHash(200)).build(), memberIds, false);
+        copy.compare(
+                "b", StateHashReport.newBuilder().addHashes(createHash(200)).build(), memberIds, false);
         assertThat(copy.advanceArbitration("a")).isTrue();
         assertThat(copy.findMinStateAge()).isNull();
         copy.reset();

@@ -65,6 +65,7 @@ public final class JointCurtailmentMover {
                 .findFirst()
                 .map(first -> StartMoveRequest.newBuilder()
                         .setDestinationShardId(shardId)
+                        .setIsUrgent(true)
                         .addAllMarketIds(markets.stream()
                                 .filter(market -> market.getShardId() == first.getShardId())
                                 .limit(MoveChanges.MAX_MARKETS_PER_MOVE)

@@ -43,6 +43,7 @@ final class MoveChanges {
                 .setSourceShardId(sourceId)
                 .setDestinationShardId(destinationId)
                 .setRunning(true)
+                .setIsUrgent(request.getIsUrgent())
                 .build();
         return createChange(view, markets.stream(), market -> market.setMove(move));
     }
@@ -107,6 +108,7 @@ final class MoveChanges {
                                 status.getId(),
                                 id -> MarketMove.newBuilder()
                                         .setId(id)
+                                        .setIsUrgent(status.getIsUrgent())
                                         .setSourceShardId(status.getSourceShardId())
                                         .setDestinationShardId(status.getDestinationShardId()))
                         .addMarketIds(market.getMarket().getId());

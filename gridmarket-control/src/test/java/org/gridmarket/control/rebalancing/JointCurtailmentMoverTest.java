@@ -6,6 +6,7 @@ import java.util.List;
 import org.gridmarket.control.ControlView;
 import org.gridmarket.core.market.MarketShard;
 import org.gridmarket.protocol.control.StartMoveRequest;
+import org.gridmarket.protocol.v1.MarketMove;
 import org.junit.jupiter.api.Test;
 
 /** Each market "mN" is on shard N. */
@@ -26,6 +27,7 @@ class JointCurtailmentMoverTest {
 
         assertThat(JointCurtailmentMover.planMove(busyView, 1, List.of("m2", "m3")))
                 .contains(createRequest("m3", 1));
+        assertThat(MoveChanges.listRunningMoves(busyView)).singleElement().matches(MarketMove::getIsUrgent);
         assertThat(JointCurtailmentMover.planMove(busyView, 4, List.of("m3"))).isEmpty();
     }
 
@@ -39,6 +41,7 @@ class JointCurtailmentMoverTest {
         return StartMoveRequest.newBuilder()
                 .addMarketIds(marketId)
                 .setDestinationShardId(shardId)
+                .setIsUrgent(true)
                 .build();
     }
 }

@@ -168,8 +168,8 @@ class LostMoveTest {
         DeviceDetail device = client.getQueries().getDevice("ev-1").join();
         OrderTerms terms = device.orders().get(0).terms();
         LongStream.range(0, count)
-                .mapToObj(index -> client.submit(
-                        new Command("ev-1", device.nextSequence() + index, Action.AMEND, orderId, terms, Command.NO_QUOTE)))
+                .mapToObj(index -> client.submit(new Command(
+                        "ev-1", device.nextSequence() + index, Action.AMEND, orderId, terms, Command.NO_QUOTE)))
                 .toList()
                 .forEach(result -> TestClusters.assertDecided(result.join()));
     }
@@ -181,7 +181,8 @@ class LostMoveTest {
                 client.subscribeEvents(EventSelection.FROM_START, (shardId, event) -> events.add(event))) {
             awaitCondition()
                     .until(() -> subscription.getCompletion().isDone()
-                            || List.copyOf(events).stream()                                    .anyMatch(event -> event.getOrderId().equals(orderId)));
+                            || List.copyOf(events).stream()
+                                    .anyMatch(event -> event.getOrderId().equals(orderId)));
         }
         return events;
     }
