@@ -51,7 +51,9 @@ final class CommandHandler {
                     terms.side(),
                     book.horizon.getClock().getMarketMillis());
         }
-        long oldAdvanceLimitWh = command.action() == Action.AMEND ? book.policy.computeAdvanceLimitWh(order) : 0;
+        long oldAdvanceLimitWh = command.action() == Action.AMEND && terms != null && !isPromotion(order, terms)
+                ? book.policy.computeAdvanceLimitWh(order)
+                : 0;
         long quotedAdvanceLimitWh = terms == null || command.quoteVersion() == Command.NO_QUOTE
                 ? 0
                 : checkQuote(order, terms, command.quoteVersion(), oldAdvanceLimitWh);
@@ -159,6 +161,11 @@ final class CommandHandler {
             orders.excludeEnergy(
                     order, orders.computeUndeliveredExcludedWh(order, schedule) - orders.getExcludedWh(order));
         }
+    }
+
+    /** A higher level can have a lower advance share, since each level has its own shortfall. That alone takes no firm energy. */
+    private boolean isPromotion(int order, OrderTerms terms) {
+        return terms.serviceLevel().ordinal() < orders.getLevel(order) && terms.energyWh() >= orders.getEnergyWh(order);
     }
 
     private long estimateFillCount(int order) {

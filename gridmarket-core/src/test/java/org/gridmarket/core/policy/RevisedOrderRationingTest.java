@@ -51,6 +51,22 @@ class RevisedOrderRationingTest {
         grid.finishAudit();
     }
 
+    /** Unserved gold of other homes makes this home's share at gold lower than at silver. */
+    @Test
+    void higherLevelReleasesNothing() {
+        TestGrid grid = createScarceFeeder();
+        for (int index = 1; index < 12; index++) {
+            grid.place("ev-" + index, buy(3500).withPower(7000).withSlots(2, 2).withLevel(ServiceLevel.GOLD));
+        }
+        grid.advanceThroughGates(4);
+        TestOrder order = ORDER.withSlots(6, 13);
+        long expectedWh = grid.place("ev-0", order).filledWh();
+
+        assertThat(grid.amend("ev-0", order.withLevel(ServiceLevel.GOLD)).filledWh())
+                .isEqualTo(expectedWh)
+                .isPositive();
+    }
+
     @Test
     void cancelledSaleLeavesTheHoldbackOfAnAncestor() {
         assertHoldbackRemainsAfterACancel("b");
