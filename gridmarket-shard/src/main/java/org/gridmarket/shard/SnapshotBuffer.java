@@ -19,8 +19,8 @@ import org.jspecify.annotations.Nullable;
 final class SnapshotBuffer extends OutputStream {
     private static final int BLOCK_BYTES = 256 << 10;
 
-    /** For the whole process. */
-    private static final Deque<WeakReference<ByteBuffer>> FREE_BLOCKS = new ConcurrentLinkedDeque<>();
+    /** For the whole process. It refers to the arrays, because a full survivor space promotes them without their small wrappers. */
+    private static final Deque<WeakReference<byte[]>> FREE_BLOCKS = new ConcurrentLinkedDeque<>();
 
     private final Queue<ByteBuffer> blocks = new ArrayDeque<>();
     private ByteBuffer lastBlock = ByteBuffer.allocate(0);
@@ -49,10 +49,10 @@ final class SnapshotBuffer extends OutputStream {
     }
 
     private static ByteBuffer acquireBlock() {
-        for (WeakReference<ByteBuffer> free = FREE_BLOCKS.poll(); free != null; free = FREE_BLOCKS.poll()) {
-            ByteBuffer block = free.get();
+        for (WeakReference<byte[]> free = FREE_BLOCKS.poll(); free != null; free = FREE_BLOCKS.poll()) {
+            byte[] block = free.get();
             if (block != null) {
-                return block.clear();
+                return ByteBuffer.wrap(block);
             }
         }
         return ByteBuffer.allocate(BLOCK_BYTES);
@@ -74,7 +74,7 @@ final class SnapshotBuffer extends OutputStream {
     void drainTo(OutputStream output) throws IOException {
         for (ByteBuffer block = pollBlock(); block != null; block = pollBlock()) {
             output.write(block.array(), 0, block.position());
-            FREE_BLOCKS.push(new WeakReference<>(block));
+            FREE_BLOCKS.push(new WeakReference<>(block.array()));
         }
     }
 }

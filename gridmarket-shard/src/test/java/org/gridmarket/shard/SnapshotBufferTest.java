@@ -24,6 +24,8 @@ class SnapshotBufferTest {
     @Test
     void laterSnapshotReusesTheBlocksAndHasOnlyItsOwnBytes() throws IOException {
         Set<byte[]> firstBlocks = transferBytes(1, 3_000_000);
+        // Frees whatever else referred to the arrays, as a young collection does after it has promoted only them.
+        System.gc();
 
         Set<byte[]> secondBlocks = transferBytes(2, 2_000_000);
 
