@@ -401,6 +401,11 @@ public final class Feeder implements Allocator {
                 || enrolment.hasUncancelledOrders();
     }
 
+    /** Returns the orders that the next visit reads outside the scan budgets. */
+    public int countImmediateScanUnits() {
+        return curveTimer.isImmediate() || queueTimer.isImmediate() ? book.orders.getRowCount() : 0;
+    }
+
     /** Returns whether a scan for which an order or another market waits can start. */
     public boolean canStartPromptScan() {
         return (curveTimer.isPrompt() && canBuildCurves()) || (queueTimer.isPrompt() && canServeQueue());

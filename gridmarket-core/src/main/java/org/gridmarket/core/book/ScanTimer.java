@@ -37,6 +37,10 @@ final class ScanTimer {
         return priority == ScanPriority.ROUTINE && notBeforeMillis != 0;
     }
 
+    boolean isImmediate() {
+        return priority == ScanPriority.IMMEDIATE;
+    }
+
     boolean isPrompt() {
         return priority.compareTo(ScanPriority.PROMPT) >= 0;
     }

@@ -233,13 +233,14 @@ final class Market {
         return urgent && isAwake();
     }
 
-    /** Charges a feeder's turn to the prompt budget if that allows it. Its scans and curtailments have budgets of their own. */
+    /** Charges a feeder's turn to the prompt budget if that allows it. Its other scans and its curtailments have budgets of their own. */
     boolean tryChargePromptTurn() {
         WorkBudget budget = context.pace.getPromptBudget();
-        if (((Feeder) allocator).isCurtailmentDue() ? budget.isOverdrawn() : budget.isExhausted()) {
+        Feeder feeder = (Feeder) allocator;
+        if (feeder.isCurtailmentDue() ? budget.isOverdrawn() : budget.isExhausted()) {
             return false;
         }
-        budget.consume(TURN_UNITS + (hasPendingChange() ? countAllRowUnits() : 0));
+        budget.consume(TURN_UNITS + (hasPendingChange() ? countAllRowUnits() : 0) + feeder.countImmediateScanUnits());
         return true;
     }
 
@@ -249,8 +250,13 @@ final class Market {
     }
 
     /** Returns the cost, in the prompt budget, of recomputing and reporting every row. */
-    int countAllRowUnits() {
+    private int countAllRowUnits() {
         return Link.ROW_UNITS * horizon.getRowCount();
+    }
+
+    /** Many such changes at once make a quiet shard defer its feeders' visits, which would otherwise all be in the next tick. */
+    void chargeChangeOfAllRows() {
+        context.pace.getPromptBudget().consumeUnlessExhausted(countAllRowUnits());
     }
 
     boolean canScan(Predicate<Feeder> canStart) {

@@ -16,7 +16,6 @@ import org.gridmarket.core.config.Parameter;
 import org.gridmarket.core.network.Direction;
 import org.gridmarket.core.network.NetworkNode;
 import org.gridmarket.core.order.CauseKind;
-import org.gridmarket.core.time.WorkBudget;
 
 /** Checks an operator's input against the shard's state, and applies it. */
 final class OperationHandler {
@@ -46,6 +45,9 @@ final class OperationHandler {
             long addedBytes = MemoryModel.estimateGrowthBytes(market, operation, context.clock.getMarketMillis());
             long oldScheduleBytes = MemoryModel.estimateScheduleBytes(market);
             applyToMarket(market, operation);
+            if (operation instanceof Operation.Publication || operation instanceof Operation.LimitChange) {
+                market.chargeChangeOfAllRows();
+            }
             context.admittedForecastBytes +=
                     Math.max(addedBytes, MemoryModel.estimateScheduleBytes(market) - oldScheduleBytes);
             market.wake();
@@ -135,15 +137,12 @@ final class OperationHandler {
         }
     }
 
-    private void publish(Market market, Operation.Publication publication) {
+    private static void publish(Market market, Operation.Publication publication) {
         if (publication instanceof Operation.SetBaseLoad baseLoad) {
             market.setBaseLoad(baseLoad.loads());
         } else {
             market.publishSupply(((Operation.PublishSupply) publication).slots());
         }
-        // A whole network's forecasts make a quiet shard defer its feeders' reports.
-        WorkBudget budget = context.pace.getPromptBudget();
-        budget.consume(budget.isExhausted() ? 0 : market.countAllRowUnits());
         market.getOperatorState()
                 .recordIssueTimes(publication, market.getAllowanceState().getCapacity());
     }
@@ -221,6 +220,7 @@ final class OperationHandler {
         context.rules.setParameters(parameters);
         for (Market market : markets.listParentsFirst()) {
             market.review();
+            market.chargeChangeOfAllRows();
         }
     }
 

@@ -65,6 +65,11 @@ public final class WorkBudget {
         remainingUnits -= units;
     }
 
+    /** For work that runs in any case. It postpones other work, but by no more than one step. */
+    public void consumeUnlessExhausted(int units) {
+        consume(isExhausted() ? 0 : units);
+    }
+
     public void readOrWriteFields(Codec codec) {
         if (codec.hasFieldsOf(3)) {
             remainingUnits = codec.readOrWriteField(remainingUnits);

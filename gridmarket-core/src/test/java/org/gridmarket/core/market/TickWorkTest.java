@@ -1,5 +1,8 @@
 package org.gridmarket.core.market;
 
+import org.gridmarket.core.order.Action;
+import org.gridmarket.core.order.Command;
+import org.gridmarket.core.order.OrderTerms;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.gridmarket.core.fixture.TestOrder.buy;
 
@@ -64,6 +67,32 @@ class TickWorkTest {
         grid.runPriceRounds();
         assertThat(grid.getQueries("gsp").listMarkets())
                 .noneMatch(market -> market.changeStatus().isPending());
+    }
+
+    @Test
+    void changeOfParametersRescansTheBooksInSeveralTicks() {
+        int feederCount = 200;
+        int ordersPerFeeder = 400;
+        GridBuilder builder = describeFlatTree(feederCount).set(Parameter.HORIZON_HOURS, 48);
+        for (int index = 0; index < feederCount * ordersPerFeeder; index++) {
+            builder.addDevices("feeder-" + index % feederCount, Integer.toString(index));
+        }
+        TestGrid grid = builder.build();
+        grid.setChecksEnabled(false);
+        OrderTerms terms = buy(1000).withLimitPrice(1).toTerms();
+        for (int index = 0; index < feederCount * ordersPerFeeder; index++) {
+            grid.execute(new Command(Integer.toString(index), 1, Action.PLACE, "order", terms, Command.NO_QUOTE));
+        }
+        grid.runTicks(100);
+        ShardContext context = grid.getShard("gsp").getEngine().getContext();
+        grid.apply(new Operation.Configure(grid.getQueries("gsp").getParameters()));
+        long oldScanCount = context.scratch.getCurveScanCount();
+
+        grid.runTicks(1);
+
+        assertThat(context.scratch.getCurveScanCount() - oldScanCount).isLessThan(feederCount * 2 / 3);
+        grid.runTicks(TickPace.INTERVAL_TICKS - 1);
+        assertThat(context.scratch.getCurveScanCount() - oldScanCount).isGreaterThanOrEqualTo(feederCount);
     }
 
     @Test
