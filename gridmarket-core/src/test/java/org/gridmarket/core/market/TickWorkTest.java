@@ -1,8 +1,5 @@
 package org.gridmarket.core.market;
 
-import org.gridmarket.core.order.Action;
-import org.gridmarket.core.order.Command;
-import org.gridmarket.core.order.OrderTerms;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.gridmarket.core.fixture.TestOrder.buy;
 
@@ -13,6 +10,9 @@ import org.gridmarket.core.config.Parameter;
 import org.gridmarket.core.fixture.GridBuilder;
 import org.gridmarket.core.fixture.TestGrid;
 import org.gridmarket.core.network.BaseLoad;
+import org.gridmarket.core.order.Action;
+import org.gridmarket.core.order.Command;
+import org.gridmarket.core.order.OrderTerms;
 import org.gridmarket.core.time.TickPace;
 import org.junit.jupiter.api.Test;
 

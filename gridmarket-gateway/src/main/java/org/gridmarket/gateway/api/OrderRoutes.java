@@ -73,8 +73,8 @@ final class OrderRoutes {
         // The client's timeout counts from the last page, so that it does not limit the size of a fleet.
         request.disableTimeout();
         ExportQuota.Reservation reservation = quota.reserve(request.requireCaller());
-        return reservation.releaseOnFailure(client.getQueries()
-                .listOrders(reservation::storePage)
+        return reservation.releaseOnFailure(reservation
+                .readOrders(client.getQueries())
                 .thenApply(snapshot -> Response.stream(
                         isCsv ? Csv.CONTENT_TYPE : "application/json",
                         new Export((isCsv ? formatCsv(snapshot) : formatJson(snapshot)).iterator(), reservation))));

@@ -3,12 +3,15 @@ package org.gridmarket.gateway.export;
 import com.google.protobuf.ByteString;
 import io.grpc.Status;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.gridmarket.client.ClientException;
 import org.gridmarket.client.OrderSnapshot;
+import org.gridmarket.client.Queries;
 import org.gridmarket.protocol.access.Caller;
 import org.gridmarket.protocol.access.CallerCounter;
+import org.gridmarket.protocol.access.Role;
 import org.jspecify.annotations.Nullable;
 
 /** Bounds the exports of whole fleets that a node has in progress, and their memory. Pages beyond that go to a disk. It is thread-safe. */
@@ -17,9 +20,11 @@ public final class ExportQuota {
     private static final int MAX_EXPORTS_PER_ROLE = 64;
     private static final long MAX_BYTES_PER_ROLE = 256L << 20;
     private static final int MAX_SPILL_FILES_PER_ROLE = 2;
+    private static final Duration MAX_SCAN_TURN = Duration.ofSeconds(2);
 
     private final CallerCounter exportCounts = new CallerCounter(MAX_EXPORTS_PER_TOKEN, MAX_EXPORTS_PER_ROLE);
     private final CallerCounter spillFileCounts = new CallerCounter(1, MAX_SPILL_FILES_PER_ROLE);
+    private final ScanQueue aggregatorScans = new ScanQueue(MAX_SCAN_TURN);
     private final CallerCounter byteCounts;
     private final Path spillDirectory;
 
@@ -66,8 +71,14 @@ public final class ExportQuota {
             byteCount += addedBytes;
         }
 
+        /** Reads the caller's orders into this reservation. Only aggregators are so many that they take turns. */
+        public CompletableFuture<OrderSnapshot> readOrders(Queries queries) {
+            Supplier<CompletableFuture<OrderSnapshot>> scan = () -> queries.listOrders(this::storePage);
+            return caller.role() == Role.AGGREGATOR ? aggregatorScans.runInTurn(scan) : scan.get();
+        }
+
         /** See {@link OrderSnapshot.PageStore}. Throws if the export has ended, or if others hold both the memory and the files. */
-        public synchronized Supplier<ByteString> storePage(ByteString page) {
+        synchronized Supplier<ByteString> storePage(ByteString page) {
             if (!isReleased && byteCounts.tryAdd(caller, page.size())) {
                 byteCount += page.size();
                 return () -> page;

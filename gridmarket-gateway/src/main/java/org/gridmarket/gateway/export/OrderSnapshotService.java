@@ -44,10 +44,10 @@ public final class OrderSnapshotService extends OrderSnapshotServiceGrpc.OrderSn
         call.setOnCancelHandler(reservation::release);
         call.setOnCloseHandler(reservation::release);
         call.setOnReadyHandler(sender::sendPages);
-        client.withToken(TokenInterceptor.SECRET_KEY.get())
-                .withCancellation(call::isCancelled)
-                .getQueries()
-                .listOrders(reservation::storePage)
+        reservation
+                .readOrders(client.withToken(TokenInterceptor.SECRET_KEY.get())
+                        .withCancellation(call::isCancelled)
+                        .getQueries())
                 .thenAccept(sender::start)
                 .exceptionally(sender::fail);
     }
