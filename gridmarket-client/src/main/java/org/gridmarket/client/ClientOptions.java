@@ -22,7 +22,7 @@ public final class ClientOptions {
     String caCertificate;
 
     Duration timeout = Duration.ofSeconds(30);
-    Duration maxBatchDelay = Duration.ofMillis(50);
+    Duration maxBatchDelay = Duration.ofMillis(160);
     int maxPendingCommands = 200_000;
     boolean retriesOverload = true;
     Path path = Path.AUTOMATIC;
@@ -82,8 +82,8 @@ public final class ClientOptions {
     }
 
     /**
-     * Limits the wait for a batch to fill. The default limit is 50 ms. A leader requests 10 ms unless it is short of CPU,
-     * and an idle client does not wait.
+     * Limits the wait for a batch to fill. The default limit is 160 ms. A node requests 10 to 40 ms, and 160 ms only while this client's
+     * batches wait behind a backlog. An idle client does not wait.
      */
     public ClientOptions withMaxBatchDelay(Duration delay) {
         InputBounds.checkRange("max batch delay in ms", delay.toMillis(), 0, 1000);

@@ -20,8 +20,12 @@ final class SendPacer {
     /** One delayed batch moves the phase by this fraction of its delay. */
     private static final int PHASE_GAIN_DIVISOR = 8;
 
+    /** An older interval may be that of a load that has ended. */
+    private static final long MAX_ROUNDS_AGE_NANOS = TimeUnit.SECONDS.toNanos(2);
+
     private final long maxDelayNanos;
     private BatchSchedule rounds = new BatchSchedule(0, IDLE_NODE_INTERVAL_NANOS);
+    private long lastIdealSendNanos;
     private long idleEndNanos;
     private @Nullable Long nextBatchNanos;
     private long resumeNanos;
@@ -36,6 +40,7 @@ final class SendPacer {
     void adoptRounds(int intervalMillis, long idealSendNanos) {
         if (intervalMillis > 0 && idealSendNanos != 0) {
             long intervalNanos = TimeUnit.MILLISECONDS.toNanos(intervalMillis);
+            lastIdealSendNanos = idealSendNanos;
             // A longer interval starts from the old start that is nearest to the ideal.
             long errorNanos = new BatchSchedule(rounds.originNanos(), Math.min(intervalNanos, rounds.intervalNanos()))
                     .computePhase(idealSendNanos);
@@ -45,6 +50,7 @@ final class SendPacer {
 
     void copyRounds(SendPacer other) {
         rounds = other.rounds;
+        lastIdealSendNanos = other.lastIdealSendNanos;
     }
 
     /** Returns the wait of a batch that has commands, or 0. One that can grow no further waits only for an overload. */
@@ -52,7 +58,7 @@ final class SendPacer {
         if (nextBatchNanos == null) {
             long waitNanos = Math.min(maxDelayNanos, rounds.findNextStart(nowNanos) - nowNanos);
             nextBatchNanos = nowNanos
-                    + (rounds.intervalNanos() > IDLE_NODE_INTERVAL_NANOS
+                    + (rounds.intervalNanos() > IDLE_NODE_INTERVAL_NANOS && nowNanos - lastIdealSendNanos < MAX_ROUNDS_AGE_NANOS
                             ? waitNanos
                             : Math.min(waitNanos, idleEndNanos - nowNanos));
         }

@@ -28,8 +28,16 @@ class SendPacerTest {
             pacer.adoptRounds(40, MILLISECONDS.toNanos(40L * round + 27));
         }
 
-        assertThat(pacer.computeWaitNanos(false, MILLISECONDS.toNanos(4000)) / 1e6)
+        assertThat(pacer.computeWaitNanos(false, MILLISECONDS.toNanos(2000)) / 1e6)
                 .isBetween(26.9, 27.1);
+    }
+
+    @Test
+    void idleStreamForgetsTheIntervalOfAnEndedLoad() {
+        SendPacer pacer = new SendPacer(Duration.ofMillis(160), 0);
+        pacer.adoptRounds(160, MILLISECONDS.toNanos(160));
+
+        assertThat(pacer.computeWaitNanos(false, MILLISECONDS.toNanos(3000))).isZero();
     }
 
     @Test

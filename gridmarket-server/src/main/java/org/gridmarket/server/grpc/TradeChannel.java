@@ -11,6 +11,8 @@ public interface TradeChannel {
     /** Decides how long a relay may hold a response, so that it shares a packet with others. */
     enum ResponseKind {
         ANSWER,
+        /** The answer to a batch that was refused, or that has waited behind a backlog. */
+        LATE_ANSWER,
         UPDATE,
         /** Nothing but a watermark. */
         PROGRESS

@@ -132,8 +132,9 @@ final class TradeReceiver implements StreamObserver<TradeRequest>, TradeStream {
         CompletableFuture<BatchOutcome> future = new CompletableFuture<>();
         future.whenComplete((outcome, failure) -> {
             if (failure == null) {
-                meter.recordDecisions(commandCount, System.nanoTime() - arrivalNanos);
-                sender.addReply(new Reply(batchId, idealSendNanos, outcome));
+                long waitNanos = System.nanoTime() - arrivalNanos;
+                meter.recordDecisions(commandCount, waitNanos);
+                sender.addReply(new Reply(batchId, idealSendNanos, outcome, waitNanos));
             } else {
                 sender.fail(failure);
             }
@@ -150,7 +151,7 @@ final class TradeReceiver implements StreamObserver<TradeRequest>, TradeStream {
                         future)) {
             shardLeader.countRefusal(commandCount);
             meter.recordRefusals(commandCount);
-            sender.addReply(new Reply(batchId, idealSendNanos, null));
+            sender.addReply(new Reply(batchId, idealSendNanos, null, /* waitNanos= */ 0));
         }
     }
 }

@@ -46,7 +46,8 @@ final class TradeSender implements ShardLeader.Listener {
     /** How many more replies the present pass may take. */
     private int remainingReplyCount;
 
-    private boolean hasTakenReply;
+    /** The kind of the last reply in the present response. */
+    private @Nullable ResponseKind answerKind;
 
     TradeSender(TradeChannel channel, Caller caller, StreamResources resources) {
         this.channel = channel;
@@ -194,12 +195,12 @@ final class TradeSender implements ShardLeader.Listener {
             return;
         }
         account.setTransportBytes(0);
-        hasTakenReply = currentComposer.hasUnfinishedReply();
+        answerKind = currentComposer.hasUnfinishedReply() ? answerKind : null;
         ByteString response = composeResponse(currentComposer);
         if (!response.isEmpty() || currentComposer.hasUnfinishedReply()) {
             ResponseKind unrequestedKind =
                     currentComposer.isProgressOnly() ? ResponseKind.PROGRESS : ResponseKind.UPDATE;
-            channel.sendResponse(response, hasTakenReply ? ResponseKind.ANSWER : unrequestedKind);
+            channel.sendResponse(response, Objects.requireNonNullElse(answerKind, unrequestedKind));
             if (!channel.isReady()) {
                 account.setTransportBytes(TradeChannel.READY_THRESHOLD_BYTES + (long) response.size());
             }
@@ -225,7 +226,7 @@ final class TradeSender implements ShardLeader.Listener {
     private @Nullable Reply takeReply() {
         Reply reply = remainingReplyCount-- > 0 ? replies.poll() : null;
         if (reply != null) {
-            hasTakenReply = true;
+            answerKind = reply.getKind();
             account.addReplyBytes(-reply.estimateBytes());
             unansweredCount.decrementAndGet();
         }

@@ -21,6 +21,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A response leaves when every leader that has a request has answered, and otherwise at the next round, so a slow shard delays
  * the others by less than a round. A client that does not read gets at most a window from each leader, and is not read either.
+ *
+ * <p>While a client's batches wait behind a backlog, short rounds answer them no sooner, and their packets take the CPU time that
+ * would clear it. Such a client is asked to send less often, and its late answers share responses.
  */
 final class ClientStream {
     private static final int MAX_CALL_COUNT = 16;
@@ -35,6 +38,9 @@ final class ClientStream {
 
     /** A watermark alone waits this long for another message. With the tick interval, that is below a client's 500 ms of silence. */
     private static final long MAX_PROGRESS_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(180);
+
+    /** A multiple of every round, so the client's requests keep their phase. */
+    private static final int BACKLOG_INTERVAL_MILLIS = 160;
 
     private final RelayService relay;
     private final RelayHost host;
@@ -69,7 +75,7 @@ final class ClientStream {
         }
         BatchSchedule rounds = host.getRounds();
         if (request.getSendNanos() != 0) {
-            response.setBatchIntervalMillis(rounds.getIntervalMillis())
+            response.setBatchIntervalMillis(hasBacklog() ? BACKLOG_INTERVAL_MILLIS : rounds.getIntervalMillis())
                     .setIdealSendNanos(rounds.getGatewayArrivals().computeIdealSendNanos(request.getSendNanos()));
         }
         try {
@@ -89,8 +95,9 @@ final class ClientStream {
         waitNanos += response.getMessagesCount() > 0 ? intervalNanos : 0;
         // An answer that is due in this round will carry the other messages.
         long extensionNanos = awaitsAnswer() ? intervalNanos : 0;
+        long updateDelayNanos = hasBacklog() ? TimeUnit.MILLISECONDS.toNanos(BACKLOG_INTERVAL_MILLIS) : MAX_EVENT_DELAY_NANOS;
         boolean isDue = hasUpdate
-                ? nanosSinceResponse >= MAX_EVENT_DELAY_NANOS + extensionNanos
+                ? nanosSinceResponse >= updateDelayNanos + extensionNanos
                 : waitNanos + intervalNanos > MAX_PROGRESS_DELAY_NANOS + extensionNanos
                         || nanosSinceResponse >= Link.HEARTBEAT_NANOS;
         if (hasAnswer || readingPaused || isDue) {
@@ -164,6 +171,15 @@ final class ClientStream {
         }
     }
 
+    private boolean hasBacklog() {
+        for (Call call : calls) {
+            if (call.hasBacklog()) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     private boolean awaitsAnswer() {
         for (Call call : calls) {
             if (call.awaitsAnswer) {
@@ -180,6 +196,7 @@ final class ClientStream {
         private final int shardId;
         private final @Nullable String leaderId;
         private final long linkCallId;
+        private final BacklogDetector backlog = new BacklogDetector();
         private long unreportedByteCount;
         private long ageNanos;
         private int roundsSinceRequest;
@@ -193,9 +210,13 @@ final class ClientStream {
             linkCallId = link == null ? 0 : link.startCall(secretHash, this);
         }
 
+        boolean hasBacklog() {
+            return backlog.hasBacklog(ageNanos);
+        }
+
         void forward(ByteString payload) {
             if (link != null) {
-                awaitsAnswer = true;
+                awaitsAnswer = !hasBacklog();
                 roundsSinceRequest = 0;
                 link.sendPayload(linkCallId, payload);
             }
@@ -231,18 +252,22 @@ final class ClientStream {
         @Override
         public void handleMessage(CallMessage message) {
             response.addMessages(
-                    message.toBuilder().setCallId(id).clearIsAnswer().clearIsProgress());
+                    message.toBuilder().setCallId(id).clearIsAnswer().clearIsProgress().clearIsLate());
             responseByteCount += message.getPayload().size();
             unreportedByteCount += message.getPayload().size();
-            awaitsAnswer &= !message.getIsAnswer();
-            hasAnswer |= message.getIsAnswer();
+            if (message.getIsAnswer()) {
+                backlog.recordAnswer(message.getIsLate(), ageNanos);
+                awaitsAnswer = false;
+            }
+            boolean isPrompt = message.getIsAnswer() && !hasBacklog();
+            hasAnswer |= isPrompt;
             hasUpdate |= !message.getIsProgress();
             if (message.hasEnd()) {
                 calls.remove(this);
             }
             if (message.hasEnd()
                     || responseByteCount >= FULL_RESPONSE_BYTES
-                    || (message.getIsAnswer() && !awaitsAnswer())) {
+                    || (isPrompt && !awaitsAnswer())) {
                 flush();
             }
         }

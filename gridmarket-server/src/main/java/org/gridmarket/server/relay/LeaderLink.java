@@ -149,7 +149,8 @@ final class LeaderLink extends Link {
             send(CallMessage.newBuilder()
                     .setCallId(callId)
                     .setPayload(response)
-                    .setIsAnswer(kind == ResponseKind.ANSWER)
+                    .setIsAnswer(kind == ResponseKind.ANSWER || kind == ResponseKind.LATE_ANSWER)
+.setIsLate(kind == ResponseKind.LATE_ANSWER)
                     .setIsProgress(kind == ResponseKind.PROGRESS)
                     .build());
         }

@@ -153,7 +153,7 @@ class TradeStreamCostTest {
 
         @Override
         public void sendResponse(ByteString response, ResponseKind kind) {
-            if (kind != ResponseKind.ANSWER) {
+            if (kind == ResponseKind.UPDATE || kind == ResponseKind.PROGRESS) {
                 kinds.add(kind);
             } else {
                 answerCount.incrementAndGet();
