@@ -9,17 +9,17 @@ import org.slf4j.LoggerFactory;
  * Decides whether a cell needs long rounds, which have fewer packets. One thread samples, and any may record a peer's report.
  *
  * <p>The cores' own counters include the kernel's network processing and the hypervisor's steal time, which the process is not
- * charged for. Where that load is high, packets are costly, and long rounds keep half of the cores in reserve. Elsewhere they save
+ * charged for. Where that load is high, packets are costly, and long rounds keep a quarter of the cores in reserve. Elsewhere they save
  * little, and begin only when entries wait for full cores. journal/packet-cost.md has the measurements.
  */
 final class SaturationDetector {
     private static final Logger LOGGER = LoggerFactory.getLogger(SaturationDetector.class);
 
     private static final Thresholds ENTRY_THRESHOLDS =
-            new Thresholds(0.5, 0.15, 0.9, TimeUnit.MILLISECONDS.toNanos(15));
+            new Thresholds(0.75, 0.15, 0.9, TimeUnit.MILLISECONDS.toNanos(15));
 
     /** Long rounds lower every input, which must not end them. */
-    private static final Thresholds EXIT_THRESHOLDS = new Thresholds(0.3, 0.075, 0.8, TimeUnit.MILLISECONDS.toNanos(8));
+    private static final Thresholds EXIT_THRESHOLDS = new Thresholds(0.5, 0.075, 0.8, TimeUnit.MILLISECONDS.toNanos(8));
 
     /** One pause changes nothing. */
     static final int REQUIRED_SAMPLE_COUNT = 3;

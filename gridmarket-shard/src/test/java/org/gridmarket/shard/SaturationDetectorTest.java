@@ -17,9 +17,10 @@ class SaturationDetectorTest {
     }
 
     @Test
-    void keepsHalfOfTheCoreInReserveWherePacketsAreCostly() {
-        assertThat(runSamples(10, 60, 66, 5)).isFalse();
-        assertThat(runSamples(10, 36, 66, 5)).isTrue();
+    void keepsAQuarterOfTheCoreInReserveWherePacketsAreCostly() {
+        assertThat(runSamples(10, 74, 80, 5)).isFalse();
+        assertThat(runSamples(10, 30, 57, 5)).isFalse();
+        assertThat(runSamples(10, 45, 80, 5)).isTrue();
     }
 
     @Test
@@ -58,8 +59,8 @@ class SaturationDetectorTest {
     void longRoundsAreNotEndedByTheirOwnEffect() {
         assertThat(runSamples(10, 50, 96, 12)).isTrue();
 
-        assertThat(runSamples(10 * HOLD_SAMPLE_COUNT, 26, 48, 5)).isTrue();
-        assertThat(runSamples(10, 14, 24, 5)).isFalse();
+        assertThat(runSamples(10 * HOLD_SAMPLE_COUNT, 30, 55, 5)).isTrue();
+        assertThat(runSamples(10, 22, 40, 5)).isFalse();
     }
 
     @Test
