@@ -58,7 +58,8 @@ final class SendPacer {
         if (nextBatchNanos == null) {
             long waitNanos = Math.min(maxDelayNanos, rounds.findNextStart(nowNanos) - nowNanos);
             nextBatchNanos = nowNanos
-                    + (rounds.intervalNanos() > IDLE_NODE_INTERVAL_NANOS && nowNanos - lastIdealSendNanos < MAX_ROUNDS_AGE_NANOS
+                    + (rounds.intervalNanos() > IDLE_NODE_INTERVAL_NANOS
+                                    && nowNanos - lastIdealSendNanos < MAX_ROUNDS_AGE_NANOS
                             ? waitNanos
                             : Math.min(waitNanos, idleEndNanos - nowNanos));
         }

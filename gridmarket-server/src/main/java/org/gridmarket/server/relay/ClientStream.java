@@ -95,7 +95,8 @@ final class ClientStream {
         waitNanos += response.getMessagesCount() > 0 ? intervalNanos : 0;
         // An answer that is due in this round will carry the other messages.
         long extensionNanos = awaitsAnswer() ? intervalNanos : 0;
-        long updateDelayNanos = hasBacklog() ? TimeUnit.MILLISECONDS.toNanos(BACKLOG_INTERVAL_MILLIS) : MAX_EVENT_DELAY_NANOS;
+        long updateDelayNanos =
+                hasBacklog() ? TimeUnit.MILLISECONDS.toNanos(BACKLOG_INTERVAL_MILLIS) : MAX_EVENT_DELAY_NANOS;
         boolean isDue = hasUpdate
                 ? nanosSinceResponse >= updateDelayNanos + extensionNanos
                 : waitNanos + intervalNanos > MAX_PROGRESS_DELAY_NANOS + extensionNanos
@@ -251,8 +252,11 @@ final class ClientStream {
 
         @Override
         public void handleMessage(CallMessage message) {
-            response.addMessages(
-                    message.toBuilder().setCallId(id).clearIsAnswer().clearIsProgress().clearIsLate());
+            response.addMessages(message.toBuilder()
+                    .setCallId(id)
+                    .clearIsAnswer()
+                    .clearIsProgress()
+                    .clearIsLate());
             responseByteCount += message.getPayload().size();
             unreportedByteCount += message.getPayload().size();
             if (message.getIsAnswer()) {
@@ -265,9 +269,7 @@ final class ClientStream {
             if (message.hasEnd()) {
                 calls.remove(this);
             }
-            if (message.hasEnd()
-                    || responseByteCount >= FULL_RESPONSE_BYTES
-                    || (isPrompt && !awaitsAnswer())) {
+            if (message.hasEnd() || responseByteCount >= FULL_RESPONSE_BYTES || (isPrompt && !awaitsAnswer())) {
                 flush();
             }
         }

@@ -150,7 +150,7 @@ final class LeaderLink extends Link {
                     .setCallId(callId)
                     .setPayload(response)
                     .setIsAnswer(kind == ResponseKind.ANSWER || kind == ResponseKind.LATE_ANSWER)
-.setIsLate(kind == ResponseKind.LATE_ANSWER)
+                    .setIsLate(kind == ResponseKind.LATE_ANSWER)
                     .setIsProgress(kind == ResponseKind.PROGRESS)
                     .build());
         }

@@ -146,6 +146,22 @@ class RelayServiceTest {
     }
 
     @Test
+    void onlyAClientBehindABacklogExchangesFewerMessages() {
+        Client delayed = openClient(1);
+        Client other = openClient(2);
+        TradeChannel channel = leaderStreams.get(0).channel;
+        roundListener = () -> channel.sendResponse(RESULT.toByteString(), ResponseKind.LATE_ANSWER);
+
+        await().until(() -> delayed.responses.stream().anyMatch(response -> response.getMessagesCount() >= 15));
+        assertThat(requestIntervalMillis(delayed, 1)).isEqualTo(160);
+        assertThat(requestIntervalMillis(other, 2)).isEqualTo(intervalMillis);
+
+        runOnLoop(() -> roundListener = () -> {});
+        channel.sendResponse(RESULT.toByteString(), ResponseKind.ANSWER);
+        await().until(() -> requestIntervalMillis(delayed, 1) == intervalMillis);
+    }
+
+    @Test
     void eventsReachAClientWhoseRequestsAreNeverAnswered() {
         Client client = openClient(1);
 
@@ -294,6 +310,15 @@ class RelayServiceTest {
         return client;
     }
 
+    private int requestIntervalMillis(Client client, int shardId) {
+        runOnLoop(() -> {
+            client.batchIntervalMillis = 0;
+            client.sendBatches(shardId);
+        });
+        await().until(() -> client.batchIntervalMillis != 0);
+        return client.batchIntervalMillis;
+    }
+
     private int countBatches() {
         return leaderStreams.stream()
                 .mapToInt(stream -> stream.batchCount.get())
@@ -389,6 +414,7 @@ class RelayServiceTest {
         final CompletableFuture<Status> status = new CompletableFuture<>();
         final AtomicInteger requestedCount = new AtomicInteger();
         volatile boolean ready = true;
+        volatile int batchIntervalMillis;
         private final StreamObserver<RelayRequest> requests;
 
         Client(int... shardIds) {
@@ -412,7 +438,7 @@ class RelayServiceTest {
         }
 
         void sendBatches(int... shardIds) {
-            RelayRequest.Builder request = RelayRequest.newBuilder();
+            RelayRequest.Builder request = RelayRequest.newBuilder().setSendNanos(1);
             for (int shardId : shardIds) {
                 request.addMessagesBuilder().setCallId(shardId).setPayload(BATCH.toByteString());
             }
@@ -440,6 +466,9 @@ class RelayServiceTest {
 
         @Override
         public void onNext(RelayResponse response) {
+            if (response.getBatchIntervalMillis() != 0) {
+                batchIntervalMillis = response.getBatchIntervalMillis();
+            }
             if (response.getMessagesCount() > 0) {
                 responses.add(response);
             }
