@@ -109,7 +109,7 @@ With all of them but the second, seven cases of `tools/evaluate_allocation.py` o
 
 ## What remains
 
-The open cases of level order have expected failures in `MixedSimulationTest`.
+The open cases of level order have expected failures in `MixedSimulationTest` and `ConcurrentDivisionTest`.
 
 | Seeds | Cause | Why it is open |
 |---|---|---|

@@ -1,13 +1,16 @@
 package org.gridmarket.core.market;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.gridmarket.core.fixture.TestGrid.toSlotMillis;
 import static org.gridmarket.core.fixture.TestOrder.buy;
 
+import org.gridmarket.core.fixture.ExpectedFailure;
 import org.gridmarket.core.fixture.GridBuilder;
 import org.gridmarket.core.fixture.TestGrid;
 import org.gridmarket.core.network.Device;
 import org.gridmarket.core.network.DeviceKind;
 import org.gridmarket.core.order.ServiceLevel;
+import org.gridmarket.core.pricing.Tranche;
 import org.junit.jupiter.api.Test;
 
 /** A cancel frees 5 kW at both "north" and "gsp". Gold with a minimum power of 2 kW waits below "north", and silver below both substations. */
@@ -20,6 +23,33 @@ class ConcurrentDivisionTest {
     @Test
     void goldGetsHeadroomThatTwoMarketsDivideAtOnce() {
         assertGoldBooksAfterTheCancel(3);
+    }
+
+    /** The cancel frees 10 kW, which suffice for both gold orders, and lowers the price below the limit price of one. */
+    @Test
+    @ExpectedFailure("a parent divides freed headroom before it hears of the gold that a lower price admits")
+    void goldThatALowerPriceAdmitsPrecedesSilver() {
+        TestGrid grid = GridBuilder.describeTree(100_000, 10_000, 100_000)
+                .assignShards(4)
+                .build();
+        grid.publishSupply(
+                "gsp", toSlotMillis(0), toSlotMillis(1), new Tranche(1000, 9500), new Tranche(9000, 1_000_000));
+        grid.runPriceRounds();
+        placeBuy(grid, "c", 10_000, ServiceLevel.GOLD);
+        grid.place(
+                "a",
+                buy(1500)
+                        .withPower(3000)
+                        .withLevel(ServiceLevel.GOLD)
+                        .withSlots(0, 0)
+                        .withLimitPrice(5000));
+        placeBuy(grid, "b", 3000, ServiceLevel.GOLD);
+        placeBuy(grid, "d", 10_000, ServiceLevel.SILVER);
+
+        grid.cancel("c");
+        grid.runTicks(60);
+
+        assertThat(grid.sumEnergyWh("d")).as("silver's energy in Wh").isLessThanOrEqualTo(2000);
     }
 
     private static void assertGoldBooksAfterTheCancel(int shardCount) {

@@ -176,11 +176,6 @@ class MixedSimulationTest {
     }
 
     @Test
-    void goldWithALimitPriceLeavesTheGrantToItsClaim() {
-        assertAllChecksHold(1_055_314);
-    }
-
-    @Test
     @ExpectedFailure(
             "a feeder keeps no headroom that its opposite fills free for a gold minimum power that also needs a grant")
     void goldMinimumGetsItsFeedersOffsetAndAGrant() {
