@@ -7,6 +7,7 @@ import static org.gridmarket.protocol.v1.OrderProto.DeviceEvent.COMMAND_FIELD_NU
 import static org.gridmarket.protocol.v1.OrderProto.DeviceEvent.DEVICE_ID_FIELD_NUMBER;
 import static org.gridmarket.protocol.v1.OrderProto.DeviceEvent.FEEDER_ID_FIELD_NUMBER;
 import static org.gridmarket.protocol.v1.OrderProto.DeviceEvent.FILLED_WH_FIELD_NUMBER;
+import static org.gridmarket.protocol.v1.OrderProto.DeviceEvent.MAX_LATER_CHARGE_FIELD_NUMBER;
 import static org.gridmarket.protocol.v1.OrderProto.DeviceEvent.ORDER_ID_FIELD_NUMBER;
 import static org.gridmarket.protocol.v1.OrderProto.DeviceEvent.PENDING_RELEASE_WH_FIELD_NUMBER;
 import static org.gridmarket.protocol.v1.OrderProto.DeviceEvent.QUEUED_WH_FIELD_NUMBER;
@@ -166,6 +167,11 @@ public final class DecodedEvent implements DeviceEvent {
     }
 
     @Override
+    public long getMaxLaterCharge() {
+        return getFields().maxLaterCharge;
+    }
+
+    @Override
     public long getQuoteVersion() {
         return getFields().quoteVersion;
     }
@@ -267,6 +273,7 @@ public final class DecodedEvent implements DeviceEvent {
         private long filledWh;
         private long queuedWh;
         private long pendingReleaseWh;
+        private long maxLaterCharge;
         private long quoteVersion;
         private int quoteAgeMillis;
         private long submissionId;
@@ -297,6 +304,7 @@ public final class DecodedEvent implements DeviceEvent {
                     case CHANGES_FIELD_NUMBER -> packedChanges = reader.readNestedField();
                     case RELEASE_MARGINS_FIELD_NUMBER -> packedMargins = reader.readNestedField();
                     case SUBMISSION_ID_FIELD_NUMBER -> submissionId = reader.readVarintField();
+                    case MAX_LATER_CHARGE_FIELD_NUMBER -> maxLaterCharge = reader.readVarintField();
                     case AGGREGATOR_ID_FIELD_NUMBER -> aggregatorId = reader.readStringField();
                     case CAUSE_FIELD_NUMBER -> cause = EventCauseCodec.read(reader.readNestedField());
                     default -> reader.skipField();

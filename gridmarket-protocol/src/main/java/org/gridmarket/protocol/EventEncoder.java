@@ -7,6 +7,7 @@ import static org.gridmarket.protocol.v1.OrderProto.DeviceEvent.COMMAND_FIELD_NU
 import static org.gridmarket.protocol.v1.OrderProto.DeviceEvent.DEVICE_ID_FIELD_NUMBER;
 import static org.gridmarket.protocol.v1.OrderProto.DeviceEvent.FEEDER_ID_FIELD_NUMBER;
 import static org.gridmarket.protocol.v1.OrderProto.DeviceEvent.FILLED_WH_FIELD_NUMBER;
+import static org.gridmarket.protocol.v1.OrderProto.DeviceEvent.MAX_LATER_CHARGE_FIELD_NUMBER;
 import static org.gridmarket.protocol.v1.OrderProto.DeviceEvent.ORDER_ID_FIELD_NUMBER;
 import static org.gridmarket.protocol.v1.OrderProto.DeviceEvent.PENDING_RELEASE_WH_FIELD_NUMBER;
 import static org.gridmarket.protocol.v1.OrderProto.DeviceEvent.QUEUED_WH_FIELD_NUMBER;
@@ -58,6 +59,7 @@ public final class EventEncoder {
             EventCauseCodec.write(cause, writer);
             writer.endNested(contentOffset);
         }
+        writer.writeVarintField(MAX_LATER_CHARGE_FIELD_NUMBER, event.getMaxLaterCharge());
         if (!event.getAggregatorId().isEmpty()) {
             writer.writeStringField(AGGREGATOR_ID_FIELD_NUMBER, event.getAggregatorId());
         }

@@ -101,6 +101,7 @@ record SampleEvent(
                 event.getFilledWh(),
                 event.getQueuedWh(),
                 event.getPendingReleaseWh(),
+                event.getMaxLaterCharge(),
                 event.getQuoteVersion(),
                 event.getQuoteAgeMillis(),
                 changes);
@@ -186,6 +187,11 @@ record SampleEvent(
     @Override
     public long getPendingReleaseWh() {
         return pendingReleaseWh;
+    }
+
+    @Override
+    public long getMaxLaterCharge() {
+        return 3 * Math.abs(pendingReleaseWh);
     }
 
     @Override

@@ -58,6 +58,11 @@ public interface DeviceEvent {
     /** Returns the cancelled or amended energy that stays firm because others rely on it. It queues for release, and is at least 1 while any power does. */
     long getPendingReleaseWh();
 
+    /** Returns, in a decision, the most that later events can charge the order for relief to which it had committed before the change. */
+    default long getMaxLaterCharge() {
+        return 0;
+    }
+
     long getQuoteVersion();
 
     int getQuoteAgeMillis();

@@ -14,7 +14,8 @@ import org.gridmarket.core.time.Horizon;
  * @param cost the price of both sides, negated in an export row; for one order's lot, its ask or its bid
  * @param energyPrice the energy price at the congested market when it created the lot
  * @param priority for one order's lot, its rank or its negated ask
- * @param minWatts for one order's lot, the least part that the order can take
+ * @param minWatts for one order's lot, the least part that the order can take. In a {@link ReliefStep#COMMIT_ASK} request, the
+ *     power of the whole round
  * @param saleSecond the second from which the sellers deliver, as a mean weighted by power, or {@link #NO_SALE}. A buyer that
  *     starts later still has to fund their premium. Before the sale it is the offers' trading second, less a margin for each link
  *     between shards that the lot has passed.
@@ -42,6 +43,10 @@ public record ReliefLot(
 
     public ReliefLot withWatts(long newWatts) {
         return new ReliefLot(rowId, cost, energyPrice, newWatts, priority, minWatts, saleSecond, bidLimits);
+    }
+
+    public ReliefLot withMinWatts(int newMinWatts) {
+        return new ReliefLot(rowId, cost, energyPrice, watts, priority, newMinWatts, saleSecond, bidLimits);
     }
 
     public ReliefLot withCost(int newCost) {

@@ -44,6 +44,7 @@ final class EventBuffer implements DeviceEvent {
     private long filledWh;
     private long queuedWh;
     private long pendingReleaseWh;
+    private long maxLaterCharge;
 
     EventBuffer(ShardClock clock) {
         this.clock = clock;
@@ -78,6 +79,12 @@ final class EventBuffer implements DeviceEvent {
         filledWh = newFilledWh;
         queuedWh = newQueuedWh;
         pendingReleaseWh = newPendingReleaseWh;
+        maxLaterCharge = 0;
+    }
+
+    /** Must follow {@link #setOrder}. */
+    void setMaxLaterCharge(long amount) {
+        maxLaterCharge = amount;
     }
 
     void setRefusal(String newOrderId, RefusalReason reason) {
@@ -178,6 +185,11 @@ final class EventBuffer implements DeviceEvent {
     @Override
     public long getPendingReleaseWh() {
         return pendingReleaseWh;
+    }
+
+    @Override
+    public long getMaxLaterCharge() {
+        return maxLaterCharge;
     }
 
     @Override

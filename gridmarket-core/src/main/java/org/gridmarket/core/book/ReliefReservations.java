@@ -26,14 +26,25 @@ final class ReliefReservations {
         CHANGED
     }
 
-    /** It names the order by its id, because a command for any home can move the orders to other rows. */
-    record Reservation(int device, String orderId, long rowId, long watts, State state) {
+    /** The {@link Reservation#maxCharge} of a commitment from before format version 5. It exceeds the price range of any slot's energy. */
+    private static final long UNKNOWN_CHARGE = 1L << 50;
+
+    /**
+     * It names the order by its id, because a command for any home can move the orders to other rows.
+     *
+     * @param maxCharge the most that the order pays if it withdraws
+     */
+    record Reservation(int device, String orderId, long rowId, long watts, State state, long maxCharge) {
+        boolean hasOrderAndRowOf(Reservation other) {
+            return device == other.device && orderId.equals(other.orderId) && rowId == other.rowId;
+        }
+
         Reservation withWatts(long newWatts) {
-            return new Reservation(device, orderId, rowId, newWatts, state);
+            return new Reservation(device, orderId, rowId, newWatts, state, maxCharge);
         }
 
         Reservation withState(State newState) {
-            return new Reservation(device, orderId, rowId, watts, newState);
+            return new Reservation(device, orderId, rowId, watts, newState, maxCharge);
         }
 
         boolean isChanged() {
@@ -90,6 +101,17 @@ final class ReliefReservations {
         return hasCommittedHome(order)
                 && streamReservations()
                         .anyMatch(reservation -> reservation.isChanged() && isOfOrder(reservation, order));
+    }
+
+    /** Returns the most that {@code order} can be charged for its changed reservations. */
+    long sumMaxCharges(int order) {
+        if (!hasCommittedHome(order)) {
+            return 0;
+        }
+        return streamReservations()
+                .filter(reservation -> reservation.isChanged() && isOfOrder(reservation, order))
+                .mapToLong(Reservation::maxCharge)
+                .sum();
     }
 
     /** Returns whether a fill of {@code order} in {@code slot} could take a committed order's rating, or raise its cost floor. */
@@ -164,12 +186,13 @@ final class ReliefReservations {
     private static List<Reservation> readOrWriteReservations(Codec codec, List<Reservation> reservations) {
         return codec.readOrWriteList(
                 reservations,
-                new Reservation(0, "", 0, 0, State.LISTED),
+                new Reservation(0, "", 0, 0, State.LISTED, 0),
                 reservation -> new Reservation(
                         codec.readOrWriteField(reservation.device),
                         codec.readOrWriteField(reservation.orderId),
                         codec.readOrWriteField(reservation.rowId),
                         codec.readOrWriteField(reservation.watts),
-                        State.values()[codec.readOrWriteField(reservation.state.ordinal())]));
+                        State.values()[codec.readOrWriteField(reservation.state.ordinal())],
+                        codec.hasFieldsOf(5) ? codec.readOrWriteField(reservation.maxCharge) : UNKNOWN_CHARGE));
     }
 }

@@ -159,7 +159,9 @@ final class ReliefTrader implements ReliefExecutor {
         Execution trial = new Execution(request.withLots(ReliefStep.COMMIT_ASK, request.lots()));
         trial.serveReservations();
         return offers.stream()
-                .filter(offer -> offer.isChanged() && !trial.newReservations.contains(offer.withState(State.COMMITTED)))
+                .filter(offer -> offer.isChanged()
+                        && trial.newReservations.stream()
+                                .noneMatch(kept -> kept.hasOrderAndRowOf(offer) && kept.watts() == offer.watts()))
                 .toList();
     }
 
@@ -187,7 +189,7 @@ final class ReliefTrader implements ReliefExecutor {
         }
         int order = findOrder(reservation);
         scheduleUpdater.begin(order);
-        scheduleUpdater.chargePremium(order, row, computeSoldWh(lot, row), lot, request);
+        scheduleUpdater.chargePremium(order, row, computeSoldWh(lot, row), lot, request, reservation.maxCharge());
         scheduleUpdater.commitAndEmitChanges(order, EventType.RELEASED);
     }
 
@@ -200,7 +202,7 @@ final class ReliefTrader implements ReliefExecutor {
                         ReliefLot.findWatts(boughtLots, lot.rowId()), quoter.getRemainingSeconds(row));
                 long unfundedWh = computeSoldWh(lot, row) - boughtWh;
                 if (unfundedWh > 0) {
-                    scheduleUpdater.postUnboughtRelief(row, unfundedWh, lot, request, false);
+                    scheduleUpdater.postUnboughtRelief(row, unfundedWh, lot, request, 0);
                 }
             }
         }
@@ -446,12 +448,27 @@ final class ReliefTrader implements ReliefExecutor {
                             orders.getId(order),
                             lot.rowId(),
                             watts,
-                            request.step().isCommitting() ? State.COMMITTED : State.LISTED));
+                            request.step().isCommitting() ? State.COMMITTED : State.LISTED,
+                            request.step().isCommitting() ? computeMaxCharge(lot, watts) : 0));
                 }
             }
             if (trading) {
                 scheduleUpdater.commitAndEmitChanges(order, EventType.FILLED);
             }
+        }
+
+        /**
+         * Returns the most that the withdrawal of {@code watts} can cost on the present supply curve. A seller can make the sales of all other
+         * feeders unusable.
+         */
+        private long computeMaxCharge(ReliefLot lot, long watts) {
+            int row = getRow(lot);
+            long unboughtWatts = selling ? Math.max(0, lot.minWatts() - lot.watts()) : watts;
+            long worstPrice = book.energy.computePrice(Horizon.toOppositeRow(row), Integer.MAX_VALUE);
+            long maxLoss = Math.max(0, Horizon.toDirection(row).getSign() * (lot.energyPrice() - worstPrice));
+            long startSecond = Math.max(lot.saleSecond(), horizon.getStartSecond(Horizon.toSlot(row)));
+            return computeSoldWh(lot.withWatts(unboughtWatts).withSaleSecond(startSecond), row)
+                    * (lot.computePremium(row) + maxLoss);
         }
 
         /** Returns the cost of {@code lot} to the step's orders. Until the offers are listed, it is only the highest bid. */
@@ -488,8 +505,7 @@ final class ReliefTrader implements ReliefExecutor {
 
         private long sumFilledWatts(Reservation bid) {
             return newReservations.stream()
-                    .filter(fill ->
-                            fill.withWatts(bid.watts()).withState(bid.state()).equals(bid))
+                    .filter(bid::hasOrderAndRowOf)
                     .mapToLong(Reservation::watts)
                     .sum();
         }

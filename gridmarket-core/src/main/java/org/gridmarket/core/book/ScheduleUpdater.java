@@ -433,11 +433,11 @@ final class ScheduleUpdater {
 
     /**
      * Charges the order for {@code energyWh} of relief that has been sold in {@code congestedRow} and has no buyer: the premium, and any
-     * loss from reversing the purchase on the supply curve. The event has it as a release of no power.
+     * loss from reversing the purchase on the supply curve, up to {@code maxAmount}. The event has it as a release of no power.
      */
-    void chargePremium(int order, int congestedRow, long energyWh, ReliefLot lot, ReliefCall request) {
+    void chargePremium(int order, int congestedRow, long energyWh, ReliefLot lot, ReliefCall request, long maxAmount) {
         int slot = Horizon.toSlot(congestedRow);
-        long amount = postUnboughtRelief(congestedRow, energyWh, lot, request, true);
+        long amount = postUnboughtRelief(congestedRow, energyWh, lot, request, maxAmount);
         if (amount > 0) {
             addCharge(order, slot, amount, 0);
         }
@@ -475,12 +475,12 @@ final class ScheduleUpdater {
     }
 
     /**
-     * Reverses on the supply curve the purchase of {@code energyWh} of sold relief. The rent account of the round keeps the cost, unless
-     * it {@code isCharged} to a device.
+     * Reverses on the supply curve the purchase of {@code energyWh} of sold relief. The rent account of the round keeps the cost beyond
+     * the {@code maxAmount} that a device pays.
      *
      * @return the device's amount
      */
-    long postUnboughtRelief(int congestedRow, long energyWh, ReliefLot lot, ReliefCall request, boolean isCharged) {
+    long postUnboughtRelief(int congestedRow, long energyWh, ReliefLot lot, ReliefCall request, long maxAmount) {
         int slot = Horizon.toSlot(congestedRow);
         long[] oldAccounts = book.beginPosting(slot);
         long loss = book.energy.unwindRelief(
@@ -488,7 +488,7 @@ final class ScheduleUpdater {
                 Horizon.toDirection(congestedRow).getSign() * (int) energyWh,
                 lot.energyPrice(),
                 request.movesLoad());
-        long amount = isCharged ? lot.computePremium(congestedRow) * energyWh + Math.max(0, loss) : 0;
+        long amount = Math.min(maxAmount, lot.computePremium(congestedRow) * energyWh + Math.max(0, loss));
         book.ledger.postDevice(slot, Direction.IMPORT, amount);
         book.ledger.postPremium(slot, request.depth(), amount - loss);
         book.emitPosting(slot, oldAccounts, 0, false);
@@ -650,6 +650,9 @@ final class ScheduleUpdater {
                 orders.getTotalFilledWh(order),
                 orders.isQueued(order) && type != EventType.EXPIRED ? orders.getUnfilledWh(order) : 0,
                 pending ? Math.max(1, plan.sumReleasedWh(schedule)) : 0);
+        if (command != null) {
+            event.setMaxLaterCharge(book.reliefReservations.sumMaxCharges(order));
+        }
         event.emit(book, orders.getDevice(order), type, command);
     }
 }

@@ -279,6 +279,13 @@ public final class ReliefCoordinator {
         switch (request.step()) {
             case ASK, BID, COMMIT_ASK, COMMIT_BID -> {
                 ReliefCall next = planner.planNextStep(request, executedLots);
+                if (next.step() == ReliefStep.COMMIT_ASK) {
+                    next = next.withLots(
+                            next.step(),
+                            next.lots().stream()
+                                    .map(lot -> lot.withMinWatts(IntegerMath.saturate(lot.watts())))
+                                    .toList());
+                }
                 startStep(next.step() == ReliefStep.SELL && executor.tradesInOneInput() ? next.withMovedLoad() : next);
             }
             case SELL -> startStep(request.withLots(ReliefStep.BUY, executedLots));

@@ -25,6 +25,7 @@
  *
  * <p>Whoever pays for unbought energy also pays the loss from reversing it on the shard's supply curve.
  *
- * <p>A buyer's limit price bounds its premium, but not the loss on the energy. A seller's limit price bounds neither.
+ * <p>A buyer's limit price bounds its premium, but not the loss on the energy. A seller's limit price bounds neither. The decision of
+ * the change states the most that either can cost, and the rent account bears any excess after a new publication.
  */
 package org.gridmarket.core.relief;

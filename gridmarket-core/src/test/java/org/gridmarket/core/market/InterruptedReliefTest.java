@@ -14,7 +14,6 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.gridmarket.core.config.MarketParameters;
 import org.gridmarket.core.config.Parameter;
-import org.gridmarket.core.fixture.ExpectedFailure;
 import org.gridmarket.core.fixture.GridBuilder;
 import org.gridmarket.core.fixture.RecordedEvent;
 import org.gridmarket.core.fixture.TestGrid;
@@ -320,20 +319,24 @@ class InterruptedReliefTest {
     }
 
     @Test
-    @ExpectedFailure("the decision of a cancel does not state that a premium may still be charged")
-    void cancelWhoseDecisionLeavesNothingOpenCostsNothingMore() {
+    void cancelCostsNoMoreThanItsDecisionStates() {
+        int chargedCount = 0;
         for (int tickCount = 1; tickCount <= ROUND_TICK_COUNT; tickCount++) {
             TestGrid grid = createCongestedTree();
             offerRelief(grid, MarketShard.TICK_MILLIS);
             grid.runTicks(tickCount);
-            boolean isOpen = grid.cancel("buyer").pendingReleaseWh() > 0;
+            long maxCharge = grid.cancel("buyer").maxLaterCharge();
             long premium = sumPremiums(grid, "buyer");
             grid.runTicks(TICKS_PER_MINUTE);
 
-            assertThat(isOpen || sumPremiums(grid, "buyer") == premium)
+            // The supply has one price, so the reversal of the energy loses nothing.
+            assertThat(maxCharge).as("tickCount %d", tickCount).isIn(0L, 5000L * PREMIUM_PRICE);
+            assertThat(sumPremiums(grid, "buyer") - premium)
                     .as("tickCount %d", tickCount)
-                    .isTrue();
+                    .isIn(0L, maxCharge);
+            chargedCount += sumPremiums(grid, "buyer") > premium ? 1 : 0;
         }
+        assertThat(chargedCount).as("timings with a charge").isPositive();
     }
 
     @Test

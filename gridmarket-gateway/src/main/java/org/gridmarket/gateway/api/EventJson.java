@@ -34,6 +34,7 @@ record EventJson(
         BigDecimal filledKwh,
         BigDecimal queuedKwh,
         BigDecimal pendingReleaseKwh,
+        @Nullable BigDecimal maxLaterChargeGbp,
         long quoteVersion,
         int quoteAgeMillis,
         List<Change> changes) {
@@ -58,6 +59,7 @@ record EventJson(
                 Units.toKilo(event.getFilledWh()),
                 Units.toKilo(event.getQueuedWh()),
                 Units.toKilo(event.getPendingReleaseWh()),
+                event.getMaxLaterCharge() == 0 ? null : Units.toPounds(event.getMaxLaterCharge()),
                 event.getQuoteVersion(),
                 event.getQuoteAgeMillis(),
                 IntStream.range(0, event.getChangeCount())

@@ -44,6 +44,7 @@ public final class GatewayWarmUp {
                 zero,
                 zero,
                 zero,
+                null,
                 0,
                 0,
                 List.of(change));

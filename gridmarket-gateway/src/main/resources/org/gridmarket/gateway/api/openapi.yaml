@@ -954,6 +954,7 @@ components:
         filledKwh: {type: number, description: "Includes a pending release, so it can exceed the order's energy."}
         queuedKwh: {type: number}
         pendingReleaseKwh: {type: number, description: "Stays firm for now, because others rely on it."}
+        maxLaterChargeGbp: {type: number, description: "In a decision, the most that later events can charge for relief to which the order had committed. Absent if 0."}
         quoteVersion: {type: integer, format: int64}
         quoteAgeMillis: {type: integer}
         changes: {type: array, items: {$ref: "#/components/schemas/ScheduleChange"}}
