@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.gridmarket.client.Futures;
@@ -36,6 +37,7 @@ final class LoadObserver {
     /** The readings at the start of the warm-up and at the end of each second. No request delays the next sample. */
     private final List<CompletableFuture<Map<String, CpuTimes>>> nodeReadings = new ArrayList<>();
 
+    private final Map<String, CompletableFuture<CpuTimes>> overdueCallsByNodeId = new ConcurrentHashMap<>();
     private final Map<Integer, CompletableFuture<Long>> followerLagsBySecond = new HashMap<>();
     private final Map<Integer, CompletableFuture<Long>> standbyLagsBySecond = new HashMap<>();
     private Period.CpuUsage generatorReading = new Period.CpuUsage(0, 0);
@@ -112,11 +114,18 @@ final class LoadObserver {
         period.overloadRefusals += refusalCount - previousCount;
     }
 
+    /** A call to a dead node retries for the client's whole timeout, so a call each second would add up to a flood of connections. */
     private CompletableFuture<CpuTimes> requestCpuTimes(String nodeId) {
-        return operator.callNode(
-                        nodeId, RebalancingGrpc.getGetCpuTimesMethod(), GetCpuTimesRequest.getDefaultInstance())
-                .orTimeout(NODE_TIMEOUT_SECONDS, TimeUnit.SECONDS)
-                .exceptionally(failure -> CpuTimes.getDefaultInstance());
+        CompletableFuture<CpuTimes> overdueCall = overdueCallsByNodeId.get(nodeId);
+        if (overdueCall != null && !overdueCall.isDone()) {
+            return CompletableFuture.completedFuture(CpuTimes.getDefaultInstance());
+        }
+        CompletableFuture<CpuTimes> call = operator.callNode(
+                nodeId, RebalancingGrpc.getGetCpuTimesMethod(), GetCpuTimesRequest.getDefaultInstance());
+        return call.copy().orTimeout(NODE_TIMEOUT_SECONDS, TimeUnit.SECONDS).exceptionally(failure -> {
+            overdueCallsByNodeId.put(nodeId, call);
+            return CpuTimes.getDefaultInstance();
+        });
     }
 
     /** A second at either end of which the node did not answer has no figure for it. */
