@@ -10,7 +10,7 @@ import org.gridmarket.replication.ReplicatedLog;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Returns each shard that this node leads to its preferred leader, once that node stays caught up and has ended its backoff. */
+/** Returns each shard that this node leads to its preferred leader, once that node stays caught up and has ended its warm-up and its backoff. */
 final class LeaderBalancer {
     private static final Logger LOGGER = LoggerFactory.getLogger(LeaderBalancer.class);
 
@@ -69,6 +69,7 @@ final class LeaderBalancer {
                 && StatusReports.findReplica(preferredNode, shardId)
                         .filter(replica -> replica.getWaitingFor().isEmpty()
                                 && !replica.getInLeadershipBackoff()
+                                && !replica.getWarmingUp()
                                 && replica.getTerm() == local.term()
                                 && replica.getAppliedIndex() + MAX_LAG_ENTRIES >= local.appliedIndex())
                         .isPresent();

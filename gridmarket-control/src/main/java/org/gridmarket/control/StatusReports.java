@@ -54,7 +54,8 @@ public final class StatusReports {
                 .setControlVersion(cache.isPopulated() ? cache.getView().getVersion() : 0);
         logsByShardId.forEach((shardId, log) -> node.addReplicas(describeReplica(shardId, log.getStatus())
                 .setArchiveProblem(log.getArchiveProblem())
-                .setInLeadershipBackoff(log.isInLeadershipBackoff())));
+                .setInLeadershipBackoff(log.isInLeadershipBackoff())
+                .setWarmingUp(log.isWarmingUp())));
         return node.build();
     }
 

@@ -20,14 +20,25 @@ final class CoreAvailability {
     /** A process that uses less than this could usually take more from its neighbours, so lower shares are not comparable. */
     private static final double MIN_SHARE = 0.3;
 
+    private static final double MAX_SATURATED_IDLE_CORES = 0.1;
+
+    /** A process that uses less of its cores did not saturate them. */
+    private static final double MIN_SATURATING_UTILIZATION = 0.25;
+
     private record Sample(CpuCores.Times times, long processCpuNanos, long nanos) {}
 
     private final Deque<Sample> samples = new ArrayDeque<>();
     private volatile double share = 1;
+    private volatile boolean saturated;
 
     /** Returns at most 1, and 1 if the system does not report the cores' times. */
     double getShare() {
         return share;
+    }
+
+    /** Returns whether this process has left its cores no idle time. */
+    boolean isSaturated() {
+        return saturated;
     }
 
     synchronized void sampleIfDue(long nowNanos) {
@@ -46,6 +57,8 @@ final class CoreAvailability {
                     ? (1 - utilization.getAsDouble()) * times.coreIds().size()
                     : 1;
             share = Math.max(MIN_SHARE, Math.min(1, ownCores + idleCores));
+            saturated = idleCores < MAX_SATURATED_IDLE_CORES
+                    && ownCores >= MIN_SATURATING_UTILIZATION * times.coreIds().size();
         }
     }
 }

@@ -23,8 +23,10 @@ final class Replica<C> implements ReplicatedLog<C> {
     private static final long MIN_RESTART_DELAY_MILLIS = 250;
     private static final long MAX_RESTART_DELAY_MILLIS = 8_000;
     private static final long STABLE_RUN_NANOS = TimeUnit.MINUTES.toNanos(1);
+    private static final long MAX_WARM_UP_NANOS = TimeUnit.MINUTES.toNanos(2);
 
     private final ReplicaConfig<C> config;
+    private final long openNanos = System.nanoTime();
     private final Consumer<Replica<?>> closeListener;
     private final CountDownLatch closeRequested = new CountDownLatch(1);
     private final CompletableFuture<Void> stopped = new CompletableFuture<>();
@@ -120,6 +122,11 @@ final class Replica<C> implements ReplicatedLog<C> {
     @Override
     public boolean isInLeadershipBackoff() {
         return config.backoff().isActive(System.nanoTime());
+    }
+
+    @Override
+    public boolean isWarmingUp() {
+        return System.nanoTime() - openNanos < MAX_WARM_UP_NANOS && CoreAvailability.OF_THIS_PROCESS.isSaturated();
     }
 
     @Override

@@ -56,6 +56,12 @@ public interface ReplicatedLog<C> extends AutoCloseable {
     /** Returns whether this node was recently too slow to lead a group. It should then get no leadership that another node can keep. */
     boolean isInLeadershipBackoff();
 
+    /**
+     * Returns whether this replica is under two minutes old, and its node has no idle time. The node is then still compiling, and as
+     * a leader it would make clients wait for seconds.
+     */
+    boolean isWarmingUp();
+
     /** On the leader, starts a leadership transfer. Completion means that the transfer began, not that it succeeded. */
     CompletableFuture<Void> transferLeadership(String nodeId);
 

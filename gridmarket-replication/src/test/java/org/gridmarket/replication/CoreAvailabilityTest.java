@@ -42,6 +42,25 @@ class CoreAvailabilityTest {
         assertThat(availability.getShare()).isCloseTo(expectedShare, within(1e-9));
     }
 
+    @ParameterizedTest(name = "{0}")
+    @CsvSource({
+        "compiling beside steal time, 1, 3000, 1800, true",
+        "some idle time, 1, 2400, 1800, false",
+        "busy neighbours, 8, 24000, 1800, false"
+    })
+    void isSaturatedOnlyByItsOwnWork(String name, int coreCount, long busyMillis, long ownMillis, boolean isSaturated) {
+        List<Integer> coreIds = IntStream.range(0, coreCount).boxed().toList();
+        CoreAvailability availability = new CoreAvailability();
+
+        availability.recordSample(new CpuCores.Times(coreIds, 0, 0), 0, 0);
+        availability.recordSample(
+                new CpuCores.Times(coreIds, busyMillis, 3000L * coreCount),
+                MILLISECONDS.toNanos(ownMillis),
+                MILLISECONDS.toNanos(3000));
+
+        assertThat(availability.isSaturated()).isEqualTo(isSaturated);
+    }
+
     @Test
     void averagesABurstOfStealTimeOverThreeSeconds() {
         CoreAvailability availability = new CoreAvailability();

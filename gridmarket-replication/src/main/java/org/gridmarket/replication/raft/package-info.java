@@ -53,5 +53,6 @@
  *
  * <p>No shard returns to a slow leader's node or a starved one for 1 minute, or 4 and then 16 after repeats, nor until it has
  * had a fast disk and half of a core for 30 s. A leader that is slow or stops may still choose that node.
+ * Nor does a shard return to a replica in its first two minutes while that node has no idle time.
  */
 package org.gridmarket.replication.raft;
