@@ -18,7 +18,7 @@ The rejected options were ruled out by argument.
 | When is a leader slow? | It has not applied the entries of the previous check, 100 ms ago | Its stored index. It commits without its own disk, so a slow fsync alone delays no client |
 | When is a follower better? | Its disk is fast and the leader's is not, or it has over twice the leader's share of a core | More idle time. At saturation no node has any, and a node's own load hides its neighbours' |
 | A slower processor? | Not detected. The successor leads two shards, so it would have to be over twice as fast | The cost of equal entries, which never had a measured gain |
-| Any other cause? | A lag of 2 s behind the follower | 400 ms, which a herd or a cold JVM reaches on a healthy node |
+| Any other cause? | A lag of 400 ms behind the follower, counted from the first report after the leader fell behind. A pause of the leader stops the commits too, and so does not count | 2 s, which the table below measured. It broke the manual's promise of 400 ms |
 | When does a shard return? | After 1, 4 or 16 minutes, and 30 s with a fast disk and half of a core | Comparing idle time. A cell at saturation would never regain its third leader |
 | Who checks the backoff? | The balancer | The transfer itself. A node that stops could then not hand its shard to its successor |
 | When is a process starved? | Late by 700 ms in all, the election timeout | 250 ms, which bursts of steal time reached in 53 terms of those runs |

@@ -12,7 +12,7 @@ import java.util.concurrent.TimeUnit;
  * @param archiveRetention the minimum uptime for which compacted entries remain available for replay
  * @param scrubBytesPerSecond the rate at which each replica verifies its retained files
  * @param maxCatchUpReplay a starting replica copies a peer's snapshot only if its entries would take more CPU time than this
- * @param maxLeaderLag a leader that is behind for this long transfers its leadership to a follower with a better disk or more CPU time
+ * @param maxLeaderLag a leader transfers its leadership to a follower that applies entries this much earlier
  */
 public record ReplicationOptions(
         Duration electionTimeout,

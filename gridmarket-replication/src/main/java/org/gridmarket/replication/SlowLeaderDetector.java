@@ -12,9 +12,6 @@ final class SlowLeaderDetector {
     /** The successor already leads a shard, and divides its core between the two. */
     private static final double LEADERS_PER_SUCCESSOR = 2;
 
-    /** In units of {@code maxLag}. It exceeds what a herd or a cold JVM makes one healthy replica trail another. */
-    private static final int MAX_UNEXPLAINED_LAG = 5;
-
     /**
      * A replica and its node at one instant.
      *
@@ -25,8 +22,8 @@ final class SlowLeaderDetector {
     enum Cause {
         SLOW_DISK,
         CPU_SHORTAGE,
-        /** The leader is far behind the follower for another reason, such as swapping or a blocked thread. */
-        UNEXPLAINED_LAG
+        /** The leader has not applied an entry that the follower had applied {@code maxLag} ago, for whatever reason. */
+        LAG
     }
 
     private final long maxLagNanos;
@@ -59,7 +56,7 @@ final class SlowLeaderDetector {
         if (cause != null && nowNanos - causeStartNanos >= maxLagNanos) {
             return cause;
         }
-        return nowNanos - targetNanos >= MAX_UNEXPLAINED_LAG * maxLagNanos ? Cause.UNEXPLAINED_LAG : null;
+        return nowNanos - targetNanos >= maxLagNanos ? Cause.LAG : null;
     }
 
     private static @Nullable Cause findLocalCause(Sample leader, Sample follower) {

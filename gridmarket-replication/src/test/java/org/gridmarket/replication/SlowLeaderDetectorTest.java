@@ -53,19 +53,19 @@ class SlowLeaderDetectorTest {
     void movesBusyLeaderOnlyToTwiceItsCoreShare(double leaderShare, double followerShare, boolean isMoved) {
         assertThat(findDetection(
                         millis -> new Sample(millis / 100, false, leaderShare),
-                        millis -> new Sample(millis / 100 + 8, false, followerShare)))
+                        millis -> new Sample(millis / 100 + 2, false, followerShare)))
                 .isEqualTo(isMoved ? Optional.of(new Detection(Cause.CPU_SHORTAGE, 400)) : Optional.empty());
     }
 
     @Test
     void detectsBlockedApplyThreadOnAHealthyNode() {
         assertThat(findDetection(millis -> createHealthySample(0), SlowLeaderDetectorTest::createHealthySample))
-                .hasValue(new Detection(Cause.UNEXPLAINED_LAG, 2100));
+                .hasValue(new Detection(Cause.LAG, 500));
     }
 
     @ParameterizedTest
-    @ValueSource(longs = {300, 900, 1900})
-    void ignoresPauseOrConstantLagOfAHealthyNode(long lagMillis) {
+    @ValueSource(longs = {100, 200, 300, 380})
+    void ignoresStallOrConstantLagBelowTheLimit(long lagMillis) {
         assertThat(findDetection(createStalledReplica(3000, lagMillis), SlowLeaderDetectorTest::createHealthySample))
                 .isEmpty();
         assertThat(findDetection(

@@ -38,14 +38,14 @@
  *
  * <p>Every 100 ms a leader checks whether it has applied the entries of the previous check. While it has not, it asks its
  * followers for their progress. It transfers its leadership to one that has applied at least as much, in these cases.
- * An overload or an expensive entry is none of them.
+ * An overload or an expensive entry that delays both is none of them.
  *
  * <table>
  *   <tr><th>Cause <th>Condition
  *   <tr><td>Slow disk <td>For 400 ms its appends have taken over 100 ms each, and the follower's have not
  *   <tr><td>CPU shortage <td>For 400 ms the follower's node has had over twice its share of a core. The share is what
  *       other processes and the hypervisor left in the last 3 s
- *   <tr><td>Unexplained lag <td>It has not applied an entry that the follower had applied 2 s ago
+ *   <tr><td>Lag <td>It has not applied an entry that the follower had applied 400 ms ago
  * </table>
  *
  * <p>It logs the cause, and redirects its clients, without waiting for its apply thread. It transfers nothing unless
