@@ -95,13 +95,14 @@ final class ClientStream {
         waitNanos += response.getMessagesCount() > 0 ? intervalNanos : 0;
         // An answer that is due in this round will carry the other messages.
         long extensionNanos = awaitsAnswer() ? intervalNanos : 0;
+        boolean hasBacklog = hasBacklog();
         long updateDelayNanos =
-                hasBacklog() ? TimeUnit.MILLISECONDS.toNanos(BACKLOG_INTERVAL_MILLIS) : MAX_EVENT_DELAY_NANOS;
+                hasBacklog ? TimeUnit.MILLISECONDS.toNanos(BACKLOG_INTERVAL_MILLIS) : MAX_EVENT_DELAY_NANOS;
         boolean isDue = hasUpdate
                 ? nanosSinceResponse >= updateDelayNanos + extensionNanos
                 : waitNanos + intervalNanos > MAX_PROGRESS_DELAY_NANOS + extensionNanos
                         || nanosSinceResponse >= Link.HEARTBEAT_NANOS;
-        if (hasAnswer || readingPaused || isDue) {
+        if ((hasAnswer && !hasBacklog) || readingPaused || isDue) {
             flush();
         }
     }
@@ -229,8 +230,7 @@ final class ClientStream {
             if (!Objects.equals(leaderId, relay.findLeaderIdOfRound(shardId))
                     || (link == null && ageNanos >= Link.HEARTBEAT_NANOS)) {
                 cancel();
-                hasAnswer = true;
-                response.addMessages(Link.createEnd(
+                handleMessage(Link.createEnd(
                         id, Status.UNAVAILABLE.withDescription("the leader of shard " + shardId + " has changed")));
             }
         }
@@ -263,13 +263,12 @@ final class ClientStream {
                 backlog.recordAnswer(message.getIsLate(), ageNanos);
                 awaitsAnswer = false;
             }
-            boolean isPrompt = message.getIsAnswer() && !hasBacklog();
-            hasAnswer |= isPrompt;
+            hasAnswer |= message.getIsAnswer();
             hasUpdate |= !message.getIsProgress();
             if (message.hasEnd()) {
                 calls.remove(this);
             }
-            if (message.hasEnd() || responseByteCount >= FULL_RESPONSE_BYTES || (isPrompt && !awaitsAnswer())) {
+            if (message.hasEnd() || responseByteCount >= FULL_RESPONSE_BYTES || (message.getIsAnswer() && !hasBacklog() && !awaitsAnswer())) {
                 flush();
             }
         }
