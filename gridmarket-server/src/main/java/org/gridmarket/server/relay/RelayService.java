@@ -196,9 +196,19 @@ public final class RelayService extends RelayServiceGrpc.RelayServiceImplBase {
             BatchSchedule rounds = host.getRounds();
             long nowNanos = System.nanoTime();
             loop.schedule(
-                    () -> runRound(rounds.intervalNanos()),
+                    () -> startRound(rounds.intervalNanos()),
                     schedule.advanceRound(rounds, nowNanos) - nowNanos,
                     TimeUnit.NANOSECONDS);
+        }
+    }
+
+    @SuppressWarnings("FutureReturnValueIgnored") // As above.
+    private void startRound(long intervalNanos) {
+        long delayNanos = schedule.computeStallDelayNanos(System.nanoTime());
+        if (delayNanos > 0) {
+            loop.schedule(() -> runRound(intervalNanos), delayNanos, TimeUnit.NANOSECONDS);
+        } else {
+            runRound(intervalNanos);
         }
     }
 
