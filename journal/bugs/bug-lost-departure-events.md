@@ -7,7 +7,11 @@
   - A move keeps the order of a market's events and records their count, so two counts name the range. The holder counts backward from the last move, which works after older events have expired.
   - The leader checks that each device's sequence continues its own copy. It does not if the survivor has executed entries that were never committed.
   - The events get an epoch of their own, without an offset shift. A client pauses the destination until the source passes the departure's offset, and the usual shift would have ended that pause at the first recovered event.
-- **Tests:** `LostMoveTest.tradeThatWasLostWithADepartureIsStreamedAndAudited`, whose predecessor was an expected failure. The order inside a range of several batches has no end-to-end test.
+  - Where the market's arrival was lost too, the entry also appends that record, at which a client waits for the earlier shard. The first version omitted it, and the test then showed a device's events out of order
+    after a market had merely passed through the recovered shard, which earlier releases allow too.
+  - That earlier shard may itself wait for the recovered one, at an offset which the shorter history does not reach. The records are in the order of their moves, so a client ends a wait once the source waits at a later move.
+    A client of an earlier release can stall there, if a market left the recovered shard and another returned from its destination in the lost entries.
+- **Tests:** `LostMoveTest.tradeThatWasLostWithADepartureIsStreamedAndAudited`, whose predecessor was an expected failure. Its check of the order depends on a race, so a pass proves less than a failure.
 - **Cost:** the recovery waits for one scan of the copies on each holder. Such a recovery uses two of a shard's epoch numbers, so at least 127 remain possible instead of 255.
 
 ## Open
@@ -16,6 +20,7 @@ These cases are still reported, with 410 and by `audit`, and are settled and rep
 
 | Case | Obstacle |
 |---|---|
-| The market's arrival was lost too (`tradeThatWasLostWithAnArrivalAndADepartureIsStreamed` is the expected failure) | The shard would need an arrival record, at which a client waits for the earlier shard. That shard can itself wait at an arrival from the recovered one, for an offset that the shorter, recovered history never reaches. Raising the offset at each departure ends other markets' pauses early |
+| The market was also created in the lost entries (`tradeOfAMarketWhoseCreationWasLostIsStreamed` is the expected failure) | No log has its creation or its limits, so `audit` could not check the events. They are not fetched |
+| It arrived by a move of an earlier release | That move stored no position to wait for |
 | Over 12 MiB of events | One entry holds the plan. Further entries would have to precede the first one that executes an input |
 | The copies have expired | Nothing has them |

@@ -164,11 +164,11 @@ public final class EventSubscription extends Subscription {
         }
         long position = getSourcePosition(arrival);
         Long endPosition = sourceEndsByMoveId.get(arrival.getId());
-        if (endPosition == null) {
-            return HistoryEpochs.toOffset(position) < arrival.getSourcePosition();
-        }
-        // The source may itself pause before that end, at a later move from this shard.
-        return position < endPosition
+        boolean precedesDeparture = endPosition == null
+                ? HistoryEpochs.toOffset(position) < arrival.getSourcePosition()
+                : position < endPosition;
+        // A recovered source may itself pause before that position, at a later move. It has then passed the departure.
+        return precedesDeparture
                 && arrivalsByShardId
                                 .getOrDefault(arrival.getSourceShardId(), arrival)
                                 .getId()

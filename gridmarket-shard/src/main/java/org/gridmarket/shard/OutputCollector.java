@@ -18,6 +18,7 @@ import org.gridmarket.protocol.DecodedEvent;
 import org.gridmarket.protocol.EventEncoder;
 import org.gridmarket.protocol.HistoryEpochs;
 import org.gridmarket.protocol.v1.FinalPrice;
+import org.gridmarket.protocol.v1.log.LostRecords;
 import org.gridmarket.protocol.v1.log.MoveRecord;
 import org.gridmarket.protocol.v1.log.RecoveryPlan;
 import org.gridmarket.protocol.v1.log.SnapshotHeader;
@@ -65,12 +66,17 @@ final class OutputCollector implements ShardOutput, HandoffOutput {
         return epochs;
     }
 
-    /** Appends the lost events of {@code plan}, and starts the epoch of the later ones. */
+    /** Appends the lost records of {@code plan}, and starts the epoch of the later ones. */
     void startEpoch(RecoveryPlan plan) {
-        if (plan.getLostEventsCount() > 0) {
+        if (plan.getLostRecordsCount() > 0) {
             epochs = epochs.startUnshiftedEpoch(records.getEndPosition(), plan.getEpochId());
         }
-        plan.getLostEventsList().forEach(range -> range.getEventsList().forEach(this::appendRecoveredEvent));
+        for (LostRecords lost : plan.getLostRecordsList()) {
+            if (lost.hasArrival()) {
+                onMove(lost.getArrival());
+            }
+            lost.getEvents().getEventsList().forEach(this::appendRecoveredEvent);
+        }
         epochs = epochs.startEpoch(records.getEndPosition(), plan.getEpochId());
     }
 

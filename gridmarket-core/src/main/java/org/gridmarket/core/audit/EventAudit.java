@@ -4,8 +4,10 @@ import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.time.Instant;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
 import org.gridmarket.core.Hashing;
 import org.gridmarket.core.order.Command;
@@ -25,6 +27,7 @@ public final class EventAudit {
     private final Violations violations;
     private final Map<String, Sequences> sequencesByDeviceId = new HashMap<>();
     private final Map<String, Sequences> copiesByDeviceId = new HashMap<>();
+    private final Set<String> feederIdsWithoutCopies = new HashSet<>();
     private boolean hasExpiredEvents;
     private long eventCount;
     private long decisionCount;
@@ -59,7 +62,9 @@ public final class EventAudit {
     public void accept(DeviceEvent event) {
         eventCount++;
         Sequences sequences = sequencesByDeviceId.computeIfAbsent(event.getDeviceId(), id -> new Sequences());
-        if (hasExpiredEvents && sequences.lastEvent == 0 && event.getSequence() > 1) {
+        if (sequences.lastEvent == 0
+                && event.getSequence() > 1
+                && (hasExpiredEvents || feederIdsWithoutCopies.contains(event.getFeederId()))) {
             sequences.lastCommand = UNKNOWN_SEQUENCE;
         } else if (event.getSequence() != sequences.lastEvent + 1) {
             report(Check.EVENT_SEQUENCE, event, "follows event " + sequences.lastEvent);
@@ -74,6 +79,12 @@ public final class EventAudit {
     /** Declares that old events are missing. A device's sequences then start at its first event here, or after a move. */
     public void acceptExpiry() {
         hasExpiredEvents = true;
+    }
+
+    /** As {@link #acceptExpiry}, for feeders whose copied events a forced recovery has lost, until they next arrive. */
+    public void acceptLostCopies(List<String> feederIds) {
+        sequencesByDeviceId.values().removeIf(createFeederFilter(feederIds));
+        feederIdsWithoutCopies.addAll(feederIds);
     }
 
     public boolean hasExpiredEvents() {
@@ -93,6 +104,7 @@ public final class EventAudit {
     /** Continues the devices of {@code feederIds}, which have moved here, from their copied events. */
     public void adoptCopies(List<String> feederIds) {
         Predicate<Sequences> filter = createFeederFilter(feederIds);
+        feederIds.forEach(feederIdsWithoutCopies::remove);
         sequencesByDeviceId.values().removeIf(filter);
         copiesByDeviceId.values().removeIf(filter.negate());
         if (!hasExpiredEvents) {

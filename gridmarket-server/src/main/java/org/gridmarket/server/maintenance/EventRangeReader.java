@@ -1,12 +1,12 @@
 package org.gridmarket.server.maintenance;
 
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
 import com.google.protobuf.ByteString;
 import it.unimi.dsi.fastutil.longs.LongArrayFIFOQueue;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import org.gridmarket.protocol.DecodedEvent;
 import org.gridmarket.protocol.EventFields;
 import org.gridmarket.protocol.control.EventRange;
@@ -38,7 +38,7 @@ final class EventRangeReader {
 
     private final ShardState state;
     private final HistoryReader reader;
-    private final Map<String, Search> searchesByMarketId = new HashMap<>();
+    private final ListMultimap<String, Search> searchesByMarketId = ArrayListMultimap.create();
     private final List<EventRange> results = new ArrayList<>();
     private long resultBytes;
 
@@ -89,8 +89,8 @@ final class EventRangeReader {
     private void addEvent(long position) {
         String marketId =
                 EventFields.readFeederId(reader.getArray(), reader.getPayloadOffset(), reader.getPayloadLength());
-        Search search = searchesByMarketId.get(marketId);
-        if (search != null && position >= getStartPosition(marketId)) {
+        for (Search search :
+                position >= getStartPosition(marketId) ? searchesByMarketId.get(marketId) : List.<Search>of()) {
             search.positions().enqueue(position);
             if (search.positions().size() > search.countRequiredEvents()) {
                 search.positions().dequeueLong();
@@ -100,10 +100,9 @@ final class EventRangeReader {
 
     private void finishSearches(MarketMove move) throws IOException {
         for (String marketId : move.getMarketIdsList()) {
-            Search search = searchesByMarketId.get(marketId);
-            if (search != null && search.lastDeparture().getMoveId() == move.getId()) {
-                searchesByMarketId.remove(marketId);
-                if (search.positions().size() == search.countRequiredEvents()) {
+            if (searchesByMarketId.get(marketId).stream()
+                    .anyMatch(search -> search.lastDeparture().getMoveId() == move.getId())) {
+                for (Search search : searchesByMarketId.removeAll(marketId)) {
                     addResult(search);
                 }
             }
@@ -111,6 +110,9 @@ final class EventRangeReader {
     }
 
     private void addResult(Search search) throws IOException {
+        if (search.positions().size() < search.countRequiredEvents()) {
+            return;
+        }
         EventRange.Builder range = search.range().toBuilder();
         long expiredBeforeMillis = state.readExpiredBeforeMillis();
         long totalBytes = resultBytes;

@@ -1,12 +1,14 @@
 package org.gridmarket.server.maintenance;
 
-import com.google.common.collect.ListMultimap;
-import com.google.common.collect.Multimaps;
 import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import java.util.stream.Collectors;
 import org.gridmarket.client.Futures;
@@ -17,67 +19,121 @@ import org.gridmarket.protocol.control.LostStay;
 import org.gridmarket.protocol.control.MarketCopy;
 import org.gridmarket.protocol.control.NodeRequest;
 import org.gridmarket.protocol.control.StaySelection;
+import org.gridmarket.protocol.v1.log.LostRecords;
+import org.gridmarket.protocol.v1.log.MoveRecord;
 import org.gridmarket.protocol.v1.log.RecoveryPlan;
 import org.gridmarket.shard.ShardState;
 import org.gridmarket.shard.ShardView;
 
-/** Fetches the events that a recovered shard's outdated copies of departed markets lack, from the shards that have those markets. */
+/** Completes a recovery plan with the records of the stays whose departures the shard has lost, from the shards that have those markets. */
 final class LostEventCollector {
+    /**
+     * @param moveId the move that began or ended the stay
+     * @param continuesCopy whether the events follow those of the shard's outdated copy
+     */
+    private record Step(long moveId, LostRecords records, boolean continuesCopy) {}
+
     private LostEventCollector() {}
 
-    /** Returns {@code plan} with the lost events that fit in it. */
-    static RecoveryPlan addLostEvents(
+    /** Returns {@code plan} with the lost arrivals, and with the lost events that fit in it. */
+    static RecoveryPlan addLostRecords(
             RecoveryPlan plan, ShardState state, MarketInventory inventory, LeaderSender sender)
             throws InterruptedException, ExecutionException {
-        List<EventRange> requests = state.query(view -> listMissingRanges(plan, view));
-        ListMultimap<Integer, EventRange> requestsByShardId =
-                Multimaps.index(requests, range -> inventory.getNewestShardId(range.getMarketId()));
-        Map<String, EventRange> rangesByMarketId = Futures.gather(
+        List<Step> steps = state.query(view -> listSteps(plan, view));
+        Map<EventRange, EventRange> rangesByRequest = fetchRanges(steps, inventory, sender);
+
+        RecoveryPlan.Builder result = plan.toBuilder();
+        long planBytes = plan.getSerializedSize();
+        // Later events of these markets would follow a gap.
+        Set<String> incompleteMarketIds = new HashSet<>();
+        for (Step step : steps) {
+            EventRange request = step.records().getEvents();
+            EventRange range = rangesByRequest.get(request);
+            if (step.records().hasArrival()) {
+                result.addLostRecords(step.records());
+            } else if (range != null
+                    && !incompleteMarketIds.contains(request.getMarketId())
+                    && planBytes + range.getSerializedSize() <= EventRangeReader.MAX_PLAN_BYTES
+                    && (!step.continuesCopy() || state.query(view -> continuesSequences(range, view)))) {
+                planBytes += range.getSerializedSize();
+                result.addLostRecordsBuilder().setEvents(range);
+            } else {
+                incompleteMarketIds.add(request.getMarketId());
+            }
+        }
+        return result.build();
+    }
+
+    /** Omits a stay that began in the lost entries without a known arrival, because nothing would order its events. */
+    private static List<Step> listSteps(RecoveryPlan plan, ShardView view) {
+        Map<String, Long> arrivalIdsByMarketId = view.handoff().listCopies().stream()
+                .filter(copy -> !copy.getRetained())
+                .collect(Collectors.toMap(MarketCopy::getMarketId, MarketCopy::getMoveId));
+        List<Step> steps = new ArrayList<>();
+        for (LostStay stay : plan.getLostStaysList()) {
+            String marketId = stay.getMarketId();
+            boolean continuesCopy = arrivalIdsByMarketId.getOrDefault(marketId, -1L) == stay.getArrivalMoveId();
+            if (!continuesCopy && !stay.hasArrivalRecord()) {
+                continue;
+            }
+            MoveRecord arrival = parseRecord(stay.getArrivalRecord());
+            if (!continuesCopy
+                    && arrival.getMove().getSourceShardId() != arrival.getMove().getDestinationShardId()) {
+                steps.add(new Step(
+                        stay.getArrivalMoveId(),
+                        LostRecords.newBuilder().setArrival(arrival).build(),
+                        false));
+            }
+            EventRange.Builder range = EventRange.newBuilder()
+                    .setMarketId(marketId)
+                    .setFromCount(
+                            continuesCopy
+                                    ? view.queries()
+                                            .summarizeEventCounts(marketId)
+                                            .getSum()
+                                    : stay.getArrivalEventCount())
+                    .setToCount(stay.getDepartureEventCount());
+            if (range.getFromCount() < range.getToCount()) {
+                steps.add(new Step(
+                        stay.getDepartureMoveId(),
+                        LostRecords.newBuilder().setEvents(range).build(),
+                        continuesCopy));
+            }
+        }
+        steps.sort(Comparator.comparingLong(Step::moveId));
+        return steps;
+    }
+
+    private static MoveRecord parseRecord(ByteString encoding) {
+        try {
+            return MoveRecord.parseFrom(encoding);
+        } catch (InvalidProtocolBufferException exception) {
+            throw new IllegalStateException("the arrival record of a lost stay is malformed", exception);
+        }
+    }
+
+    private static Map<EventRange, EventRange> fetchRanges(
+            List<Step> steps, MarketInventory inventory, LeaderSender sender)
+            throws InterruptedException, ExecutionException {
+        Map<Integer, List<EventRange>> requestsByShardId = steps.stream()
+                .filter(step -> step.records().hasEvents())
+                .map(step -> step.records().getEvents())
+                .collect(Collectors.groupingBy(range -> inventory.getNewestShardId(range.getMarketId())));
+        return Futures.gather(
                         requestsByShardId.keySet(),
                         shardId -> sender.askLeader(
                                 inventory.getView().getReplicaNodeIds(shardId),
                                 NodeRequest.newBuilder()
                                         .setListMarketsShardId(shardId)
                                         .setStaySelection(StaySelection.newBuilder()
-                                                .addAllEventRanges(requestsByShardId.get(shardId)))
+                                                .addAllEventRanges(requestsByShardId.getOrDefault(shardId, List.of())))
                                         .build()))
                 .get()
                 .values()
                 .stream()
                 .flatMap(response -> response.getEventRangesList().stream())
-                .collect(Collectors.toMap(EventRange::getMarketId, range -> range));
-
-        RecoveryPlan.Builder result = plan.toBuilder();
-        long planBytes = plan.getSerializedSize();
-        for (EventRange request : requests) {
-            EventRange range = rangesByMarketId.get(request.getMarketId());
-            if (range != null
-                    && planBytes + range.getSerializedSize() <= EventRangeReader.MAX_PLAN_BYTES
-                    && state.query(view -> continuesSequences(range, view))) {
-                planBytes += range.getSerializedSize();
-                result.addLostEvents(range);
-            }
-        }
-        return result.build();
-    }
-
-    /** Omits a stay whose arrival is lost too, because nothing would order its events after those on the market's earlier shard. */
-    private static List<EventRange> listMissingRanges(RecoveryPlan plan, ShardView view) {
-        Map<String, Long> arrivalIdsByMarketId = view.handoff().listCopies().stream()
-                .filter(copy -> !copy.getRetained())
-                .collect(Collectors.toMap(MarketCopy::getMarketId, MarketCopy::getMoveId));
-        return plan.getLostStaysList().stream()
-                .filter(stay -> arrivalIdsByMarketId.getOrDefault(stay.getMarketId(), -1L) == stay.getArrivalMoveId())
-                .sorted(Comparator.comparingLong(LostStay::getDepartureMoveId))
-                .map(stay -> EventRange.newBuilder()
-                        .setMarketId(stay.getMarketId())
-                        .setFromCount(view.queries()
-                                .summarizeEventCounts(stay.getMarketId())
-                                .getSum())
-                        .setToCount(stay.getDepartureEventCount())
-                        .build())
-                .filter(range -> range.getFromCount() < range.getToCount())
-                .toList();
+                .collect(Collectors.toMap(
+                        range -> range.toBuilder().clearEvents().build(), range -> range));
     }
 
     /** Returns false if the survivor has executed entries that its peers never committed, and so has other events. */

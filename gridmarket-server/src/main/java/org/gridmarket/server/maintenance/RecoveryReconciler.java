@@ -168,7 +168,7 @@ public final class RecoveryReconciler implements AutoCloseable {
         int shardId = leader.getReplica().getShardId();
         MarketInventory inventory = collectInventory(
                 leader.getState().query(shard -> shard.handoff().selectLostDepartures(shardId)));
-        return LostEventCollector.addLostEvents(
+        return LostEventCollector.addLostRecords(
                 inventory.planRecovery(shardId), leader.getState(), inventory, scanSender);
     }
 

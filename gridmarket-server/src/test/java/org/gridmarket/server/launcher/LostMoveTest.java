@@ -27,6 +27,9 @@ import org.gridmarket.client.RoutingTable;
 import org.gridmarket.control.ControlView;
 import org.gridmarket.core.config.Parameter;
 import org.gridmarket.core.fixture.ExpectedFailure;
+import org.gridmarket.core.network.BaseLoad;
+import org.gridmarket.core.network.Device;
+import org.gridmarket.core.network.DeviceKind;
 import org.gridmarket.core.order.Action;
 import org.gridmarket.core.order.Command;
 import org.gridmarket.core.order.DeviceEvent;
@@ -34,6 +37,7 @@ import org.gridmarket.core.order.OrderTerms;
 import org.gridmarket.core.settlement.Money;
 import org.gridmarket.core.settlement.SettlementRow;
 import org.gridmarket.core.view.DeviceDetail;
+import org.gridmarket.protocol.control.AddFeederRequest;
 import org.gridmarket.protocol.control.ControlGrpc;
 import org.gridmarket.protocol.control.DeviceSearch;
 import org.gridmarket.protocol.control.MarketCopy;
@@ -114,30 +118,37 @@ class LostMoveTest {
     }
 
     @Test
-    void tradeThatWasLostWithAnArrivalAndADepartureIsReported() throws Exception {
-        loseTradeAndDeparture(6);
+    void tradeOfAMarketWhoseCreationWasLostIsReportedAndReplayed() throws Exception {
+        String feederId = loseCreationTradeAndDeparture();
 
-        assertThat(listOrderIds()).containsExactly("missed");
         cluster.awaitHealthy();
         assertThatThrownBy(() -> client.subscribeEvents(EventSelection.FROM_START, (shardId, event) -> {})
                         .getCompletion()
                         .get())
-                .hasMessageContaining("a forced recovery lost events of markets [north-1]");
+                .hasMessageContaining("a forced recovery lost events of markets [" + feederId + "]");
         cluster.close();
-        assertThat(Audit.checkCluster(directory).violations().listExamples())
-                .anyMatch(example -> example.contains("a forced recovery lost"));
+        assertThatThrownBy(() -> Audit.checkCluster(directory)).hasMessageContaining("no AddMarket operation");
+        Replay.Summary replay = Replay.writeResults(directory, directory.resolve("replayed"));
+        assertThat(replay.incompleteMarketIds()).containsExactly(feederId);
+        assertThat(Files.readAllLines(directory.resolve("replayed/fills.csv")))
+                .filteredOn(line -> line.contains(",missed,"))
+                .isNotEmpty()
+                .doesNotHaveDuplicates();
     }
 
+    /** The first shard has the market when the survivor stops. It trades on each shard. */
     @ParameterizedTest
-    @CsvSource({"4, 20000", "4 2, 0", "3 4, 0"})
-    void tradeThatWasLostWithADepartureIsStreamedAndAudited(String laterShardIds, int amendmentCount) throws Exception {
-        moveMarkets(List.of(FEEDER_ID), 1);
+    @CsvSource({"1, 4, 5000", "1, 4 2, 0", "1, 3 4, 0", "6, 1 4, 0", "1, 4 1 2, 0"})
+    void tradeThatWasLostWithADepartureIsStreamedAndAudited(int firstShardId, String laterShardIds, int amendmentCount)
+            throws Exception {
+        moveMarkets(List.of(FEEDER_ID), firstShardId);
         placeOrder("before");
         stopSurvivor();
         placeOrder("missed");
         amendOrder("missed", amendmentCount);
         for (String shardId : Splitter.on(' ').split(laterShardIds)) {
             moveMarkets(List.of(FEEDER_ID), Integer.parseInt(shardId));
+            placeOrder("on-" + shardId);
         }
         recoverCell();
         awaitRepair();
@@ -155,13 +166,45 @@ class LostMoveTest {
     }
 
     @Test
-    @ExpectedFailure("The stream of all events lacks the trades of a stay whose arrival a forced recovery lost too")
-    void tradeThatWasLostWithAnArrivalAndADepartureIsStreamed() throws Exception {
-        loseTradeAndDeparture(6);
+    @ExpectedFailure("The stream of all events lacks the trades of a market whose creation and departure were lost")
+    void tradeOfAMarketWhoseCreationWasLostIsStreamed() throws Exception {
+        loseCreationTradeAndDeparture();
 
-        assertThat(streamUntilOrder("missed"))
-                .extracting(DeviceEvent::getOrderId)
-                .contains("missed");
+        assertThat(streamUntilOrder("missed")).isNotEmpty();
+    }
+
+    /** Returns the id of the feeder. */
+    private String loseCreationTradeAndDeparture() throws Exception {
+        moveMarkets(List.of("north"), 1);
+        stopSurvivor();
+        AddFeederRequest.Builder feeder =
+                AddFeederRequest.newBuilder().setParentId("north").setImportLimitWatts(40_000);
+        for (int period = 0; period < 48; period++) {
+            feeder.putBaseLoadWatts(TestClusters.CLOCK.startMillis() + period * BaseLoad.PERIOD_MILLIS, 0);
+        }
+        int index = 0;
+        do {
+            client.callAnyNode(
+                            ControlGrpc.getAddFeederMethod(),
+                            feeder.setId("added-" + index++).build())
+                    .join();
+        } while (client.getQueries().getRoutingTable().join().getShardId(feeder.getId()) % 2 == 0);
+        client.getOperations()
+                .enrolDevices(List.of(new Device("new-ev", "new-home", feeder.getId(), DeviceKind.EV, 7000, 0)), false)
+                .join();
+        TestClusters.assertDecided(TestClusters.placeOrder(client, "new-ev", feeder.getId(), "missed"));
+        awaitCondition()
+                .until(() -> client.getQueries()
+                                .getDevice("new-ev")
+                                .join()
+                                .orders()
+                                .get(0)
+                                .filledWh()
+                        > 0);
+        moveMarkets(List.of(feeder.getId()), 4);
+        recoverCell();
+        awaitRepair();
+        return feeder.getId();
     }
 
     private void amendOrder(String orderId, int count) {
@@ -199,7 +242,7 @@ class LostMoveTest {
         assertThat(changeCount).isPositive();
         cluster.close();
         Replay.Summary replay = Replay.writeResults(directory, directory.resolve("replayed"));
-        assertThat(replay.incompleteMarketIds()).isEqualTo(firstShardId == 1 ? List.of() : List.of(FEEDER_ID));
+        assertThat(replay.incompleteMarketIds()).isEmpty();
         assertThat(Files.readAllLines(directory.resolve("replayed/fills.csv")))
                 .filteredOn(line -> line.contains(",missed,"))
                 .doesNotHaveDuplicates()

@@ -215,6 +215,12 @@ final class ShardAudit implements StoredShard.Visitor {
     @Override
     public void onMove(MoveRecord record) {
         MarketMove move = record.getMove();
+        if (move.getIsRepair() && move.getSourceShardId() != shard.shardId()) {
+            // The market has left again, and only its recovered events follow.
+            events.acceptLostCopies(move.getMarketIdsList());
+            record.getPathsList().forEach(path -> supply.acceptMove(path.getMarketIdsList()));
+            return;
+        }
         if (record.getHasExpiredEvents()) {
             events.acceptExpiry();
         }

@@ -15,11 +15,13 @@ import org.gridmarket.core.market.ShardQueries;
 import org.gridmarket.protocol.MarketViewCodec;
 import org.gridmarket.protocol.control.LostStay;
 import org.gridmarket.protocol.control.StaySelection;
+import org.gridmarket.protocol.v1.MarketMove;
 import org.gridmarket.protocol.v1.ViewProto;
 import org.gridmarket.protocol.v1.log.Departure;
 import org.gridmarket.protocol.v1.log.HandoffState;
 import org.gridmarket.protocol.v1.log.LedgerRows;
 import org.gridmarket.protocol.v1.log.MarketHistory;
+import org.gridmarket.protocol.v1.log.MoveRecord;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -149,10 +151,28 @@ public final class MarketHistories {
                 if (arrival != null && departure.getArrivalMoveId() >= selection.getAfterMoveId()) {
                     ledger.readPostingsSince(arrival).ifPresent(stay::setPostingRows);
                 }
+                if (arrival != null && arrival.hasPath()) {
+                    stay.setArrivalRecord(encodeArrival(marketId, arrival, selection.getSourceShardId()));
+                }
                 stays.add(stay.build());
             }
             arrival = departure;
         }
+    }
+
+    private static ByteString encodeArrival(String marketId, Departure arrival, int shardId) {
+        MarketMove.Builder move = MarketMove.newBuilder()
+                .setId(arrival.getMoveId())
+                .addMarketIds(marketId)
+                .setSourceShardId(arrival.getSourceShardId())
+                .setDestinationShardId(shardId)
+                .setSourcePosition(arrival.getSourcePosition())
+                .setIsRepair(true);
+        return MoveRecord.newBuilder()
+                .setMove(move)
+                .addPaths(arrival.getPath())
+                .build()
+                .toByteString();
     }
 
     /** Reads a market's ledger as it was at a departure. The slots that had closed by then are final, so the running market has their rows. */

@@ -13,6 +13,7 @@ import org.gridmarket.protocol.v1.MarketMove;
 import org.gridmarket.protocol.v1.log.Departure;
 import org.gridmarket.protocol.v1.log.HandoffPackage;
 import org.gridmarket.protocol.v1.log.HandoffState;
+import org.gridmarket.protocol.v1.log.MoveRecord;
 
 /** Takes markets out of a shard as packages and imports them, together with their settlement and their record of moves. */
 final class MarketTransfers {
@@ -123,6 +124,10 @@ final class MarketTransfers {
                 .setSettledBeforeMillis(settledBeforeMillis)
                 .addMarkets(UnsafeByteOperations.unsafeWrap(markets.encodeMarket(marketId)))
                 .addAllOpenRows(settlement.listOpenRows(marketId));
+        MoveRecord.Path path = MoveRecord.Path.newBuilder()
+                .addAllMarketIds(queries.listAncestorIds(marketId))
+                .addMarketIds(marketId)
+                .build();
         contents.addHistories(histories.appendDeparture(
                 marketId,
                 Departure.newBuilder()
@@ -133,6 +138,8 @@ final class MarketTransfers {
                         .setEventCount(countEvents(marketId))
                         .setOpenRows(MarketHistories.encodeRows(contents.getOpenRowsList()))
                         .setSettledBeforeMillis(settledBeforeMillis)
+                        .setSourcePosition(output.getShiftedHistoryOffset())
+                        .setPath(path)
                         .build()));
         contents.getRecordBuilder()
                 .setMove(move.toBuilder()
@@ -140,9 +147,7 @@ final class MarketTransfers {
                         .addMarketIds(marketId)
                         .setSourcePosition(output.getShiftedHistoryOffset()))
                 .setQuoteVersion(queries.getQuoteVersion())
-                .addPathsBuilder()
-                .addAllMarketIds(queries.listAncestorIds(marketId))
-                .addMarketIds(marketId);
+                .addPaths(path);
         return contents.build();
     }
 }

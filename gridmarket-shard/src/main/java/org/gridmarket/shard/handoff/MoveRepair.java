@@ -7,7 +7,6 @@ import org.gridmarket.core.InvalidInputException;
 import org.gridmarket.core.market.MarketImport;
 import org.gridmarket.core.market.MarketShard;
 import org.gridmarket.core.market.ShardQueries;
-import org.gridmarket.protocol.control.EventRange;
 import org.gridmarket.protocol.control.LostStay;
 import org.gridmarket.protocol.control.MarketCopy;
 import org.gridmarket.protocol.control.StaySelection;
@@ -16,6 +15,7 @@ import org.gridmarket.protocol.v1.log.HandoffPackage;
 import org.gridmarket.protocol.v1.log.HandoffProgress;
 import org.gridmarket.protocol.v1.log.HandoffProgress.Phase;
 import org.gridmarket.protocol.v1.log.HandoffState;
+import org.gridmarket.protocol.v1.log.LostRecords;
 import org.gridmarket.protocol.v1.log.MoveRecord;
 import org.gridmarket.protocol.v1.log.RecoveryPlan;
 import org.gridmarket.protocol.v1.log.RetainedCopyChange;
@@ -85,18 +85,13 @@ final class MoveRepair {
         List<LostStay> stays = plan.getLostStaysList().stream()
                 .filter(stay -> stay.getMarketId().equals(marketId))
                 .toList();
-        long recoveredEventCount = plan.getLostEventsList().stream()
-                .filter(range -> range.getMarketId().equals(marketId))
-                .mapToLong(EventRange::getEventsCount)
-                .sum();
         boolean hasLostEvents = false;
         for (LostStay stay : stays) {
             boolean isPresentStay = isHeld
                     && stay.getArrivalMoveId()
                             == transfers.getCopies().describeArrival(marketId).getMoveId();
-            long knownEventCount =
-                    isPresentStay ? transfers.countEvents(marketId) + recoveredEventCount : stay.getArrivalEventCount();
-            hasLostEvents |= knownEventCount != stay.getDepartureEventCount();
+            long knownEventCount = isPresentStay ? transfers.countEvents(marketId) : stay.getArrivalEventCount();
+            hasLostEvents |= knownEventCount != stay.getDepartureEventCount() && !hasRecoveredEvents(plan, stay);
             settlement.addGap(stay, isPresentStay, selectLostDepartures(move.getSourceShardId(), progress));
         }
         settlement.settleLostStays(stays);
@@ -113,6 +108,13 @@ final class MoveRepair {
             // The market both arrived and left in the lost entries.
             output.onMove(MoveRecord.newBuilder().setMove(repair).build());
         }
+    }
+
+    private static boolean hasRecoveredEvents(RecoveryPlan plan, LostStay stay) {
+        return plan.getLostRecordsList().stream()
+                .map(LostRecords::getEvents)
+                .anyMatch(range -> range.getMarketId().equals(stay.getMarketId())
+                        && range.getToCount() == stay.getDepartureEventCount());
     }
 
     /** Discards and reinstates retained packages. The package of the move for which the shard is frozen is not reinstated. */
