@@ -52,7 +52,7 @@ class FullDiskCancelTest {
                 .containsExactly(commands.get(0), commands.get(1));
     }
 
-    private static Command createPlace(String deviceId, long sequence) {
+    static Command createPlace(String deviceId, long sequence) {
         return new Command(deviceId, sequence, Action.PLACE, "order-" + sequence, TERMS, Command.NO_QUOTE);
     }
 
