@@ -36,7 +36,7 @@ Variant C, in which a snapshot that someone has asked for runs at nice 5. It has
 - **Waiting replaces the follower's priority** (`LeaderPrecedence`). It needs no nice value, holds no lock, and ends within 20 ms of an election. It also gives a snapshot thread the core when
   the leader waits for its lock, so a leader's snapshot needs no separate encoding step. The follower stops waiting at a backlog of 0.5 s, as it used to get the leader's priority there.
 - **Nothing runs at nice 19.** Nice 10 costs the leader nothing measurable, and has seven times the weight.
-- **The compiler's priority stays.** Neither other setting was clearly better.
+- **The optimizing compiler is lowered to 5, and no longer to 11.** That changed nothing above, and ends [a collapse](bugs/bug-starved-compiler.md).
 
 ## Wrong guesses
 

@@ -16,7 +16,10 @@ import java.util.concurrent.ThreadFactory;
  * </ul>
  */
 public enum ThreadPriority {
-    /** Work that a client, a peer or an operator waits for: entries, streams, queries, HTTP requests and requested snapshots. */
+    /**
+     * Work that a client, a peer or an operator waits for: entries, streams, queries, HTTP requests and requested snapshots. After a
+     * node's start the optimizing compiler has it too, because only the compiler ends an overload that slow code has caused.
+     */
     EXECUTION(4, 5),
 
     /**
@@ -31,6 +34,10 @@ public enum ThreadPriority {
     ThreadPriority(int javaPriority, int nice) {
         this.javaPriority = javaPriority;
         this.nice = nice;
+    }
+
+    public int getNice() {
+        return nice;
     }
 
     /** Returns a factory of daemon threads. On Linux, any thread that one of them starts inherits its nice value. */

@@ -86,7 +86,7 @@ public record NodeBundle(Path directory, Settings settings, ControlState initial
             ThreadPriority.EXECUTION.formatJvmOption(),
             ThreadPriority.BACKGROUND.formatJvmOption(),
             "-XX:CompilerThreadPriority=0",
-            "-D" + CompilerPriority.NICE_PROPERTY + "=11");
+            "-D" + CompilerPriority.NICE_PROPERTY + "=" + ThreadPriority.EXECUTION.getNice());
 
     private static final ObjectMapper JSON = new ObjectMapper()
             .enable(SerializationFeature.INDENT_OUTPUT)
