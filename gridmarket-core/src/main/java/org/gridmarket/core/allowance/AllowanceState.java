@@ -3,6 +3,7 @@ package org.gridmarket.core.allowance;
 import java.util.BitSet;
 import java.util.Objects;
 import java.util.function.IntConsumer;
+import java.util.function.IntToLongFunction;
 import org.gridmarket.core.InputBounds;
 import org.gridmarket.core.IntegerMath;
 import org.gridmarket.core.config.Parameter;
@@ -382,8 +383,9 @@ public final class AllowanceState {
      * Returns the flow above which the market must curtail now. A negative one applies until the row has no fill.
      *
      * @param lowestFloor the {@link Summary#LOWEST_FLOOR}, at which a mandatory target below zero stops
+     * @param computeKeptFloor gives the flow that remains with only that many service levels, from gold, at which such a target may stop too
      */
-    public long getCurtailmentLimit(int row, long lowestFloor) {
+    public long getCurtailmentLimit(int row, long lowestFloor, IntToLongFunction computeKeptFloor) {
         if (recoveryPhase == RecoveryPhase.SYNCHRONIZING) {
             return Long.MAX_VALUE;
         }
@@ -392,7 +394,10 @@ public final class AllowanceState {
         if (!isTargetMandatory(row)) {
             return ownLimit;
         }
-        return Math.min(ownLimit, Math.max(getTarget(row), mustCurtailBelowZero(row) ? lowestFloor : 0));
+        long limit = Math.max(getTarget(row), mustCurtailBelowZero(row) ? lowestFloor : 0);
+        int keptLevelCount = Signal.getKeptLevelCount(rows.get(row, Row.TERMS));
+        return Math.min(
+                ownLimit, keptLevelCount == 0 ? limit : Math.max(limit, computeKeptFloor.applyAsLong(keptLevelCount)));
     }
 
     public boolean isTargetMandatory(int row) {

@@ -64,6 +64,8 @@ public final class Signal {
     /** The flag in {@link #TERMS} that says that the target does not meet the child's own {@link Summary#GOLD_CLAIM}. */
     public static final int CLAIM_DENIED = 1 << 25;
 
+    private static final int KEPT_LEVEL_SHIFT = 26;
+
     private static final int OPEN = 1;
 
     private Signal() {}
@@ -82,6 +84,15 @@ public final class Signal {
      */
     public static int packTerms(int rentLevel, int openLevelCount, int bindingDepth) {
         return OPEN | (rentLevel << 4) | (openLevelCount << 8) | (bindingDepth << 16);
+    }
+
+    /** Returns the bits of {@link #TERMS} by which a {@link #MANDATORY} target takes nothing from the first {@code count} service levels. */
+    public static int packKeptLevelCount(int count) {
+        return count << KEPT_LEVEL_SHIFT;
+    }
+
+    public static int getKeptLevelCount(int terms) {
+        return (terms >> KEPT_LEVEL_SHIFT) & 3;
     }
 
     static int getRentLevel(int terms) {

@@ -1,5 +1,6 @@
 package org.gridmarket.core.allowance;
 
+import java.util.function.IntToLongFunction;
 import org.gridmarket.core.network.Direction;
 
 /**
@@ -84,6 +85,15 @@ public final class Summary {
     static final int COLUMN_COUNT = DRAINED_VERSION + 1;
 
     private Summary() {}
+
+    /** Returns the {@link #SOLD} power below the first {@code keptLevelCount} service levels. */
+    public static long sumSoldWatts(int keptLevelCount, IntToLongFunction getLevelWatts) {
+        long watts = 0;
+        for (int level = keptLevelCount; level < SERVICE_LEVEL_COUNT; level++) {
+            watts += getLevelWatts.applyAsLong(level);
+        }
+        return watts;
+    }
 
     /** Header fields. A parent sums those from {@link #DEVICE_COUNT} to {@link #RENT_PARTS} over its children. */
     public static final class Header {

@@ -263,7 +263,9 @@ final class Book {
 
     long getCurtailmentLimit(int row) {
         return allowanceState.getCurtailmentLimit(
-                row, allowanceState.mustCurtailBelowZero(row) ? computeLowestFloor(row) : 0);
+                row,
+                allowanceState.mustCurtailBelowZero(row) ? computeLowestFloor(row) : 0,
+                count -> lowestFloors.computeKeptFloor(row, count));
     }
 
     /** Returns the position up to which a curtailment of opposite fills may raise {@code row}. It must not make another curtailment due. */

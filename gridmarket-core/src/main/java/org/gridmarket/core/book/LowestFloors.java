@@ -36,6 +36,12 @@ final class LowestFloors {
                 : book.positions.computeCuttableWatts(row, level, computeOppositeLimit(row));
     }
 
+    /** Returns the position without all that can be cut below the first {@code keptLevelCount} service levels. */
+    long computeKeptFloor(int row, int keptLevelCount) {
+        return book.positions.getWatts(row)
+                - Summary.sumSoldWatts(keptLevelCount, level -> computeCuttableWatts(row, level));
+    }
+
     private long computeOppositeLimit(int row) {
         int oppositeRow = Horizon.toOppositeRow(row);
         long limitWatts = getExpectedLimit(oppositeRow);

@@ -104,6 +104,28 @@ final class Child {
         return getSummary(row, Summary.FLOOR) - getSummary(row, Summary.REQUIRED);
     }
 
+    /** Returns what those fills take without all that can be cut below the first {@code keptLevelCount} service levels. */
+    long computeKeptFloor(int row, int keptLevelCount) {
+        return getCommittedWatts(row)
+                - Summary.sumSoldWatts(keptLevelCount, level -> getSummary(row, Summary.SOLD + level));
+    }
+
+    /** Returns the flow to which the child will curtail for its mandatory target. It stops at the levels that the target was meant to keep. */
+    long computeOrderedFloor(int row) {
+        int keptLevelCount = Signal.getKeptLevelCount(link.getOutgoing(row, Signal.TERMS));
+        return keptLevelCount == 0 ? getTarget(row) : Math.max(getTarget(row), computeKeptFloor(row, keptLevelCount));
+    }
+
+    /** Returns the flags that make the target mandatory. A negative one that only repeats the floor orders no cut, even if the position rises meanwhile. */
+    int computeCurtailmentFlags(int row) {
+        int keptLevelCount = Summary.SERVICE_LEVEL_COUNT - 1;
+        while (keptLevelCount > 0 && computeKeptFloor(row, keptLevelCount) > getTarget(row)) {
+            keptLevelCount--;
+        }
+        boolean isBelowZero = getTarget(row) < Math.min(0, getSummary(row, Summary.FLOOR));
+        return Signal.MANDATORY | Signal.packKeptLevelCount(keptLevelCount) | (isBelowZero ? Signal.BELOW_ZERO : 0);
+    }
+
     /** Returns whether those fills lack an allowance, which happens only after lost entries. */
     boolean hasUnreservedFlow(int row) {
         return getCommittedWatts(row) > getAllowance(row);

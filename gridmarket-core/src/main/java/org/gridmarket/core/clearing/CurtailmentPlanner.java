@@ -103,13 +103,15 @@ final class CurtailmentPlanner {
 
     static long computeCurtailedFloor(Child child, int row, int cutLevelCount) {
         long floor = child.getSummary(row, Summary.FLOOR);
-        long watts = cutLevelCount == Summary.SERVICE_LEVEL_COUNT ? Long.MIN_VALUE / 2 : floor;
-        for (int level = Summary.SERVICE_LEVEL_COUNT - cutLevelCount; level < Summary.SERVICE_LEVEL_COUNT; level++) {
-            watts -= child.getSummary(row, Summary.SOLD + level);
-        }
+        long watts = cutLevelCount == Summary.SERVICE_LEVEL_COUNT
+                ? Long.MIN_VALUE
+                : floor
+                        - Summary.sumSoldWatts(
+                                Summary.SERVICE_LEVEL_COUNT - cutLevelCount,
+                                level -> child.getSummary(row, Summary.SOLD + level));
         // A child that has not yet reported an ordered cut is assumed to make it, or its siblings would be cut twice.
         if (child.isTargetMandatory(row)) {
-            watts = Math.min(watts, child.getTarget(row));
+            watts = Math.min(watts, child.computeOrderedFloor(row));
         }
         // So is a cut that waits for headroom in the opposite direction, and one that the child's own limits need.
         watts = Math.min(watts, floor - child.getSummary(Horizon.toOppositeRow(row), Summary.REQUIRED));

@@ -98,7 +98,12 @@ final class Escrow {
 
     /** Returns the flow above which the children must curtail. Base load alone leaves them nothing to cut. */
     long getCurtailmentLimit(int row) {
-        long limit = allowanceState.getCurtailmentLimit(row, Long.MIN_VALUE);
+        long limit = allowanceState.getCurtailmentLimit(
+                row,
+                Long.MIN_VALUE,
+                count -> sums.get(row, Summary.FLOOR)
+                        - sums.get(row, Summary.REQUIRED)
+                        - Summary.sumSoldWatts(count, level -> sums.get(row, Summary.SOLD + level)));
         return Math.min(limit < 0 && isDrained(row) ? 0 : limit, rebuild.getCurtailmentLimit(row));
     }
 

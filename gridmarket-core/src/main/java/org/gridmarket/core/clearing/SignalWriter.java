@@ -109,7 +109,7 @@ final class SignalWriter {
             if ((terms & Signal.GOLD_OVERSIZED) != 0) {
                 children[index].setGoldFloor(row, missingWatts);
             }
-            children[index].setTerms(row, curtailing ? terms | computeCurtailmentFlags(children[index], row) : terms);
+            children[index].setTerms(row, curtailing ? terms | children[index].computeCurtailmentFlags(row) : terms);
         }
     }
 
@@ -160,13 +160,6 @@ final class SignalWriter {
         long watts = goldFloor == Integer.MIN_VALUE ? Integer.MAX_VALUE : sum.get(Summary.FLOOR) - goldFloor;
         long stepWatts = sum.get(Summary.GOLD_STEP) == 0 ? 0 : SummaryWriter.mergeGoldSteps(children, row, unsoldWatts);
         return stepWatts == 0 ? watts : Math.min(watts, stepWatts - unsoldWatts);
-    }
-
-    /** A negative target that only repeats the child's floor orders no cut, even if the child's position rises meanwhile. */
-    private static int computeCurtailmentFlags(Child child, int row) {
-        return child.getTarget(row) < Math.min(0, child.getSummary(row, Summary.FLOOR))
-                ? Signal.MANDATORY | Signal.BELOW_ZERO
-                : Signal.MANDATORY;
     }
 
     /**

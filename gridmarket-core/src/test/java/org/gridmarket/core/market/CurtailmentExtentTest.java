@@ -15,6 +15,7 @@ import org.gridmarket.core.fixture.RecordedEvent;
 import org.gridmarket.core.fixture.TestGrid;
 import org.gridmarket.core.network.Device;
 import org.gridmarket.core.network.DeviceKind;
+import org.gridmarket.core.order.EventType;
 import org.gridmarket.core.order.FillKind;
 import org.gridmarket.core.order.ServiceLevel;
 import org.junit.jupiter.api.Test;
@@ -83,6 +84,32 @@ class CurtailmentExtentTest {
 
         assertThat(grid.getChangeStatus("substation").isPending()).isFalse();
         assertThat(List.of("gold", "bronze", "silver")).map(grid::sumEnergyWh).containsExactly(750L, 5000L, 13_000L);
+    }
+
+    /** The export limit that keeps bronze from being cut arrives together with the order to cut it. */
+    @ParameterizedTest
+    @CsvSource({"1, 2", "5, 1", "5, 2", "5, 3"})
+    void cutThatWasPlannedForBronzeTakesNoGold(int shardCount, int tickCount) {
+        TestGrid grid = describeFeeders()
+                .addDevices("feeder-0", "bronze", "seller", "gold")
+                .addDevices("feeder-1", "silver")
+                .assignShards(shardCount)
+                .build();
+        grid.place("bronze", buy(5000).withLevel(ServiceLevel.BRONZE));
+        grid.place("seller", sell(5000));
+        grid.place(
+                "gold",
+                buy(750).withPower(3000).withWindow(toMillis(0), toMillis(15)).withLevel(ServiceLevel.GOLD));
+        grid.place("silver", buy(15_000).withPower(30_000));
+        grid.runTicks(200);
+
+        grid.setLimits("substation", 30_000, 100_000);
+        grid.runTicks(tickCount + 1);
+        grid.setLimits("feeder-0", 200_000, 1);
+        grid.runTicks(40);
+
+        assertThat(grid.getChangeStatus("substation").isPending()).isFalse();
+        assertThat(grid.listEvents("gold")).noneMatch(event -> event.type() == EventType.CURTAILED);
     }
 
     /** No market may export, so the cuts of bronze and of silver below zero are denied in turn. */
