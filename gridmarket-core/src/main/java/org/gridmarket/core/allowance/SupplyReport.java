@@ -19,6 +19,7 @@ import org.gridmarket.core.state.Codec;
  * @param transferredWh in the answer to a {@linkplain SupplySignal.Round#isRecovery recovery round}, the transfers that it has received
  * @param requestsRound whether a load has changed since that answer, or a feeder has missed the round
  * @param requestedWh the net import that orders with a limit price would add if their shards had the depth
+ * @param hasClaims whether a reachable feeder has a claim to a rebate
  * @param traderCount about the number of devices that have recently traded at reachable feeders, if the tree is on several shards
  */
 public record SupplyReport(
@@ -33,9 +34,10 @@ public record SupplyReport(
         SlotValues transferredWh,
         boolean requestsRound,
         SlotValues requestedWh,
+        boolean hasClaims,
         int traderCount) {
     static final SupplyReport NONE = new SupplyReport(
-            0, 0, 0, SlotValues.ZEROS, 0, SlotValues.ZEROS, 0, false, SlotValues.ZEROS, false, SlotValues.ZEROS, 0);
+            0, 0, 0, SlotValues.ZEROS, 0, SlotValues.ZEROS, 0, false, SlotValues.ZEROS, false, SlotValues.ZEROS, false, 0);
 
     /** Returns a report of an earlier format, which requests a round. */
     static SupplyReport createUpgraded(long weight, int heldShare, SlotValues importsWh) {
@@ -50,7 +52,7 @@ public record SupplyReport(
                 false,
                 SlotValues.ZEROS,
                 true,
-                SlotValues.ZEROS,
+                SlotValues.ZEROS, false,
                 0);
     }
 
@@ -72,6 +74,7 @@ public record SupplyReport(
                 transferredWh.readOrWriteFields(codec),
                 codec.readOrWriteField(requestsRound),
                 codec.hasFieldsOf(5) ? requestedWh.readOrWriteFields(codec) : SlotValues.ZEROS,
+                codec.hasFieldsOf(5) && codec.readOrWriteField(hasClaims),
                 codec.hasFieldsOf(5) ? codec.readOrWriteField(traderCount) : 0);
     }
 }

@@ -88,6 +88,9 @@ public final class FeederSupply {
     /** The last {@link SupplySignal#recoveryVersion}. */
     private long recoveryVersion;
 
+    /** The id of the link's periods when the feeder last made offers. */
+    private long answeredPeriodId;
+
     /** See {@link SupplyReport#requestedWh}. */
     private SlotValues requestedWh = SlotValues.ZEROS;
 
@@ -303,6 +306,10 @@ public final class FeederSupply {
         if (!Objects.equals(link.getSupplySignal(), appliedSignal)) {
             applyTransfers(link.getSupplySignal());
         }
+        if (link.getPeriods().lastId() != answeredPeriodId && isAnswerDue() && !position.isWhole()) {
+            // An imbalance can be cheap depth on the new curves. The offers guard it, so they precede the next trade.
+            report();
+        }
         if (isOutdated()) {
             refresh(listener);
         }
@@ -364,7 +371,7 @@ public final class FeederSupply {
     }
 
     public void report() {
-        changed |= getTraderCount() != link.getSupplyReport().traderCount();
+        changed |= claims.isEmpty() == link.getSupplyReport().hasClaims();
         SupplySignal signal = link.getSupplySignal();
         SupplySignal.Round round = signal.round();
         boolean answering = isAnswerDue();
@@ -394,11 +401,8 @@ public final class FeederSupply {
                 round.isRecovery() ? SlotValues.copyOf(firstEpochSlot, transferredWh) : SlotValues.ZEROS,
                 requestsRound,
                 requestedWh,
-                getTraderCount()));
-    }
-
-    private int getTraderCount() {
-        return claims.isEmpty() && requestedWh.equals(SlotValues.ZEROS) ? traderCount : Math.max(1, traderCount);
+                !claims.isEmpty(),
+ traderCount));
     }
 
     /**
@@ -433,6 +437,7 @@ public final class FeederSupply {
         boolean complete =
                 (withheldRoundCount == 0 || releaseWithheldDepth(round)) && (round.quiet() || position.isWhole());
         quiet = round.quiet();
+        answeredPeriodId = link.getPeriods().lastId();
         traderCount /= 2;
         claims.beginRound(round, position);
         for (int slot = 0; slot < horizon.getSlotCount(); slot++) {
@@ -533,6 +538,7 @@ public final class FeederSupply {
             lastTradingDevice = codec.readOrWriteField(lastTradingDevice);
             requestedWh = requestedWh.readOrWriteFields(codec);
             recoveryVersion = codec.readOrWriteField(recoveryVersion);
+            answeredPeriodId = codec.readOrWriteField(answeredPeriodId);
             claims.readOrWriteFields(codec);
         }
     }

@@ -349,12 +349,14 @@ public final class SupplyBalancer {
         int releasedShare = 0;
         boolean hasExcessShare = false;
         boolean requestsRound = false;
+        boolean hasClaims = false;
         for (Link child : children) {
             SupplyReport report = child.getSupplyReport();
             weight += report.weight();
             report.importsWh().addTo(importsWh, firstEpochSlot);
             report.requestedWh().addTo(requestedWh, firstEpochSlot);
             requestsRound |= report.requestsRound() || hasMissedRound(child);
+            hasClaims |= report.hasClaims() && child.isResponsive();
             hasExcessShare |= report.hasExcessShare() && child.isResponsive();
             // The answer to a recovery round leaves a released share with the child.
             if (offering
@@ -382,6 +384,7 @@ public final class SupplyBalancer {
                 SlotValues.copyOf(firstEpochSlot, transferredWh),
                 requestsRound,
                 SlotValues.copyOf(firstEpochSlot, requestedWh),
+                hasClaims,
                 sumChildren(
                         child -> child.isResponsive() ? child.getSupplyReport().traderCount() : 0));
     }
@@ -392,8 +395,8 @@ public final class SupplyBalancer {
         SupplyReport report = link.getSupplyReport();
         boolean connected = report.cutOffShare() == 0;
         boolean quiet = connected && report.traderCount() <= MAX_QUIET_TRADER_COUNT;
-        boolean stopsAtEdges = quiet && round.quiet() && report.traderCount() > 0 && !report.hasExcessShare();
-        // A rebate or a limit order may wait for the round.
+        boolean staysQuiet = quiet && round.quiet() && !report.hasExcessShare();
+        // A rebate or a limit order may wait for the round, or the last one may have stopped at an edge.
         boolean mayBeAwaited = false;
         long[] levelsWh = new long[horizon.getSlotCount()];
         roundDue |= report.requestsRound() || report.hasExcessShare();
@@ -401,11 +404,11 @@ public final class SupplyBalancer {
             long epochSlot = horizon.toEpochSlot(slot);
             long oldLevelWh = round.levelsWh().get(epochSlot);
             long importWh = IntegerMath.saturate(report.importsWh().get(epochSlot));
-            boolean isStepping = stopsAtEdges && link.getCurves().countTranches(epochSlot) > 1;
-            levelsWh[slot] = isStepping ? computeQuietLevelWh(epochSlot, oldLevelWh, importWh) : importWh;
+            boolean mayStep = staysQuiet && link.getCurves().countTranches(epochSlot) > 1;
+            levelsWh[slot] = mayStep && (report.hasClaims() || report.requestedWh().get(epochSlot) != 0) ? computeQuietLevelWh(epochSlot, oldLevelWh, importWh) : importWh;
             boolean isMoving = importWh != oldLevelWh || importWh != levelsWh[slot];
             roundDue |= isMoving;
-            mayBeAwaited |= isStepping && isMoving;
+            mayBeAwaited |= mayStep && isMoving;
         }
         long nowMillis = horizon.getClock().getRealMillis();
         SlotValues levels = SlotValues.copyOf(horizon.toEpochSlot(0), levelsWh);

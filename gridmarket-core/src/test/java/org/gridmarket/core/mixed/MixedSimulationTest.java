@@ -233,8 +233,6 @@ class MixedSimulationTest {
     }
 
     @Test
-    @ExpectedFailure(
-            "after a recovery and a republication, a slot has paid the supplier less than the merit-order cost; the cause is not traced")
     void supplierGetsTheMeritOrderCost() {
         assertAllChecksHold(
                 Set.of(

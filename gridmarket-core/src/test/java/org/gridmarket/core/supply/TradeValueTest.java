@@ -23,6 +23,7 @@ import org.gridmarket.core.network.DeviceKind;
 import org.gridmarket.core.network.NetworkNode;
 import org.gridmarket.core.network.NodeKind;
 import org.gridmarket.core.order.Action;
+import org.gridmarket.core.order.Command;
 import org.gridmarket.core.order.OrderStatus;
 import org.gridmarket.core.order.Side;
 import org.gridmarket.core.pricing.Tranche;
@@ -78,6 +79,24 @@ class TradeValueTest {
         grid.runPriceRounds();
 
         assertThat(grid.sumEnergyWh("c")).isZero();
+    }
+
+    /** The publication follows the buy too closely for a round, so it arrives with the first level that includes the buy. */
+    @Test
+    void commandThatFollowsARepublicationGetsNoTrancheThatTheLoadHasUsed() {
+        buildTree(4);
+        grid.place("b", buy(1));
+        grid.runTicks(6);
+        grid.place("a", buy(5000));
+        reportLoads(4);
+        publishSupply(8000);
+        for (int tick = 0; tick < 8; tick++) {
+            grid.runTicks(1);
+            TestOrder order = buy(100).withLimitPrice(LOW_PRICE);
+            grid.submit("c", Action.PLACE, "order-" + tick, order, Command.NO_QUOTE);
+            assertThat(grid.sumEnergyWh("c")).as("tick %d", tick).isZero();
+            grid.submit("c", Action.CANCEL, "order-" + tick, null, Command.NO_QUOTE);
+        }
     }
 
     @ParameterizedTest
