@@ -94,9 +94,6 @@ final class MoveDriver {
             // here.
             cluster.checkLeadership(move.getSourceShardId());
             progress = commitOnSource(step);
-            if (progress.getPhase() == Phase.OPEN) {
-                throw new IOException("the markets of move " + move.getId() + " await the result of a supply round");
-            }
         }
         if (progress.getPhase() == Phase.FROZEN) {
             progress = commitOnSource(transferMarkets(destination));

@@ -37,7 +37,19 @@ public record SupplyReport(
         boolean hasClaims,
         int traderCount) {
     static final SupplyReport NONE = new SupplyReport(
-            0, 0, 0, SlotValues.ZEROS, 0, SlotValues.ZEROS, 0, false, SlotValues.ZEROS, false, SlotValues.ZEROS, false, 0);
+            0,
+            0,
+            0,
+            SlotValues.ZEROS,
+            0,
+            SlotValues.ZEROS,
+            0,
+            false,
+            SlotValues.ZEROS,
+            false,
+            SlotValues.ZEROS,
+            false,
+            0);
 
     /** Returns a report of an earlier format, which requests a round. */
     static SupplyReport createUpgraded(long weight, int heldShare, SlotValues importsWh) {
@@ -52,7 +64,8 @@ public record SupplyReport(
                 false,
                 SlotValues.ZEROS,
                 true,
-                SlotValues.ZEROS, false,
+                SlotValues.ZEROS,
+                false,
                 0);
     }
 

@@ -144,22 +144,19 @@ final class MarketRegistry {
         }
     }
 
-    /** See {@link FeederSupply#equalizeLoads} and {@link FeederSupply#canDepart}. */
-    boolean prepareDeparture(List<String> marketIds) {
-        List<FeederSupply> departing = new ArrayList<>();
+    /** See {@link FeederSupply#equalizeLoads}. */
+    void prepareDeparture(List<String> marketIds) {
         Map<String, List<FeederSupply>> feedersByRootId = new HashMap<>();
+        marketIds.stream()
+                .map(this::get)
+                .filter(Market::isFeeder)
+                .forEach(market -> feedersByRootId.put(market.getRootId(), new ArrayList<>()));
         for (Market market : listParentsFirst()) {
-            if (market.getAllocator() instanceof Feeder feeder) {
-                feedersByRootId
-                        .computeIfAbsent(market.getRootId(), id -> new ArrayList<>())
-                        .add(feeder.getSupply());
-                if (marketIds.contains(market.getNode().id())) {
-                    departing.add(feeder.getSupply());
-                }
+            if (market.getAllocator() instanceof Feeder feeder && feedersByRootId.containsKey(market.getRootId())) {
+                feedersByRootId.get(market.getRootId()).add(feeder.getSupply());
             }
         }
         feedersByRootId.values().forEach(FeederSupply::equalizeLoads);
-        return feedersByRootId.values().stream().allMatch(feeders -> FeederSupply.canDepart(feeders, departing));
     }
 
     /** Connects {@code market} to its parent and children on this shard, or disconnects it if it has left. */

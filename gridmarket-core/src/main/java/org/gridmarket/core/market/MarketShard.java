@@ -230,15 +230,14 @@ public final class MarketShard {
     }
 
     /**
-     * Must directly precede the encoding and removal of {@code marketIds}, so that each feeder takes its part of the shard's load. Returns
-     * false if they must stay until a supply round has ended.
+     * Must directly precede the encoding and removal of {@code marketIds}, so that each feeder takes its part of the shard's load.
      *
      * @throws InvalidInputException if they are only some of the markets of an open switch. Nothing has then changed
      */
-    public boolean prepareDeparture(List<String> marketIds) {
+    public void prepareDeparture(List<String> marketIds) {
         markets.checkDeparture(marketIds);
         wakeAllMarkets();
-        return markets.prepareDeparture(marketIds);
+        markets.prepareDeparture(marketIds);
     }
 
     /** Returns the encoding of one market, equal on all replicas, for a handoff or a comparison. */

@@ -27,8 +27,8 @@ import org.jspecify.annotations.Nullable;
 public final class FeederSupply {
     private static final long NO_VERSION = -1;
 
-    /** The first round after an upgrade can have an old level. The answer to the third follows the result of one with a current level. */
-    private static final int UPGRADE_ROUND_COUNT = 3;
+    /** The first round after an upgrade or a move can have an old level. The answer to the third follows the result of one with a current level. */
+    private static final int WITHHOLDING_ROUND_COUNT = 3;
 
     private final AllowanceState allowanceState;
     private final Horizon horizon;
@@ -64,7 +64,7 @@ public final class FeederSupply {
     /** By row, the energy of recent trades. Each answer to a round halves it, and one to a quiet round leaves only that of the claims. */
     private long[] turnoversWh;
 
-    /** By row, the depth that an earlier release had lent. Prices omit it until the feeder has answered {@link #withheldRoundCount} more rounds. */
+    /** By row, the depth that an earlier release had lent, or that a move may have duplicated. Prices omit it until the feeder has answered {@link #withheldRoundCount} more rounds. */
     private long[] withheldWh;
 
     private int withheldRoundCount;
@@ -185,58 +185,53 @@ public final class FeederSupply {
     }
 
     /**
-     * Divides the load of a position between all its {@code feeders}, which changes no price. Any of them can then leave, and both parts
-     * still have that price. The division is by share after the result of the open offers that lies nearest to an edge, so each feeder
-     * takes the depth for its own offer.
+     * Divides the load of a position between all its {@code feeders} by share. Any of them can then leave, and neither part has a better price
+     * than the whole had. The result of an open offer would reach only one part, so each feeder withholds the depth that it could gain.
      */
     public static void equalizeLoads(List<FeederSupply> feeders) {
         SupplyPosition position = feeders.get(0).position;
         Horizon horizon = feeders.get(0).horizon;
-        long totalShare = feeders.stream().mapToLong(feeder -> feeder.share).sum();
         for (int slot = 0; slot < horizon.getSlotCount(); slot++) {
             long epochSlot = horizon.toEpochSlot(slot);
-            Direction direction = Direction.IMPORT;
-            for (FeederSupply feeder : feeders) {
-                if (feeder.offeredWh[slot] != 0 && position.hasSupply(epochSlot)) {
-                    SupplySignal.Round round = feeder.link.getSupplySignal().round();
-                    direction =
-                            position.findNearestEdge(epochSlot, round.computeTargetWh(epochSlot, position.getShare()));
-                }
+            long loadWh = position.getLoadWh(epochSlot);
+            long[] loadsWh = divideByShare(feeders, loadWh);
+            for (int index = 0; index < loadsWh.length; index++) {
+                feeders.get(index).offsetsWh[slot] += feeders.get(index).getLoadWh(slot) - loadsWh[index];
             }
-            long remainingWh = position.getWorstLoadWh(epochSlot, direction);
-            long remainingShare = totalShare;
-            for (FeederSupply feeder : feeders) {
-                long worstLoadWh = feeder.share == remainingShare
-                        ? remainingWh
-                        : IntegerMath.scale(remainingWh, feeder.share, remainingShare);
-                long resultWh = direction.getSign() * Math.max(0, -direction.getSign() * feeder.offeredWh[slot]);
-                feeder.offsetsWh[slot] += feeder.getLoadWh(slot) + resultWh - worstLoadWh;
-                remainingWh -= worstLoadWh;
-                remainingShare -= feeder.share;
+            for (Direction direction : Direction.BOTH) {
+                long guardWh = direction.getSign() * (position.getPricedLoadWh(epochSlot, direction) - loadWh);
+                long[] guardsWh = divideByShare(feeders, guardWh);
+                for (int index = 0; index < guardsWh.length; index++) {
+                    feeders.get(index).withholdDepth(slot, direction, guardsWh[index]);
+                }
             }
         }
     }
 
-    /**
-     * Returns whether {@code departing} can leave the other {@code feeders} of their position, after {@link #equalizeLoads}. An open offer that
-     * exceeds its side's part of a tranche prevents that until its result arrives, because both sides could then sell the same depth.
-     */
-    public static boolean canDepart(List<FeederSupply> feeders, List<FeederSupply> departing) {
-        SupplyPosition whole = feeders.get(0).position;
-        Horizon horizon = feeders.get(0).horizon;
-        SupplyPosition leaving = new SupplyPosition(horizon.getSlotCount());
-        SupplyPosition staying = new SupplyPosition(horizon.getSlotCount());
-        feeders.forEach(feeder -> feeder.addToPosition(departing.contains(feeder) ? leaving : staying, 1));
-        for (FeederSupply feeder : feeders) {
-            SupplySignal.Round round = feeder.link.getSupplySignal().round();
-            for (int slot = 0; slot < horizon.getSlotCount(); slot++) {
-                if (feeder.offeredWh[slot] != 0
-                        && !whole.canSplit(horizon.toEpochSlot(slot), round, leaving, staying)) {
-                    return false;
-                }
-            }
+    private static long[] divideByShare(List<FeederSupply> feeders, long energyWh) {
+        long remainingWh = energyWh;
+        long remainingShare = feeders.stream().mapToLong(feeder -> feeder.share).sum();
+        long[] partsWh = new long[feeders.size()];
+        for (int index = 0; index < partsWh.length; index++) {
+            int share = feeders.get(index).share;
+            partsWh[index] =
+                    share == remainingShare ? remainingWh : IntegerMath.scale(remainingWh, share, remainingShare);
+            remainingWh -= partsWh[index];
+            remainingShare -= share;
         }
-        return true;
+        return partsWh;
+    }
+
+    /** Keeps the priced load at least {@code guardWh} beyond the present load in {@code direction}, whatever the result of the feeder's offer. */
+    private void withholdDepth(int slot, Direction direction, long guardWh) {
+        int row = Horizon.toRow(slot, direction);
+        long energyWh = guardWh + Math.max(0, direction.getSign() * offeredWh[slot]);
+        position.addWithheldDepth(horizon.toEpochSlot(slot), direction, energyWh - withheldWh[row]);
+        withheldWh[row] = energyWh;
+        if (energyWh > 0) {
+            withheldRoundCount = WITHHOLDING_ROUND_COUNT;
+            changed = true;
+        }
     }
 
     /** Moves the slot's net import by {@code importWh}, and its load by {@code loadWh}. The caller refreshes what depends on the prices. */
@@ -303,6 +298,12 @@ public final class FeederSupply {
                 : position.isOlderThan(linkCurves, link.getPeriods())) {
             position.setCurves(linkCurves, link.getPeriods());
         }
+        if (link.getSupplySignal().recoveryVersion() != recoveryVersion
+                || allowanceState.getRecoveryPhase() != RecoveryPhase.NONE) {
+            // The next transfers may not have had the price of the feeder's round.
+            recoveryVersion = link.getSupplySignal().recoveryVersion();
+            claims.cancelClaims(trade -> true);
+        }
         if (!Objects.equals(link.getSupplySignal(), appliedSignal)) {
             applyTransfers(link.getSupplySignal());
         }
@@ -317,11 +318,6 @@ public final class FeederSupply {
 
     private void applyTransfers(SupplySignal signal) {
         appliedSignal = signal;
-        if (signal.recoveryVersion() != recoveryVersion || allowanceState.getRecoveryPhase() != RecoveryPhase.NONE) {
-            // The transfers may not have had the price of the feeder's round.
-            recoveryVersion = signal.recoveryVersion();
-            claims.cancelClaims(trade -> true);
-        }
         boolean offering = signal.round().isOpen(link.getSupplyReport().roundId());
         if (signal.round().isRecovery() || (offering && releasedShare > 0)) {
             return;
@@ -402,7 +398,7 @@ public final class FeederSupply {
                 requestsRound,
                 requestedWh,
                 !claims.isEmpty(),
- traderCount));
+                traderCount));
     }
 
     /**
@@ -475,7 +471,7 @@ public final class FeederSupply {
 
     /** Counts {@code round}, and returns whether it was the last one. A feeder that is cut off may still hold the lent depth. */
     private boolean releaseWithheldDepth(SupplySignal.Round round) {
-        withheldRoundCount = round.connected() ? withheldRoundCount - 1 : UPGRADE_ROUND_COUNT;
+        withheldRoundCount = round.connected() ? withheldRoundCount - 1 : WITHHOLDING_ROUND_COUNT;
         if (withheldRoundCount == 0) {
             addToPosition(position, -1);
             Arrays.fill(withheldWh, 0);
@@ -514,7 +510,7 @@ public final class FeederSupply {
             share = stored.getShare();
             transferredWh = stored.computeTransferredWh();
             withheldWh = stored.computeLentDepthWh();
-            withheldRoundCount = Arrays.stream(withheldWh).sum() > 0 ? UPGRADE_ROUND_COUNT : 0;
+            withheldRoundCount = Arrays.stream(withheldWh).sum() > 0 ? WITHHOLDING_ROUND_COUNT : 0;
             return;
         }
         curves = curves.readOrWriteFields(codec);

@@ -405,7 +405,10 @@ public final class SupplyBalancer {
             long oldLevelWh = round.levelsWh().get(epochSlot);
             long importWh = IntegerMath.saturate(report.importsWh().get(epochSlot));
             boolean mayStep = staysQuiet && link.getCurves().countTranches(epochSlot) > 1;
-            levelsWh[slot] = mayStep && (report.hasClaims() || report.requestedWh().get(epochSlot) != 0) ? computeQuietLevelWh(epochSlot, oldLevelWh, importWh) : importWh;
+            levelsWh[slot] =
+                    mayStep && (report.hasClaims() || report.requestedWh().get(epochSlot) != 0)
+                            ? computeQuietLevelWh(epochSlot, oldLevelWh, importWh)
+                            : importWh;
             boolean isMoving = importWh != oldLevelWh || importWh != levelsWh[slot];
             roundDue |= isMoving;
             mayBeAwaited |= mayStep && isMoving;

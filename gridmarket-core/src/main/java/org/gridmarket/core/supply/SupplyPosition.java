@@ -34,7 +34,7 @@ public final class SupplyPosition {
     /** By direction and then as a ring, the energy of recent trades. */
     private final long[][] turnoversWh;
 
-    /** By direction and then as a ring, the depth that the feeders withhold after an upgrade. */
+    /** By direction and then as a ring, the depth that the feeders withhold after an upgrade or a move. */
     private final long[][] withheldWh;
 
     /** By ring index and then direction. */
@@ -196,7 +196,7 @@ public final class SupplyPosition {
     }
 
     /** What the feeders of a whole tree withhold, they have lent to each other. */
-    private long getPricedLoadWh(long epochSlot, Direction direction) {
+    long getPricedLoadWh(long epochSlot, Direction direction) {
         return getWorstLoadWh(epochSlot, direction)
                 + (isWhole() ? 0 : direction.getSign() * withheldWh[direction.getIndex()][toIndex(epochSlot)]);
     }
@@ -323,43 +323,6 @@ public final class SupplyPosition {
         long roundedUpWh =
                 totalWeight == 0 ? unofferedWh : -IntegerMath.scale(-Math.abs(excessWh), weight, totalWeight);
         return sign * Math.max(0, Math.min(roundedUpWh, unofferedWh));
-    }
-
-    /** Returns the direction of that edge of the tranche of {@code targetWh} which is nearer to the results of the open offers. */
-    Direction findNearestEdge(long epochSlot, long targetWh) {
-        int tranche = curves.findTranche(epochSlot, getShare(), targetWh);
-        long edgeSumWh = curves.getLowerEdgeWh(epochSlot, getShare(), tranche)
-                + curves.getUpperEdgeWh(epochSlot, getShare(), tranche);
-        return getWorstLoadWh(epochSlot, Direction.IMPORT) + getWorstLoadWh(epochSlot, Direction.EXPORT) < edgeSumWh
-                ? Direction.EXPORT
-                : Direction.IMPORT;
-    }
-
-    /** Returns whether two parts of this position together have no more excess cost than devices have paid for it, apart from rounding. */
-    boolean canSplit(long epochSlot, Round round, SupplyPosition leaving, SupplyPosition staying) {
-        if (!hasSupply(epochSlot)) {
-            return true;
-        }
-        long priceRange = (long) curves.getPrice(curves.getFirstTranche(epochSlot + 1) - 1)
-                - curves.getPrice(curves.getFirstTranche(epochSlot));
-        // Each departing feeder rounds its load, and each side its edge.
-        return computeExcessCost(epochSlot, round, leaving) + computeExcessCost(epochSlot, round, staying)
-                <= computeExcessCost(epochSlot, round, this) + (leaving.feederCount + 2) * priceRange;
-    }
-
-    /** Returns the most by which the cost of {@code part} exceeds the price of the round's level, over all results of its open offers. */
-    private long computeExcessCost(long epochSlot, Round round, SupplyPosition part) {
-        long levelPrice = findLevelPrice(epochSlot, round);
-        long targetWh = round.computeTargetWh(epochSlot, part.getShare());
-        long excessCost = 0;
-        for (Direction direction : Direction.BOTH) {
-            long loadWh = part.getWorstLoadWh(epochSlot, direction);
-            excessCost = Math.max(
-                    excessCost,
-                    curves.computeCost(epochSlot, part.getShare(), targetWh, loadWh)
-                            - levelPrice * (loadWh - targetWh));
-        }
-        return excessCost;
     }
 
     private int findLevelTranche(long epochSlot, Round round) {

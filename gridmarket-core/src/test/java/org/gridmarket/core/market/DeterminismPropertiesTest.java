@@ -40,7 +40,7 @@ class DeterminismPropertiesTest {
                     case 0, 1 -> workload.applyOperation();
                     case 2 -> grid.advanceClocks(random.drawInt(0, 1_800_000), 0);
                     case 3 ->
-                        grid.tryMoveMarket(
+                        grid.moveMarket(
                                 random.chooseElement(grid.listMarketIds()), random.chooseElement(grid.getShards()));
                     case 4, 5, 6, 7, 8 -> grid.runTicks(1);
                     default -> workload.submitCommand();

@@ -239,7 +239,7 @@ class ReliefFundingPropertiesTest {
                 }
                 case 2 -> grid.getShard(marketId).changeLeader(choices.drawInt(0, 100_000));
                 case 3 -> grid.getShard(marketId).restart();
-                case 4 -> grid.tryMoveMarket(marketId, choices.chooseElement(grid.getShards()));
+                case 4 -> grid.moveMarket(marketId, choices.chooseElement(grid.getShards()));
                 case 5 -> {
                     // Messages that arrive after a stall find the current quote expired.
                     grid.advanceClocks(0, 1500);

@@ -231,7 +231,7 @@ final class LossyRecoverySimulation {
     private void moveMarket(String marketId, TestShard destination) {
         if (!grid.getShard(marketId).equals(destination)) {
             trace.add("MOVE " + marketId);
-            runUntil("the move of " + marketId, () -> grid.tryMoveMarket(marketId, destination));
+            grid.moveMarket(marketId, destination);
             if (destination.equals(failingShard)) {
                 takeSurvivorSnapshot();
             }

@@ -80,7 +80,7 @@ final class SwitchInjector {
         for (String marketId : open.listInvolvedIds()) {
             if (!grid.getShard(marketId).equals(grid.getShard(feeder.id))) {
                 findings.trace(() -> "MOVE " + marketId + " to " + feeder);
-                grid.tryMoveMarket(marketId, grid.getShard(feeder.id));
+                grid.moveMarket(marketId, grid.getShard(feeder.id));
             }
         }
     }

@@ -82,7 +82,7 @@ public final class FaultInjector implements TestNetwork.Policy {
             case RESTART -> shard.restart();
             case MOVE -> {
                 detail = random.chooseElement(grid.listMarketIds());
-                grid.tryMoveMarket(detail, shard);
+                grid.moveMarket(detail, shard);
             }
         }
         return faults.get(index) + " on shard " + grid.getShards().indexOf(shard) + " " + detail;

@@ -140,7 +140,7 @@ class SupplyCostPropertiesTest {
         switch (stepKind) {
             case 3, 4 -> placeHerd();
             case 5, 6 -> cancelOrder();
-            case 7 -> grid.tryMoveMarket(chooseElement(grid.listMarketIds()), chooseElement(grid.getShards()));
+            case 7 -> grid.moveMarket(chooseElement(grid.listMarketIds()), chooseElement(grid.getShards()));
             default -> runFaultOrTick(stepKind);
         }
     }

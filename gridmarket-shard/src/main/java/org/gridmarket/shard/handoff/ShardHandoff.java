@@ -281,10 +281,7 @@ public final class ShardHandoff {
             return;
         }
         try {
-            if (!markets.prepareDeparture(move.getMarketIdsList())) {
-                // The move stays open, and its driver repeats the step.
-                return;
-            }
+            markets.prepareDeparture(move.getMarketIdsList());
         } catch (InvalidInputException exception) {
             endMove(Phase.FAILED, String.valueOf(exception.getMessage()));
             return;
