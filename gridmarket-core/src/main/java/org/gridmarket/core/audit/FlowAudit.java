@@ -131,7 +131,7 @@ public final class FlowAudit {
         }
     }
 
-    /** Adds the nodes from a root down to a feeder, for a caller that passes no operations. */
+    /** Adds the nodes from a root down to a feeder, for a caller that lacks their operations. */
     public void addNodes(List<String> pathIds) {
         addPath(pathIds);
     }

@@ -127,7 +127,8 @@ class LostMoveTest {
                         .get())
                 .hasMessageContaining("a forced recovery lost events of markets [" + feederId + "]");
         cluster.close();
-        assertThatThrownBy(() -> Audit.checkCluster(directory)).hasMessageContaining("no AddMarket operation");
+        assertThat(Audit.checkCluster(directory).violations().listExamples())
+                .anyMatch(example -> example.contains("a forced recovery lost"));
         Replay.Summary replay = Replay.writeResults(directory, directory.resolve("replayed"));
         assertThat(replay.incompleteMarketIds()).containsExactly(feederId);
         assertThat(Files.readAllLines(directory.resolve("replayed/fills.csv")))

@@ -30,6 +30,9 @@ final class FlowStep {
     long index;
     long marketMillis;
     PendingAudit.@Nullable Sample pendingSample;
+    /** From the root to each arriving market, whose creation a forced recovery may have lost. */
+    final List<List<String>> arrivalPaths = new ArrayList<>();
+
     private final List<String> feederIds = new ArrayList<>();
     private final List<FillKind> kinds = new ArrayList<>();
 
@@ -69,6 +72,7 @@ final class FlowStep {
 
     /** Passes the step to {@code flows}, without the changes that start before {@code fromMillis}. */
     void applyTo(FlowAudit flows, long fromMillis) {
+        arrivalPaths.forEach(flows::addNodes);
         operations.forEach(flows::apply);
         for (int change = 0; change < feederIds.size(); change++) {
             long startMillis = changes.getLong(3 * change);

@@ -231,6 +231,7 @@ final class ShardAudit implements StoredShard.Visitor {
         if (move.getDestinationShardId() == shard.shardId()) {
             stamps.acceptImport(record.getQuoteVersion());
             record.getPathsList().forEach(path -> {
+                step.arrivalPaths.add(path.getMarketIdsList());
                 money.addPath(path.getMarketIdsList());
                 supply.acceptMove(path.getMarketIdsList());
             });
