@@ -2,9 +2,7 @@ package org.gridmarket.gateway.api;
 
 import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
-import java.util.Arrays;
 import java.util.Locale;
-import java.util.stream.Collectors;
 import org.gridmarket.gateway.http.Request;
 import org.gridmarket.scenario.csv.CsvOutput;
 import org.jspecify.annotations.Nullable;
@@ -21,7 +19,11 @@ final class Csv {
 
     /** Formats ids, constants, instants and decimals as one line. Null is an empty field. */
     static String formatRow(@Nullable Object... values) {
-        return Arrays.stream(values).map(Csv::formatField).collect(Collectors.joining(",", "", "\n"));
+        StringBuilder row = new StringBuilder();
+        for (int index = 0; index < values.length; index++) {
+            row.append(formatField(values[index])).append(index < values.length - 1 ? ',' : '\n');
+        }
+        return row.toString();
     }
 
     private static String formatField(@Nullable Object value) {

@@ -20,7 +20,7 @@ public final class ExportQuota {
     private static final int MAX_EXPORTS_PER_ROLE = 64;
     private static final long MAX_BYTES_PER_ROLE = 256L << 20;
     private static final int MAX_SPILL_FILES_PER_ROLE = 2;
-    private static final Duration MAX_SCAN_TURN = Duration.ofSeconds(2);
+    private static final Duration MAX_SCAN_TURN = Duration.ofSeconds(10);
 
     private final CallerCounter exportCounts = new CallerCounter(MAX_EXPORTS_PER_TOKEN, MAX_EXPORTS_PER_ROLE);
     private final CallerCounter spillFileCounts = new CallerCounter(1, MAX_SPILL_FILES_PER_ROLE);

@@ -13,7 +13,7 @@ import java.util.function.Supplier;
  * last one in a queue. It is thread-safe.
  */
 final class ScanQueue {
-    private static final int CONCURRENT_SCAN_COUNT = 3;
+    private static final int CONCURRENT_SCAN_COUNT = 2;
 
     private final Duration maxTurn;
 

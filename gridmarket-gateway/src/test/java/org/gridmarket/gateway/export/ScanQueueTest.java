@@ -16,12 +16,12 @@ class ScanQueueTest {
     @Test
     void scanStartsWhenAnEarlierOneEndsOrFails() {
         List<CompletableFuture<String>> results = submitScans(new ScanQueue(Duration.ofHours(1)), 6);
-        assertThat(startedScans).hasSize(3);
+        assertThat(startedScans).hasSize(2);
 
         startedScans.get(0).complete("first");
         startedScans.get(1).completeExceptionally(new IllegalStateException());
 
-        assertThat(startedScans).hasSize(5);
+        assertThat(startedScans).hasSize(4);
         assertThat(results.get(0)).isCompletedWithValue("first");
         assertThat(results.get(1)).isCompletedExceptionally();
     }

@@ -36,7 +36,8 @@ final class OrderScan {
     /** A first pass may have to index a feeder's devices. */
     private static final int FIRST_PASS_MARKET_COST = 200;
 
-    private static final int MAX_SLICE_COST = 10_000;
+    /** A busy shard applies an entry between two slices, so shorter ones would make the scan wait most of the time. */
+    private static final int MAX_SLICE_COST = 30_000;
 
     /** For the first slice of a later pass, which completes the scan if it can hold the devices that one log entry has changed. */
     private static final int MAX_FINAL_SLICE_COST = 150_000;

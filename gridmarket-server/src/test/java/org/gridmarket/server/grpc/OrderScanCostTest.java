@@ -42,7 +42,7 @@ class OrderScanCostTest {
             addFeederWithOtherDevices(shard);
             Caller operator = new Caller("operator", Role.OPERATOR, List.of());
 
-            assertThat(countSlices(shard, operator, 1)).isEqualTo(10);
+            assertThat(countSlices(shard, operator, 1)).isEqualTo(4);
             assertThat(countSlices(shard, operator, 100)).isEqualTo(1);
         }
     }
