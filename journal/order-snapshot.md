@@ -40,3 +40,23 @@ The times are in [operation-times.md](operation-times.md#live-orders). JSON cost
 `OrderSnapshotTest` applies the events from each cursor to its snapshot, under trading and moves. It fails if arrivals are ignored.
 **Wrong guess:** that it would also fail if a scan completed after any pass. It does not, because the second round repairs that. A test of
 the single scan does. `fault-check` compares a snapshot with the delivered events every 2 s.
+
+## Many exports at once
+
+100 aggregators read 10,000 orders each at the peak, on three pinned nodes. Single runs on a shared virtual machine whose speed varied by a factor of two. Each row is on top of the one before.
+
+| Change | First done, s | Last done, s | Failed requests |
+|---|---|---|---|
+| None, by the independent test | Never | Never | Over 600 |
+| An index by owner and id, cancellation, and no limit of 30 s | 82, 30 | 156, 45 | 603, 43 |
+| A response shrinks with the calls that wait | 52 | 74 | 0 |
+| Three exports at a time on a node, for 2 s each | 46, 45 | 79, 84 | 10, 0 |
+| Two at a time for 10 s, slices of 750 devices instead of 250, and loops in place of streams | 8 | 26 | 0 |
+
+**Wrong guess:** that visiting foreign devices was the whole cost. Without it, a call still waited over its timeout of 10 s behind 99 others, and its export began again. A profile of elapsed time then showed the scan
+waiting for the shard's lock half of the time, because a busy shard applies an entry between two slices. Turns of 2 s therefore ended before their scans, and all exports ran at once again.
+Long scans also read again what has changed meanwhile, which was about half of the devices.
+
+The index is a sorted array of a feeder's rows, built by the first search after an enrolment or a transfer. A search is a quarter of a scan, nearly all in cache misses. A first pass charges each feeder, which bounds the indexes that one slice builds.
+
+Later passes are now kept as pages too, and read newest first, so that every page can go to a file. Compressing the pages would only have moved the limit. Only a few exports of a role may have a file, and none may leave under 3 GiB or a quarter of the disk free.

@@ -179,3 +179,25 @@ At 45,000/s, of 89 ms/s: curves 33, passes over queues 19, signals and summaries
 A curve costs about 1 µs for each queued order, and a pass ranks about 150 orders for each fill. Both need state that commands maintain, such as stored ranks, and so trade against the command's cost.
 
 Closing a slot takes 43 to 60 ms in one entry, the first time mostly in the interpreter. A busy tick still allocates, about 6 MB/s at 3,333/s, for updates, supply reports and relief.
+
+## Making the work follow what changed
+
+The question: on 48 machines, three replicas' markets took 7.5 points of a core with no commands, and 11.5 at the peak. Can ticks do less, with the same results? **Nothing was gained, except [after an outage](bugs/bug-finished-outage-is-cleared-in-every-tick.md).**
+
+| `CellBenchmark 100000 3 7`, warm, one run | ms/s for each shard of 209 markets |
+|---|---|
+| No orders | 1.2 |
+| A full book, and no commands | 4.2 |
+| 165 commands/s | 17 |
+| 830 commands/s | 23, of which commands are 3 |
+
+An idle engine thus explains about one of those 7.5 points. We infer that the rest was code that had not been compiled yet, since the compilers took 9.5 points in the same period.
+
+The cost at a low rate does follow changes, but each spreads. A clearing divides a surplus among all children, so at 165 commands/s in each shard, 626 feeders got 4,000 signals a second, nearly all with a new target or grant.
+Fewer would need a wider deadband, which is another allocation. On a node at the peak, no part exceeds a tenth of the apply time: curves 9%, clearing and grants 7, passes over queues 6, and relief 12 in three places.
+
+| Attempt | Result |
+|---|---|
+| Prefetch a feeder's packed objects before its turn | 95 against 93 ms/s at 3,333/s, and 407 against 395 at 50,000/s, with equal events |
+| A remote feeder waits for its turn like a local one, unless a row is prompt | 30 against 25 and 30 against 31 ms/s on two seeds, and 0.1 to 0.2 point less served in a herd |
+| Incremental curves and stored ranks | Not built. A rank, and the mean power of a running window, change with time, so they could not give the same results |

@@ -1,0 +1,69 @@
+# Bounding the work of one entry
+
+## Problem
+
+A quote waits for every entry before its tick. At the peak, a supply point's outage made quotes 4 to 14 s old, and a whole network's forecast up to 8 s.
+`CellBenchmark` got the phases `outage` and `storm`, and the CPU time of a shard's busiest second. That was 865 ms in an outage, on each of two replicas, where the cores have about a third to spare.
+
+Counts for 620 feeders showed what had no bound:
+
+| Each second | Peak | Herd | Forecasts | Outage |
+|---|---|---|---|---|
+| Children's rows that parents clear | 13,000 | 24,000 | 90,000 | 180,000 |
+| Rows in signals and summaries | 20,000 | 37,000 | 59,000 | 118,000 |
+
+## Design
+
+All limits on bursts are a `WorkBudget`: a bucket that holds one tick interval's units, is renewed in each phase, and is part of the state.
+
+| Budget | Units a millisecond | Beyond it |
+|---|---|---|
+| Curtailments | 220; an order is 6, and each fill 1. From 15 s of backlog it rises to 1,100 | The rest waits |
+| Crossings; expiries | 300; 40 | The rest waits |
+| Prompt work: clearing, signals, and feeders' turns with their reviews | 100, of about 1 µs each. Curtailments may overdraw it by half an interval | Each slot, signal and feeder keeps its one turn a second |
+
+The prompt budget pays only for work *before* its turn. So nothing starves, whichever parent spends it, and a burst is never slower than the schedule of a loaded shard.
+A quiet shard that exhausts it defers like a loaded one. The scans keep their own budgets, which set the energy served.
+
+An interval earns its market time, scaled down to at most 312 ms of real time. A fast clock thus still multiplies the budgets, and a late tick does not. The speed must hold for two intervals, so a jump of the clock earns nothing.
+A request holds about 120 forecasts instead of 1,100.
+
+## Each change
+
+Three pinned nodes at the peak, with a supply point's outage. Single runs on a shared 32-core virtual machine, whose speed varied by a factor of two. Each row is on top of the one before, and of other changes of that hour.
+
+| Change | Oldest quote, ms | Seconds with one over 1 s | Effective after, s |
+|---|---|---|---|
+| None | 4,314 | 13 | 13 |
+| No budget for a late tick, and a fifth of the curtailment rate | 1,622 | 6 | 16 |
+| The prompt budget | 1,345, 935, 1,064, 1,011 | 3, 0, 1, 1 | 19, 17, 17, 20 |
+
+`CellBenchmark 1000000 3 21 warm:15000:8 warm:3333:15 low:3333:20 high:50000:6 herd:33333:8 settle:3333:10 quiet:600:15 warm:3333:5 storm:3333:10 forecasts:3333:8 outage:3333:25`,
+with `-DoperationsPerEntry=40`. One build, with each budget switched, side by side in one run.
+
+| | Former rates | Curtailment rate alone | Both |
+|---|---|---|---|
+| Outage: busiest second; longest entry, ms | 906; 115 | 596; 116 | 427; 82 |
+| Outage pending, s | 4 | 14 | 16 |
+| Forecasts: busiest second; longest entry, ms | 424; 79 | 484; 91 | 411; 63 |
+| Forecasts pending, s | 2 | 2 | 5 |
+| Served at 3,333/s; at 50,000/s; in a herd; at 600/s, % | 47.48; 47.34; 43.87; 44.81 | The same events | 47.50; 47.36; 43.98; 44.93 |
+| CPU time in those phases, ms/s | 92; 402; 379; 97 | 98; 420; 360; 104 | 93; 395; 389; 95 |
+
+## What failed, and wrong guesses
+
+| Attempt | Result |
+|---|---|
+| One unit for an order and one for each fill, at 100 a millisecond | 40,000 orders of eleven slots took over 5 s. An order's event costs far more than a fill |
+| One account for all work | Not built. Clearing could starve the curtailments that end it, and a herd's scans would lose their share |
+| Charge the work in its turn too | Not built. That work grows with the markets and the open slots, so a large shard would never have a prompt row |
+| No overdraft | A derating below a parent of 6,000 missed its 2 s, because rows without an excess came first |
+| Spread new supply curves, to spread the repricing | A shard's feeders share their curves, so all reprice when the first gets them. Only the messages are spread |
+| Fewer than half of 1,000 remote children in a tick | Impossible: each needs a heartbeat in every second tick. The bound holds from about 3,000 children |
+
+## What is still unbounded
+
+- One scan reads a feeder's whole book, at about 1 µs an order, and a slot closes in all markets in one entry.
+- The work in its turn grows with the shard: a second may visit every row of every market once.
+- A recovery, and the paths of a switch, take no turns.
+- The first outage or upload of a process runs in the interpreter while the compiler takes its share of the core. That is the first two seconds, in which the oldest quotes occur.
