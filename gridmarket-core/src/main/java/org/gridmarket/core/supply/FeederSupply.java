@@ -88,8 +88,10 @@ public final class FeederSupply {
     /** The last {@link SupplySignal#recoveryVersion}. */
     private long recoveryVersion;
 
-    /** The id of the link's periods when the feeder last made offers. */
+    /** The id of the link's periods when the feeder last made offers, and the position's share then. */
     private long answeredPeriodId;
+
+    private int answeredShare;
 
     /** See {@link SupplyReport#requestedWh}. */
     private SlotValues requestedWh = SlotValues.ZEROS;
@@ -307,8 +309,12 @@ public final class FeederSupply {
         if (!Objects.equals(link.getSupplySignal(), appliedSignal)) {
             applyTransfers(link.getSupplySignal());
         }
-        if (link.getPeriods().lastId() != answeredPeriodId && isAnswerDue() && !position.isWhole()) {
+        if (link.getPeriods().lastId() != answeredPeriodId
+                && isAnswerDue()
+                && !position.isWhole()
+                && position.getShare() == answeredShare) {
             // An imbalance can be cheap depth on the new curves. The offers guard it, so they precede the next trade.
+            // Another share may belong to a division that has reached only some feeders.
             report();
         }
         if (isOutdated()) {
@@ -434,6 +440,7 @@ public final class FeederSupply {
                 (withheldRoundCount == 0 || releaseWithheldDepth(round)) && (round.quiet() || position.isWhole());
         quiet = round.quiet();
         answeredPeriodId = link.getPeriods().lastId();
+        answeredShare = position.getShare();
         traderCount /= 2;
         claims.beginRound(round, position);
         for (int slot = 0; slot < horizon.getSlotCount(); slot++) {
@@ -535,6 +542,7 @@ public final class FeederSupply {
             requestedWh = requestedWh.readOrWriteFields(codec);
             recoveryVersion = codec.readOrWriteField(recoveryVersion);
             answeredPeriodId = codec.readOrWriteField(answeredPeriodId);
+            answeredShare = codec.readOrWriteField(answeredShare);
             claims.readOrWriteFields(codec);
         }
     }

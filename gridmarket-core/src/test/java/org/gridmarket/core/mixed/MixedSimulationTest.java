@@ -247,6 +247,30 @@ class MixedSimulationTest {
     }
 
     @Test
+    void treeOnOneShardMakesNoOfferDuringANewDivision() {
+        assertAllChecksHold(
+                Set.of(
+                        Feature.TRANCHES,
+                        Feature.LIMIT_PRICES,
+                        Feature.RESTARTS,
+                        Feature.RECOVERIES,
+                        Feature.MOVES,
+                        Feature.SELLS,
+                        Feature.RELIEF),
+                9_500_785);
+    }
+
+    @Test
+    void restoredReplicaOfARecoveringFeederKeepsTheSameClaims() {
+        assertAllChecksHold(Set.of(Feature.TRANCHES, Feature.MOVES, Feature.MESSAGE_FAULTS, Feature.SELLS), 9_400_730);
+    }
+
+    @Test
+    void rebateIsNotPaidForOffersThatARecoveryCommitsTogether() {
+        assertAllChecksHold(Set.of(Feature.TRANCHES, Feature.LIMIT_PRICES), 9_100_757);
+    }
+
+    @Test
     void bronzeIsCurtailedBeforeASilverMinimumPower() {
         assertAllChecksHold(3_014_891);
     }
