@@ -10,7 +10,7 @@ import org.slf4j.LoggerFactory;
  *
  * <p>The cores' own counters include the kernel's network processing and the hypervisor's steal time, which the process is not
  * charged for. Where that load is high, packets are costly, and long rounds keep a quarter of the cores in reserve. Elsewhere they save
- * little, and begin only when entries wait for full cores. journal/packet-cost.md has the measurements.
+ * little, and begin only when entries wait for full cores. journal/fixed-cost.md has the measurements.
  */
 final class SaturationDetector {
     private static final Logger LOGGER = LoggerFactory.getLogger(SaturationDetector.class);
