@@ -81,7 +81,7 @@ Three nodes with steal time of 10, 10 and 30% got 13,300 commands/s each for 10 
 |---|---|---|
 | The relay asks a client whose batches keep waiting over 300 ms to send every 160 ms | 19.1, 12.8 | 5.9, 8.8, 11.1 |
 | That client's answers from the cell's other shards also share responses. Another run | 6.6, 10.0, 10.5 | 3.1, 4.0, 5.0 |
-| MERGEROW
+| The client merges the small batches that it repeats after a refusal, since its window counts batches. Another run, at 15,300/s. Not kept | 7.2, 10.8, 14.7 | 11.0, 14.9, 15.8 |
 
 | Option | Why not |
 |---|---|
@@ -108,6 +108,7 @@ A client also forgets an interval after 2 s without a request, so that its next 
 |---|---|
 | **40% CPU is missed.** Most commands have packets of their own, because a client sends a cell one command in a round | 1,961 packets against a floor of 1,620. They take 23 points, and the event loop 10. The markets take 11 to 13, and Raft and the log 4 |
 | **A p99 of 100 ms is missed** where steal time forces long rounds | A command waits up to 40 ms for its round. The median request then spends 8 ms until its proposal, 7 until it is applied and 3 until its response, and a stall of any of three machines adds to that |
+| **A herd's p99 of 2 s is missed** once the herd exceeds the slowest leader's capacity | Tokens take turns, so the largest clients bear the whole excess. In herds with a p99 of 7 to 11 s, the p50 was 0.2 to 0.6 s, and the commands of the first seconds waited longest |
 | A collection of 89 ms after a herd | No batching can keep a command under 100 ms, so that expected failure in `SequencerTest` remains |
 
 **Wrong guesses:** that entries for market messages were a large part of the idle cost; they are four entries a second. And that long rounds would be better for latency wherever packets are costly.

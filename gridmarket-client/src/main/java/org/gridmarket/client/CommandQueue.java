@@ -40,10 +40,6 @@ final class CommandQueue {
             return commands.subList(expiredCount, commands.size());
         }
 
-        private boolean canAppend(Batch next) {
-            return !sealed && !next.sealed && commands.size() + next.commands.size() <= MAX_BATCH_COMMANDS;
-        }
-
         /** Drops the expired commands, and returns whether none is left. */
         private boolean dropExpired() {
             commands.subList(0, expiredCount).clear();
@@ -89,12 +85,9 @@ final class CommandQueue {
                 || (!unsent.isEmpty() && unsent.getFirst().commands.size() == MAX_BATCH_COMMANDS);
     }
 
-    /** Marks the next batch as in flight, and returns it. Repeated batches are merged, because the window counts batches. */
+    /** Marks the next batch as in flight, and returns it. */
     Batch takeNext() {
         Batch batch = unsent.removeFirst();
-        while (!unsent.isEmpty() && batch.canAppend(unsent.getFirst())) {
-            batch.commands.addAll(unsent.removeFirst().getUnexpired());
-        }
         batch.id = ++lastBatchId;
         sent.addLast(batch);
         return batch;

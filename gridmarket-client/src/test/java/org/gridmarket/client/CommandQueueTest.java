@@ -34,22 +34,6 @@ class CommandQueueTest {
         assertThat(runRoundTrip()).isEqualTo(BACKLOG_BATCHES - ADMITTED_BATCHES);
     }
 
-    @Test
-    void refusedSmallBatchesAreRetriedAsFullOnes() {
-        List<CommandQueue.Batch> batches = new ArrayList<>();
-        for (int round = 0; round < 30; round++) {
-            for (int index = 0; index < 100; index++) {
-                Command command = FullDiskCancelTest.createPlace("device", ++submittedCount);
-                queue.add(new PendingCommand(command, "feeder", Long.MAX_VALUE, result -> {}));
-            }
-            batches.add(queue.takeNext());
-        }
-        batches.forEach(queue::finishRefused);
-
-        assertThat(runRoundTrip()).isZero();
-        assertThat(decidedCount).isEqualTo(submittedCount);
-    }
-
     private void submitBacklog() {
         for (int index = 0; index < BACKLOG_BATCHES * CommandQueue.MAX_BATCH_COMMANDS; index++) {
             Command command = new Command("device", ++submittedCount, Action.CANCEL, "order", null, Command.NO_QUOTE);

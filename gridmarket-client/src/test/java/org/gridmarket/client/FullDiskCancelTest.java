@@ -52,7 +52,7 @@ class FullDiskCancelTest {
                 .containsExactly(commands.get(0), commands.get(1));
     }
 
-    static Command createPlace(String deviceId, long sequence) {
+    private static Command createPlace(String deviceId, long sequence) {
         return new Command(deviceId, sequence, Action.PLACE, "order-" + sequence, TERMS, Command.NO_QUOTE);
     }
 
