@@ -50,6 +50,9 @@ with `-DoperationsPerEntry=40`. One build, with each budget switched, side by si
 | Served at 3,333/s; at 50,000/s; in a herd; at 600/s, % | 47.48; 47.34; 43.87; 44.81 | The same events | 47.50; 47.36; 43.98; 44.93 |
 | CPU time in those phases, ms/s | 92; 402; 379; 97 | 98; 420; 360; 104 | 93; 395; 389; 95 |
 
+A feeder in an outage also ranked its book for a crossing in every slot, and its parent sorted ranks of which none got anything. Skipping both took an outage of 100,000 devices from 209 to 191 ms/s,
+and the time after it from 46 to 38, in one run each. The other phases had equal events.
+
 ## What failed, and wrong guesses
 
 | Attempt | Result |

@@ -62,8 +62,12 @@ final class OppositeOrderMatcher {
         nextSlot = findSlot(Math.max(nextSlot, Horizon.toSlot(horizon.getFirstTradingRow())));
         while (nextSlot >= 0 && !budget.isExhausted()) {
             stepTradeCount = 0;
-            crossSlot(nextSlot);
-            budget.consume(orders.getRowCount() + stepTradeCount * TRADE_COST);
+            book.availability.setReleaseAtMinimum(Horizon.toRow(nextSlot, Direction.IMPORT), false);
+            book.availability.setReleaseAtMinimum(Horizon.toRow(nextSlot, Direction.EXPORT), false);
+            if (mayCross(nextSlot)) {
+                crossSlot(nextSlot);
+                budget.consume(orders.getRowCount() + stepTradeCount * TRADE_COST);
+            }
             if (book.energy.finishCrossing(nextSlot)) {
                 book.availability.refresh(nextSlot);
             }
@@ -108,10 +112,22 @@ final class OppositeOrderMatcher {
         }
     }
 
+    private boolean isClosedToFills(int row) {
+        return book.allowanceState.isHeld()
+                || book.isOverloaded(row)
+                || isCurtailing(row)
+                || isCurtailing(Horizon.toOppositeRow(row));
+    }
+
+    /** An outage leaves every slot without headroom, for as long as it lasts. */
+    private boolean mayCross(int slot) {
+        return orders.getReleasePendingCount() > 0
+                || !(isClosedToFills(Horizon.toRow(slot, Direction.IMPORT))
+                        || isClosedToFills(Horizon.toRow(slot, Direction.EXPORT)));
+    }
+
     private void crossSlot(int slot) {
         long start = Math.max(horizon.getStartSecond(slot), horizon.getTradingSecond());
-        book.availability.setReleaseAtMinimum(Horizon.toRow(slot, Direction.IMPORT), false);
-        book.availability.setReleaseAtMinimum(Horizon.toRow(slot, Direction.EXPORT), false);
         RankedOrders candidates = book.scratch.rankedOrders;
         candidates.select(book, order -> computeImportChange(order, slot, start) != 0);
         int importIndex = 0;
@@ -278,10 +294,7 @@ final class OppositeOrderMatcher {
     private long computeAddedWatts(int order, int slot, int freedWatts) {
         int row = Horizon.toRow(slot, orders.getDirection(order));
         if (!orders.isQueued(order)
-                || book.allowanceState.isHeld()
-                || book.isOverloaded(row)
-                || isCurtailing(row)
-                || isCurtailing(Horizon.toOppositeRow(row))
+                || isClosedToFills(row)
                 || book.reliefReservations.conflictsWithCommitment(order, slot)
                 || book.reliefReservations.sumCommittedWh(order) > 0
                 || !book.coversRestOfSlot(order, slot)

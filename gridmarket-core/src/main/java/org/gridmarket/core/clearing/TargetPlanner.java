@@ -32,6 +32,9 @@ final class TargetPlanner {
             bracketSurplus(row, budget);
         } else if (column <= Summary.BAND_POINTS) {
             bracketPoints(row, column);
+        } else if (budget <= sum.get(Summary.FLOOR)) {
+            // No rank gets anything, so the queues need no sorting.
+            bracketPoints(row, Summary.FLOOR);
         } else {
             bracketMarginalRank(row, sum, budget);
         }
