@@ -20,7 +20,7 @@ All limits on bursts are a `WorkBudget`: a bucket that holds one tick interval's
 |---|---|---|
 | Curtailments | 220; an order is 6, and each fill 1. From 15 s of backlog it rises to 1,100 | The rest waits |
 | Crossings; expiries | 300; 40 | The rest waits |
-| Prompt work: clearing, signals, and feeders' turns with their reviews | 100, of about 1 µs each. Curtailments may overdraw it by half an interval | Each slot, signal and feeder keeps its one turn a second |
+| Prompt work: clearing, signals, and feeders' turns with their reviews | 100, of about 1 µs each. The start of a curtailment may overdraw it by half an interval | Each slot, signal and feeder keeps its one turn a second |
 
 The prompt budget pays only for work *before* its turn. So nothing starves, whichever parent spends it, and a burst is never slower than the schedule of a loaded shard.
 A quiet shard that exhausts it defers like a loaded one. The scans keep their own budgets, which set the energy served.
@@ -52,6 +52,7 @@ with `-DoperationsPerEntry=40`. One build, with each budget switched, side by si
 
 A feeder in an outage also ranked its book for a crossing in every slot, and its parent sorted ranks of which none got anything. Skipping both took an outage of 100,000 devices from 209 to 191 ms/s,
 and the time after it from 46 to 38, in one run each. The other phases had equal events.
+Charging curtailments to the prompt budget too, so that their rows are cleared only in their turn, then took it from 168 to 158 ms/s in another pair of runs, and its busiest second from 383 to 356 ms.
 
 ## What failed, and wrong guesses
 

@@ -326,7 +326,10 @@ public final class Feeder implements Allocator {
     public void allocate() {
         book.policy.refreshForecast();
         enrolment.cancelOrdersOfRemovedDevices();
+        long oldCurtailedUnits = curtailer.getCurtailedUnits();
         if (curtailer.curtail()) {
+            // While a mass curtailment waits for its own budget, clearing its rows in every tick gains nothing.
+            pace.getPromptBudget().consumeWithoutDebt(curtailer.getCurtailedUnits() - oldCurtailedUnits);
             // A cancelled order ends with its last fill.
             releaser.retryAll();
             reportCurtailment();

@@ -415,7 +415,7 @@ public final class Clearing implements Allocator {
         return hasTurn(Horizon.toSlot(row))
                 || ((!pace.isDeferring() || schedule.isPrompt(row))
                         && (!promptBudget.isExhausted()
-                                || (!promptBudget.isOverdrawn() && signals.exceedsCurtailmentLimit(row))));
+                                || (!promptBudget.isOverdrawn() && signals.startsCurtailment(row))));
     }
 
     @Override

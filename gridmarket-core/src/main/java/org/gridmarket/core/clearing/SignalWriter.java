@@ -54,6 +54,10 @@ final class SignalWriter {
                                 != (children[0].getLink().getOutgoing(row, Signal.TERMS) & ~Signal.CLAIM_DENIED));
     }
 
+    boolean startsCurtailment(int row) {
+        return exceedsCurtailmentLimit(row) && !hasMandatoryTargets(row);
+    }
+
     boolean exceedsCurtailmentLimit(int row) {
         return sums.get(row, Summary.FLOOR) > escrow.getCurtailmentLimit(row);
     }

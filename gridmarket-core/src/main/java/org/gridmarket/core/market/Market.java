@@ -256,7 +256,7 @@ final class Market {
 
     /** Many such changes at once make a quiet shard defer its feeders' visits, which would otherwise all be in the next tick. */
     void chargeChangeOfAllRows() {
-        context.pace.getPromptBudget().consumeUnlessExhausted(countAllRowUnits());
+        context.pace.getPromptBudget().consumeWithoutDebt(countAllRowUnits());
     }
 
     boolean canScan(Predicate<Feeder> canStart) {

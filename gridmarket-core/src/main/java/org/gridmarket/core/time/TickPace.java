@@ -22,7 +22,7 @@ public final class TickPace {
     /** The time constant of the mean, so that one short tick interval does not end the deferral. */
     private static final int SMOOTHING_TICKS = 8;
 
-    /** A unit takes about a microsecond. A herd needs under half of this; see journal/work-budgets.md. */
+    /** A unit takes about a microsecond. It serves as much energy as no limit; see journal/work-budgets.md. */
     private static final int PROMPT_UNITS_PER_MILLISECOND = 100;
 
     public enum Level {

@@ -65,9 +65,9 @@ public final class WorkBudget {
         remainingUnits -= units;
     }
 
-    /** For work that runs in any case. It postpones other work, but by no more than one step. */
-    public void consumeUnlessExhausted(int units) {
-        consume(isExhausted() ? 0 : units);
+    /** For work that runs in any case. It can exhaust the budget, but leaves no debt. */
+    public void consumeWithoutDebt(long units) {
+        remainingUnits = Math.max(remainingUnits - units, Math.min(remainingUnits, -1));
     }
 
     public void readOrWriteFields(Codec codec) {
