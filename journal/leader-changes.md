@@ -48,6 +48,8 @@ One run each, on eight cores of a busy 32-core virtual machine. "Before" is `adb
 | Under `slow`; `starve`; `kill`, ms | 1,212; 1,573; 664 | 1,139; 1,491; 508 |
 
 The three changes emptied the nodes with 46 and 25% steal time, once. No transfer rule takes part in `pause`; [the clients' search](bugs/bug-search-during-election.md) explains its spread.
+With the lag rule back at 400 ms, a milder run (`30,4,10,15,8,2`, a tunnel of 25%, seed 7408, 150 s) also had three changes: two for CPU shortage and one for starvation. Its tenfold herd moved nothing.
+
 Sixteen faults of `slow_writes` with `--standby --tls --seed 7403` cost 670 to 1,456 ms, and all 30 transfers named the slow disk.
 
 ## Wrong guesses

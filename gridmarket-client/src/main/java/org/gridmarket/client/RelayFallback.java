@@ -14,15 +14,17 @@ final class RelayFallback {
     /** A relay that reaches a leader opens a call to it within this time. */
     private static final long MIN_CLAIM_AGE_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
-    /** An election and the new leader's start usually take less. A search costs each node a TLS handshake for each client. */
-    private static final long MIN_REFUSAL_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
+    /**
+     * Exceeds the election timeout and an election on busy cores. A search costs each replica a TLS handshake for each client, on the
+     * event loop that also carries the votes.
+     */
+    private static final long SEARCH_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     private static final long MIN_DURATION_NANOS = TimeUnit.SECONDS.toNanos(10);
 
     private @Nullable Long claimNanos;
     private @Nullable Long attemptNanos;
     private long endNanos = System.nanoTime();
-    private long firstRefusalNanos = endNanos;
     private long refusalNanos = endNanos;
 
     boolean isActive(long nowNanos) {
@@ -41,17 +43,13 @@ final class RelayFallback {
     }
 
     /** Records that a call through the relay has ended as unavailable, or waits for a relay that has never responded. */
-    void recordRefusal(long unansweredSinceNanos, long nowNanos) {
-        if (!hasRefusalAfter(unansweredSinceNanos)) {
-            firstRefusalNanos = nowNanos;
-        }
+    void recordRefusal(long nowNanos) {
         refusalNanos = nowNanos;
     }
 
-    /** Returns whether the relay has kept refusing calls since the shard's last answer, so that the client should seek the leader. */
+    /** Returns whether the relay still refuses calls long after the shard's last answer, so that the client should seek the leader. */
     boolean isSearchDue(long unansweredSinceNanos) {
-        return hasRefusalAfter(unansweredSinceNanos + Target.SILENCE_NANOS)
-                && hasRefusalAfter(firstRefusalNanos + MIN_REFUSAL_PERIOD_NANOS);
+        return hasRefusalAfter(unansweredSinceNanos + SEARCH_DELAY_NANOS);
     }
 
     private boolean hasRefusalAfter(long nanos) {

@@ -24,10 +24,13 @@ final class ShardLeader implements Target {
     private static final long FAST_PROBE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(15);
     private static final long FAST_SEARCH_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
 
-    // Once an outage outlasts a failover, the nodes need their CPU for elections and replay more than for probes.
-    private static final long BACKOFF_START_NANOS = TimeUnit.SECONDS.toNanos(3);
+    // The longer an outage lasts, the more the nodes need their CPU for elections and replay instead of probes.
     private static final long MAX_PROBE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(2);
-    private static final int OUTAGE_TO_INTERVAL_RATIO = 8;
+    private static final int OUTAGE_TO_INTERVAL_RATIO = 16;
+
+    // Votes queue behind the probes of all clients on a busy event loop, so a slow answer delays the next probe.
+    private static final int INTERVAL_TO_RESPONSE_TIME_RATIO = 3;
+    private static final long MAX_CONGESTION_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
     /** A search that follows the last one by more than this time belongs to another outage. */
     private static final long MAX_SEARCH_GAP_NANOS = TimeUnit.SECONDS.toNanos(3);
@@ -123,6 +126,9 @@ final class ShardLeader implements Target {
         String address = selectRoute(probe.node().grpcAddress(), probe.forwarderAddress());
         GetLeaderRequest request =
                 GetLeaderRequest.newBuilder().setShardId(shardId).build();
+        // A handshake's time says nothing about the next probe's.
+        boolean isConnected = connections.isConnected(address);
+        long startNanos = System.nanoTime();
         connections.callUnary(
                 address,
                 new UnaryRequest<>(probe.token(), TradingServiceGrpc.getGetLeaderMethod(), request),
@@ -132,13 +138,14 @@ final class ShardLeader implements Target {
                             probe,
                             response.getTerm() == 0
                                     && response.getLeaderNodeId()
-                                            .equals(probe.node().id()));
+                                            .equals(probe.node().id()),
+                            isConnected ? System.nanoTime() - startNanos : 0);
                     adoptClaim(probe, response);
                     recordConfirmation(probe.node(), response);
                     probeThroughFollower(probe, response.getLeaderNodeId(), onRejection);
                 },
                 status -> {
-                    expireProbe(probe, /* isElected= */ false);
+                    expireProbe(probe, /* isElected= */ false, /* responseNanos= */ 0);
                     if (status.getCode() == Status.Code.UNAUTHENTICATED) {
                         onRejection.accept(status);
                     } else if (status.getCode() == Status.Code.DEADLINE_EXCEEDED) {
@@ -170,19 +177,18 @@ final class ShardLeader implements Target {
      * @param isElected whether the replica has won the election, and serves once it has applied its log
      */
     static long computeProbeIntervalNanos(long outageNanos, boolean isElected) {
-        if (isElected && outageNanos < BACKOFF_START_NANOS) {
-            return FAST_PROBE_INTERVAL_NANOS;
-        }
-        long backoffNanos = (outageNanos - BACKOFF_START_NANOS) / OUTAGE_TO_INTERVAL_RATIO;
-        return Math.max(PROBE_INTERVAL_NANOS, Math.min(MAX_PROBE_INTERVAL_NANOS, backoffNanos));
+        return Math.max(
+                isElected ? FAST_PROBE_INTERVAL_NANOS : PROBE_INTERVAL_NANOS,
+                Math.min(MAX_PROBE_INTERVAL_NANOS, outageNanos / OUTAGE_TO_INTERVAL_RATIO));
     }
 
-    private void expireProbe(Probe probe, boolean isElected) {
+    private void expireProbe(Probe probe, boolean isElected, long responseNanos) {
         long nowNanos = System.nanoTime();
         long intervalNanos = nowNanos - failureNanos < FAST_SEARCH_NANOS
                 ? FAST_PROBE_INTERVAL_NANOS
                 : computeProbeIntervalNanos(nowNanos - outageStartNanos, isElected);
-        routing.getConnections().schedule(() -> recentProbes.remove(probe), intervalNanos);
+        long congestionNanos = Math.min(MAX_CONGESTION_DELAY_NANOS, INTERVAL_TO_RESPONSE_TIME_RATIO * responseNanos);
+        routing.getConnections().schedule(() -> recentProbes.remove(probe), Math.max(intervalNanos, congestionNanos));
     }
 
     private synchronized void recordConfirmation(RoutingTable.Node node, GetLeaderResponse response) {

@@ -145,7 +145,7 @@ final class ShardStream {
 
     private void detectCutOffRelay(long nowNanos) {
         if (call instanceof CellStream.Call relayedCall && !relayedCall.hasRelayResponded()) {
-            fallback.recordRefusal(unansweredSinceNanos, nowNanos);
+            fallback.recordRefusal(nowNanos);
         }
         if (prefersRelay(nowNanos) && !canSend() && fallback.isSearchDue(unansweredSinceNanos)) {
             searchLeader();
@@ -258,7 +258,7 @@ final class ShardStream {
             if (source instanceof DirectCall) {
                 leader.reportFailure(source.getAddress());
             } else {
-                fallback.recordRefusal(unansweredSinceNanos, System.nanoTime());
+                fallback.recordRefusal(System.nanoTime());
             }
             disconnect();
             flush();
@@ -297,7 +297,16 @@ final class ShardStream {
         } else if (item.hasOverloaded()) {
             handleOverload(source, item.getOverloaded());
         } else if (item.hasNotLeader()) {
+            handleRedirect(source);
+        }
+    }
+
+    /** A relay that has reached a replica is not cut off, although that replica does not serve yet. */
+    private synchronized void handleRedirect(TradeCall source) {
+        if (source instanceof DirectCall) {
             handleClose(source, Status.UNAVAILABLE);
+        } else if (isCurrent(source)) {
+            disconnect();
         }
     }
 

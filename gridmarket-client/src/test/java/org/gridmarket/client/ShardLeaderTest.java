@@ -61,13 +61,13 @@ class ShardLeaderTest {
 
     @Test
     void probesOftenDuringAFailoverAndRarelyDuringALongOutage() {
-        assertThat(countProbes(3, false)).isGreaterThanOrEqualTo(40);
+        assertThat(countProbes(2, false)).isBetween(24, 27);
         assertThat(countProbes(90, false) - countProbes(30, false)).isBetween(29, 31);
     }
 
     @Test
     void probesAnElectedReplicaMoreOftenOnlyDuringAFailover() {
-        assertThat(countProbes(3, true)).isGreaterThanOrEqualTo(200);
+        assertThat(countProbes(2, true)).isBetween(45, 55);
         assertThat(countProbes(90, true) - countProbes(30, true)).isBetween(29, 31);
     }
 
