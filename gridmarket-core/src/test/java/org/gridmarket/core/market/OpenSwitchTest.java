@@ -15,6 +15,7 @@ import org.gridmarket.core.network.Direction;
 import org.gridmarket.core.network.FeederSwitch;
 import org.gridmarket.core.order.EventType;
 import org.gridmarket.core.order.ServiceLevel;
+import org.gridmarket.core.pricing.Tranche;
 import org.gridmarket.core.view.ChangeStatus;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -51,6 +52,27 @@ class OpenSwitchTest {
             grid.runTicks(1);
             grid.getQueries("moving").listDueTransfers().forEach(grid::apply);
         }
+    }
+
+    @Test
+    @ExpectedFailure("until a recovery is confirmed, the supply curve has the highest base load that is possible")
+    void switchDuringAnUnconfirmedRecoveryChangesNoEnergyPrice() {
+        TestGrid grid = describeNetwork().addSetup(createForecast("moving", -4000)).assignShard("new", 3).build();
+        grid.apply(createForecast("gsp", 10_000));
+        grid.publishSupply("gsp", toSlotMillis(0), toSlotMillis(1), new Tranche(1000, 8000), new Tranche(2000, 400_000));
+        grid.applyInput(grid.getShard("new"), shard -> {
+            shard.beginRecovery(1);
+            shard.apply(new Operation.ConfirmChildren("new", List.of("host")));
+        });
+        grid.runPriceRounds();
+        grid.moveMarket("new", grid.getShard("gsp"));
+        grid.runPriceRounds();
+        assertThat(grid.getQuote("gsp").slots().get(0).price()).isEqualTo(1000);
+
+        beginSwitch(grid);
+        runTransfers(grid);
+
+        assertThat(grid.getQuote("gsp").slots().get(0).price()).isEqualTo(1000);
     }
 
     @Test

@@ -1,0 +1,135 @@
+package org.gridmarket.core.supply;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.gridmarket.core.fixture.TestGrid.toSlotMillis;
+import static org.gridmarket.core.fixture.TestOrder.buy;
+import static org.gridmarket.core.fixture.TestOrder.sell;
+import static org.gridmarket.core.supply.GridAccounts.closeSlots;
+import static org.gridmarket.core.supply.GridAccounts.sumAmounts;
+
+import org.gridmarket.core.fixture.GridBuilder;
+import org.gridmarket.core.fixture.TestGrid;
+import org.gridmarket.core.order.Action;
+import org.gridmarket.core.order.Command;
+import org.gridmarket.core.pricing.Tranche;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Each of two shards has 2 kWh at the low price. "a" buys 3 kWh, and something else happens around its rebate. */
+class RebateTest {
+    private static final int LOW_PRICE = 5000;
+    private static final int HIGH_PRICE = 30_000;
+    private static final long SHARD_AMOUNT = 2000L * LOW_PRICE + 1000L * HIGH_PRICE;
+    private static final long TREE_AMOUNT = 3000L * LOW_PRICE;
+
+    private final TestGrid grid = new GridBuilder()
+            .addNode("gsp", null, 400_000)
+            .addNode("left", "gsp", 50_000)
+            .addNode("sibling", "gsp", 50_000)
+            .addNode("right", "gsp", 100_000)
+            .addDevices("left", "a")
+            .addDevices("sibling", "b")
+            .addDevices("right", "c")
+            .assignShard("left", 1)
+            .assignShard("sibling", 1)
+            .assignShard("right", 2)
+            .build();
+
+    private void buyAcrossTheEdge(int slot) {
+        grid.publishSupply(
+                "gsp", toSlotMillis(0), toSlotMillis(2), new Tranche(LOW_PRICE, 8000), new Tranche(HIGH_PRICE, 400_000));
+        grid.runPriceRounds();
+        assertThat(grid.place("a", buy(3000).withSlots(slot, slot)).sumAmounts()).isEqualTo(SHARD_AMOUNT);
+    }
+
+    /** The other buy takes the shard beyond its edge again, so a round still saves money. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2, 3, 4, 5, 6, 20})
+    void cancelGainsNothing(int tickCount) {
+        buyAcrossTheEdge(1);
+        grid.runTicks(tickCount);
+        grid.cancel("a");
+        grid.place("b", buy(3500));
+        grid.runPriceRounds();
+
+        assertThat(sumAmounts(grid, "a")).isNotNegative();
+        assertThat(grid.getDevice("a").orders()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 20})
+    void oppositeFillOfTheSameHomeGainsNothing(int tickCount) {
+        buyAcrossTheEdge(1);
+        grid.runTicks(tickCount);
+        grid.submit("a", Action.PLACE, "sale", sell(3000), Command.NO_QUOTE);
+        grid.place("b", buy(3000));
+        grid.runPriceRounds();
+
+        assertThat(grid.sumEnergyWh("a")).isZero();
+        assertThat(sumAmounts(grid, "a")).isNotNegative();
+    }
+
+    @Test
+    void curtailmentRefundsWhatWasPaidAfterTheRebate() {
+        buyAcrossTheEdge(1);
+        grid.runPriceRounds();
+        grid.setLimits("left", 2000, 2000);
+        grid.runPriceRounds();
+
+        assertThat(sumAmounts(grid, "a")).isEqualTo(1000L * LOW_PRICE);
+    }
+
+    @Test
+    void energyThatWasDeliveredMeanwhileGetsItsRebate() {
+        buyAcrossTheEdge(0);
+        grid.advanceClocks(60_000, 0);
+        grid.runPriceRounds();
+
+        assertThat(sumAmounts(grid, "a")).isEqualTo(TREE_AMOUNT);
+        grid.cancel("a");
+        assertThat(sumAmounts(grid, "a")).isEqualTo(grid.sumEnergyWh("a") * LOW_PRICE);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2, 3, 4, 5})
+    void claimSurvivesARestart(int tickCount) {
+        buyAcrossTheEdge(1);
+        grid.runTicks(tickCount);
+        grid.getShard("left").restart();
+        grid.runPriceRounds();
+
+        assertThat(sumAmounts(grid, "a")).isEqualTo(TREE_AMOUNT);
+        assertThat(closeSlots(grid, 2).supplySpread()).isZero();
+        grid.finishAudit();
+    }
+
+    @Test
+    void claimMovesWithItsFeeder() {
+        buyAcrossTheEdge(1);
+        grid.moveMarket("left", grid.getShard("gsp"));
+        grid.moveMarket("sibling", grid.getShard("gsp"));
+        grid.runPriceRounds();
+
+        assertThat(sumAmounts(grid, "a")).isEqualTo(TREE_AMOUNT);
+    }
+
+    @Test
+    void shardsThatBuyTheSameDepthAtOnceGetNoRebate() {
+        buyAcrossTheEdge(1);
+        grid.place("c", buy(3000));
+        grid.runPriceRounds();
+
+        assertThat(sumAmounts(grid, "a")).isEqualTo(SHARD_AMOUNT).isEqualTo(sumAmounts(grid, "c"));
+        assertThat(closeSlots(grid, 2).supplySpread()).isZero();
+    }
+
+    @Test
+    void rebateEndsAtWhatAnotherShardHasLeft() {
+        buyAcrossTheEdge(1);
+        grid.place("c", buy(1600));
+        grid.runPriceRounds();
+
+        assertThat(SHARD_AMOUNT - sumAmounts(grid, "a")).isBetween(399L * 25_000, 400L * 25_000);
+    }
+}
