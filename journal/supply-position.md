@@ -107,7 +107,7 @@ for each shard's largest *g* over the results of its open offers. An event is sa
 | The same, if the offer exceeds the feeder's part of the tranche | **A bug.** The shard's results all lie in the tranche, so *g* is 0. The feeder's two extreme results cannot both lie in its part, whatever load it takes, so no division is safe. The freeze now compares the sum of *g* of both sides with that of the shard. If it is higher, the move stays open and its driver repeats the step |
 
 Two exact designs for the last case were rejected on paper. A guard as if every feeder had made the largest offer worsens a whole shard's prices for as long as one feeder is cut off.
-A move that waits for every open offer cannot drain a shard during a partition. The chosen check waits only for an offer that has no safe division, so such a drain can still wait for the partition's end.
+A move that waits for every open offer cannot drain a shard during a partition. The chosen check waits only for an offer that has no safe division, so such a drain could still wait for the partition's end. [Withheld depth](bugs/bug-move-waited-for-a-supply-round.md) has replaced it.
 
 A second reading, by a model that wrote none of the rounds, accepted the verdict on a new curve: the promise names unchanged supply. It accepted the verdict on a new feeder only because the promise names unchanged limits.
 That case is not impossible: the siblings could hand over their share with its part of their own load, as in a move, while the new feeder waits a round trip for its allowance anyway.
@@ -159,7 +159,7 @@ A feeder cannot tell on which side of the upgrade the other trade fell, so conve
 Mixed seed 321,047 had not ended after 300 s. A limit order on a shard with a share of 3.6% got half of that share in each round. The result of a round made its feeder request the next one, the order filled after that report,
 and no further report was due. So each round had the level from before the last fill. The first trade after each answer is now reported, and the seed ends in 186 s. Convergence is still geometric, so a smaller share takes longer.
 That is the cause of every later failure of `TERMINATION` that was traced: in seeds 1,070,183, 1,099,094 and 1,100,312 each fill is 3 to 5% below the last. In `QueueDelayTest`, a shard with 2% gets under half of its tranche in a minute.
-A round moves load only toward each shard's share of the level, and solvency rests on that. Giving a shard the others' depth needs the loans of 0.2.0 again, so it stays open.
+A round moves load only toward each shard's share of the level, and solvency rests on that. Giving a shard the others' depth needs the loans of 0.2.0 again, so it stayed open until [quiet rounds](supply-rebates.md#limit-orders).
 
 ## Recoveries
 
@@ -195,7 +195,7 @@ Either cancel alone is worth *pq*, and both together are worth less than 2*pq*. 
 and homes pay less than the merit-order cost. So one of them refunds less even when it is alone, or waits. This proves that some such case exists in every design, not that this one must: the unbuilt second load would pass it.
 
 A third reader accepted that proof, but not for the reported case. There each slot has one fill, of *q* = 3.5 kWh, and *d* = 8.5 kWh, so no cancels can cross the edge.
-That case stays a known issue, with the expected failure `TradeValueTest.cancelOfTheOnlyFillIsRefundedWhatWasPaid`.
+[Rebates](supply-rebates.md) have since fixed it: the cancel is decided at once, and only its money waits.
 
 `TradeValueTest.releaseBeyondTheDepthOfItsShardExecutesAtOnceUnlessItNamesAQuote` checks the exact refund, the refusal and the spread.
 

@@ -16,4 +16,12 @@ premium that its buyer is refunded. Curtailments with another cause, such as a d
 **Cost.** One bit a device. The operator's release margin bears the price change of its own removals.
 
 **Open.** A dependent fill on another feeder is still refunded from the release margin. The removed device's feeder sees only that its pledge returns. The amount would have to pass through the summaries and
-signals, and the removal would have to stay open until it arrives. That was not built. The test has an expected failure for it.
+signals, and the removal would have to stay open until it arrives. That was not built. A second attempt, also on paper, tried three shortcuts:
+
+| Shortcut | Defect |
+|---|---|
+| Sum the margins of all `lost_offset` curtailments in the supply reports, and charge the rise after a removal | It charges the owner for any derating or removal in the same slot anywhere in the tree |
+| Release the removed sale at the slot's highest price since its fill | The owner pays for refunds that never happen, and other shards' prices and relief premiums are unknown |
+| Refund the dependent fill only its value | It breaks the promise on curtailments |
+
+The right amount needs the parent that nets the two feeders to attribute each cut to a pledge. The test has an expected failure for it.

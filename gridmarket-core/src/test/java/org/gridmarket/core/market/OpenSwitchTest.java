@@ -57,9 +57,13 @@ class OpenSwitchTest {
     @Test
     @ExpectedFailure("until a recovery is confirmed, the supply curve has the highest base load that is possible")
     void switchDuringAnUnconfirmedRecoveryChangesNoEnergyPrice() {
-        TestGrid grid = describeNetwork().addSetup(createForecast("moving", -4000)).assignShard("new", 3).build();
+        TestGrid grid = describeNetwork()
+                .addSetup(createForecast("moving", -4000))
+                .assignShard("new", 3)
+                .build();
         grid.apply(createForecast("gsp", 10_000));
-        grid.publishSupply("gsp", toSlotMillis(0), toSlotMillis(1), new Tranche(1000, 8000), new Tranche(2000, 400_000));
+        grid.publishSupply(
+                "gsp", toSlotMillis(0), toSlotMillis(1), new Tranche(1000, 8000), new Tranche(2000, 400_000));
         grid.applyInput(grid.getShard("new"), shard -> {
             shard.beginRecovery(1);
             shard.apply(new Operation.ConfirmChildren("new", List.of("host")));

@@ -58,6 +58,8 @@ final class MoneyChecker {
                 checkFillPrice(change, accounts, order);
             } else if (change.watts() == 0 && change.amount() > 0) {
                 findings.addCount("premiums of withdrawn orders");
+                // A new curve can raise the loss above the maximum that the order's decision has stated.
+                accounts.isNewlyDerated |= accounts.hasNewPeriod;
             }
         }
         event.changes().stream()
@@ -250,6 +252,7 @@ final class MoneyChecker {
             }
             accounts.rentFloor = rent;
             accounts.isNewlyDerated = false;
+            accounts.hasNewPeriod = false;
         }
     }
 

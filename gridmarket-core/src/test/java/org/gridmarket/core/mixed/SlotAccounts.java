@@ -41,6 +41,9 @@ final class SlotAccounts {
     /** Whether that has happened since the network was last idle. */
     boolean isNewlyDerated;
 
+    /** Whether a period has begun since the network was last idle. */
+    boolean hasNewPeriod;
+
     /** A release that an operator forces counts too, because both refund what was paid. */
     boolean hasCurtailment;
 
@@ -68,6 +71,7 @@ final class SlotAccounts {
         periodStartWh = total.energyWh;
         periodStartSettlement = settlement;
         periodCount++;
+        hasNewPeriod = true;
         isPeriodExact = exact;
         areAllPeriodsExact &= exact;
         tranches.forEach(tranche -> publishedPrices.accept(tranche.price()));

@@ -38,9 +38,14 @@ class RebateTest {
 
     private void buyAcrossTheEdge(int slot) {
         grid.publishSupply(
-                "gsp", toSlotMillis(0), toSlotMillis(2), new Tranche(LOW_PRICE, 8000), new Tranche(HIGH_PRICE, 400_000));
+                "gsp",
+                toSlotMillis(0),
+                toSlotMillis(2),
+                new Tranche(LOW_PRICE, 8000),
+                new Tranche(HIGH_PRICE, 400_000));
         grid.runPriceRounds();
-        assertThat(grid.place("a", buy(3000).withSlots(slot, slot)).sumAmounts()).isEqualTo(SHARD_AMOUNT);
+        assertThat(grid.place("a", buy(3000).withSlots(slot, slot)).sumAmounts())
+                .isEqualTo(SHARD_AMOUNT);
     }
 
     /** The other buy takes the shard beyond its edge again, so a round still saves money. */
