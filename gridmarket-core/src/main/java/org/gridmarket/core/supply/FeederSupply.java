@@ -262,7 +262,9 @@ public final class FeederSupply {
         }
         SupplyCurves oldCurves = curves;
         curves = position.getCurves();
-        claims.cancelClaims(trade -> !curves.hasSameSteps(oldCurves, trade.epochSlot()));
+        if (!claims.isEmpty()) {
+            claims.cancelClaims(trade -> !curves.hasSameSteps(oldCurves, trade.epochSlot()));
+        }
         return periodReporter.adoptPeriods(position.getPeriods());
     }
 
