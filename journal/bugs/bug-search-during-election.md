@@ -25,6 +25,8 @@ The kills had 100,000 devices and 4,000 commands/s. Other processes took 41% of 
 | Also a longer interval for an elected replica | 2,966 | 1.4 |
 | All three, searching after 1.2 s | 1,253; **6,750** | 0.6; 3.2 |
 
+With 31% taken and 45 s of warm-up, the last build's kill cost 2,048 ms, and the saturated survivors made commands wait 3,326 ms two seconds later. The first version's cost 3,654 ms.
+
 **The limit of 2 s is still missed there.** In the 6,750 ms run the election took 0.9 s, in one term. The winner served 2.3 s later, probably after its backlog, and the two nodes then needed 3.5 s for the queued commands.
 Raft has no event loop of its own, so 100 cold TLS handshakes can still delay a vote.
 With 1.2 s, partitions in `fault-check --seed 7409 --moves` cost 1.9 to 2.2 s on the relay's path, so the delay became 1 s.

@@ -31,6 +31,13 @@ final class RelayFallback {
         return nowNanos - endNanos < 0;
     }
 
+    /** Keeps the shard on direct calls while its leader is silent, because the relay may be that leader's node, and cut off. */
+    void recordDirectSilence(long nowNanos) {
+        if (endNanos - nowNanos < SEARCH_DELAY_NANOS) {
+            endNanos = nowNanos + SEARCH_DELAY_NANOS;
+        }
+    }
+
     /** Returns whether a call through the relay may start now. Attempts follow the pace of a search for the leader. */
     boolean tryStartAttempt(long silenceNanos, long nowNanos) {
         long outageNanos = claimNanos == null ? silenceNanos : 0;

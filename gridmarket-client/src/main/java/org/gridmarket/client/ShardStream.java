@@ -125,6 +125,7 @@ final class ShardStream {
                     || (call instanceof DirectCall && isDirectCallOutdated(call, nowNanos))) {
                 disconnect();
             } else if (call instanceof DirectCall && silenceNanos > Target.SILENCE_NANOS) {
+                fallback.recordDirectSilence(nowNanos);
                 searchLeader();
             }
         }

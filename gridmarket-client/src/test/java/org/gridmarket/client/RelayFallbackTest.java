@@ -17,4 +17,15 @@ class RelayFallbackTest {
         fallback.recordRefusal(answerNanos + MILLISECONDS.toNanos(1100));
         assertThat(fallback.isSearchDue(answerNanos)).isTrue();
     }
+
+    @Test
+    void doesNotEndWhileTheDirectLeaderIsSilent() {
+        RelayFallback fallback = new RelayFallback();
+        long silenceNanos = System.nanoTime();
+
+        fallback.recordDirectSilence(silenceNanos);
+
+        assertThat(fallback.isActive(silenceNanos + MILLISECONDS.toNanos(900))).isTrue();
+        assertThat(fallback.isActive(silenceNanos + MILLISECONDS.toNanos(1100))).isFalse();
+    }
 }
