@@ -48,3 +48,16 @@ to release, although its other feeders may.
 - A parent counts [a child's own cut](bugs/bug-parent-ignored-a-childs-own-cut.md). Delaying the parent while a child reports any excess was rejected, because that excess can be in another slot, or wait for a cut-off market.
 - A recorded run flagged a curtailment of gold on a feeder whose export capacity was exhausted, which I took for step 3. That step is unavoidable only for the feeder's own limit:
   [an ancestor has other feeders](bugs/bug-part-slot-gold-beside-locked-fills.md).
+
+## What remains
+
+Three recorded runs with faults flagged these events, in which a feeder curtailed a part-slot fill and kept a lower level's whole-slot one.
+
+| Run | Curtailments of silver and gold | Events | Finding |
+|---|---|---|---|
+| Before those changes | 1,740 | 1 | Fixed |
+| After the first fix | 2,318 | 1 | A race that a test reproduces, and that is fixed |
+| After the second | 871 | 4 | Two were for the feeder's own limit, which fits step 3. Two were for an ancestor's, and are not traced |
+
+In one of the last two, every sibling had a net flow below zero, so the parent may have had no lower level to cut. In the other, the feeder itself was below zero, where its lowest floor should have kept gold.
+The record has no allowances, so it cannot decide either.

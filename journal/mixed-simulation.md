@@ -126,6 +126,26 @@ Seeds 3,000,000 to 3,099,999 ran on `4b49c89b`, which has the final market rules
 | `PROGRESS` | 3015701, 3026664 |
 | `TERMINATION`, with fills of 4 W | 3001207, 3080645 |
 
+### The rules of version 5
+
+| Seeds | Commit | Added features | Failing seeds |
+|---|---|---|---|
+| 8,000,001 to 8,026,500 | adb5f1cb | | 11 |
+| 8,500,001 to 8,507,500 | f89d0c5f, before its rebase | `SELLS,PART_SLOTS,DERATINGS,MINIMUM_POWERS,OVERLOADS` | 2 |
+| 8,600,001 to 8,622,000 | f89d0c5f | | 7 |
+
+The first row's failures of deratings, curtailment order, level order and order terms have their files in `bugs/`. The last two rows have none of limits, deratings, termination or curtailment order. These were open at f89d0c5f:
+
+| Check | Seeds | Finding |
+|---|---|---|
+| `WASH_TRADE` | 8,606,009 | A cancelled order with no net flow got a rebate |
+| `SOLVENCY`, `SUPPLIER` | 8,614,746 | Not traced |
+| `RENT` | 8,500,369 | Not traced |
+| `REDUCTION` | 8,602,512, 8,610,419, 8,620,359 | Not traced. Earlier ones combined an outage with a switch or a revised forecast |
+| `LEVEL_ORDER` | 8,605,898 | Probably a pending release on another feeder took the headroom that was left for gold |
+| `PROGRESS` | 8,602,093 | Not traced. A seller with a minimum power leaves its allowance unused before the gate |
+| `CAUSE` | 8,501,524 | A curtailment after outages of feeders names `base_load_below`, although no forecast has changed |
+
 ## Sustained load
 
 The seeds send a few commands a second, so they miss a scheduler that starves. `SustainedLoadTest` amends orders without a pause, and moves the demand between
