@@ -38,6 +38,21 @@ Variant C, in which a snapshot that someone has asked for runs at nice 5. It has
 - **Nothing runs at nice 19.** Nice 10 costs the leader nothing measurable, and has seven times the weight.
 - **The optimizing compiler is lowered to 5, and no longer to 11.** That changed nothing above, and ends [a collapse](bugs/bug-starved-compiler.md).
 
+## A cell's restart on slower cores
+
+`tools/measure_recovery.py cell` ran at the peak on a shared machine, once for each row. Its p99 was between 75 and 211 ms before the kill, so the tool's limit of 100 ms was never held. **Both runs miss 90 s.**
+
+| The compiler's nice value | Every shard has a leader after, s | The longest wait, s | Ready after, s | Latency as before the kill after, s |
+|---|---|---|---|---|
+| 11 | 65 | 75 | 99 | Not recorded |
+| 5 | 62 | 83 | 104 | 99 |
+
+In the first run the three shards had leaders about 25, 37 and 58 s after the nodes served. What remains is CPU time, and no longer its order: about 15 s to start, 35 s for the optimizing compiler, and a replay on code that is not
+compiled yet. A follower's log holds up to ten times a snapshot's cost. A lower ratio would shorten the replay and cost capacity, and was not tried.
+
+With three nodes on one core, 100,000 devices and 6,000 commands/s, the cell was already in its 32nd term before the kill. It made its first decisions after about 115 s, and still held elections after 160 s.
+[That case](bugs/bug-60-cell-restart.md) stays open.
+
 ## Wrong guesses
 
 - That equal priorities would cost latency only at saturation. They cost half as much again at 45,000/s, with a fifth of the cores idle.

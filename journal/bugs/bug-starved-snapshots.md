@@ -6,6 +6,6 @@
   of 30 s, and each retry took a new read barrier, for which the snapshot of the earlier attempt was too old.
 - **Fix.** Routine snapshots run at [nice 10](../thread-priorities.md), and requested ones at 5. A request also raises the remaining step of a running snapshot. A node answers an export within 2 s, if need be
   with the log index that it is waiting for. The backup repeats its request with that index for up to ten minutes, so it accepts the snapshot that it started.
-- **Result.** On a shared machine, two backups took 18 and 16 s. The restarted node had its snapshots within 27 s.
+- **Result.** On a shared machine, two backups took 18 and 16 s. The restarted node had its snapshots within 27 s, and was ready after 77 s, in one run.
 - **Tests.** `SnapshotPriorityTest`, `SnapshotExportsTest` and `ClusterBackupTest.repeatsAPendingExportWithItsIndex`.
 - **Cost.** Two additive fields in the maintenance protocol. A snapshot that no replica may take, as during a dispute, now fails a backup after ten minutes instead of five.
