@@ -365,6 +365,7 @@ final class Book {
                 supply,
                 supply.getClaims(),
                 rebates,
+                supply.getClaims(),
                 depthRequests,
                 changedRows,
                 urgentRows,
