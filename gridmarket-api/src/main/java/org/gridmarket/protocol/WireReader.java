@@ -113,10 +113,6 @@ final class WireReader {
     }
 
     private long readVarint() {
-        return offset < end && bytes[offset] >= 0 ? bytes[offset++] : readLongVarint();
-    }
-
-    private long readLongVarint() {
         long value = 0;
         for (int shift = 0; shift < Long.SIZE && offset < end; shift += 7) {
             byte next = bytes[offset++];

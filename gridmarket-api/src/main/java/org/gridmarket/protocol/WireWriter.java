@@ -123,16 +123,7 @@ final class WireWriter {
         writeVarint((field << 3) | wireType);
     }
 
-    /** Tags and most values take one byte. That case is short enough for the compiler to inline under a node's limits. */
     private void writeVarint(long value) {
-        if (value >>> 7 == 0 && length < bytes.length) {
-            bytes[length++] = (byte) value;
-        } else {
-            writeLongVarint(value);
-        }
-    }
-
-    private void writeLongVarint(long value) {
         reserve(MAX_VARINT_BYTES);
         int offset = length;
         long rest = value;
