@@ -7,4 +7,4 @@ Every object grew, while `MemoryModel` still counted compressed sizes. The earli
 
 **Fix.** `-XX:+UseCompressedOops`, with which the JVM limits the heap to 30 GiB instead. An explicit `-Xmx` above that still works. A bundle of an earlier release keeps its `jvm.options`.
 
-**Test.** `JvmOptionsTest`. [The gain](../peak-throughput.md) is about 5% of a command's time in the markets.
+**Test.** `JvmOptionsTest`. [The gain](../peak-throughput.md) was about 5% of a command's time in the markets, in one run on a shared machine.
