@@ -67,7 +67,7 @@ Long rounds cost latency while a core has a reserve, even with steal time:
 
 So a p99 of 100 ms and 40% CPU pull in opposite directions. The first version began long rounds at 50% and ended them at 30%, which gave up the p99 at 165/s for nine points of CPU.
 They now begin at 75% where packets are costly, and end at 50%. Short rounds raised the load by a factor of at most 1.4, which stays below 75%.
-They last at least a minute unless the node falls idle, and end in rounds of 20 ms, not 10.
+There they last at least a minute unless the node falls idle; on loopback that minute [cost the main job its p99](peak-throughput.md#the-minute-of-long-rounds). They end in rounds of 20 ms, not 10.
 
 Load outside the process counts only up to the process's own. That one rule replaces the minimum for the process, which long rounds could also cross.
 

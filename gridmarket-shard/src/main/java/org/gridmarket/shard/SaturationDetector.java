@@ -24,11 +24,11 @@ final class SaturationDetector {
     /** One pause changes nothing. */
     static final int REQUIRED_SAMPLE_COUNT = 3;
 
-    /** Long rounds last a minute, because each change puts the clients out of phase. */
+    /**
+     * Where packets are costly, long rounds last a minute, because each change puts the clients out of phase. Elsewhere that minute
+     * would add 20 ms to the p99 after every burst; see journal/peak-throughput.md.
+     */
     static final int HOLD_SAMPLE_COUNT = (int) (60_000 / CpuMeter.SAMPLE_INTERVAL_MILLIS);
-
-    /** Below this utilization even the shortest rounds leave a reserve, so the minute ends early. */
-    private static final double IDLE_UTILIZATION = 0.15;
 
     /** Covers several reports of a peer that is late with them. */
     static final int PEER_REPORT_SAMPLE_COUNT = 8;
@@ -67,9 +67,8 @@ final class SaturationDetector {
         double externalUtilization = utilization - processUtilization;
         Thresholds thresholds = isSaturated ? EXIT_THRESHOLDS : ENTRY_THRESHOLDS;
         remainingHoldSampleCount = Math.max(0, remainingHoldSampleCount - 1);
-        boolean isSampleSaturated = (remainingHoldSampleCount > 0 && utilization > IDLE_UTILIZATION)
-                || (utilization > thresholds.reserveUtilization()
-                        && externalUtilization > thresholds.externalUtilization())
+        boolean hasCostlyPackets = externalUtilization > thresholds.externalUtilization();
+        boolean isSampleSaturated = (hasCostlyPackets && (remainingHoldSampleCount > 0 || utilization > thresholds.reserveUtilization()))
                 || (utilization > thresholds.fullUtilization() && latencyNanos > thresholds.latencyNanos());
         contrarySampleCount = isSampleSaturated == isSaturated ? 0 : contrarySampleCount + 1;
         if (contrarySampleCount == REQUIRED_SAMPLE_COUNT) {

@@ -40,11 +40,18 @@ class SaturationDetectorTest {
     }
 
     @Test
-    void endsAMinuteAfterAHerdHasBegunWhileFollowersStillFillTheCore() {
+    void endsAMinuteAfterAHerdHasBegunWherePacketsAreCostly() {
         assertThat(runSamples(10, 100, 100, 30)).isTrue();
 
-        assertThat(runSamples(HOLD_SAMPLE_COUNT - 10, 100, 100, 5)).isTrue();
-        assertThat(runSamples(10, 100, 100, 5)).isFalse();
+        assertThat(runSamples(HOLD_SAMPLE_COUNT - 10, 30, 45, 5)).isTrue();
+        assertThat(runSamples(10, 30, 45, 5)).isFalse();
+    }
+
+    @Test
+    void endsWithTheWaitsWherePacketsAreCheapWhileFollowersStillFillTheCore() {
+        assertThat(runSamples(10, 100, 100, 30)).isTrue();
+
+        assertThat(runSamples(SaturationDetector.REQUIRED_SAMPLE_COUNT, 100, 100, 5)).isFalse();
     }
 
     @Test
