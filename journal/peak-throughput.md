@@ -114,3 +114,5 @@ Of 200,000 commands, 36,820 released for the advance share. None of them ended b
 
 One difference remains. A placement rounds its share up to a whole slot at the minimum power, while a release shortens the last fill. Such a release has 2.03 changes, against 1.75 without a minimum power.
 Rounding up there too would save about 2% of all changes, but small amendments in a row would then never release that fill. It was not built.
+
+The order's row stays at 104 bytes. Each command reads two of its five new columns, and the wait's reason needs a third. Moving the other two to a table of their own would save 8 of those bytes, and was not built.

@@ -68,8 +68,9 @@ final class SaturationDetector {
         Thresholds thresholds = isSaturated ? EXIT_THRESHOLDS : ENTRY_THRESHOLDS;
         remainingHoldSampleCount = Math.max(0, remainingHoldSampleCount - 1);
         boolean hasCostlyPackets = externalUtilization > thresholds.externalUtilization();
-        boolean isSampleSaturated = (hasCostlyPackets && (remainingHoldSampleCount > 0 || utilization > thresholds.reserveUtilization()))
-                || (utilization > thresholds.fullUtilization() && latencyNanos > thresholds.latencyNanos());
+        boolean isSampleSaturated =
+                (hasCostlyPackets && (remainingHoldSampleCount > 0 || utilization > thresholds.reserveUtilization()))
+                        || (utilization > thresholds.fullUtilization() && latencyNanos > thresholds.latencyNanos());
         contrarySampleCount = isSampleSaturated == isSaturated ? 0 : contrarySampleCount + 1;
         if (contrarySampleCount == REQUIRED_SAMPLE_COUNT) {
             isSaturated = isSampleSaturated;

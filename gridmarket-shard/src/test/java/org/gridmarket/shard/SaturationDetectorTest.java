@@ -51,7 +51,8 @@ class SaturationDetectorTest {
     void endsWithTheWaitsWherePacketsAreCheapWhileFollowersStillFillTheCore() {
         assertThat(runSamples(10, 100, 100, 30)).isTrue();
 
-        assertThat(runSamples(SaturationDetector.REQUIRED_SAMPLE_COUNT, 100, 100, 5)).isFalse();
+        assertThat(runSamples(SaturationDetector.REQUIRED_SAMPLE_COUNT, 100, 100, 5))
+                .isFalse();
     }
 
     @Test
