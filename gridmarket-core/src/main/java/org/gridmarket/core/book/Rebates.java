@@ -1,5 +1,6 @@
 package org.gridmarket.core.book;
 
+import java.util.stream.IntStream;
 import org.gridmarket.core.IntegerMath;
 import org.gridmarket.core.Units;
 import org.gridmarket.core.network.Direction;
@@ -50,8 +51,17 @@ final class Rebates {
                 isRelease ? direction.getOpposite() : direction,
                 isRelease ? 0 : schedule.getStart(fill),
                 isRelease ? 0 : schedule.getEnd(fill),
+                computeDeliveredWh(order),
                 excess.levelCost());
         claims.addClaim(trade, excess.energyWh(), Math.min(maxAmount, excess.amount()));
+    }
+
+    private long computeDeliveredWh(int order) {
+        Schedule schedule = book.scratch.schedule;
+        return orders.getTotalFilledWh(order)
+                - IntStream.range(0, schedule.size())
+                        .mapToLong(schedule::getEnergyWh)
+                        .sum();
     }
 
     boolean hasClaim(int order) {
@@ -118,7 +128,7 @@ final class Rebates {
         Schedule schedule = book.scratch.schedule;
         for (int fill = 0; fill < schedule.size(); fill++) {
             if (schedule.getEnd(fill) == trade.fillEndSecond() && schedule.getEnergyWh(fill) > 0) {
-                long amount = computeUndeliveredAmount(fill, claim);
+                long amount = computeUndeliveredAmount(order, fill, claim);
                 schedule.getPrices().lowerDearestCosts(fill, claim.getDueCost(), amount);
                 schedule.update(fill, schedule.getWatts(fill), schedule.getAmount(fill) - amount);
             }
@@ -126,11 +136,14 @@ final class Rebates {
     }
 
     /** Returns the part of the due amount that belongs to what the schedule still holds of the fill. */
-    private long computeUndeliveredAmount(int fill, RebateClaim claim) {
+    private long computeUndeliveredAmount(int order, int fill, RebateClaim claim) {
         Schedule schedule = book.scratch.schedule;
         RebateClaim.Trade trade = claim.getTrade();
         long heldWh = schedule.getEnergyWh(fill);
-        long tradedWh = Units.computeEnergyWh(schedule.getWatts(fill), trade.fillEndSecond() - trade.fillStartSecond());
+        // The fill's power may have risen since, and the order may have delivered another fill.
+        long tradedWh = Math.min(
+                Units.computeEnergyWh(schedule.getWatts(fill), trade.fillEndSecond() - trade.fillStartSecond()),
+                heldWh + computeDeliveredWh(order) - trade.deliveredWh());
         if (heldWh >= tradedWh) {
             return claim.getDueAmount();
         }

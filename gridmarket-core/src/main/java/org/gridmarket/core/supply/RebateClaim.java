@@ -13,6 +13,7 @@ public final class RebateClaim {
      *
      * @param direction the direction in which it has moved the load
      * @param fillStartSecond with {@code fillEndSecond}, the interval of the fill that it has raised. Both are 0 for a release
+     * @param deliveredWh the energy that had left the order's schedule
      * @param levelCost the cost of one Wh at the tree's level, below which no rebate takes it
      */
     public record Trade(
@@ -22,6 +23,7 @@ public final class RebateClaim {
             Direction direction,
             long fillStartSecond,
             long fillEndSecond,
+            long deliveredWh,
             int levelCost) {
         private Trade readOrWriteFields(Codec codec) {
             return new Trade(
@@ -31,11 +33,12 @@ public final class RebateClaim {
                     Direction.BOTH.get(codec.readOrWriteField(direction.getIndex())),
                     codec.readOrWriteField(fillStartSecond),
                     codec.readOrWriteField(fillEndSecond),
+                    codec.readOrWriteField(deliveredWh),
                     codec.readOrWriteField(levelCost));
         }
     }
 
-    static final RebateClaim BLANK = new RebateClaim(new Trade(0, "", 0, Direction.IMPORT, 0, 0, 0), 0, 0, 0);
+    static final RebateClaim BLANK = new RebateClaim(new Trade(0, "", 0, Direction.IMPORT, 0, 0, 0, 0), 0, 0, 0);
 
     private final Trade trade;
     private final long expiryMillis;

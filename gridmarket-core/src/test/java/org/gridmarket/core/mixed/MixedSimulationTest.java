@@ -247,6 +247,11 @@ class MixedSimulationTest {
     }
 
     @Test
+    void fillThatHasDeliveredNoWholeWhLosesItsWholeRebate() {
+        assertAllChecksHold(8_606_009);
+    }
+
+    @Test
     void treeOnOneShardMakesNoOfferDuringANewDivision() {
         assertAllChecksHold(
                 Set.of(
