@@ -4,7 +4,9 @@
 - **Evidence.** The successor served after 0.75 s, and the direct and gateway streams resumed at once. Only the relay's path waited, on one shard. No move was involved.
 - **Cause,** inferred from those times. An earlier fault had put that shard on a direct call. That fallback expired during the election, so the client returned to the relay, on the isolated node.
   That node still led for 1.4 s, and accepted the call, which restarted the client's wait.
-- **Fix.** The fallback lasts while its direct call is silent.
-- **Test.** `RelayFallbackTest.doesNotEndWhileTheDirectLeaderIsSilent` covers the rule, and not the whole sequence.
-- **What remains.** A client whose relay is the isolated leader waits about 2 s, because that node refuses no call until it steps down. Refusing after 700 ms without a majority was not built:
-  it would also make clients repeat their batches whenever a cell's last follower is slow.
+  Without such a fallback, that relay still refused no call until it stepped down, after up to 1.75 s. That cost 2,506 ms with `--seed 7411`.
+- **Fix.** The fallback lasts while its direct call is silent. A relay ends the calls to its own leader once no follower has answered for 700 ms.
+- **Tests.** `RelayFallbackTest.doesNotEndWhileTheDirectLeaderIsSilent` and `FailoverTest.isolatedLeaderKnowsThatItIsCutOffBeforeItStepsDown` cover the two rules, and not the whole sequence.
+- **Cost.** Clients of that relay repeat their batches if a cell's last follower is silent for 700 ms.
+
+With both, twelve isolations of `--nodes 3 --rate 600 --seed 7412 --tls --moves` cost a median of 1,427 ms and at most 2,144 ms, on a busy machine.

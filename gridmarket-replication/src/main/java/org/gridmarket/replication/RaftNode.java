@@ -243,6 +243,10 @@ final class RaftNode<C> {
         return node.isLeader(false) ? endpoint.listFollowerIds() : List.of();
     }
 
+    boolean isCutOffLeader() {
+        return endpoint.isCutOffLeader();
+    }
+
     @Nullable
     String getLeaderId() {
         return endpoint.getLeaderId();

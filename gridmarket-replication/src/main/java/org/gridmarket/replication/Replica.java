@@ -178,6 +178,12 @@ final class Replica<C> implements ReplicatedLog<C> {
     }
 
     @Override
+    public boolean isCutOffLeader() {
+        RaftNode<C> node = run.getNode();
+        return node != null && node.isCutOffLeader();
+    }
+
+    @Override
     public boolean isElected() {
         return config.transport().getNodeId().equals(getLeaderHint());
     }

@@ -34,6 +34,9 @@ public interface ReplicatedLog<C> extends AutoCloseable {
     @Nullable
     String getLeaderHint();
 
+    /** Returns whether this replica still leads, although its followers have been silent for long enough to elect another. */
+    boolean isCutOffLeader();
+
     ReplicaStatus getStatus();
 
     Backlog getBacklog();

@@ -30,14 +30,7 @@ class CoreAvailabilityTest {
         "no times, 0, 0, 100, 1"
     })
     void sumsOwnAndIdleTime(String name, int coreCount, long busyMillis, long ownMillis, double expectedShare) {
-        List<Integer> coreIds = IntStream.range(0, coreCount).boxed().toList();
-        CoreAvailability availability = new CoreAvailability();
-
-        availability.recordSample(new CpuCores.Times(coreIds, 0, 0), 0, 0);
-        availability.recordSample(
-                new CpuCores.Times(coreIds, busyMillis, 1000L * coreCount),
-                MILLISECONDS.toNanos(3 * ownMillis),
-                MILLISECONDS.toNanos(3000));
+        CoreAvailability availability = measureCores(coreCount, 3 * busyMillis, 3 * ownMillis);
 
         assertThat(availability.getShare()).isCloseTo(expectedShare, within(1e-9));
     }
@@ -49,16 +42,19 @@ class CoreAvailabilityTest {
         "busy neighbours, 8, 24000, 1800, false"
     })
     void isSaturatedOnlyByItsOwnWork(String name, int coreCount, long busyMillis, long ownMillis, boolean isSaturated) {
+        assertThat(measureCores(coreCount, busyMillis, ownMillis).isSaturated()).isEqualTo(isSaturated);
+    }
+
+    /** The times are totals of 3 s. */
+    private static CoreAvailability measureCores(int coreCount, long busyMillis, long ownMillis) {
         List<Integer> coreIds = IntStream.range(0, coreCount).boxed().toList();
         CoreAvailability availability = new CoreAvailability();
-
         availability.recordSample(new CpuCores.Times(coreIds, 0, 0), 0, 0);
         availability.recordSample(
                 new CpuCores.Times(coreIds, busyMillis, 3000L * coreCount),
                 MILLISECONDS.toNanos(ownMillis),
                 MILLISECONDS.toNanos(3000));
-
-        assertThat(availability.isSaturated()).isEqualTo(isSaturated);
+        return availability;
     }
 
     @Test

@@ -3,6 +3,7 @@ package org.gridmarket.replication;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.gridmarket.replication.proto.SnapshotReadRequest;
 import org.gridmarket.replication.raft.RaftSettings;
@@ -55,6 +56,19 @@ class FailoverTest extends ClusterFixture {
         slow.applyPermission.complete(null);
         cluster.assertNoValueLost("a", "b", "c");
         assertThat(cluster.getNode(slowId).log().isInLeadershipBackoff()).isTrue();
+    }
+
+    @Test
+    void isolatedLeaderKnowsThatItIsCutOffBeforeItStepsDown() throws IOException {
+        cluster.options = TestCluster.OPTIONS.withElectionTimeout(Duration.ofSeconds(2));
+        startMembers();
+        String leaderId = cluster.commitValues(1);
+        ReplicatedLog<?> leader = cluster.getNode(leaderId).log();
+        assertThat(leader.isCutOffLeader()).isFalse();
+
+        cluster.isolateNode(leaderId);
+
+        cluster.waitFor(leader::isCutOffLeader);
     }
 
     @Test

@@ -109,6 +109,13 @@ public final class RaftEndpoint {
         return link != null && link.isResponding();
     }
 
+    /** Returns whether this replica leads a group of several, and no peer has answered within the election timeout. */
+    public boolean isCutOffLeader() {
+        return node.isLeader(false)
+                && linksByPeerId.values().stream().noneMatch(PeerLink::isResponding)
+                && !isOnlyOldMember();
+    }
+
     /** Returns whether this replica leads a responding follower whose log ends before {@code index}. */
     public boolean hasFollowerBehind(long index) {
         return node.isLeader(false)

@@ -44,8 +44,10 @@ final class NodeRelayHost implements RelayHost {
     public @Nullable String findLeaderId(int shardId) {
         ShardReplica replica = shards.findReplica(shardId);
         String leaderId = replica == null ? null : replica.getLog().getLeaderHint();
-        // An elected replica refuses every call until it has applied its log.
-        return replica != null && transport.getNodeId().equals(leaderId) && replica.findLeader() == null
+        // An elected replica refuses every call until it has applied its log. One that is cut off would answer none.
+        return replica != null
+                        && transport.getNodeId().equals(leaderId)
+                        && (replica.findLeader() == null || replica.getLog().isCutOffLeader())
                 ? null
                 : leaderId;
     }
