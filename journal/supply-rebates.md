@@ -65,7 +65,7 @@ The means differ by 3% and 2%, which is within the noise. Allocation rose by 1 t
 | No request on a new grid | A cold start marks every slot as short, and the first version made no request there |
 | A limit order got less than its tranche at the right price | The level moved on while other shards still offered depth. It now stays until they offer none |
 | A fill outside all published prices | The rebate lowered a fixed number of Wh, which could take them below the cheapest tranche. It now lowers to a price |
-| A home gained £0.00001 in mixed seed 8,606,009 | The fill kept the part of its rebate for a Wh that, after rounding, it had never delivered |
+| A home gained £0.00001 in mixed seed 8,606,009 | The fill kept the part of its rebate for a Wh that, after rounding, it had never delivered. The delivered part now comes from the order's own count, not from power and time |
 | A rebate with an empty interval | It was paid in the last second of its slot. Such a claim now ends unpaid |
 | Mixed seed 9,100,757 was insolvent | A recovered parent committed offers of two rounds together, at different prices. A recovery now ends the claims below it |
 | Replicas disagreed in seed 9,400,730 | That rule ran only when a signal was applied, which a restored replica repeats |

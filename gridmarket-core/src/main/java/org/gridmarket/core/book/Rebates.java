@@ -2,7 +2,6 @@ package org.gridmarket.core.book;
 
 import java.util.stream.IntStream;
 import org.gridmarket.core.IntegerMath;
-import org.gridmarket.core.Units;
 import org.gridmarket.core.network.Direction;
 import org.gridmarket.core.order.EventType;
 import org.gridmarket.core.order.OrderTable;
@@ -140,11 +139,8 @@ final class Rebates {
         Schedule schedule = book.scratch.schedule;
         RebateClaim.Trade trade = claim.getTrade();
         long heldWh = schedule.getEnergyWh(fill);
-        // The fill's power may have risen since, and the order may have delivered another fill.
-        long tradedWh = Math.min(
-                Units.computeEnergyWh(schedule.getWatts(fill), trade.fillEndSecond() - trade.fillStartSecond()),
-                heldWh + computeDeliveredWh(order) - trade.deliveredWh());
-        if (heldWh >= tradedWh) {
+        long tradedWh = heldWh + computeDeliveredWh(order) - trade.deliveredWh();
+        if (schedule.getStart(fill) == trade.fillStartSecond() || heldWh >= tradedWh) {
             return claim.getDueAmount();
         }
         // Rounding must not take the rest below every price that it has had.

@@ -247,8 +247,9 @@ class MixedSimulationTest {
     }
 
     @Test
-    void fillThatHasDeliveredNoWholeWhLosesItsWholeRebate() {
+    void runningFillLosesTheRebateOfItsUndeliveredWh() {
         assertAllChecksHold(8_606_009);
+        assertAllChecksHold(Set.of(Feature.TRANCHES, Feature.AMENDMENTS, Feature.PART_SLOTS, Feature.SELLS), 9_601_491);
     }
 
     @Test
