@@ -27,6 +27,7 @@ the [manual](../README.md#documentation) describes the present product. [bugs/](
 | File | Question | Choice | Stands? |
 |---|---|---|---|
 | [supply-position](supply-position.md) | How do feeders share one supply curve? | One position for each shard, with rounds between shards | Yes |
+| [supply-rebates](supply-rebates.md) | How does a lone trade get one price on several shards? | A rebate after the next round, and a request for depth | Yes |
 | [supply-depth](supply-depth.md) | The same | A slice of each tranche for each feeder | No: see supply-position |
 | [congestion-rent](congestion-rent.md) | What does rent pay for? | Relief, paired with queued orders at the ask | Yes; relief-without-locks settles withdrawn bids |
 | [relief-without-locks](relief-without-locks.md) | What if an order changes during a relief round? | It is decided at once, and pays for relief that nobody buys | Yes |
@@ -57,6 +58,8 @@ the [manual](../README.md#documentation) describes the present product. [bugs/](
 | [command-cost](command-cost.md) | What bounds a command? | Memory latency, so flat tables and prefetching in groups | Yes |
 | [queue-scans](queue-scans.md) | What bounds the scans of long queues? | Priorities and a work budget, spread between ticks | Yes; the budget replaced the throttle |
 | [tick-cost](tick-cost.md) | How do ticks get cheaper? | Work follows change, and a shard under load defers routine work | Yes |
+| [work-budgets](work-budgets.md) | What bounds the work of one entry? | Budgets that a late tick does not enlarge | Yes |
+| [peak-throughput](peak-throughput.md) | What keeps a core from 30,000 commands/s? | A fixed 62% of it, and copies of snapshots | Yes |
 | [parent-clearing](parent-clearing.md) | How does a parent avoid reading every child? | Incremental sums, and drifted rows in turns | Yes |
 | [wide-parents](wide-parents.md) | What of 9,000 children, or five-minute slots? | Clearing in batches, longer heartbeats, packed rows | Yes |
 
@@ -75,7 +78,9 @@ the [manual](../README.md#documentation) describes the present product. [bugs/](
 | [failure-detection](failure-detection.md) | When does a follower suspect its leader? | On silence, a closed connection or starvation. Both must agree | Yes |
 | [failover-time](failover-time.md) | Why did failovers take over 2 s? | Hold requests to silent peers, and prefer the complete replica | Yes |
 | [split-votes](split-votes.md) | How do two followers avoid splitting a vote? | Granting a pre-vote withdraws the replica's own requests | Yes |
-| [slow-leader](slow-leader.md) | When does a slow leader step aside? | When a follower is faster on the same entries | Yes |
+| [slow-leader](slow-leader.md) | When does a slow leader step aside? | When a follower is faster on the same entries | No: see leader-changes |
+| [leader-changes](leader-changes.md) | The same | For a slow disk, a lack of CPU or a lag, and then it stays away | Yes |
+| [thread-priorities](thread-priorities.md) | Which thread yields to which? | One priority for all entries, and none that starves | Yes |
 | [failures-at-the-peak](failures-at-the-peak.md) | Why did a fault at the peak delay commands for seconds? | Clients keep their relay, a node hands over before it exits, and a start compiles first | Yes |
 | [market-clock](market-clock.md) | Whose clock opens a slot? | The median of five nodes' wall clocks | Yes |
 | [engine-failures](engine-failures.md) | What if an input makes the engine throw? | Record it, and rebuild the state without it | Yes |
@@ -114,6 +119,7 @@ the [manual](../README.md#documentation) describes the present product. [bugs/](
 | [batching-and-admission](batching-and-admission.md) | When does a leader propose, and for whom? | Entries sized by apply time, and a fair queue for each token | Partly: rounds replaced the interval by rate |
 | [order-path](order-path.md) | What does a command cost outside the markets? | Fewer entries and packets, and followers that apply in bursts | Partly: rounds and backlogs replaced its intervals and priorities |
 | [packet-cost](packet-cost.md) | How long is a round where packets are expensive? | 40 ms for the whole cell, for as long as short rounds would fill a core | Yes |
+| [fixed-cost](fixed-cost.md) | Why is a node half busy without commands? | Packets without news, which now wait | Yes |
 | [gateways](gateways.md) | How do many clients share batches? | A gateway on every node, and common rounds | Partly: the Java client now uses relays |
 | [cell-relay](cell-relay.md) | How do a node's streams stay bounded? | One stream for each cell, which any of its nodes relays | Yes |
 | [round-stages](round-stages.md) | When does a round start? | When its requests have arrived, in place of fixed margins | Yes |
