@@ -44,6 +44,9 @@ final class ShardLeader implements Target {
     /** By then a dead leader's followers no longer name it, and a client has connected to a new one. */
     private static final long FORWARDING_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+    /** A forwarder is silent once more consecutive claims than this have come through the other follower. */
+    private static final int MAX_OTHER_FORWARDER_CLAIM_COUNT = 3;
+
     private record Probe(
             String token, RoutingTable.Node node, @Nullable String forwarderAddress) {}
 
@@ -61,6 +64,7 @@ final class ShardLeader implements Target {
     private long lastSearchNanos = claimNanos;
     private volatile long outageStartNanos;
     private long leaderTerm;
+    private int otherForwarderClaimCount;
 
     ShardLeader(Routing routing, int shardId) {
         this.routing = routing;
@@ -213,12 +217,21 @@ final class ShardLeader implements Target {
         if (response.getLeaderNodeId().equals(node.id()) && (response.getTerm() >= leaderTerm || acceptsOlderTerm)) {
             claimNanos = System.nanoTime();
             outageStartNanos = claimNanos;
-            // Both followers forward probes, and each change of route reopens the streams.
-            if (leaderAddress == null || forwarderAddress == null || probe.forwarderAddress() == null) {
-                forwarderAddress = probe.forwarderAddress();
-            }
+            adoptForwarder(probe.forwarderAddress());
             leaderAddress = node.grpcAddress();
             leaderTerm = response.getTerm();
+        }
+    }
+
+    /** Both followers forward probes, and each change of route reopens the streams, so only a silent forwarder is replaced. */
+    private void adoptForwarder(@Nullable String address) {
+        if (leaderAddress == null
+                || forwarderAddress == null
+                || address == null
+                || address.equals(forwarderAddress)
+                || ++otherForwarderClaimCount > MAX_OTHER_FORWARDER_CLAIM_COUNT) {
+            forwarderAddress = address;
+            otherForwarderClaimCount = 0;
         }
     }
 }

@@ -4,6 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import io.grpc.CallOptions;
+import io.grpc.Channel;
+import io.grpc.ClientCall;
+import io.grpc.ClientInterceptor;
+import io.grpc.ForwardingClientCall.SimpleForwardingClientCall;
+import io.grpc.ForwardingClientCallListener.SimpleForwardingClientCallListener;
+import io.grpc.MethodDescriptor;
+import io.grpc.Status;
 import io.grpc.Grpc;
 import io.grpc.InsecureChannelCredentials;
 import io.grpc.ManagedChannel;
@@ -36,6 +44,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** A client reaches every node but the leader of its device's shard. */
 @Timeout(120)
 class CutOffClientTest {
+    private static final Metadata.Key<String> DESTINATION_KEY = Metadata.Key.of("gridmarket-destination", Metadata.ASCII_STRING_MARSHALLER);
+
     private static LocalCluster cluster;
 
     @BeforeAll
@@ -66,6 +76,54 @@ class CutOffClientTest {
     }
 
     @Test
+    void clientLeavesASilentForwarderForTheOtherFollower() {
+        ForwarderBlocker blocker = new ForwarderBlocker();
+        try (GridClient client = createCutOffClient(ClientOptions.Path.DIRECT, "north-1", blocker)) {
+            AtomicInteger quoteCount = new AtomicInteger();
+            client.subscribeQuotes(List.of("north-1"), quote -> quoteCount.incrementAndGet());
+            await().atMost(Duration.ofMinutes(1)).until(() -> quoteCount.get() >= 5);
+
+            blocker.blockedAddress = blocker.forwarderAddress;
+            int oldCount = quoteCount.get();
+
+            await().atMost(Duration.ofSeconds(30)).until(() -> quoteCount.get() >= oldCount + 5);
+        }
+    }
+
+    /** Finds the node that forwards a stream, and drops all responses of {@code blockedAddress}, as if it were paused. */
+    private static final class ForwarderBlocker implements ClientInterceptor {
+        volatile String forwarderAddress = "";
+        volatile String blockedAddress = "";
+
+        @Override
+        public <Q, R> ClientCall<Q, R> interceptCall(MethodDescriptor<Q, R> method, CallOptions options, Channel next) {
+            return new SimpleForwardingClientCall<>(next.newCall(method, options)) {
+                @Override
+                public void start(Listener<R> listener, Metadata headers) {
+                    if (headers.containsKey(DESTINATION_KEY) && method.getType() != MethodDescriptor.MethodType.UNARY) {
+                        forwarderAddress = next.authority();
+                    }
+                    super.start(new SimpleForwardingClientCallListener<>(listener) {
+                        @Override
+                        public void onMessage(R response) {
+                            if (!next.authority().equals(blockedAddress)) {
+                                super.onMessage(response);
+                            }
+                        }
+
+                        @Override
+                        public void onClose(Status status, Metadata trailers) {
+                            if (!next.authority().equals(blockedAddress)) {
+                                super.onClose(status, trailers);
+                            }
+                        }
+                    }, headers);
+                }
+            };
+        }
+    }
+
+    @Test
     void nodeForwardsNoCallOutOfTheClusterOrWithoutAToken() throws IOException {
         ClusterFile file = cluster.getClusterFile();
         try (ServerSocket outsider = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
@@ -78,7 +136,7 @@ class CutOffClientTest {
 
     private static void forwardCall(String token, String destination) {
         Metadata headers = Tokens.createHeaders(token);
-        headers.put(Metadata.Key.of("gridmarket-destination", Metadata.ASCII_STRING_MARSHALLER), destination);
+        headers.put(DESTINATION_KEY, destination);
         ManagedChannel channel = Grpc.newChannelBuilder(
                         cluster.getClusterFile().nodes().get(0).grpcAddress(), InsecureChannelCredentials.create())
                 .intercept(MetadataUtils.newAttachHeadersInterceptor(headers))
@@ -91,7 +149,7 @@ class CutOffClientTest {
         }
     }
 
-    private static GridClient createCutOffClient(ClientOptions.Path path, String feederId) {
+    private static GridClient createCutOffClient(ClientOptions.Path path, String feederId, ClientInterceptor... interceptors) {
         String leaderAddress;
         try (GridClient operator = GridClient.create(cluster.getClusterFile())) {
             RoutingTable table = operator.getQueries().getRoutingTable().join();
@@ -103,7 +161,7 @@ class CutOffClientTest {
         }
         return GridClient.create(ClientOptions.of(cluster.getClusterFile())
                 .withPath(path)
-                .withChannelCustomizer(channel -> channel.proxyDetector(address -> {
+                .withChannelCustomizer(channel -> channel.intercept(interceptors).proxyDetector(address -> {
                     if (leaderAddress.endsWith(":" + ((InetSocketAddress) address).getPort())) {
                         throw new IOException("no route to " + address);
                     }
