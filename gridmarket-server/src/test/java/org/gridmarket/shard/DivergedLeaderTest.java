@@ -6,6 +6,10 @@ import static org.gridmarket.shard.ShardCluster.awaitCondition;
 import static org.gridmarket.shard.TestGrid.FAR_SHARD;
 import static org.gridmarket.shard.TestGrid.createCommands;
 
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
+import org.gridmarket.core.order.Command;
+import org.gridmarket.protocol.CommandBatchWriter;
+import org.gridmarket.protocol.v1.log.ScopedCommandBatch;
 import com.google.common.collect.Iterables;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -64,6 +68,26 @@ class DivergedLeaderTest {
 
     @Test
     void divergedLeaderRecoversAlthoughItsSnapshotHoldsTheFault() throws IOException {
+        assertLeaderLosesWithItsSnapshot(this::corruptLeaderState);
+    }
+
+    @Test
+    void standbyKeepsNoEventOfADivergedLeadersSnapshot() throws IOException {
+        Command command = createCommands("far-1", 1, 1).get(0);
+        assertLeaderLosesWithItsSnapshot(() -> applyUnloggedEntry(LogEntry.newBuilder()
+                .addCommandBatches(ScopedCommandBatch.newBuilder()
+                        .addDeviceIdPrefixes("")
+                        .setCommands(CommandBatchWriter.encode(List.of(command))))));
+
+        awaitCondition().until(() -> !getReplica("c").isDisputed());
+        client.submit(List.of(command));
+        for (String nodeId : ShardCluster.NODE_IDS) {
+            cluster.awaitHistory(nodeId, FAR_SHARD);
+        }
+        assertThat(isQuarantined("b")).isFalse();
+    }
+
+    private void assertLeaderLosesWithItsSnapshot(Runnable fault) throws IOException {
         cluster.takeSnapshots();
         ShardRecoveryTest.moveLeader(cluster, "a");
         client.submit(createCommands("far-0", 1, 1));
@@ -73,7 +97,7 @@ class DivergedLeaderTest {
         cluster.startNode("c");
         getReplica("c").setPaused(true);
         awaitCondition().until(() -> getReplica("c").createHashReport().getUnverifiedCopy());
-        corruptLeaderState();
+        fault.run();
         getReplica("a").getLog().takeSnapshot().join();
 
         ShardCluster.NODE_IDS.forEach(nodeId -> getReplica(nodeId).setPaused(false));
@@ -183,13 +207,12 @@ class DivergedLeaderTest {
     private void applyUnloggedEntry(LogEntry.Builder entry) {
         ShardRecoveryTest.moveLeader(cluster, "a");
         ShardLeader leader = cluster.getHost("a").requireLeader(FAR_SHARD);
-        leader.getState()
-                .callLocked(applier -> applier.apply(
-                        0,
-                        leader.getTerm(),
-                        entry.setMarketMillis(applier.getView().queries().getMarketMillis())
-                                .setMonotonicMillis(applier.getView().monotonicMillis())
-                                .build()));
+        ShardState state = leader.getState();
+        state.callLocked(applier -> {
+            entry.setMarketMillis(applier.getView().queries().getMarketMillis())
+                    .setMonotonicMillis(applier.getView().monotonicMillis());
+            return assertDoesNotThrow(() -> state.apply(0, leader.getTerm(), entry.build()));
+        });
     }
 
     private boolean isQuarantined(String nodeId) {

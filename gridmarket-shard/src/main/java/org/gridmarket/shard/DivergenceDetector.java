@@ -41,6 +41,7 @@ final class DivergenceDetector {
     private int hashCycleLength;
     private Arbitration arbitration = Arbitration.NONE;
     private @Nullable String arbitratedLeaderId;
+    private boolean hasDivergence;
     private volatile boolean peersDisagree;
     private volatile boolean disputed;
 
@@ -106,7 +107,7 @@ final class DivergenceDetector {
 
     /** Follows {@link #compare}. Returns whether this replica must recover from the leader, because its copy cannot decide between its peers. */
     synchronized boolean advanceArbitration(@Nullable String leaderId) {
-        if (unverifiedMarketCount == 0 || !peersDisagree) {
+        if (unverifiedMarketCount == 0 || !peersDisagree || !hasDivergence) {
             return false;
         }
         StateHashReport leaderReport = reportsByNodeId.getOrDefault(leaderId, StateHashReport.getDefaultInstance());
@@ -150,6 +151,14 @@ final class DivergenceDetector {
                 .build();
     }
 
+    /** Returns whether the latest reports of two peers each share a hash with this replica. */
+    synchronized boolean isConfirmedByBothPeers() {
+        return reportsByNodeId.values().stream()
+                        .filter(report -> report.getHashesList().stream().anyMatch(ownHashes::contains))
+                        .count()
+                >= 2;
+    }
+
     /** Returns whether two peers have reported different hashes for one entry, so that they need this replica's. */
     boolean doPeersDisagree() {
         return peersDisagree;
@@ -174,6 +183,7 @@ final class DivergenceDetector {
                 .anyMatch(first ->
                         reportsByNodeId.values().stream().anyMatch(second -> doReportsDisagree(first, second)));
         updateDispute();
+        hasDivergence = voteCounts.keySet().stream().anyMatch(this::contradictsOwnHash);
         return voteCounts.entrySet().stream()
                 .filter(votes -> contradictsOwnHash(votes.getKey()))
                 .max(Map.Entry.comparingByValue())

@@ -135,6 +135,12 @@ public final class EntryApplier {
         }
     }
 
+    /** Returns whether this state has produced the same output as the state of {@code snapshot}. */
+    boolean hasOutputOf(SnapshotSource snapshot) throws IOException {
+        return SnapshotFile.read(snapshot.getDirectory(), (header, chunks) -> header.getRunningHash())
+                == output.getRunningHash();
+    }
+
     HistoryEpochs getEpochs() {
         return output.getEpochs();
     }

@@ -87,6 +87,10 @@ final class ReplicaStateMachine implements StateMachine<Proposal> {
                 divergenceDetector.compare(peerId, report, node.routing().getReplicaNodeIds(shardId), leader != null);
         boolean startsArbitration =
                 divergenceDetector.advanceArbitration(replica.getLog().getLeaderHint());
+        if (hasForeignHistory() && (leader != null || divergenceDetector.isConfirmedByBothPeers())) {
+            replica.getLog().reportCorruption("the history has the events of a diverged replica's snapshot");
+            return;
+        }
         if (divergence == null) {
             return;
         }
@@ -98,6 +102,11 @@ final class ReplicaStateMachine implements StateMachine<Proposal> {
                     .reportCorruption("the state hash at entry " + divergence.index() + " differs from "
                             + (divergence.outvoted() ? "the majority's" : "a peer's"));
         }
+    }
+
+    private boolean hasForeignHistory() {
+        ShardState currentState = state;
+        return currentState != null && currentState.hasForeignHistory();
     }
 
     void closeState() throws IOException {
@@ -139,8 +148,12 @@ final class ReplicaStateMachine implements StateMachine<Proposal> {
             skippedInputs.save(skippedInputsFile);
         }
         node.clock().observeStamp(applier.getView().queries().getMarketMillis());
-        state = new ShardState(
+        ShardState newState = new ShardState(
                 applier, new History(historyDirectory, historySegmentBytes), SnapshotFile.readDecisionIndex(snapshot));
+        if (snapshot != null && minAge != null && !applier.hasOutputOf(snapshot)) {
+            newState.markHistoryForeign();
+        }
+        state = newState;
         if (snapshot != null && isStandby()) {
             divergenceDetector.recordCopiedState(
                     applier.getView().queries().listMarketIds().size());
@@ -259,7 +272,7 @@ final class ReplicaStateMachine implements StateMachine<Proposal> {
 
     @Override
     public boolean isDisputed() {
-        return divergenceDetector.isDisputed();
+        return divergenceDetector.isDisputed() || hasForeignHistory();
     }
 
     @Override

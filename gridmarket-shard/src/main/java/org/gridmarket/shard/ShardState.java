@@ -36,6 +36,7 @@ public final class ShardState {
     private volatile MarketParameters parameters;
     private volatile HistoryEpochs epochs;
     private volatile int recoveryEpoch;
+    private volatile boolean hasForeignHistory;
 
     ShardState(EntryApplier applier, History history, DecisionIndex decisionIndex) {
         this.applier = applier;
@@ -49,6 +50,15 @@ public final class ShardState {
         this.deviceHistory = new DeviceHistory(history, this::getEpochs, decisionIndex);
         ShardView view = applier.getView();
         this.memory = new MemoryEstimate(measureMemory(view), view.queries().getAdmittedBytes(), System.nanoTime());
+    }
+
+    /** Records that the history has a diverged replica's events. This state then only votes, and stores no further event. */
+    void markHistoryForeign() {
+        hasForeignHistory = true;
+    }
+
+    boolean hasForeignHistory() {
+        return hasForeignHistory;
     }
 
     /** Returns the markets' estimated memory, as of the last entry. It takes no lock. */
@@ -146,8 +156,10 @@ public final class ShardState {
             EntryOutcome outcome = current.apply(index, term, entry);
             epochs = current.getEpochs();
             recoveryEpoch = current.getRecoveryEpoch();
-            history.append(outcome.records());
-            decisionIndex.addRecords(outcome.records());
+            if (!hasForeignHistory) {
+                history.append(outcome.records());
+                decisionIndex.addRecords(outcome.records());
+            }
             if (entry.getOperationBatchesCount() > 0) {
                 parameters = current.getView().queries().getParameters();
             }

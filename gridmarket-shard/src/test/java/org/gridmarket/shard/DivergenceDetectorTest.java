@@ -95,6 +95,22 @@ class DivergenceDetectorTest {
         assertThat(copy.findMinStateAge()).isNull();
     }
 
+    /** The caller acts on an arbitration only together with a divergence. */
+    @Test
+    void aHashThatFollowsTheComparisonStartsNoArbitrationBeforeTheNext() {
+        List<String> memberIds = List.of("a", "b", "c");
+        DivergenceDetector copy = new DivergenceDetector();
+        copy.recordCopiedState(4);
+        copy.compare("a", detector.createReport(), memberIds, false);
+        assertThat(copy.compare("b", createReport(createHash(200)), memberIds, false)).isNull();
+
+        copy.recordOwnHash(createHash(200), 0);
+
+        assertThat(copy.advanceArbitration("a")).isFalse();
+        assertThat(copy.compare("a", detector.createReport(), memberIds, false)).isNotNull();
+        assertThat(copy.advanceArbitration("a")).isTrue();
+    }
+
     @Test
     void aContradictedStateIsDisputedUntilAVerifiedPeerConfirmsIt() {
         detector.recordLoggedHash(createHash(100));

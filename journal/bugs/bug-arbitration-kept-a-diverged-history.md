@@ -1,0 +1,9 @@
+# A standby could not decide a dispute in which the leader had stored other events
+
+- **Found by** a second reader of the [replay from a kept state](bug-12-diverged-leader.md).
+- **Shows:** a diverged leader's snapshot holds a wrong event, and the standby's state is an unverified copy. No replica is ever outvoted, and the shard stays stopped.
+- **Cause:** the standby recomputed the markets, but kept the history files of that snapshot. Its next record did not fit their end. With equal lengths, it would have kept the wrong events behind a correct hash.
+- **Fix:** if the recomputed running hash differs from the snapshot's, the standby only votes. It stores no event, serves nothing and takes no snapshot. Once both peers confirm its hash, or if it is elected, it recovers from the leader.
+  Rewriting the history in place was rejected, because snapshots share its files, and trust their names and lengths.
+- **Also fixed:** a hash that the apply thread recorded between `compare` and `advanceArbitration` advanced the arbitration without starting a recovery, and the standby then withheld its hashes for good.
+- **Tests:** `DivergedLeaderTest.standbyKeepsNoEventOfADivergedLeadersSnapshot` and `DivergenceDetectorTest.aHashThatFollowsTheComparisonStartsNoArbitrationBeforeTheNext`. Both fail without the fix. No test has equal lengths, or elects that standby.
