@@ -63,6 +63,29 @@ class SlowLeaderDetectorTest {
                 .hasValue(new Detection(Cause.LAG, 500));
     }
 
+    /** The lag is a command's wait so far. */
+    @ParameterizedTest
+    @ValueSource(longs = {22, 28, 40, 100})
+    void detectsGrowingLagBeforeItReachesASecond(long entryMillis) {
+        assertThat(findDetection(
+                        millis -> new Sample(millis / entryMillis, false, 1),
+                        SlowLeaderDetectorTest::createHealthySample))
+                .map(Detection::millis)
+                .hasValueSatisfying(
+                        millis -> assertThat(millis - millis / entryMillis * 20).isLessThanOrEqualTo(1000));
+    }
+
+    /** The follower applies at once the eight entries that the leader has proposed beyond its own. */
+    @ParameterizedTest
+    @ValueSource(longs = {70, 100, 125, 250})
+    void detectsSlowEntriesWithinASecond(long entryMillis) {
+        assertThat(findDetection(
+                        millis -> new Sample(millis / entryMillis, false, 1),
+                        millis -> new Sample(Math.min(millis / 20, millis / entryMillis + 8), false, 1)))
+                .map(Detection::millis)
+                .hasValueSatisfying(millis -> assertThat(millis).isLessThanOrEqualTo(1000));
+    }
+
     @ParameterizedTest
     @ValueSource(longs = {100, 200, 300, 380})
     void ignoresStallOrConstantLagBelowTheLimit(long lagMillis) {

@@ -5,11 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.gridmarket.shard.ShardCluster.awaitCondition;
 import static org.gridmarket.shard.TestGrid.FAR_SHARD;
 import static org.gridmarket.shard.TestGrid.createCommands;
-
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
-import org.gridmarket.core.order.Command;
-import org.gridmarket.protocol.CommandBatchWriter;
-import org.gridmarket.protocol.v1.log.ScopedCommandBatch;
+
 import com.google.common.collect.Iterables;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -20,10 +17,13 @@ import org.gridmarket.core.fixture.ExpectedFailure;
 import org.gridmarket.core.market.Operation;
 import org.gridmarket.core.network.Device;
 import org.gridmarket.core.network.DeviceKind;
+import org.gridmarket.core.order.Command;
+import org.gridmarket.protocol.CommandBatchWriter;
 import org.gridmarket.protocol.OperationCodec;
 import org.gridmarket.protocol.v1.log.LogEntry;
 import org.gridmarket.protocol.v1.log.OperationBatch;
 import org.gridmarket.protocol.v1.log.RecoveryPlan;
+import org.gridmarket.protocol.v1.log.ScopedCommandBatch;
 import org.gridmarket.protocol.v1.log.StateHash;
 import org.gridmarket.protocol.v1.log.StateHashReport;
 import org.gridmarket.replication.ReplicaDirectories;

@@ -102,7 +102,8 @@ class DivergenceDetectorTest {
         DivergenceDetector copy = new DivergenceDetector();
         copy.recordCopiedState(4);
         copy.compare("a", detector.createReport(), memberIds, false);
-        assertThat(copy.compare("b", createReport(createHash(200)), memberIds, false)).isNull();
+        assertThat(copy.compare("b", createReport(createHash(200)), memberIds, false))
+                .isNull();
 
         copy.recordOwnHash(createHash(200), 0);
 

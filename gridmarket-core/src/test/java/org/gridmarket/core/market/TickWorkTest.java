@@ -42,10 +42,14 @@ class TickWorkTest {
             int oldCount = recipientIds.size();
             grid.runTicks(1);
             assertThat(recipientIds.size() - oldCount)
-                    .as("children that first get the price in tick %d", tick)
-                    .isLessThan(FEEDER_COUNT / 2);
+                    .as("children that get their first message in tick %d", tick)
+                    .isLessThan(FEEDER_COUNT / 3);
         }
         assertThat(recipientIds).as("recipients within a second").hasSize(FEEDER_COUNT);
+        // Heartbeats alone would also reach every child.
+        assertThat(recipientIds)
+                .allMatch(id ->
+                        grid.getQuote(id).slots().stream().anyMatch(slot -> slot.price() == 2 * TestGrid.ENERGY_PRICE));
     }
 
     @Test

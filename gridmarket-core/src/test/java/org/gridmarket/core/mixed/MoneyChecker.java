@@ -59,7 +59,7 @@ final class MoneyChecker {
             } else if (change.watts() == 0 && change.amount() > 0) {
                 findings.addCount("premiums of withdrawn orders");
                 // A new curve can raise the loss above the maximum that the order's decision has stated.
-                accounts.isNewlyDerated |= accounts.hasNewPeriod;
+                accounts.isNewlyDerated |= accounts.hasNewPeriod && order.maxLaterCharge <= 0;
             }
         }
         event.changes().stream()

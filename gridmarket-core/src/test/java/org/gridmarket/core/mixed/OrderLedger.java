@@ -44,6 +44,10 @@ final class OrderLedger {
     OrderTerms terms;
     long filledWh;
     long pendingReleaseWh;
+
+    /** What later charges have left of the latest decision's {@link RecordedEvent#maxLaterCharge}. */
+    long maxLaterCharge;
+
     boolean cancelled;
     boolean expired;
 
@@ -70,6 +74,7 @@ final class OrderLedger {
         expired |= event.type() == EventType.EXPIRED;
         changed |= cancelled || event.type() == EventType.AMENDED;
         pendingReleaseWh = event.pendingReleaseWh();
+        maxLaterCharge = event.command() == null ? maxLaterCharge : event.maxLaterCharge();
         int sign = getDirection().getSign();
         for (RecordedEvent.Change change : event.changes()) {
             int slot = Slots.toSlot(change.startMillis());
@@ -84,6 +89,7 @@ final class OrderLedger {
                     && summarizePeriod(change.startMillis(), change.endMillis()).getMin() < getMinWatts()) {
                 remainderCurtailments.add(change);
             }
+            maxLaterCharge -= change.watts() == 0 ? change.amount() : 0;
             power.add(change.startMillis(), change.endMillis(), sign * change.watts());
             filledWh += sign * change.energyWh();
             amounts[slot] += change.amount();

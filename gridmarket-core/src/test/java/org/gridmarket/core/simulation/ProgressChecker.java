@@ -50,6 +50,11 @@ final class ProgressChecker {
 
     private static final long MIN_DEADBAND_WATTS = 200;
 
+    private static final long HOLDBACK_RAMP_MILLIS = 4 * 3_600_000L;
+
+    /** A feeder moves its holdback only at a review. */
+    private static final long REVIEW_LAG_MILLIS = 300_000;
+
     private final TestGrid grid;
     private final List<Violation> violations = new ArrayList<>();
 
@@ -246,7 +251,11 @@ final class ProgressChecker {
             expectProgress(
                     Invariant.UNUSED_OBLIGATIONS_LIFTED,
                     fill.endMillis() <= grid.getMarketMillis() + 1000
-                            || hasReachedHoldback(device.feederId(), slot, direction)
+                            || hasReachedHoldback(
+                                    device.feederId(),
+                                    slot,
+                                    direction,
+                                    countFilledLevels(device.feederId(), slot, direction))
                             || headroomWatts
                                     < MIN_USABLE_WATTS
                                             + getMinWatts(device, order.terms())
@@ -273,13 +282,29 @@ final class ProgressChecker {
                 || awaitsCheaperHoldback(device, order, slot);
     }
 
-    /** Returns whether the feeder has sold all that its holdback can be keeping open for bronze. */
-    private boolean hasReachedHoldback(String feederId, int slot, Direction direction) {
-        long heldPermille = 3L * getParameter(Parameter.HOLDBACK_PERMILLE);
-        MarketDetail.Flow flow = getSlot(feederId, slot).getFlow(direction);
+    /** Returns the number, from 1 for gold, of the lowest level that has fills on the feeder in {@code direction}, or 0. */
+    private int countFilledLevels(String feederId, int slot, Direction direction) {
+        return grid.listDeviceIds().stream()
+                .map(grid::getDevice)
+                .filter(device -> device.device().feederId().equals(feederId))
+                .flatMap(device -> device.orders().stream())
+                .filter(order -> order.terms().side().getDirection() == direction
+                        && sumBookedWatts(List.of(order), order.terms().side(), slot) > 0)
+                .mapToInt(order -> order.terms().serviceLevel().ordinal() + 1)
+                .reduce(0, Math::max);
+    }
+
+    /** Returns whether the feeder has sold all that its holdback now leaves open for the level with the number {@code levelCount}. */
+    private boolean hasReachedHoldback(String feederId, int slot, Direction direction, int levelCount) {
+        MarketDetail.Slot detail = getSlot(feederId, slot);
+        long gateMillis = detail.startMillis() - getParameter(Parameter.GATE_SECONDS) * 1000L;
+        long leadMillis = Math.min(HOLDBACK_RAMP_MILLIS, gateMillis - grid.getMarketMillis() + REVIEW_LAG_MILLIS);
+        long heldPermille = (long) levelCount * getParameter(Parameter.HOLDBACK_PERMILLE);
+        MarketDetail.Flow flow = detail.getFlow(direction);
+        long heldWatts = flow.capacityWatts() * heldPermille * leadMillis / (1000 * HOLDBACK_RAMP_MILLIS);
         return heldPermille > 0
                 && slot > findLastGatedSlot()
-                && flow.positionWatts() >= flow.capacityWatts() * (1000 - heldPermille) / 1000;
+                && flow.positionWatts() >= flow.capacityWatts() - heldWatts;
     }
 
     /** Returns whether a slot that is cheaper than {@code slot} has held-back headroom that the order can use. */
@@ -293,7 +318,11 @@ final class ProgressChecker {
                                         * (slots.get(other).price().price()
                                                 - slots.get(slot).price().price())
                                 < 0
-                        && hasReachedHoldback(feederId, other, direction)
+                        && hasReachedHoldback(
+                                feederId,
+                                other,
+                                direction,
+                                order.terms().serviceLevel().ordinal() + 1)
                         && computePathHeadroomWatts(feederId, other, direction) >= MIN_USABLE_WATTS
                         && canUsePower(device, order, other));
     }

@@ -10,12 +10,12 @@ import io.grpc.ClientCall;
 import io.grpc.ClientInterceptor;
 import io.grpc.ForwardingClientCall.SimpleForwardingClientCall;
 import io.grpc.ForwardingClientCallListener.SimpleForwardingClientCallListener;
-import io.grpc.MethodDescriptor;
-import io.grpc.Status;
 import io.grpc.Grpc;
 import io.grpc.InsecureChannelCredentials;
 import io.grpc.ManagedChannel;
 import io.grpc.Metadata;
+import io.grpc.MethodDescriptor;
+import io.grpc.Status;
 import io.grpc.stub.MetadataUtils;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -44,7 +44,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** A client reaches every node but the leader of its device's shard. */
 @Timeout(120)
 class CutOffClientTest {
-    private static final Metadata.Key<String> DESTINATION_KEY = Metadata.Key.of("gridmarket-destination", Metadata.ASCII_STRING_MARSHALLER);
+    private static final Metadata.Key<String> DESTINATION_KEY =
+            Metadata.Key.of("gridmarket-destination", Metadata.ASCII_STRING_MARSHALLER);
 
     private static LocalCluster cluster;
 
@@ -103,21 +104,23 @@ class CutOffClientTest {
                     if (headers.containsKey(DESTINATION_KEY) && method.getType() != MethodDescriptor.MethodType.UNARY) {
                         forwarderAddress = next.authority();
                     }
-                    super.start(new SimpleForwardingClientCallListener<>(listener) {
-                        @Override
-                        public void onMessage(R response) {
-                            if (!next.authority().equals(blockedAddress)) {
-                                super.onMessage(response);
-                            }
-                        }
+                    super.start(
+                            new SimpleForwardingClientCallListener<>(listener) {
+                                @Override
+                                public void onMessage(R response) {
+                                    if (!next.authority().equals(blockedAddress)) {
+                                        super.onMessage(response);
+                                    }
+                                }
 
-                        @Override
-                        public void onClose(Status status, Metadata trailers) {
-                            if (!next.authority().equals(blockedAddress)) {
-                                super.onClose(status, trailers);
-                            }
-                        }
-                    }, headers);
+                                @Override
+                                public void onClose(Status status, Metadata trailers) {
+                                    if (!next.authority().equals(blockedAddress)) {
+                                        super.onClose(status, trailers);
+                                    }
+                                }
+                            },
+                            headers);
                 }
             };
         }
@@ -149,7 +152,8 @@ class CutOffClientTest {
         }
     }
 
-    private static GridClient createCutOffClient(ClientOptions.Path path, String feederId, ClientInterceptor... interceptors) {
+    private static GridClient createCutOffClient(
+            ClientOptions.Path path, String feederId, ClientInterceptor... interceptors) {
         String leaderAddress;
         try (GridClient operator = GridClient.create(cluster.getClusterFile())) {
             RoutingTable table = operator.getQueries().getRoutingTable().join();
@@ -161,11 +165,12 @@ class CutOffClientTest {
         }
         return GridClient.create(ClientOptions.of(cluster.getClusterFile())
                 .withPath(path)
-                .withChannelCustomizer(channel -> channel.intercept(interceptors).proxyDetector(address -> {
-                    if (leaderAddress.endsWith(":" + ((InetSocketAddress) address).getPort())) {
-                        throw new IOException("no route to " + address);
-                    }
-                    return null;
-                })));
+                .withChannelCustomizer(channel -> channel.intercept(interceptors)
+                        .proxyDetector(address -> {
+                            if (leaderAddress.endsWith(":" + ((InetSocketAddress) address).getPort())) {
+                                throw new IOException("no route to " + address);
+                            }
+                            return null;
+                        })));
     }
 }
