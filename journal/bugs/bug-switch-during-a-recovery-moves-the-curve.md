@@ -1,9 +1,8 @@
-# A switch during a recovery moves the supply curve
+# A switch during a recovery moved the supply curve
 
-**Open.**
-
-- **Found by** the mixed simulation, in seed 9,200,191 with `TRANCHES,LIMIT_PRICES,RECOVERIES,MESSAGE_FAULTS`. The supplier's final amount was £0.007 too low.
-- **Cause.** A parent only widens the forecast of a child whose recovery is unconfirmed. A feeder with negative base load that is switched below that child leaves its old path at once, and lowers the new one only at the
-  confirmation. That is right for headroom, but the root builds the supply curve from the same sum.
-- **Attempt.** On paper only. Keeping the curve during a recovery would ignore real forecasts and publications of the rest of the tree, for as long as the operator takes. A fix needs the reported forecast beside the widened one in every summary.
-- **Test.** `OpenSwitchTest.switchDuringAnUnconfirmedRecoveryChangesNoEnergyPrice` is an expected failure.
+- **Found by** the mixed simulation, in seeds 8,614,746, 9,200,191 and 9,601,783, the last two with extra features.
+- **Symptom.** The supplier's final amount was wrong, by up to £0.07. The root's base load rose by 3 kW with each transfer of a feeder whose own was −3 kW, and stayed there until the recovery was confirmed.
+- **Cause.** A parent only widens the forecast of a child whose recovery is unconfirmed. A transfer took the feeder out of that forecast on the old path, but on the new path it only sent a summary, which could not lower it.
+- **Fix.** The transfer also adds the feeder to the forecasts on the new path.
+- **Wrong guess.** That the widened sum was right for headroom, and prices needed a second forecast. The error accumulated, which showed that the sum itself was wrong.
+- **Test.** `OpenSwitchTest.switchDuringAnUnconfirmedRecoveryChangesNoEnergyPrice` failed before.

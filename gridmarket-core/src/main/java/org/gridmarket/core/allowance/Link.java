@@ -301,9 +301,9 @@ public final class Link {
         return changed;
     }
 
-    /** Takes a feeder that leaves the child's subtree out of a forecast that the child's next one may only widen. */
-    public void subtractIncomingForecast(Forecast feederForecast) {
-        incomingForecast = incomingForecast.minus(feederForecast);
+    /** Adds a feeder that joins the child's subtree, or with a {@code sign} of -1 leaves it, to a forecast that the child's next one may only widen. */
+    public void shiftIncomingForecast(Forecast feederForecast, int sign) {
+        incomingForecast = sign > 0 ? incomingForecast.plus(feederForecast) : incomingForecast.minus(feederForecast);
     }
 
     public SupplyCurves getCurves() {

@@ -227,12 +227,9 @@ final class FeederTransfer {
             for (int row = 0; sign < 0 && row < allowances.length; row++) {
                 allowanceState.releaseDownTo(row, allowanceState.getAllowance(row) - allowances[row]);
             }
-            if (sign < 0) {
-                Objects.requireNonNull(
-                                path.get(index - 1).findLink(market.getNode().id()))
-                        .subtractIncomingForecast(
-                                feeder.getAllowanceState().getCapacity().getSubtreeForecast());
-            }
+            Objects.requireNonNull(path.get(index - 1).findLink(market.getNode().id()))
+                    .shiftIncomingForecast(
+                            feeder.getAllowanceState().getCapacity().getSubtreeForecast(), sign);
             ((Clearing) market.getAllocator()).refreshTotals();
             allowanceState
                     .getCapacity()

@@ -55,7 +55,6 @@ class OpenSwitchTest {
     }
 
     @Test
-    @ExpectedFailure("until a recovery is confirmed, the supply curve has the highest base load that is possible")
     void switchDuringAnUnconfirmedRecoveryChangesNoEnergyPrice() {
         TestGrid grid = describeNetwork()
                 .addSetup(createForecast("moving", -4000))
