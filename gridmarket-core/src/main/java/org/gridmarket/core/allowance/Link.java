@@ -563,7 +563,8 @@ public final class Link {
         followPeerHorizon(update.startSecond);
         // Recovery changes totals without a row, so the rows that follow it count as changed.
         boolean recovering = recovery.phase != RecoveryPhase.NONE || isPeerRecovering();
-        if (recovery.receiveUpdate(update, horizon.getStartSecond(0))) {
+        int rowShift = horizon.getSlot(update.startSecond) * Horizon.ROWS_PER_SLOT;
+        if (recovery.receiveUpdate(update, rowShift)) {
             for (int row = 0; row < outgoing.getRowCount(); row++) {
                 markRowChanged(row);
             }
@@ -574,7 +575,6 @@ public final class Link {
             supplyChangeVersion = markChanged();
         }
 
-        int rowShift = horizon.getSlot(update.startSecond) * Horizon.ROWS_PER_SLOT;
         for (int offset = 0; offset < update.rows.length; offset += incoming.getColumnCount() + 1) {
             int row = update.rows[offset] + rowShift;
             if (row >= 0

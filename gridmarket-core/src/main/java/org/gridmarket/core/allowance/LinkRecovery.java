@@ -40,18 +40,21 @@ final class LinkRecovery {
         }
     }
 
-    /** Returns whether this end, whose slot 0 starts at {@code startSecond}, must send its whole table again. */
-    boolean receiveUpdate(Update update, long startSecond) {
+    /**
+     * Returns whether this end must send its whole table again.
+     *
+     * @param rowShift the index here of the update's row 0. If it is negative, the peer's horizon had not reached the last rows, so their
+     *     totals are 0. If it is positive, the peer may have totals for which this end has no row yet
+     */
+    boolean receiveUpdate(Update update, int rowShift) {
         peerPhase = update.recoveryPhase;
-        boolean hasCurrentTotals = update.totals.length > 0
-                && update.acknowledgedVersion >= firstVersion
-                && update.startSecond == startSecond;
+        boolean hasCurrentTotals = update.totals.length > 0 && update.acknowledgedVersion >= firstVersion && rowShift <= 0;
         if (phase != RecoveryPhase.SYNCHRONIZING || !hasCurrentTotals) {
             return peerPhase == RecoveryPhase.SYNCHRONIZING;
         }
-        for (int row = 0; row < outgoing.getRowCount(); row++) {
-            raiseTotal(incoming, row, incomingColumn, update.totals[2 * row]);
-            raiseTotal(outgoing, row, outgoingColumn, update.totals[2 * row + 1]);
+        for (int row = 0; row < outgoing.getRowCount() + rowShift; row++) {
+            raiseTotal(incoming, row, incomingColumn, update.totals[2 * (row - rowShift)]);
+            raiseTotal(outgoing, row, outgoingColumn, update.totals[2 * (row - rowShift) + 1]);
         }
         phase = RecoveryPhase.RECONCILING;
         return true;

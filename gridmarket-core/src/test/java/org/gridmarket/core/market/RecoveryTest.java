@@ -100,6 +100,25 @@ class RecoveryTest {
                 .hasValue(expectedWatts / 2);
     }
 
+    /** With a fast clock, every update is read in a later slot than the one in which it was sent. */
+    @ParameterizedTest
+    @CsvSource({"0, 0, 1, 0, left", "1, 1, 1, 0, substation"})
+    void marketTakesTheTotalsOfAPeerInAnEarlierSlot(
+            int gspShard, int substationShard, int leftShard, int rightShard, String recoveredId) {
+        createGrid(gspShard, substationShard, leftShard, rightShard);
+        TestOrder order = buy(5000).withSlots(3, 3);
+        Runnable rollback = prepareRollback(recoveredId, true);
+        placeAndClear("c", order);
+        grid.getShard(recoveredId).setSkewMillis(grid.getSlotMillis());
+        rollback.run();
+
+        placeAndClear("a", order);
+
+        assertThat(countRecoveringMarkets()).isZero();
+        assertThat(sumWatts(3, "c")).isEqualTo(LIMIT_WATTS);
+        assertThat(sumWatts(3, "a")).isZero();
+    }
+
     @ParameterizedTest
     @CsvSource({"true, 10000", "false, 5000"})
     void peersAcceptTheMessagesOfARestoredMarket(boolean recovers, long expectedWatts) {
