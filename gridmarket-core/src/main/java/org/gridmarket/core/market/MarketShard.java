@@ -15,6 +15,7 @@ import org.gridmarket.core.book.Feeder;
 import org.gridmarket.core.change.Change;
 import org.gridmarket.core.change.ChangeLog;
 import org.gridmarket.core.config.MemoryPressure;
+import org.gridmarket.core.order.Action;
 import org.gridmarket.core.order.Command;
 import org.gridmarket.core.state.Codec;
 import org.gridmarket.core.time.ShardClock;
@@ -174,7 +175,10 @@ public final class MarketShard {
         return execute(command, /* defersUnreservedFills= */ false);
     }
 
-    /** With {@code defersUnreservedFills}, leaves a command undecided if its decision could count fills that are not firm yet. */
+    /**
+     * With {@code defersUnreservedFills}, leaves a command undecided if its decision could count fills that are not firm yet. A cancel is always
+     * decided, because its fills would otherwise pass their gates and be charged.
+     */
     public CommandOutcome execute(Command command, boolean defersUnreservedFills) {
         int location = deviceIndex.find(command.deviceId());
         if (location == DeviceIndex.ABSENT) {
@@ -196,6 +200,7 @@ public final class MarketShard {
         Market market = deviceIndex.getMarket(location);
         if (market.isRecovering()
                 && defersUnreservedFills
+                && command.action() != Action.CANCEL
                 && getQueries().hasUnreservedFills(command.deviceId(), command.orderId()::equals)) {
             return new CommandOutcome.Deferred();
         }

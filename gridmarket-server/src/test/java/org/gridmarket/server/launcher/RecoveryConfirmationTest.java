@@ -37,9 +37,12 @@ class RecoveryConfirmationTest {
             TestClusters.moveMarkets(client, List.of("north-1"), 1);
             TestClusters.placeOrder(client, "ev-1", "north-1", "before");
             await().until(() -> countFills(client) > 0);
+            TestClusters.placeOrder(client, "ev-1", "north-1", "cancelled");
+            await().until(() -> client.getQueries().getDevice("ev-1").join().orders().stream()
+                    .noneMatch(order -> order.schedule().isEmpty()));
             OrderTerms terms =
                     client.getQueries().getDevice("ev-1").join().orders().get(0).terms();
-            Command amendment = new Command("ev-1", 2, Action.AMEND, "before", terms, Command.NO_QUOTE);
+            Command amendment = new Command("ev-1", 4, Action.AMEND, "before", terms, Command.NO_QUOTE);
             TestClusters.stopCurrentSurvivor(cluster);
             ClusterMaintenance maintenance = new ClusterMaintenance(client);
             parentNodeIds.forEach(nodeId -> maintenance
@@ -52,6 +55,9 @@ class RecoveryConfirmationTest {
                 await().atMost(Duration.ofSeconds(60))
                         .untilAsserted(() ->
                                 assertThatThrownBy(() -> countFills(reader)).hasMessageContaining("are not firm"));
+                TestClusters.assertDecided(
+                        reader.submit(new Command("ev-1", 3, Action.CANCEL, "cancelled", null, Command.NO_QUOTE))
+                                .join());
                 assertThat(reader.submit(amendment).join()).isNotInstanceOf(CommandResult.Decided.class);
             }
             maintenance.resumeCluster();
