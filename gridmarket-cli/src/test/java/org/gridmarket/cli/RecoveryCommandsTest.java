@@ -110,6 +110,17 @@ class RecoveryCommandsTest {
     }
 
     @Test
+    void recoveryNeedsNoBundleOfALostNode() throws Exception {
+        InProcessCluster.start(directory, 3, SCENARIO, CLOCK).close();
+        Files.delete(directory.resolve("nodes/node-1/node.json"));
+        Files.createDirectory(directory.resolve("nodes/lost+found"));
+
+        assertThat(runOn(directory, 0, "cluster issue-epoch")).isEqualToIgnoringWhitespace("1");
+        assertThat(runCommand(0, "cluster", "force-recovery", directory.resolve("nodes/node-3"), "--accept-data-loss"))
+                .contains("The new operator token is in");
+    }
+
+    @Test
     void hostWithoutTheClusterDirectoryNeedsAnIssuedEpoch() throws Exception {
         Path original = directory.resolve("original");
         InProcessCluster.start(original, 3, SCENARIO, CLOCK).close();

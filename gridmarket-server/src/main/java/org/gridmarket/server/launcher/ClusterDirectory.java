@@ -247,24 +247,39 @@ public record ClusterDirectory(Path path) {
         return secret.isPresent();
     }
 
-    /** Counts the cells that this directory has created. The bundles of other hosts may have been moved away. */
-    public int countCells() throws IOException {
-        return DurableFiles.listDirectory(getBundlesDirectory()).stream()
-                .filter(Files::isDirectory)
-                .mapToInt(directory -> NodeBundle.read(directory).countCells())
-                .max()
-                .orElse(0);
+    /** Counts the cells that this directory has created. */
+    public int countCells() {
+        return readRemainingBundles().stream().mapToInt(NodeBundle::countCells).max().orElse(0);
     }
 
     /** Returns whether this directory created the cluster of {@code bundle}. */
     public boolean ownsBundle(NodeBundle bundle) {
         return hasCluster()
                 && Files.exists(getClusterFilePath())
-                && readBundles()
-                        .get(0)
-                        .initialState()
-                        .getClusterId()
-                        .equals(bundle.initialState().getClusterId());
+                && readRemainingBundles().stream()
+                        .map(remaining -> remaining.initialState().getClusterId())
+                        .distinct()
+                        .toList()
+                        .equals(List.of(bundle.initialState().getClusterId()));
+    }
+
+    /** Skips what is no readable bundle, because a recovery must not need the files of lost nodes or of other hosts. */
+    private List<NodeBundle> readRemainingBundles() {
+        try {
+            return DurableFiles.listDirectory(getBundlesDirectory()).stream()
+                    .flatMap(directory -> tryReadBundle(directory).stream())
+                    .toList();
+        } catch (IOException exception) {
+            throw new UncheckedIOException("cannot list " + getBundlesDirectory(), exception);
+        }
+    }
+
+    private static Optional<NodeBundle> tryReadBundle(Path directory) {
+        try {
+            return Optional.of(NodeBundle.read(directory));
+        } catch (InvalidInputException exception) {
+            return Optional.empty();
+        }
     }
 
     private void setOperatorToken(String secret) {
