@@ -23,7 +23,7 @@ public record DeviceBound(long importWatts, long exportWatts) {
     public String describeExcess(Direction direction) {
         return "the " + (direction == Direction.IMPORT ? "import" : "export")
                 + " ratings of the feeder's devices would exceed its bound of " + getWatts(direction)
-                + " W, which protects lines that the network omits; put the device into the model and import it again, or add a"
-                + " feeder for it";
+                + " W, which protects lines that the network omits; removed devices count, so to replace a device"
+                + " in its home, first set the old one's ratings to 0";
     }
 }

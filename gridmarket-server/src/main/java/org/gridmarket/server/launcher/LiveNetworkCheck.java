@@ -29,7 +29,7 @@ final class LiveNetworkCheck {
         for (NetworkNode node : scenario.getNetwork().getNodes()) {
             if (!liveNodes.contains(node)) {
                 throw new InvalidInputException("network.csv: node '" + node.id()
-                        + "' is not in the cluster with this parent, kind and limits" + ADVICE);
+                        + "' is not in the cluster with this parent, kind, limits and device bounds" + ADVICE);
             }
             if (node.kind() == NodeKind.FEEDER) {
                 Futures.await(queries.listDevices(node.id())).forEach(device -> deviceHashes.add(hashDevice(device)));

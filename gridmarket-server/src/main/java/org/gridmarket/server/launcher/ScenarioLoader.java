@@ -20,6 +20,7 @@ import org.gridmarket.core.config.MarketParameters;
 import org.gridmarket.core.config.Parameter;
 import org.gridmarket.core.market.Operation;
 import org.gridmarket.core.network.Device;
+import org.gridmarket.core.network.DeviceBound;
 import org.gridmarket.core.network.NetworkNode;
 import org.gridmarket.core.view.MarketDetail;
 import org.gridmarket.protocol.control.BaseLoadFile;
@@ -264,6 +265,11 @@ public final class ScenarioLoader {
                 node.id(),
                 String.valueOf(node.parentId()),
                 node.kind().name());
+        DeviceBound bound = node.deviceBound();
+        // A network without bounds keeps the hash that earlier releases stored.
+        if (!bound.equals(DeviceBound.NONE)) {
+            addRowHash(bound.importWatts(), bound.exportWatts(), node.id());
+        }
     }
 
     private void addDevice(Device device) {

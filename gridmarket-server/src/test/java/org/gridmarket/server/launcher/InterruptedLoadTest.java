@@ -1,6 +1,7 @@
 package org.gridmarket.server.launcher;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.gridmarket.server.launcher.TestClusters.SCENARIO;
 
@@ -10,9 +11,12 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.gridmarket.client.Futures;
 import org.gridmarket.client.GridClient;
+import org.gridmarket.core.fixture.ExpectedFailure;
 import org.gridmarket.core.market.Operation;
 import org.gridmarket.core.network.Device;
+import org.gridmarket.core.network.DeviceBound;
 import org.gridmarket.core.network.DeviceKind;
+import org.gridmarket.core.network.Network;
 import org.gridmarket.protocol.control.Load;
 import org.gridmarket.scenario.Scenario;
 import org.junit.jupiter.api.AutoClose;
@@ -81,6 +85,41 @@ class InterruptedLoadTest {
         assertThatThrownBy(() -> Futures.await(
                         client.getOperations().apply(new Operation.EnrolDevices("south-1", List.of(duplicate)))))
                 .hasMessageContaining("before the cluster's load has finished");
+    }
+
+    @Test
+    void repeatWithAnotherDeviceBoundIsRefused() throws Exception {
+        interruptLoad(AFTER_OPENING);
+        ScenarioLoader loader = createBoundedLoader();
+        ClusterMonitor monitor = new ClusterMonitor(client, () -> {});
+
+        assertThatThrownBy(() -> loader.loadInto(client, monitor)).hasMessageContaining("another network");
+        repeatLoad();
+        assertThatThrownBy(() -> loader.loadInto(client, monitor)).hasMessageContaining("node 'north-1'");
+    }
+
+    @Test
+    @ExpectedFailure("No call sets the device bounds of a loaded cluster")
+    void repeatAppliesAnotherDeviceBound() throws Exception {
+        interruptLoad(AFTER_OPENING);
+        repeatLoad();
+
+        assertThatCode(() -> createBoundedLoader().loadInto(client, new ClusterMonitor(client, () -> {})))
+                .doesNotThrowAnyException();
+        assertThat(client.getQueries().getMarket("north-1").join().overview().node().deviceBound())
+                .isNotEqualTo(DeviceBound.NONE);
+    }
+
+    private static ScenarioLoader createBoundedLoader() {
+        Network network = new Network(SCENARIO.getNetwork().getNodes().stream()
+                .map(node -> node.id().equals("north-1")
+                        ? node.withDeviceBound(new DeviceBound(DeviceBound.UNBOUNDED, 50_000))
+                        : node)
+                .toList());
+        return new ScenarioLoader(Reflection.newProxy(
+                Scenario.class,
+                (proxy, method, arguments) ->
+                        method.getName().equals("getNetwork") ? network : method.invoke(SCENARIO, arguments)));
     }
 
     /** Fails the first call of {@code failingMethod} that follows the enrolment of the devices, and restarts the nodes. */
