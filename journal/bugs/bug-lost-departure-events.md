@@ -11,7 +11,7 @@
     after a market had merely passed through the recovered shard, which earlier releases allow too.
   - That earlier shard may itself wait for the recovered one, at an offset which the shorter history does not reach. The records are in the order of their moves, so a client ends a wait once the source waits at a later move.
     A client of an earlier release can stall there, if a market left the recovered shard and another returned from its destination in the lost entries.
-- **Tests:** `LostMoveTest.tradeThatWasLostWithADepartureIsStreamedAndAudited`, whose predecessor was an expected failure. Its check of the order depends on a race, so a pass proves less than a failure.
+- **Tests:** `LostMoveEventsTest.tradeThatWasLostWithADepartureIsStreamedAndAudited`, whose predecessor was an expected failure. Its check of the order depends on a race, so a pass proves less than a failure.
 - **Cost:** the recovery waits for one scan of the copies on each holder. Such a recovery uses two of a shard's epoch numbers, so at least 127 remain possible instead of 255.
 
 ## Open

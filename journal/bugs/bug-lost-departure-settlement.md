@@ -5,10 +5,10 @@
 
 | Cause | Fix | Test |
 |---|---|---|
-| The recovered source settled the rows of its outdated copy, while the destination had subtracted the real ones | The destination keeps an `ImportReceipt` with those rows until every replica of the source has the departure. The recovery plan carries them, with the rows of slots that closed in between | `LostMoveTest.tradeThatWasLostWithADepartureIsSettled`, `MoveDriverTest.aRecoveredSourceSettlesItsLostTradesOrReportsAGap` |
+| The recovered source settled the rows of its outdated copy, while the destination had subtracted the real ones | The destination keeps an `ImportReceipt` with those rows until every replica of the source has the departure. The recovery plan carries them, with the rows of slots that closed in between | `LostMoveSettlementTest.tradeThatWasLostWithADepartureIsSettled`, `MoveDriverTest.aRecoveredSourceSettlesItsLostTradesOrReportsAGap` |
 | Where rows cannot be recovered, queries and `replay` gave the incomplete sums without a word | The period is refused, and `replay` exits with 2 | `LostMoveTest.settlementThatLacksATradeIsRefused` |
 | A market that passed through the recovered shard and then moved again left no trace, so nothing reported its lost trades | The receipt outlives the market's stay. The census is taken whenever any market has a later move than the shard | The same test, with shards `4 2` |
-| A market that passed through without an event was reported as incomplete, and failed the audit | The receipt has the event counts at both ends of the stay | `LostMoveTest.marketThatPassedThroughTheCellWithoutAnEventLosesNothing` |
+| A market that passed through without an event was reported as incomplete, and failed the audit | The receipt has the event counts at both ends of the stay | `LostMoveSettlementTest.marketThatPassedThroughTheCellWithoutAnEventLosesNothing` |
 | A supplier's correction has no event, so its loss went unnoticed | The receipt's rows are settled in any case. Without them, a hash of the ledger's totals shows the loss | `DepartureLossTest` |
 | Until its first entry, a recovered shard answered queries from its outdated copy | It answers `UNAVAILABLE` | `LostMoveTest.recoveredShardAnswersNoQueryFromAnOutdatedCopy` |
 

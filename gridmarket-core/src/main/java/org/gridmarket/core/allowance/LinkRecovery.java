@@ -48,7 +48,8 @@ final class LinkRecovery {
      */
     boolean receiveUpdate(Update update, int rowShift) {
         peerPhase = update.recoveryPhase;
-        boolean hasCurrentTotals = update.totals.length > 0 && update.acknowledgedVersion >= firstVersion && rowShift <= 0;
+        boolean hasCurrentTotals =
+                update.totals.length > 0 && update.acknowledgedVersion >= firstVersion && rowShift <= 0;
         if (phase != RecoveryPhase.SYNCHRONIZING || !hasCurrentTotals) {
             return peerPhase == RecoveryPhase.SYNCHRONIZING;
         }

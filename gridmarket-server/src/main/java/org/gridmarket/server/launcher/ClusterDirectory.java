@@ -249,7 +249,10 @@ public record ClusterDirectory(Path path) {
 
     /** Counts the cells that this directory has created. */
     public int countCells() {
-        return readRemainingBundles().stream().mapToInt(NodeBundle::countCells).max().orElse(0);
+        return readRemainingBundles().stream()
+                .mapToInt(NodeBundle::countCells)
+                .max()
+                .orElse(0);
     }
 
     /** Returns whether this directory created the cluster of {@code bundle}. */

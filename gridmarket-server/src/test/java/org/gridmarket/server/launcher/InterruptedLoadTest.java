@@ -106,7 +106,12 @@ class InterruptedLoadTest {
 
         assertThatCode(() -> createBoundedLoader().loadInto(client, new ClusterMonitor(client, () -> {})))
                 .doesNotThrowAnyException();
-        assertThat(client.getQueries().getMarket("north-1").join().overview().node().deviceBound())
+        assertThat(client.getQueries()
+                        .getMarket("north-1")
+                        .join()
+                        .overview()
+                        .node()
+                        .deviceBound())
                 .isNotEqualTo(DeviceBound.NONE);
     }
 
