@@ -53,6 +53,8 @@ the single scan does. `fault-check` compares a snapshot with the delivered event
 | Three exports at a time on a node, for 2 s each | 46, 45 | 79, 84 | 10, 0 |
 | Two at a time for 10 s, slices of 750 devices instead of 250, and loops in place of streams | 8 | 26 | 0 |
 
+On an idle machine the last was done after [18 to 21 s](work-budgets.md#against-the-last-build).
+
 **Wrong guess:** that visiting foreign devices was the whole cost. Without it, a call still waited over its timeout of 10 s behind 99 others, and its export began again. A profile of elapsed time then showed the scan
 waiting for the shard's lock half of the time, because a busy shard applies an entry between two slices. Turns of 2 s therefore ended before their scans, and all exports ran at once again.
 Long scans also read again what has changed meanwhile, which was about half of the devices.

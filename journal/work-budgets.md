@@ -54,6 +54,31 @@ A feeder in an outage also ranked its book for a crossing in every slot, and its
 and the time after it from 46 to 38, in one run each. The other phases had equal events.
 Charging curtailments to the prompt budget too, so that their rows are cleared only in their turn, then took it from 168 to 158 ms/s in another pair of runs, and its busiest second from 383 to 356 ms.
 
+## Against the last build
+
+`adb5f1cb` and `d9bd4d52`, which also has new thread priorities and rules for leaders. Three cells of each ran side by side on an idle 32-core machine, each on three pinned cores with a million devices, 100 clients and 10,000 commands/s.
+Each cell met the four cases in this order. The ages are a client's, and are about 350 ms without a disturbance.
+
+| Case | Oldest quote before, ms | After | Seconds until effective or read, before | After |
+|---|---|---|---|---|
+| Every forecast rises by 1% | 1,779, 1,355, 2,094 | 837, 969, **1,165** | 8, 8, 8 | 11, 11, 12 |
+| A tenth of the nodes are derated in 10 s | 930, 386, 377 | 363, 423, 397 | 11, 11, 11 | 11, 12, 12 |
+| A supply point's outage | 3,839, 3,548, 3,480 | 670, 605, 578 | 10, 10, 9 | 16, 15, 15 |
+| 100 exports at once | 2,148, 2,036, 2,418 | 786, 931, 791 | None in 100 | 18, 19, 21 |
+
+On the shared machine, a forecast upload and an outage still reached 1.6 and 1.8 s in the worst of five runs, while its host was slow.
+
+**A parent of 9,000 feeders is not cured.** One run on the shared machine had one quote of 1,371 ms, whose cause was not traced. Six such cells side by side on the idle machine all failed, with 3.2, 4.4 and 9.2 s before and 5.7, 11.9 and 16.4 s after.
+They shared one disk, and each logs megabytes of messages a second, but that explanation was not checked, nor was the difference explained. The engine alone does not explain it:
+
+| `ParentBenchmark`, 9,000 feeders of 11 devices, 10,000 commands/s, one run each | Parent, ms a tick | Feeders | Messages, kB |
+|---|---|---|---|
+| Before | 59 | 87 | 4,066 |
+| With the budgets | 55 | 77 | 4,323 |
+| Before, with ticks 1 s apart | 107 | 198 | 10,845 |
+| With the budgets | 66 | 104 | 6,033 |
+| And with no acknowledgement later than 1 s, since each summary repeats the unacknowledged rows | 63 | 107 | 4,816 |
+
 ## What failed, and wrong guesses
 
 | Attempt | Result |
