@@ -60,5 +60,6 @@ With three nodes on one core, 100,000 devices and 6,000 commands/s, the cell was
 
 ## The standby's deferral
 
-A standby resumed at the first sample below 60%, so a load near that limit made it start and stop. It now defers for at least a minute, and resumes only after 10 s below 50%.
-A node whose other replicas execute in under 2.5% of its cores resumes at once. The price is a longer replay if a peer fails in that minute, within the same bound of 15 s. Its effect on latency was not measured alone.
+A standby resumed at the first sample below 60%, so a load near that limit made it start and stop. **A hold of one minute made that worse.** On 48 machines at the peak, standbys then replayed their minute in bursts of 4 to 16 s,
+which filled the core and began long rounds, and so the next deferral. Cores were full in 14% of the seconds, against 7% before. A standby now resumes only after 10 s in which the node's load is under 30%, or its other replicas' under 5%.
+A node whose other replicas execute in under 2.5% of its cores resumes at once. The price is a longer replay if a peer fails meanwhile, within the same bound of 15 s. Its effect on latency was not measured alone.

@@ -16,8 +16,11 @@ final class StandbyPolicy {
     /** If the other replicas execute in a smaller share of the cores, execution is not what keeps the node busy. */
     private static final double MIN_APPLY_UTILIZATION = 0.1;
 
-    /** Each end of a deferral costs a replay or a snapshot's load, which must not repeat whenever the load crosses the limit. */
-    private static final long MIN_DEFERRAL_NANOS = TimeUnit.MINUTES.toNanos(1);
+    /**
+     * A deferral lasts until either load is below this share of its limit. Its end costs a replay that fills a core for seconds, which
+     * must not recur under a steady load.
+     */
+    private static final double EXIT_SHARE = 0.5;
 
     /** A node whose other replicas execute in a smaller share is idle, and ends its deferral at once. */
     private static final double IDLE_APPLY_UTILIZATION = MIN_APPLY_UTILIZATION / 4;
@@ -37,7 +40,7 @@ final class StandbyPolicy {
     private final CpuMeter otherApplyCpu;
     private double meanCoreUtilization;
     private long restoreTimeNanos;
-    private long deferralStartNanos;
+    private long deferralEndNanos;
     private volatile boolean defersEntries;
     private volatile boolean defersRestore;
 
@@ -46,6 +49,7 @@ final class StandbyPolicy {
         this.standbyCpu = new CpuMeter(standbyNanos::sum, coreCount, nowNanos);
         this.otherApplyCpu = new CpuMeter(otherApplyNanos::sum, coreCount, nowNanos);
         this.restoreTimeNanos = nowNanos;
+        this.deferralEndNanos = nowNanos;
     }
 
     /** At 0 a standby executes only when its group needs it, and at 100 always; journal/standby-replica.md compares them. */
@@ -72,12 +76,10 @@ final class StandbyPolicy {
             restoreTimeNanos = nowNanos + RESTORE_DELAY_NANOS;
         }
         boolean wasRecentlyBusy = nowNanos - restoreTimeNanos < 0;
-        if (!defersEntries) {
-            deferralStartNanos = nowNanos;
+        if (isBusy(utilization) || (defersEntries && exceedsLimits(utilization, EXIT_SHARE))) {
+            deferralEndNanos = nowNanos + RESTORE_DELAY_NANOS;
         }
-        boolean holdsDeferral = defersEntries
-                && otherApplyCpu.getUtilization() > IDLE_APPLY_UTILIZATION
-                && (wasRecentlyBusy || nowNanos - deferralStartNanos < MIN_DEFERRAL_NANOS);
+        boolean holdsDeferral = nowNanos - deferralEndNanos < 0 && otherApplyCpu.getUtilization() > IDLE_APPLY_UTILIZATION;
         defersEntries = holdsDeferral || isBusy(utilization);
         defersRestore = defersEntries || wasRecentlyBusy;
     }
@@ -95,9 +97,12 @@ final class StandbyPolicy {
     }
 
     private boolean isBusy(double utilization) {
-        return maxUtilization == 0
-                || (Math.min(1, utilization) > maxUtilization
-                        && otherApplyCpu.getUtilization() > MIN_APPLY_UTILIZATION);
+        return maxUtilization == 0 || exceedsLimits(utilization, 1);
+    }
+
+    private boolean exceedsLimits(double utilization, double limitShare) {
+        return Math.min(1, utilization) > limitShare * maxUtilization
+                && otherApplyCpu.getUtilization() > limitShare * MIN_APPLY_UTILIZATION;
     }
 
     private static long readProperty(String name, long defaultValue, long minimum, long maximum) {

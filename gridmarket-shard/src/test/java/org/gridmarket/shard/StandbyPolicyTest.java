@@ -33,13 +33,16 @@ class StandbyPolicyTest {
     }
 
     @Test
-    void defersForAMinuteAfterAShortPeak() {
+    void defersAfterAShortPeakUntilTheLoadIsHalfOfTheLimit() {
         runLoad(3, 0.8, 0.5, 0);
-        runLoad(57, 0.3, 0.2, 0);
+        runLoad(600, 0.45, 0.33, 0.08, 0);
         assertThat(policy.shouldDefer(false)).isTrue();
         assertThat(policy.shouldDefer(true)).isTrue();
 
-        runLoad(2, 0.3, 0.2, 0);
+        runLoad(8, 0.25, 0.08, 0);
+        assertThat(policy.shouldDefer(false)).isTrue();
+
+        runLoad(8, 0.25, 0.08, 0);
         assertThat(policy.shouldDefer(false)).isFalse();
         assertThat(policy.shouldDefer(true)).isFalse();
     }
