@@ -79,7 +79,8 @@ final class StandbyPolicy {
         if (isBusy(utilization) || (defersEntries && exceedsLimits(utilization, EXIT_SHARE))) {
             deferralEndNanos = nowNanos + RESTORE_DELAY_NANOS;
         }
-        boolean holdsDeferral = nowNanos - deferralEndNanos < 0 && otherApplyCpu.getUtilization() > IDLE_APPLY_UTILIZATION;
+        boolean holdsDeferral =
+                nowNanos - deferralEndNanos < 0 && otherApplyCpu.getUtilization() > IDLE_APPLY_UTILIZATION;
         defersEntries = holdsDeferral || isBusy(utilization);
         defersRestore = defersEntries || wasRecentlyBusy;
     }
