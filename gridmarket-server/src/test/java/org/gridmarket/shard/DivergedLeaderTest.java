@@ -8,6 +8,8 @@ import static org.gridmarket.shard.TestGrid.createCommands;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
 import com.google.common.collect.Iterables;
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -87,6 +89,23 @@ class DivergedLeaderTest {
         assertThat(isQuarantined("b")).isFalse();
     }
 
+    @Test
+    void copyOfTheLeadersSnapshotOutvotesNoFollower() throws IOException {
+        cluster.takeSnapshots();
+        ShardRecoveryTest.moveLeader(cluster, "a");
+        client.submit(createCommands("far-0", 1, 1));
+        ShardCluster.NODE_IDS.forEach(nodeId -> getReplica(nodeId).setPaused(true));
+        cluster.stopNode("c");
+        MoreFiles.deleteRecursively(
+                cluster.getDirectory("c", FAR_SHARD).getLogDirectory(), RecursiveDeleteOption.ALLOW_INSECURE);
+        corruptLeaderState();
+        getReplica("a").getLog().takeSnapshot().join();
+        cluster.startNode("c");
+        awaitCondition().until(() -> getReplica("c").createHashReport().getUnverifiedCopy());
+
+        assertLeaderLosesAfterThePause();
+    }
+
     private void assertLeaderLosesWithItsSnapshot(Runnable fault) throws IOException {
         cluster.takeSnapshots();
         ShardRecoveryTest.moveLeader(cluster, "a");
@@ -100,6 +119,10 @@ class DivergedLeaderTest {
         fault.run();
         getReplica("a").getLog().takeSnapshot().join();
 
+        assertLeaderLosesAfterThePause();
+    }
+
+    private void assertLeaderLosesAfterThePause() {
         ShardCluster.NODE_IDS.forEach(nodeId -> getReplica(nodeId).setPaused(false));
         awaitCondition().until(() -> isQuarantined("a") || isQuarantined("b"));
 

@@ -39,6 +39,7 @@ final class DivergenceDetector {
     private int logRecoveryEpoch;
     private @Nullable StateHash loggedHash;
     private int hashCycleLength;
+    private String sourceNodeId = "";
     private Arbitration arbitration = Arbitration.NONE;
     private @Nullable String arbitratedLeaderId;
     private boolean hasDivergence;
@@ -84,8 +85,9 @@ final class DivergenceDetector {
         disputed = false;
     }
 
-    /** Records that the state may be a follower's. A fault in it can stay hidden until each market has been hashed. */
-    synchronized void recordCopiedState(int marketCount) {
+    /** Records that the state is that of {@code nodeId}. A fault in it can stay hidden until each market has been hashed. */
+    synchronized void recordCopiedState(int marketCount, String nodeId) {
+        sourceNodeId = nodeId;
         hashCycleLength = marketCount + RETAINED_HASH_COUNT;
         unverifiedMarketCount = arbitration == Arbitration.AWAITS_REPLAY ? 0 : hashCycleLength;
         if (arbitration == Arbitration.AWAITS_LEADER_SNAPSHOT) {
@@ -111,7 +113,10 @@ final class DivergenceDetector {
             return false;
         }
         StateHashReport leaderReport = reportsByNodeId.getOrDefault(leaderId, StateHashReport.getDefaultInstance());
-        if (arbitration == Arbitration.NONE && contradictsOwnHashes(leaderReport)) {
+        if (arbitration == Arbitration.NONE && sourceNodeId.equals(leaderId) && reportsByNodeId.containsKey(leaderId)) {
+            arbitration = Arbitration.HAS_LEADER_SNAPSHOT;
+            arbitratedLeaderId = leaderId;
+        } else if (arbitration == Arbitration.NONE && contradictsOwnHashes(leaderReport)) {
             arbitration = Arbitration.AWAITS_LEADER_SNAPSHOT;
             arbitratedLeaderId = leaderId;
             return true;
@@ -148,6 +153,7 @@ final class DivergenceDetector {
                 .addAllHashes(arbitration == Arbitration.NONE ? ownHashes : List.of())
                 .setRecoveryEpoch(hashRecoveryEpoch)
                 .setUnverifiedCopy(unverifiedMarketCount > 0)
+                .setSourceNodeId(unverifiedMarketCount > 0 ? sourceNodeId : "")
                 .build();
     }
 
@@ -175,10 +181,12 @@ final class DivergenceDetector {
         reportsByNodeId.keySet().retainAll(memberIds);
         reportsByNodeId.values().removeIf(peerReport -> peerReport.getRecoveryEpoch() != logRecoveryEpoch);
         Map<StateHash, Integer> voteCounts = new HashMap<>();
-        for (StateHashReport peerReport : reportsByNodeId.values()) {
-            int weight = isLeader && peerReport.getUnverifiedCopy() ? 0 : 1;
+        reportsByNodeId.forEach((nodeId, peerReport) -> {
+            String sourceId = peerReport.getSourceNodeId();
+            boolean repeatsOtherPeer = !sourceId.equals(nodeId) && reportsByNodeId.containsKey(sourceId);
+            int weight = peerReport.getUnverifiedCopy() && (isLeader || repeatsOtherPeer) ? 0 : 1;
             peerReport.getHashesList().forEach(hash -> voteCounts.merge(hash, weight, Integer::sum));
-        }
+        });
         peersDisagree = reportsByNodeId.values().stream()
                 .anyMatch(first ->
                         reportsByNodeId.values().stream().anyMatch(second -> doReportsDisagree(first, second)));

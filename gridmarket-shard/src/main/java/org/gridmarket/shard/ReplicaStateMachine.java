@@ -156,7 +156,8 @@ final class ReplicaStateMachine implements StateMachine<Proposal> {
         state = newState;
         if (snapshot != null && isStandby()) {
             divergenceDetector.recordCopiedState(
-                    applier.getView().queries().listMarketIds().size());
+                    applier.getView().queries().listMarketIds().size(),
+                    SnapshotFile.read(snapshot.getDirectory(), (header, chunks) -> header.getSourceNodeId()));
         } else {
             divergenceDetector.recordOwnState();
         }
@@ -282,8 +283,10 @@ final class ReplicaStateMachine implements StateMachine<Proposal> {
 
     @Override
     public SnapshotTask captureSnapshot() {
+        StateHashReport report = divergenceDetector.createReport();
         return new SnapshotWriter(
                 Objects.requireNonNull(state),
+                report.getUnverifiedCopy() ? report.getSourceNodeId() : node.nodeId(),
                 leader != null ? Long.MAX_VALUE : SnapshotWriter.MAX_BUFFER_BYTES,
                 StorageOptions.DEFAULTS.statementRetention(),
                 reason -> replica.getLog().reportCorruption(reason));

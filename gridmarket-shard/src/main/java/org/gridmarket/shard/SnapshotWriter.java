@@ -56,7 +56,11 @@ final class SnapshotWriter implements SnapshotTask {
      * @param maxBufferBytes beyond this, entries wait for the disk
      */
     SnapshotWriter(
-            ShardState state, long maxBufferBytes, Duration statementRetention, Consumer<String> corruptionHandler) {
+            ShardState state,
+            String sourceNodeId,
+            long maxBufferBytes,
+            Duration statementRetention,
+            Consumer<String> corruptionHandler) {
         this.state = state;
         this.maxBufferBytes = maxBufferBytes;
         this.corruptionHandler = corruptionHandler;
@@ -64,6 +68,7 @@ final class SnapshotWriter implements SnapshotTask {
                 state.query(view -> view.queries().getMarketMillis()) - statementRetention.toMillis();
         state.getDecisionIndex().expireEntries(state.getHistory().getRetainedPosition());
         this.header = state.callLocked(applier -> applier.startSnapshot(this::acceptChunk).toBuilder()
+                .setSourceNodeId(sourceNodeId)
                 .setDecisionIndex(state.getDecisionIndex().captureState())
                 .build());
     }

@@ -34,7 +34,7 @@ class DivergenceDetectorTest {
     @Test
     void anUnverifiedCopyOutvotesAFollowerButNotALeader() {
         DivergenceDetector copy = new DivergenceDetector();
-        copy.recordCopiedState(3);
+        copy.recordCopiedState(3, "a");
         copy.recordOwnHash(createHash(200), 0);
         List<String> memberIds = List.of("a", "b", "c");
         receiveHash("b", 200);
@@ -52,7 +52,7 @@ class DivergenceDetectorTest {
     void anUnverifiedCopyThatContradictsTheLeaderArbitratesAndThenOutvotesIt() {
         List<String> memberIds = List.of("a", "b", "c");
         DivergenceDetector copy = new DivergenceDetector();
-        copy.recordCopiedState(3);
+        copy.recordCopiedState(3, "c");
         copy.recordOwnHash(createHash(200), 0);
         copy.compare("a", detector.createReport(), memberIds, false);
         copy.compare(
@@ -62,7 +62,7 @@ class DivergenceDetectorTest {
         assertThat(copy.advanceArbitration("b")).isFalse();
         assertThat(copy.advanceArbitration("a")).isTrue();
         copy.reset();
-        copy.recordCopiedState(3);
+        copy.recordCopiedState(3, "a");
         copy.recordOwnHash(createHash(200), 0);
         assertThat(copy.advanceArbitration("a")).isFalse();
 
@@ -73,7 +73,7 @@ class DivergenceDetectorTest {
     void aCopyOfTheLeaderConfirmsItOnlyAfterAReplay() {
         List<String> memberIds = List.of("a", "b", "c");
         DivergenceDetector copy = new DivergenceDetector();
-        copy.recordCopiedState(4);
+        copy.recordCopiedState(4, "b");
         copy.recordOwnHash(createHash(200), 0);
         copy.compare("a", detector.createReport(), memberIds, false);
         copy.compare(
@@ -81,7 +81,7 @@ class DivergenceDetectorTest {
         assertThat(copy.advanceArbitration("a")).isTrue();
         assertThat(copy.findMinStateAge()).isNull();
         copy.reset();
-        copy.recordCopiedState(4);
+        copy.recordCopiedState(4, "b");
         copy.recordOwnHash(createHash(100), 0);
 
         assertThat(copy.createReport().getHashesList()).isEmpty();
@@ -89,10 +89,24 @@ class DivergenceDetectorTest {
         assertThat(copy.findMinStateAge()).hasSeconds(80);
 
         copy.reset();
-        copy.recordCopiedState(4);
+        copy.recordCopiedState(4, "b");
         copy.recordOwnHash(createHash(100), 0);
         assertThat(copy.createReport()).isEqualTo(detector.createReport());
         assertThat(copy.findMinStateAge()).isNull();
+    }
+
+    @Test
+    void aCopyThatCameFromTheLeaderOutvotesNoFollowerAndReplays() {
+        DivergenceDetector copy = new DivergenceDetector();
+        copy.recordCopiedState(4, "a");
+        copy.recordOwnHash(createHash(200), 0);
+        receiveHash("a", 200);
+        assertThat(receiveReport("c", copy.createReport())).isEqualTo(new Divergence(7, false));
+
+        copy.compare("a", createReport(createHash(200)), List.of("a", "b", "c"), false);
+        copy.compare("b", detector.createReport(), List.of("a", "b", "c"), false);
+        assertThat(copy.advanceArbitration("a")).isTrue();
+        assertThat(copy.findMinStateAge()).isNotNull();
     }
 
     /** The caller acts on an arbitration only together with a divergence. */
@@ -100,7 +114,7 @@ class DivergenceDetectorTest {
     void aHashThatFollowsTheComparisonStartsNoArbitrationBeforeTheNext() {
         List<String> memberIds = List.of("a", "b", "c");
         DivergenceDetector copy = new DivergenceDetector();
-        copy.recordCopiedState(4);
+        copy.recordCopiedState(4, "b");
         copy.compare("a", detector.createReport(), memberIds, false);
         assertThat(copy.compare("b", createReport(createHash(200)), memberIds, false))
                 .isNull();

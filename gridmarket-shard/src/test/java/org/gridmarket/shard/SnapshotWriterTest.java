@@ -66,7 +66,7 @@ class SnapshotWriterTest {
             applyOperations(shard, TestGrid.listSetupOperations(TestGrid.ROOT_SHARD));
             List<ByteBuffer> expectedChunks = writeStateFile(captureSnapshot(shard));
             SnapshotWriter writer =
-                    new SnapshotWriter(shard.getState(), maxBufferBytes, Duration.ofDays(1), reason -> {});
+                    new SnapshotWriter(shard.getState(), "a", maxBufferBytes, Duration.ofDays(1), reason -> {});
             BlockingOutput output = new BlockingOutput(
                     Integer.BYTES + SnapshotFile.read(directory, (header, chunks) -> header.getSerializedSize()));
             FutureTask<List<ByteBuffer>> result = new FutureTask<>(() -> writeStateFile(writer, output::wrap));
@@ -133,6 +133,7 @@ class SnapshotWriterTest {
     private static SnapshotWriter captureSnapshot(UnreplicatedShard shard) {
         return new SnapshotWriter(
                 shard.getState(),
+                "a",
                 SnapshotWriter.MAX_BUFFER_BYTES,
                 StorageOptions.DEFAULTS.statementRetention(),
                 reason -> {});

@@ -80,6 +80,7 @@ public final class UnreplicatedShard implements AutoCloseable {
         state.getHistory().expireEvents(firstRetained.startPosition(), directory);
         new SnapshotWriter(
                         state,
+                        "a",
                         SnapshotWriter.MAX_BUFFER_BYTES,
                         StorageOptions.DEFAULTS.statementRetention(),
                         reason -> {})
