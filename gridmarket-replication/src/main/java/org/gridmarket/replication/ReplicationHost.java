@@ -22,6 +22,7 @@ import org.gridmarket.replication.proto.SnapshotReadRequest;
 import org.gridmarket.replication.raft.RaftMessages;
 import org.gridmarket.replication.raft.SignalGuard;
 import org.gridmarket.replication.transport.ChannelType;
+import org.gridmarket.replication.transport.EventLoopDelay;
 import org.gridmarket.replication.transport.NodeTransport;
 
 /** Runs the replicas of one node over its transport. */
@@ -61,7 +62,7 @@ public final class ReplicationHost implements AutoCloseable {
         transport.setMessageHandler(ChannelType.RAFT, (senderId, payload) -> handleStarvationNotice(senderId));
         transport.setDisconnectHandler(
                 peerId -> streamNodes().forEach(node -> node.getLeaderMonitor().handleDisconnect(peerId)));
-        long intervalNanos = StarvationDetector.SAMPLE_INTERVAL_NANOS;
+        long intervalNanos = EventLoopDelay.SAMPLE_INTERVAL_NANOS;
         starvationChecks = transport
                 .getEventLoop()
                 .scheduleWithFixedDelay(this::checkStarvation, intervalNanos, intervalNanos, TimeUnit.NANOSECONDS);
@@ -116,6 +117,7 @@ public final class ReplicationHost implements AutoCloseable {
      */
     private void checkStarvation() {
         long nowNanos = System.nanoTime();
+        transport.getEventLoopDelay().recordSample(nowNanos);
         if (starvation.recordSample(nowNanos, CpuCores.readProcessCpuNanos())) {
             backoff.start(nowNanos);
             for (Replica<?> replica : replicas.values()) {

@@ -1,6 +1,7 @@
 package org.gridmarket.replication;
 
 import java.util.concurrent.TimeUnit;
+import org.gridmarket.replication.transport.EventLoopDelay;
 
 /**
  * Detects that the machine withholds CPU time from this process: a periodic sample runs late again and again, although the
@@ -8,8 +9,7 @@ import java.util.concurrent.TimeUnit;
  * delays only one sample. It is thread-safe.
  */
 final class StarvationDetector {
-    static final long SAMPLE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
-
+    private static final long SAMPLE_INTERVAL_NANOS = EventLoopDelay.SAMPLE_INTERVAL_NANOS;
     private static final long MIN_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
     private static final double MAX_CORE_SHARE = 0.2;
     private static final int MIN_SAMPLE_COUNT = 2;

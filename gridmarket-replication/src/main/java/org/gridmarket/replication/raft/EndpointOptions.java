@@ -31,7 +31,9 @@ final class EndpointOptions extends NodeOptions {
     public int getLeaderLeaseTimeoutMs() {
         return endpoint.isOnlyOldMember()
                 ? Integer.MAX_VALUE
-                : ELECTION_TIMEOUTS_BEFORE_STEP_DOWN * super.getElectionTimeoutMs();
+                : ELECTION_TIMEOUTS_BEFORE_STEP_DOWN
+                        * (super.getElectionTimeoutMs()
+                                + (int) endpoint.getTimeoutExtension().toMillis());
     }
 
     /** The library reads this whenever it decides whether to request or grant a pre-vote. */

@@ -45,6 +45,7 @@ public final class LeaderMonitor {
     private final long timeoutNanos;
     private final ElectionTimer electionTimer = new ElectionTimer();
 
+    private volatile boolean isStarted;
     private volatile @Nullable Contact contact;
     private volatile @Nullable Suspicion suspicion;
 
@@ -68,6 +69,7 @@ public final class LeaderMonitor {
     }
 
     public void startChecks() {
+        isStarted = true;
         executor.execute(this::checkLeader);
     }
 
@@ -117,12 +119,16 @@ public final class LeaderMonitor {
      * even one that it refuses, although such a candidate has deposed the leader and is unlikely to win.
      */
     int adjustElectionTimeout(int timeoutMillis) {
+        if (!isStarted) {
+            // The library derives its heartbeat interval from the first answer.
+            return timeoutMillis;
+        }
         if (isLeaderSuspected()) {
             return 0;
         }
         return refusedTerm != 0 && refusedTerm == getTerm()
                 ? timeoutMillis / REFUSED_CANDIDATE_TIMEOUT_DIVISOR
-                : timeoutMillis;
+                : timeoutMillis + (int) context.getTimeoutExtension().toMillis();
     }
 
     void recordContact(String leaderId, long term) {
@@ -198,7 +204,9 @@ public final class LeaderMonitor {
         Contact latest = contact;
         boolean hasFault = findFault() != null;
         if (!hasFault && latest != null && isRecent(latest.receivedNanos())) {
-            return latest.receivedNanos() + timeoutNanos - System.nanoTime();
+            return Math.max(
+                    latest.receivedNanos() + timeoutNanos - System.nanoTime(),
+                    timeoutNanos / PRE_VOTES_PER_TIMEOUT_AFTER_FAULT);
         }
         long intervalNanos = timeoutNanos / (hasFault ? PRE_VOTES_PER_TIMEOUT_AFTER_FAULT : PRE_VOTES_PER_TIMEOUT);
         return ThreadLocalRandom.current().nextLong(intervalNanos, intervalNanos * 3 / 2);
@@ -209,6 +217,7 @@ public final class LeaderMonitor {
     }
 
     private boolean isRecent(long nanos) {
-        return System.nanoTime() - nanos < timeoutNanos;
+        return System.nanoTime() - nanos
+                < timeoutNanos + context.getTimeoutExtension().toNanos();
     }
 }

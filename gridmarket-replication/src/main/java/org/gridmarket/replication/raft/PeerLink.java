@@ -7,6 +7,7 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,7 +21,7 @@ final class PeerLink {
     private record Request(ByteString payload, Duration timeout, CompletableFuture<ByteString> response) {}
 
     private final BiFunction<ByteString, Duration, CompletableFuture<ByteString>> transport;
-    private final long electionTimeoutNanos;
+    private final Supplier<Duration> electionTimeout;
     private final LongSupplier clock;
     /** Bounded by the library's limit on requests in flight, and by each request's timeout. */
     private final Queue<Request> heldRequests = new ArrayDeque<>();
@@ -33,17 +34,18 @@ final class PeerLink {
     /** @param clock returns monotonic nanoseconds */
     PeerLink(
             BiFunction<ByteString, Duration, CompletableFuture<ByteString>> transport,
-            Duration electionTimeout,
+            Supplier<Duration> electionTimeout,
             LongSupplier clock) {
         this.transport = transport;
-        this.electionTimeoutNanos = electionTimeout.toNanos();
+        this.electionTimeout = electionTimeout;
         this.clock = clock;
     }
 
     /** Returns whether the peer's replica has answered a request within the election timeout. Takes no lock. */
     boolean isResponding() {
         Long responseNanos = raftResponseNanos;
-        return responseNanos != null && clock.getAsLong() - responseNanos < electionTimeoutNanos;
+        return responseNanos != null
+                && clock.getAsLong() - responseNanos < electionTimeout.get().toNanos();
     }
 
     synchronized CompletableFuture<ByteString> sendRequest(ByteString payload, Duration timeout) {
@@ -65,7 +67,8 @@ final class PeerLink {
 
     private boolean isSilent() {
         return silenceStartNanos != null
-                && clock.getAsLong() - silenceStartNanos > electionTimeoutNanos / SILENCE_LIMITS_PER_ELECTION_TIMEOUT;
+                && clock.getAsLong() - silenceStartNanos
+                        > electionTimeout.get().toNanos() / SILENCE_LIMITS_PER_ELECTION_TIMEOUT;
     }
 
     private void transmitRequest(Request request) {

@@ -139,6 +139,10 @@ public final class RaftEndpoint {
         return executor;
     }
 
+    Duration getTimeoutExtension() {
+        return context.getTimeoutExtension();
+    }
+
     private long getTerm() {
         return context.storage().vote().getState().getTerm();
     }
@@ -226,7 +230,7 @@ public final class RaftEndpoint {
                 ? CompletableFuture.failedFuture(new IOException("the replica has a stalled disk"))
                 : linksByPeerId
                         .computeIfAbsent(peerId, this::createLink)
-                        .sendRequest(RaftMessages.encode(request), timeout);
+                        .sendRequest(RaftMessages.encode(request), timeout.plus(getTimeoutExtension()));
         response.whenCompleteAsync(
                 (payload, error) -> {
                     try {
@@ -258,7 +262,7 @@ public final class RaftEndpoint {
     private PeerLink createLink(String peerId) {
         return new PeerLink(
                 (payload, timeout) -> context.transport().sendRequest(peerId, ChannelType.RAFT, payload, timeout),
-                context.electionTimeout(),
+                () -> context.electionTimeout().plus(getTimeoutExtension()),
                 System::nanoTime);
     }
 

@@ -42,6 +42,11 @@ public record ReplicaContext(
         }
     }
 
+    /** Returns what to add to each of Raft's timeouts while this node is overloaded. */
+    Duration getTimeoutExtension() {
+        return Duration.ofNanos(transport.getEventLoopDelay().computeTimeoutExtensionNanos(System.nanoTime()));
+    }
+
     public void requireRunning() throws IOException {
         if (termination.isDone()) {
             throw new IOException("the replica of group " + groupId + " has stopped");

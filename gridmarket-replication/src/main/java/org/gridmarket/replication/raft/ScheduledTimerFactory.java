@@ -47,9 +47,11 @@ public final class ScheduledTimerFactory extends DefaultRaftTimerFactory {
     /** A vote can still split when a transfer coincides with an election. A shorter timeout would abort elections on busy cores. */
     @Override
     public Timer getVoteTimer(boolean shared, String name) {
+        RaftEndpoint endpoint = STARTING_ENDPOINT.get();
         return new AdjustedTimer(
                 createTimer(name),
-                delay -> ThreadLocalRandom.current().nextLong(delay / MIN_VOTE_TIMEOUT_DIVISOR, delay + 1));
+                delay -> ThreadLocalRandom.current().nextLong(delay / MIN_VOTE_TIMEOUT_DIVISOR, delay + 1)
+                        + endpoint.getTimeoutExtension().toNanos());
     }
 
     @Override
@@ -62,10 +64,10 @@ public final class ScheduledTimerFactory extends DefaultRaftTimerFactory {
         return new TimerManager(1, name);
     }
 
-    private record AdjustedTimer(Timer timer, LongUnaryOperator adjustDelay) implements Timer {
+    private record AdjustedTimer(Timer timer, LongUnaryOperator adjustDelayNanos) implements Timer {
         @Override
         public Timeout newTimeout(TimerTask task, long delay, TimeUnit unit) {
-            return timer.newTimeout(task, adjustDelay.applyAsLong(delay), unit);
+            return timer.newTimeout(task, adjustDelayNanos.applyAsLong(unit.toNanos(delay)), TimeUnit.NANOSECONDS);
         }
 
         @Override

@@ -18,7 +18,8 @@
  * <table>
  *   <tr><th>Situation <th>Behaviour, with the default election timeout
  *   <tr><td>The leader is silent for 700 ms <td>Its followers suspect it
- *   <tr><td>Its connection closes, and two pings 25 ms apart fail <td>They suspect it at once
+ *   <tr><td>A node's own event loop is repeatedly late <td>Its timeouts grow by eight times that delay, up to 5 s
+ *   <tr><td>The leader's connection closes, and two pings 25 ms apart fail <td>They suspect it at once
  *   <tr><td>Its event loop is repeatedly late, by 700 ms in all, while its process uses under a fifth of a core <td>It
  *       tells its followers, which suspect it unless they are starved too
  *   <tr><td>A peer has not responded for 140 ms <td>It gets only pings until it does, so a leader that cannot receive

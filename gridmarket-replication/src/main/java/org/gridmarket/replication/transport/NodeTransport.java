@@ -36,6 +36,7 @@ public final class NodeTransport implements AutoCloseable {
     private final Map<ChannelType, MessageHandler> messageHandlers = new ConcurrentHashMap<>();
     private final Map<ChannelType, RequestHandler> requestHandlers = new ConcurrentHashMap<>();
     private final Map<String, OutboundConnection> connections = new ConcurrentHashMap<>();
+    private final EventLoopDelay eventLoopDelay = new EventLoopDelay(System.nanoTime());
     private final ChannelGroup channels;
     private final InetSocketAddress localAddress;
     private volatile Consumer<String> disconnectHandler = peerId -> {};
@@ -96,6 +97,10 @@ public final class NodeTransport implements AutoCloseable {
     /** Sets the handler that the event loop calls with a peer's node id when a connection from that peer closes. */
     public void setDisconnectHandler(Consumer<String> handler) {
         disconnectHandler = handler;
+    }
+
+    public EventLoopDelay getEventLoopDelay() {
+        return eventLoopDelay;
     }
 
     /** Returns a thread that reads and writes the sockets. Its tasks must not block. */

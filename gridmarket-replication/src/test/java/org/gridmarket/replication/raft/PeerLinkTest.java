@@ -17,7 +17,7 @@ class PeerLinkTest {
     private final List<String> sentPayloads = new ArrayList<>();
     private final List<CompletableFuture<ByteString>> responses = new ArrayList<>();
     private long nowNanos;
-    private final PeerLink link = new PeerLink(this::recordRequest, Duration.ofNanos(1000), () -> nowNanos);
+    private final PeerLink link = new PeerLink(this::recordRequest, () -> Duration.ofNanos(1000), () -> nowNanos);
 
     @Test
     void holdsRequestsWhileThePeerIsSilentAndThenSendsThemInOrder() {
