@@ -13,7 +13,7 @@ It was 38, 48 and 71% busy at the three loads.
 
 Where a table says so, a real-time process also takes each core in bursts of random length, 5 ms on average, as steal time does. Real steal time grows with a machine's wake-ups, and this does not.
 Temporary switches alternated the settings within one run, on a shared 32-core virtual machine. **Its CPU figures differ by up to 12 points between equal periods,** so the tables give counts.
-Counts are for one node and second.
+Counts are for one node and second. At 3,300 commands/s, one cell had 2,537 packets, 28 entries, 61 fsyncs and 2,144 wake-ups before the changes, already in long rounds.
 
 ## Counts before
 
@@ -91,6 +91,36 @@ Three nodes with steal time of 10, 10 and 30% got 13,300 commands/s each for 10 
 
 The price is that a client behind one shard's backlog waits up to 320 ms longer for the cell's other shards. Clients of earlier releases wait at most 50 ms for a batch, and gain only the shared responses.
 A client also forgets an interval after 2 s without a request, so that its next command does not wait for the rounds of a load that has ended.
+
+## All together
+
+One build with and without these changes, alternately, three times each, on an idle 32-core machine. The four settings ran side by side. A run that failed or reached the script's time limit has no figure.
+No finished run had a violation, and the energy served was equal to 0.1 points. Latencies are those of the median second, except the herd's.
+
+| Load of a node | Figure | Without | With |
+|---|---|---|---|
+| 1/s | Packets | 1,271, 1,272 | 783, 716, 809 |
+| | Busy, % | 32, 33 | 30, 26, 25 |
+| | p50, ms | 16, 11 | 26, 21, 23 |
+| 165/s | Packets | 1,941, 1,889, 1,880 | 1,322, 1,330, 1,270 |
+| | Busy, % | 61, 58, 56 | 46, 47, 40 |
+| | p50; p99, ms | 28; 67 and 28; 77 | 38; 71, 37; 71 and 38; 71 |
+| 830/s | Packets | 2,507, 2,787, 2,834 | 1,946, 1,945, 1,937 |
+| | Busy, % | 60, 69, 64 | 51, 52, 50 |
+| | p50; p99, ms | 29; 66 and 26; 52 | 40; 66, 40; 70 and 39; 73 |
+| 3,300/s | Packets; busy, % | 2,430; 65, 2,418; 67 and 2,417; 67 | 2,404; 66 |
+| A price herd of 11,700/s, with steal time of 10, 10 and 30% | p50, s | 0.90, 0.76, 0.66 | 0.23, 0.48, 0.22 |
+| | p99, s | 14.5, 12.5, 10.7 | 7.6, 6.6, **13.0** |
+| | Oldest quote, s | 1.3, 1.3, 1.5 | **1.1, 1.1, 1.3** |
+| 15,000/s on loopback | p50; p99, ms | 36; 76 and 33; 69 | **49; 84, 47; 82 and 46; 77** |
+
+The reserve costs about 10 ms of median latency. The three loads followed each other at intervals of 16 s, so the lower two probably still had the longer rounds of the one before.
+At 3,300/s both builds had long rounds, and nothing changed. In the herd, the third run is no better than those without the changes.
+
+**Loopback became slower,** because one burst began a minute of long rounds. The minute now holds only where packets are costly; these runs preceded that.
+
+**The model's gain did not hold on 48 machines.** From `adb5f1cb` to `a89b3900`, which has other changes too, the median second's p50 rose from 50 to 65 ms and its p99 from 175 to 224 ms,
+and a node's load fell only from 68 to 64%. That is one run each, on the same machines. The model has no propagation delay, and its load generator has no tunnel.
 
 ## What was not built
 

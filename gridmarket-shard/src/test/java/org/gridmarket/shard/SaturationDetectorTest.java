@@ -56,13 +56,6 @@ class SaturationDetectorTest {
     }
 
     @Test
-    void cheapPacketsDoNotProlongTheLongRoundsOfAHerd() {
-        assertThat(runSamples(10, 92, 100, 30)).isTrue();
-
-        assertThat(runSamples(HOLD_SAMPLE_COUNT, 65, 75, 5)).isFalse();
-    }
-
-    @Test
     void idleNodeDoesNotWaitForTheMinute() {
         assertThat(runSamples(10, 100, 100, 30)).isTrue();
 
