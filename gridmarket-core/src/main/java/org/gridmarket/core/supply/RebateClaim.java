@@ -41,7 +41,7 @@ public final class RebateClaim {
     static final RebateClaim BLANK = new RebateClaim(new Trade(0, "", 0, Direction.IMPORT, 0, 0, 0, 0), 0, 0, 0);
 
     private final Trade trade;
-    private final long expiryMillis;
+    private long expiryMillis;
 
     /** The energy that no round has moved yet, and the most that it can still be paid. */
     private long energyWh;
@@ -74,6 +74,10 @@ public final class RebateClaim {
 
     long getEnergyWh() {
         return energyWh;
+    }
+
+    void setExpiryMillis(long millis) {
+        expiryMillis = millis;
     }
 
     void setRoundCost(int cost) {

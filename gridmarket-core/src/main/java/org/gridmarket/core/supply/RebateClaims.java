@@ -10,7 +10,7 @@ import org.gridmarket.core.time.ShardClock;
 
 /** A feeder's {@link RebateClaim}s, newest first. */
 public final class RebateClaims {
-    /** The real time after which a claim ends, as when its feeder is cut off. Its order stays live until then. */
+    /** The real time without a transfer after which a claim ends, as when its feeder is cut off. Its order stays live until then. */
     private static final int TIMEOUT_MILLIS = 15_000;
 
     private final ShardClock clock;
@@ -78,6 +78,10 @@ public final class RebateClaims {
         Direction direction = givenWh > 0 ? Direction.IMPORT : Direction.EXPORT;
         long startWh = 0;
         for (RebateClaim claim : claims) {
+            if (givenWh != 0 && claim.isIn(epochSlot, direction)) {
+                // An older claim gets no energy until the newer ones have ended.
+                claim.setExpiryMillis(clock.getRealMillis() + TIMEOUT_MILLIS);
+            }
             long endWh = Math.min(Math.abs(givenWh), startWh + claim.getEnergyWh());
             if (claim.isIn(epochSlot, direction) && endWh > startWh && position.hasSupply(epochSlot)) {
                 claim.addMovedEnergy(

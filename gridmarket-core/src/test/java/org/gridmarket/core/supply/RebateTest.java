@@ -7,11 +7,14 @@ import static org.gridmarket.core.fixture.TestOrder.sell;
 import static org.gridmarket.core.supply.GridAccounts.closeSlots;
 import static org.gridmarket.core.supply.GridAccounts.sumAmounts;
 
+import java.util.stream.IntStream;
+import org.gridmarket.core.fixture.ExpectedFailure;
 import org.gridmarket.core.fixture.GridBuilder;
 import org.gridmarket.core.fixture.TestGrid;
 import org.gridmarket.core.order.Action;
 import org.gridmarket.core.order.Command;
 import org.gridmarket.core.pricing.Tranche;
+import org.gridmarket.core.time.ShardClock;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -106,6 +109,35 @@ class RebateTest {
 
         assertThat(sumAmounts(grid, "a")).isEqualTo(TREE_AMOUNT);
         assertThat(closeSlots(grid, 2).supplySpread()).isZero();
+        grid.finishAudit();
+    }
+
+    /** Each edge takes a round, so the 100 edges take longer than the timeout of a claim. */
+    @Test
+    void claimDoesNotTimeOutWhileRoundsMoveItsEnergy() {
+        assertTreeAmountAcrossManyEdges(150_000);
+    }
+
+    @Test
+    @ExpectedFailure("each tranche edge that the tree's load crosses takes a round")
+    void rebateAcrossManyEdgesIsPaidWithinTenSeconds() {
+        assertTreeAmountAcrossManyEdges(10_000);
+    }
+
+    private void assertTreeAmountAcrossManyEdges(int elapsedMillis) {
+        Tranche[] tranches = IntStream.range(0, 250)
+                .mapToObj(index -> new Tranche(LOW_PRICE + 100 * index, 60))
+                .toArray(Tranche[]::new);
+        grid.publishSupply("gsp", toSlotMillis(0), toSlotMillis(2), tranches);
+        grid.runPriceRounds();
+        grid.place("a", buy(3000));
+        grid.runTicks(elapsedMillis / ShardClock.TICK_MILLIS);
+
+        long treeAmount = IntStream.range(0, 100)
+                .mapToLong(index -> 30L * (LOW_PRICE + 100 * index))
+                .sum();
+        assertThat(grid.sumEnergyWh("a")).isEqualTo(3000);
+        assertThat(sumAmounts(grid, "a")).isBetween(treeAmount, treeAmount + 5L * HIGH_PRICE);
         grid.finishAudit();
     }
 
