@@ -238,10 +238,7 @@ final class Sequencer {
         }
     }
 
-    /**
-     * Starts an imminent round now if {@code mayStartEarly}, and otherwise as scheduled. Commands that have just missed their round get
-     * an entry of their own, unless entries already wait for each other.
-     */
+    /** Starts an imminent round now if {@code mayStartEarly}, and otherwise as scheduled. The round then has no second entry. */
     synchronized void releaseRound(boolean mayStartEarly) {
         long nowNanos = time.getMonotonicNanos();
         if (isRoundHeld) {
@@ -251,17 +248,8 @@ final class Sequencer {
         if (mayStartEarly && nextEntryNanos > nowNanos && isRoundImminent(nowNanos) && commands.hasReadyBatch()) {
             movedRoundNanos = nextEntryNanos;
             nextEntryNanos = nowNanos;
-        } else if (commands.hasReadyBatch() && hasJustStartedRound(nowNanos)) {
-            nextEntryNanos = nowNanos;
         }
         scheduleNextEntry();
-    }
-
-    private boolean hasJustStartedRound(long nowNanos) {
-        long intervalNanos = environment.getRounds().intervalNanos();
-        return inFlightEntryCount <= 1
-                && nextEntryNanos - nowNanos > intervalNanos / 2
-                && policy.getMeanWaitNanos() < intervalNanos / 2;
     }
 
     private boolean isRoundImminent(long nowNanos) {

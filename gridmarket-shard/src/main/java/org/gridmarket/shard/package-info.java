@@ -33,7 +33,7 @@
  * Summaries and unchanged signals start no entry, but join the next. A round's phase comes from market time, so all nodes share it, and responses
  * tell each sender when its batch should have left. A relay passes a round on once about 98% of its requests have
  * usually come. The leader proposes when every active relay has done so, and waits up to a quarter of a round for a
- * late one. One that is later still gets a second entry in the round's first half. While a client without a relay is sending, no round starts before its scheduled time. A tick joins the
+ * late one. While a client without a relay is sending, no round starts before its scheduled time. A tick joins the
  * next entry, or follows it if ticks take over 5 ms. If ticks keep taking over 167 ms, the leader spaces them at 1.5
  * times their cost. A replica logs a warning for each entry that takes over 500 ms.
  *

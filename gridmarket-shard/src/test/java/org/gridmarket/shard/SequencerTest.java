@@ -138,21 +138,6 @@ class SequencerTest {
         assertThat(log.maxQuoteAgeMillis).isLessThan(300);
     }
 
-    @ParameterizedTest
-    @CsvSource({"3, 3", "15, 30"})
-    void relayThatHasJustMissedItsRoundGetsAnEntryUnlessCommitsAreSlow(long commitMillis, long expectedMillis) {
-        log.commitMillis = commitMillis;
-        runUntilFourMillisBeforeABusyRound();
-        offerBatch("relayed", 1);
-        runLoad(9, 0);
-
-        offerBatch("late relay", 1);
-        sequencer.releaseRound(/* mayStartEarly= */ true);
-        runLoad(40, 0);
-
-        assertThat(maxLatencyMillis).containsEntry("late relay", expectedMillis);
-    }
-
     @Test
     void roundThatStartsEarlyHasOneEntry() {
         runUntilFourMillisBeforeABusyRound();
@@ -163,6 +148,7 @@ class SequencerTest {
             sequencer.releaseRound(/* mayStartEarly= */ true);
             runLoad(2, 0);
             offerBatch("late", 1);
+            sequencer.releaseRound(/* mayStartEarly= */ true);
             runLoad(18, 0);
         }
 

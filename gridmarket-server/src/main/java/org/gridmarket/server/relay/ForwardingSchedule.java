@@ -14,11 +14,6 @@ final class ForwardingSchedule {
     /** The margin is steady when one request is late for this many that are in time. */
     private static final int TIMELY_REQUESTS_PER_LATE = 49;
 
-    /** Above the event loop's timer resolution of 1 ms. */
-    private static final long MIN_STALL_NANOS = TimeUnit.MICROSECONDS.toNanos(1500);
-
-    private static final long STALL_DELAY_NANOS = TimeUnit.MICROSECONDS.toNanos(2500);
-
     private long marginNanos = TimeUnit.SECONDS.toNanos(1);
     private long nextForwardNanos;
 
@@ -30,14 +25,6 @@ final class ForwardingSchedule {
         // A correction of the phase must not repeat the present round.
         nextForwardNanos = arrivals.findNextStart(nowNanos + rounds.intervalNanos() / 8) + marginNanos;
         return nextForwardNanos;
-    }
-
-    /**
-     * Returns how long a round whose timer has fired at {@code nowNanos} still waits. A stall of the machine has also held the
-     * round's requests in the network stack, and they would miss a frame that left at once.
-     */
-    long computeStallDelayNanos(long nowNanos) {
-        return nowNanos - nextForwardNanos > MIN_STALL_NANOS ? STALL_DELAY_NANOS : 0;
     }
 
     /** Records a request, and returns whether its round's frame has left although the leaders may still be waiting. */

@@ -196,19 +196,9 @@ public final class RelayService extends RelayServiceGrpc.RelayServiceImplBase {
             BatchSchedule rounds = host.getRounds();
             long nowNanos = System.nanoTime();
             loop.schedule(
-                    () -> startRound(rounds.intervalNanos()),
+                    () -> runRound(rounds.intervalNanos()),
                     schedule.advanceRound(rounds, nowNanos) - nowNanos,
                     TimeUnit.NANOSECONDS);
-        }
-    }
-
-    @SuppressWarnings("FutureReturnValueIgnored") // As above.
-    private void startRound(long intervalNanos) {
-        long delayNanos = schedule.computeStallDelayNanos(System.nanoTime());
-        if (delayNanos > 0) {
-            loop.schedule(() -> runRound(intervalNanos), delayNanos, TimeUnit.NANOSECONDS);
-        } else {
-            runRound(intervalNanos);
         }
     }
 

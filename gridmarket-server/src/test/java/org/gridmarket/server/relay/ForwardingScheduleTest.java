@@ -25,12 +25,6 @@ class ForwardingScheduleTest {
     }
 
     @Test
-    void waitsForTheRequestsThatAStallHasHeld() {
-        assertThat(schedule.computeStallDelayNanos(forwardNanos + 1_000_000)).isZero();
-        assertThat(schedule.computeStallDelayNanos(forwardNanos + 5_000_000)).isEqualTo(2_500_000);
-    }
-
-    @Test
     void neverForwardsLaterThanALeaderNeedsTheRequests() {
         runRounds(200, 6_000_000);
 
