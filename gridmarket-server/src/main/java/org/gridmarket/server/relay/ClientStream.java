@@ -268,7 +268,9 @@ final class ClientStream {
             if (message.hasEnd()) {
                 calls.remove(this);
             }
-            if (message.hasEnd() || responseByteCount >= FULL_RESPONSE_BYTES || (message.getIsAnswer() && !hasBacklog() && !awaitsAnswer())) {
+            if (message.hasEnd()
+                    || responseByteCount >= FULL_RESPONSE_BYTES
+                    || (message.getIsAnswer() && !hasBacklog() && !awaitsAnswer())) {
                 flush();
             }
         }
