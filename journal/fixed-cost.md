@@ -49,7 +49,7 @@ that no request follows within 40 ms. Within the cell it is two relay frames, tw
 | A relay whose timer fires late waits 2.5 ms more, for the requests that the same stall has held | The same | 140 ms | 128 ms |
 | Both | The same | 140 ms, 2,069 packets | 118 ms, 2,062 packets |
 
-The last three rows have 28 seconds for each setting, whose quartiles were 120 and 151 ms without either, and 109 and 136 ms with both. So each alone is within the noise.
+The last three rows have 28 seconds for each setting, whose quartiles were 120 and 151 ms without either, and 109 and 136 ms with both. So each alone is within the noise, and both were [undone](#each-change-on-separate-machines).
 
 A watermark could have waited for the heartbeat, with no timer of its own. A shard would then sometimes be silent for two heartbeats, and clients take 500 ms as a sign of failure.
 A changed signal still starts an entry, because its recipient passes it on at once, perhaps to a third shard.
@@ -121,6 +121,23 @@ At 3,300/s both builds had long rounds, and nothing changed. In the herd, the th
 
 **The model's gain did not hold on 48 machines.** From `adb5f1cb` to `a89b3900`, which has other changes too, the median second's p50 rose from 50 to 65 ms and its p99 from 175 to 224 ms,
 and a node's load fell only from 68 to 64%. That is one run each, on the same machines. The model has no propagation delay, and its load generator has no tunnel.
+
+## Each change on separate machines
+
+The question: which change made those machines slower? The 60 machines ran as separate cells of three, each with 100 clients. Six switches changed every 6 s, at random and independently in each cell.
+The table has each switch's factor on the median second's p99, from a regression on logarithms with a term for each cell, and its standard error. Two more cells at the higher rate were overloaded by the short rounds, and are left out.
+
+| Switch | 830/s a node: 12 cells, 305 periods | 3,300/s: 5 cells, 143 periods | Verdict |
+|---|---|---|---|
+| Rounds of 40 ms, not 20 | 0.95 ± 0.06, and 1.12 on the p50 | 0.46 ± 0.14 | Kept |
+| Clients behind a backlog send every 160 ms | 1.02 ± 0.06 | 0.79 ± 0.14 | Kept |
+| A second entry for a late relay | 1.00 ± 0.06 | 1.19 ± 0.14 | **Undone** |
+| The relay's wait after a stall | 1.08 ± 0.06 | 0.91 ± 0.14 | **Undone** |
+| Followers at nice 10, as before | 0.97 ± 0.06 | 1.48 ± 0.14 | Equal priorities stay |
+| The optimizing compiler at nice 11, as before | 0.87 ± 0.06 | 0.90 ± 0.15 | Nice 5 stays, because 11 [lets a cell collapse](bugs/bug-starved-compiler.md) |
+
+**The machine matters more than any switch.** At 830/s, six cells had a p99 of 73 to 123 ms with either round, and the other six 136 to 313 ms. A cluster's p99 is that of its worst cells.
+The threads' times showed another cause, which no switch covered: [standbys that replayed their log in bursts](thread-priorities.md).
 
 ## What was not built
 
