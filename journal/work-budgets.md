@@ -77,7 +77,7 @@ They shared one disk, and each logs megabytes of messages a second, but that exp
 | With the budgets | 55 | 77 | 4,323 |
 | Before, with ticks 1 s apart | 107 | 198 | 10,845 |
 | With the budgets | 66 | 104 | 6,033 |
-| And with no acknowledgement later than 1 s, since each summary repeats the unacknowledged rows | 63 | 107 | 4,816 |
+| And with no acknowledgement later than 1 s, since each summary repeats the unacknowledged rows. Undone: it sent 2,350 of 6,000 messages in one tick, where `TickWorkTest` allows 2,000 | 63 | 107 | 4,816 |
 
 ## What failed, and wrong guesses
 

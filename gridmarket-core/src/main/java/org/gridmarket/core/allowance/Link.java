@@ -35,7 +35,6 @@ public final class Link {
     public static final int MAX_AGE_MILLIS = 1500;
 
     private static final int HEARTBEAT_MILLIS = 500;
-    private static final int MAX_ACKNOWLEDGEMENT_MILLIS = TickPace.INTERVAL_TICKS * ShardClock.TICK_MILLIS;
     private static final int MAX_HEARTBEATS_PER_PARENT_AND_SECOND = 3000;
     private static final int MAX_PACKED_SLOT_SECONDS = 300;
 
@@ -168,14 +167,10 @@ public final class Link {
 
     /** Returns whether the next {@link #flush} cannot wait without making the link stale, or delaying a recovery. */
     public boolean isUpdateOverdue() {
-        // Each update of the peer repeats its unacknowledged rows, so late ticks must not delay an acknowledgement
-        // further.
-        int intervalMillis =
-                acknowledgementDue ? Math.min(heartbeatMillis, MAX_ACKNOWLEDGEMENT_MILLIS) : heartbeatMillis;
         return !canSendBetweenTicks()
                 || (isRemote()
                         && horizon.getClock().getRealMillis() - sentMillis
-                                >= intervalMillis - ShardClock.TICK_MILLIS / 2);
+                                >= heartbeatMillis - ShardClock.TICK_MILLIS / 2);
     }
 
     /** Returns the cost of the unsent changes, in the unit of {@link #ROW_UNITS}. */
