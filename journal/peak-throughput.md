@@ -92,10 +92,28 @@ With the [floor of 2.9 µs](where-time-goes.md#the-limits) for a command, the sa
 
 - **The fixed 62 points, and the copy.** 30,000 with a copy needs 11 points fewer for the mean alone. No method of the markets or the event loop has more than 3 points, and few have 0.5.
 - **Long rounds save 7 points, but cost 15 to 25 ms of the p99.** At 25,000 they gave 108 and 116 ms in the two runs that kept up.
-- **A slower copy** would halve its 15 points at 12 MiB/s, and add about 3.5 s to the replay after a failure during it. It was not tried.
-- **A follower's entry that has begun** shares the core with its node's leader. Pausing it between two windows of commands would save the leader half an entry, about 3 ms in the mean. It was not tried.
+- **A slower copy** would halve its 15 points at 12 MiB/s, and add about 3.5 s to the replay after a failure during it. [It has not been timed](#a-comparison-without-a-result).
+- **A follower's entry that has begun** shares the core with its node's leader. Pausing it between two windows of commands would save the leader half an entry, about 3 ms in the mean. It has not been timed either.
 
 **Wrong guesses:** that the starved compiler leaves hot code slow. Code that it had not compiled was 5 points, and 1.3 of them in the markets. And that less CPU would by itself lower the p99.
+
+## A comparison without a result
+
+Two variants were built on `f9e0af1f`. **Neither has a measurement, so neither was kept.**
+
+| Variant | Change | Expected cost, by reading |
+|---|---|---|
+| A slower copy | `getDeferredCopyBytesPerSecond` is 12 MiB for each core instead of 24. `SnapshotCatchUp` starts at 80% of its limits, so that the largest lag stays about the same | At least a quarter more copies |
+| That, and a yield inside an entry | `BatchExecutor.loadWindow` first calls `ApplyLoop.yieldToLeaders` | The follower waits with its state's lock, and its ticks still do not yield |
+
+The base and both variants ran side by side at 20,000 commands/s per core for 120 s, three times, on an otherwise idle 32-core machine. The script's timeout of 235 s ended all nine cells before they reported, the base's too.
+Such a run had taken about four minutes before, so that timeout left no margin. The logs were not kept.
+
+By reading:
+
+- **Nothing keeps the three shards' copies apart.** Equal shards reach the limit of 15 s [together](background-work.md#the-cause), and the rate limit applies to each copy. A node that receives one copy and serves another thus moves 48 MiB/s.
+- The source verifies each file before its first chunk, and the standby after its last. Both do so at nice 0, outside the rate limit.
+- The limit of 6,000 entries starts a copy, and the standby defers further entries until that ends.
 
 ## The advance share's releases
 
