@@ -20,7 +20,7 @@ final class CoreAvailability {
     /** A process that uses less than this could usually take more from its neighbours, so lower shares are not comparable. */
     private static final double MIN_SHARE = 0.3;
 
-    private static final double MAX_SATURATED_IDLE_CORES = 0.1;
+    static final double MAX_SATURATED_IDLE_CORES = 0.1;
 
     /** A process that uses less of its cores did not saturate them. */
     private static final double MIN_SATURATING_UTILIZATION = 0.25;
@@ -29,11 +29,16 @@ final class CoreAvailability {
 
     private final Deque<Sample> samples = new ArrayDeque<>();
     private volatile double share = 1;
+    private volatile double idleCores = 1;
     private volatile boolean saturated;
 
     /** Returns at most 1, and 1 if the system does not report the cores' times. */
     double getShare() {
         return share;
+    }
+
+    double getIdleCores() {
+        return idleCores;
     }
 
     /** Returns whether this process has left its cores no idle time. */
@@ -53,7 +58,7 @@ final class CoreAvailability {
             Sample start = samples.removeFirst();
             OptionalDouble utilization = times.computeUtilizationSince(start.times());
             double ownCores = (double) (processCpuNanos - start.processCpuNanos()) / (nowNanos - start.nanos());
-            double idleCores = utilization.isPresent()
+            idleCores = utilization.isPresent()
                     ? (1 - utilization.getAsDouble()) * times.coreIds().size()
                     : 1;
             share = Math.max(MIN_SHARE, Math.min(1, ownCores + idleCores));

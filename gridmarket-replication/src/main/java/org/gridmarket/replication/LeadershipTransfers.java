@@ -165,7 +165,7 @@ final class LeadershipTransfers {
         }
         long nowNanos = System.nanoTime();
         Sample leader = takeSample();
-        Sample follower = new Sample(report.getAppliedIndex(), report.getHasSlowDisk(), report.getCoreShare());
+        Sample follower = new Sample(report.getAppliedIndex(), report.getHasSlowDisk(), report.getCoreShare(), report.getIdleCores());
         SlowLeaderDetector.Cause cause = detector.compareSamples(leader, follower, nowNanos);
         if (cause != null && isCaughtUp(report, node.getLastLogIndex()) && canFollowersElect()) {
             LOG.warn(
@@ -210,6 +210,7 @@ final class LeadershipTransfers {
     }
 
     private Sample takeSample() {
-        return new Sample(driver.readAppliedIndex(), hasSlowDisk(), CoreAvailability.OF_THIS_PROCESS.getShare());
+        CoreAvailability cores = CoreAvailability.OF_THIS_PROCESS;
+        return new Sample(driver.readAppliedIndex(), hasSlowDisk(), cores.getShare(), cores.getIdleCores());
     }
 }

@@ -12,12 +12,15 @@ final class SlowLeaderDetector {
     /** The successor already leads a shard, and divides its core between the two. */
     private static final double LEADERS_PER_SUCCESSOR = 2;
 
+    /** The successor already executes the shard. Its responses take under half of this, and the rest is a reserve. */
+    private static final double MIN_SUCCESSOR_IDLE_CORES = 0.2;
+
     /**
      * A replica and its node at one instant.
      *
      * @param coreShare see {@link CoreAvailability}
      */
-    record Sample(long appliedIndex, boolean hasSlowDisk, double coreShare) {}
+    record Sample(long appliedIndex, boolean hasSlowDisk, double coreShare, double idleCores) {}
 
     enum Cause {
         SLOW_DISK,
@@ -66,6 +69,8 @@ final class SlowLeaderDetector {
         if (leader.hasSlowDisk()) {
             return Cause.SLOW_DISK;
         }
-        return follower.coreShare() > LEADERS_PER_SUCCESSOR * leader.coreShare() ? Cause.CPU_SHORTAGE : null;
+        boolean isOnlyLeaderSaturated = leader.idleCores() < CoreAvailability.MAX_SATURATED_IDLE_CORES
+                && follower.idleCores() > MIN_SUCCESSOR_IDLE_CORES;
+        return isOnlyLeaderSaturated || follower.coreShare() > LEADERS_PER_SUCCESSOR * leader.coreShare() ? Cause.CPU_SHORTAGE : null;
     }
 }

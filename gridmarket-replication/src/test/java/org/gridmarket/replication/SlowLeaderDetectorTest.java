@@ -22,29 +22,29 @@ class SlowLeaderDetectorTest {
     @ValueSource(longs = {125, 250, 1000, 8000})
     void detectsSlowDiskAfterTheMaximumLag(long writeMillis) {
         assertThat(findDetection(
-                        millis -> new Sample(millis / writeMillis, true, 1),
-                        millis -> new Sample(Math.min(millis / 20, millis / writeMillis + 8), false, 1)))
+                        millis -> new Sample(millis / writeMillis, true, 1, 0),
+                        millis -> new Sample(Math.min(millis / 20, millis / writeMillis + 8), false, 1, 0)))
                 .hasValue(new Detection(Cause.SLOW_DISK, 400));
     }
 
     @Test
     void ignoresSlowDiskOfBothReplicas() {
         assertThat(findDetection(
-                        millis -> new Sample(millis / 250, true, 1), millis -> new Sample(millis / 250 + 1, true, 1)))
+                        millis -> new Sample(millis / 250, true, 1, 0), millis -> new Sample(millis / 250 + 1, true, 1, 0)))
                 .isEmpty();
     }
 
     @Test
     void ignoresSeparateSlowAppends() {
         assertThat(findDetection(
-                        millis -> new Sample(millis / 20, millis % 500 < 400, 1),
+                        millis -> new Sample(millis / 20, millis % 500 < 400, 1, 0),
                         SlowLeaderDetectorTest::createHealthySample))
                 .isEmpty();
     }
 
     @Test
     void waitsUntilTheFollowerHasAppliedAsMuchAsTheLeader() {
-        assertThat(findDetection(millis -> new Sample(50, true, 0.3), SlowLeaderDetectorTest::createHealthySample))
+        assertThat(findDetection(millis -> new Sample(50, true, 0.3, 0), SlowLeaderDetectorTest::createHealthySample))
                 .hasValue(new Detection(Cause.SLOW_DISK, 1000));
     }
 
@@ -52,8 +52,17 @@ class SlowLeaderDetectorTest {
     @CsvSource({"0.3, 1, true", "0.3, 0.7, true", "0.3, 0.55, false", "0.54, 1, false", "1, 1, false"})
     void movesBusyLeaderOnlyToTwiceItsCoreShare(double leaderShare, double followerShare, boolean isMoved) {
         assertThat(findDetection(
-                        millis -> new Sample(millis / 100, false, leaderShare),
-                        millis -> new Sample(millis / 100 + 2, false, followerShare)))
+                        millis -> new Sample(millis / 100, false, leaderShare, 0),
+                        millis -> new Sample(millis / 100 + 2, false, followerShare, 0)))
+                .isEqualTo(isMoved ? Optional.of(new Detection(Cause.CPU_SHORTAGE, 400)) : Optional.empty());
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, 0.3, true", "0.07, 0.25, true", "0, 0.15, false", "0.15, 0.6, false"})
+    void movesSaturatedLeaderOnlyToAFollowerWithIdleTime(double leaderIdleCores, double followerIdleCores, boolean isMoved) {
+        assertThat(findDetection(
+                        millis -> new Sample(millis / 100, false, 0.55, leaderIdleCores),
+                        millis -> new Sample(millis / 100 + 2, false, 0.75, followerIdleCores)))
                 .isEqualTo(isMoved ? Optional.of(new Detection(Cause.CPU_SHORTAGE, 400)) : Optional.empty());
     }
 
@@ -68,7 +77,7 @@ class SlowLeaderDetectorTest {
     @ValueSource(longs = {22, 28, 40, 100})
     void detectsGrowingLagBeforeItReachesASecond(long entryMillis) {
         assertThat(findDetection(
-                        millis -> new Sample(millis / entryMillis, false, 1),
+                        millis -> new Sample(millis / entryMillis, false, 1, 0),
                         SlowLeaderDetectorTest::createHealthySample))
                 .map(Detection::millis)
                 .hasValueSatisfying(
@@ -80,8 +89,8 @@ class SlowLeaderDetectorTest {
     @ValueSource(longs = {70, 100, 125, 250})
     void detectsSlowEntriesWithinASecond(long entryMillis) {
         assertThat(findDetection(
-                        millis -> new Sample(millis / entryMillis, false, 1),
-                        millis -> new Sample(Math.min(millis / 20, millis / entryMillis + 8), false, 1)))
+                        millis -> new Sample(millis / entryMillis, false, 1, 0),
+                        millis -> new Sample(Math.min(millis / 20, millis / entryMillis + 8), false, 1, 0)))
                 .map(Detection::millis)
                 .hasValueSatisfying(millis -> assertThat(millis).isLessThanOrEqualTo(1000));
     }
@@ -115,7 +124,7 @@ class SlowLeaderDetectorTest {
     }
 
     private static Sample createHealthySample(long millis) {
-        return new Sample(millis / 20, false, 1);
+        return new Sample(millis / 20, false, 1, 0);
     }
 
     private static Optional<Detection> findDetection(LongFunction<Sample> leader, LongFunction<Sample> follower) {
