@@ -52,7 +52,14 @@ With the lag rule back at 400 ms, a milder run (`30,4,10,15,8,2`, a tunnel of 25
 
 Sixteen faults of `slow_writes` with `--standby --tls --seed 7403` cost 670 to 1,456 ms, and all 30 transfers named the slow disk.
 
+### On separate machines
+
+On 48 machines, leaders changed 2 and 4 times in a minute of the peak, against 7 and 15. On twelve, the rules above were too few. Nodes with 15 to 18% steal time kept their shards on full cores, where batches waited 126 to 211 ms,
+beside followers with up to 30% idle. The median second's p99 was 620 and 528 ms, against 168 before. A shortage of CPU now also means under 10% idle at the leader and over 20% at the follower.
+One run with that had 192 ms, and two changes in the minute. [The runs](where-time-goes.md#release-040) are listed together.
+
 ## Wrong guesses
 
+- **That idle time is no use,** because no node has any at saturation. The usual case is one full node in a cell that has a reserve.
 - **That only a starved leader needs a backoff.** Its followers often elect on its silence before its own detector fires. It then leads nothing, and got its shard back 3 s after the fault. Any starved node now starts one.
 - **That fewer changes would remove the model's longest waits.** Both builds had one of over 20 s, when the worst node lost its core and the load generator's two cores saturated.

@@ -246,3 +246,61 @@ Each load test needs five to eight cores of its own.
 
 **The question for 48 machines.** A model on one machine has a guessed cost for each packet, and no hypervisor. With fewer transfer rules and fewer packets, do real machines keep their leaders,
 use under 40% of a core, and clear the peak with a p99 of 100 ms? Machines differ by a factor of two, so the old and the new build run on the same ones.
+
+### The runs
+
+48 and twelve one-core machines, each group with three load hosts of eight cores, and a round trip of 2 ms. Each row is one run, and each group's rows ran in this order on the same machines.
+No run had a violation or an undecided command, and the energy served differed by at most 0.2 points for equal seeds. The load hosts sent up to 1.6% of the peak's commands over 10 ms late on 48 machines, and up to 2.8% on twelve.
+
+```sh
+--devices 4000000 --rate 40000 --warm-up-seconds 75 --duration-seconds 110 --herd-start-seconds 60 --herd-seconds 10 --slot-boundary-seconds -1 --timeout-seconds 200
+```
+
+| Machines | Build | Seed | Peak's median second: p50; p99, ms | Busy; of which steal, % | Leader changes in the peak's minute; from the herd on | Herd: p50; p99, s | Oldest quote, s |
+|---|---|---|---|---|---|---|---|
+| 48 | `adb5f1cb`, before | 9401 | 50; 175 | 67; 9 | 15; 24 | 0.24; 9.5 | 2.5 |
+| | `a89b3900`: new priorities, transfers, rounds and budgets | 9401 | 65; 224 | 63; 7 | 4; 1 | 0.29; 7.9 | 1.6 |
+| | A: and [standbys without bursts](thread-priorities.md), and [two changes undone](fixed-cost.md#each-change-on-separate-machines) | 9403 | 52; 185 | 58; 9 | 2; 1 | 0.28; 8.7 | 2.0 |
+| | `adb5f1cb` | 9403 | 53; 212 | 65; 8 | 7; 25 | 0.58; 14.3 | 8.5 |
+| 12 | `adb5f1cb` | 9401 | 59; 168 | 76; 7 | 5; 3 | 14.0; 53 | 2.5 |
+| | `a89b3900` | 9401 | 101; 620 | 83; 10 | 0; 2 | 8.9; 58 | 2.9 |
+| | A | 9403 | 68; 528 | 75; 7 | 3; 5 | 8.8; 79 | 3.1 |
+| | B: A, and [a transfer from a full core](leader-changes.md#on-separate-machines) | 9403 | 57; 192 | 70; 7 | 2; 3 | 8.9; 67 | 3.7 |
+
+**Leaders stay, and a node has 6 to 9 points more reserve, but the p99 has not improved.** Every target in this table is missed. On twelve machines the herd's p99 and its oldest quote are worse than before. B did not run on 48.
+
+| Phase | Limit | Half finished; 90%; last | Computing: markets; JIT and GC; other | Sending: the node; kernel and tunnel | Disk | Waiting: hypervisor; input |
+|---|---|---|---|---|---|---|
+| A on 48: fill the book | 0.24 s | 22; 25; 28 s | 25; 28; 5 | 11; 15 | 1 | 9; 6 |
+| Peak | 4.4 ms | p50 52 ms, p99 185 ms | 7; 3; 4 | 11; 22 | 2 | 9; 41 |
+| Herd | 10 s | 10; 13; 18 s | 25; 12; 4 | 13; 23 | 2 | 13; 7 |
+| B on twelve: fill the book | 1 s | 64; 71; 71 s | 31; 20; 6 | 9; 16 | 2 | 8; 7 |
+| Peak | 4.4 ms | p50 57 ms, p99 192 ms | 19; 3; 5 | 14; 21 | 2 | 7; 29 |
+| Herd | 10 s | 41; 53; 53 s | 35; 7; 4 | 13; 23 | 3 | 14; 2 |
+
+"Markets" now includes the followers. The finishing times omit seconds in which a node's metrics did not answer, so a herd's are too early on twelve machines, whose last answer came after about 71 s.
+
+**Why the last were last.** In the herd on 48 machines, the last three nodes led no more commands than the mean, and had no idle time and 16 to 17% steal time. At the peak, a node's steal time was 3% in the median second, 30% in the worst tenth, and 50% in the worst hundredth.
+
+### Faults
+
+One run of `a89b3900` on 45 nodes and three spares, for 230 s with measurements, a drop in supply and a storm, seed 9402. It had no violation, refusal or undecided command, and all 930 deratings became effective. `audit` did not run.
+
+| Event | Longest wait | At `df5d15db`, on other machines |
+|---|---|---|
+| No fault | 4.3 s, when a leader lost 68% of a second to steal time and its cell held elections | 4.3 s |
+| The storm | 1.4 s | |
+| A node loses power and restarts | 2.5 s | 3.4 s |
+| Three nodes of three cells are killed | 1.7 s | 4.3 s |
+| The spares join | 2.0 s. No membership change failed to catch up | 8.1 s |
+
+### What stands in the way
+
+| Obstacle | Measurement |
+|---|---|
+| The worst machines set the p99 | Of twelve separate cells at this rate, half had a p99 of 73 to 123 ms, and half 136 to 313. A round waits for the relay, the leader and a follower, so a pause of any one delays it |
+| Packets | 33 of a node's 58 points at the peak, and 36 in a herd. Each client sends each cell about one command in a round, so most commands have packets of their own |
+| Compilation | 12 points in a herd, which runs code for the first time, and 28 while the book fills |
+| A herd exceeds twelve cores | They were 98% busy, and the markets got 35 points |
+
+**Wrong guess:** that a model with a tunnel and steal time would rank the changes as the machines do. It missed the standbys' bursts and the full cores that kept their shards, and credited two changes that gained nothing.

@@ -165,7 +165,8 @@ final class LeadershipTransfers {
         }
         long nowNanos = System.nanoTime();
         Sample leader = takeSample();
-        Sample follower = new Sample(report.getAppliedIndex(), report.getHasSlowDisk(), report.getCoreShare(), report.getIdleCores());
+        Sample follower = new Sample(
+                report.getAppliedIndex(), report.getHasSlowDisk(), report.getCoreShare(), report.getIdleCores());
         SlowLeaderDetector.Cause cause = detector.compareSamples(leader, follower, nowNanos);
         if (cause != null && isCaughtUp(report, node.getLastLogIndex()) && canFollowersElect()) {
             LOG.warn(

@@ -221,7 +221,7 @@ final class RaftNode<C> {
                 .setLeading(driver.isLeading())
                 .setAppliedIndex(driver.readAppliedIndex())
                 .setCoreShare(CoreAvailability.OF_THIS_PROCESS.getShare())
-.setIdleCores(CoreAvailability.OF_THIS_PROCESS.getIdleCores())
+                .setIdleCores(CoreAvailability.OF_THIS_PROCESS.getIdleCores())
                 .setReplayNanos(driver.getReplayCost().estimateNanos(request.getBaseIndex()))
                 .setHasDeferredEntries(applyLoop.hasDeferredEntries())
                 .setHasSlowDisk(transfers.hasSlowDisk());

@@ -71,6 +71,8 @@ final class SlowLeaderDetector {
         }
         boolean isOnlyLeaderSaturated = leader.idleCores() < CoreAvailability.MAX_SATURATED_IDLE_CORES
                 && follower.idleCores() > MIN_SUCCESSOR_IDLE_CORES;
-        return isOnlyLeaderSaturated || follower.coreShare() > LEADERS_PER_SUCCESSOR * leader.coreShare() ? Cause.CPU_SHORTAGE : null;
+        return isOnlyLeaderSaturated || follower.coreShare() > LEADERS_PER_SUCCESSOR * leader.coreShare()
+                ? Cause.CPU_SHORTAGE
+                : null;
     }
 }

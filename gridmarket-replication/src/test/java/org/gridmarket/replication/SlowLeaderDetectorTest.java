@@ -30,7 +30,8 @@ class SlowLeaderDetectorTest {
     @Test
     void ignoresSlowDiskOfBothReplicas() {
         assertThat(findDetection(
-                        millis -> new Sample(millis / 250, true, 1, 0), millis -> new Sample(millis / 250 + 1, true, 1, 0)))
+                        millis -> new Sample(millis / 250, true, 1, 0),
+                        millis -> new Sample(millis / 250 + 1, true, 1, 0)))
                 .isEmpty();
     }
 
@@ -59,7 +60,8 @@ class SlowLeaderDetectorTest {
 
     @ParameterizedTest
     @CsvSource({"0, 0.3, true", "0.07, 0.25, true", "0, 0.15, false", "0.15, 0.6, false"})
-    void movesSaturatedLeaderOnlyToAFollowerWithIdleTime(double leaderIdleCores, double followerIdleCores, boolean isMoved) {
+    void movesSaturatedLeaderOnlyToAFollowerWithIdleTime(
+            double leaderIdleCores, double followerIdleCores, boolean isMoved) {
         assertThat(findDetection(
                         millis -> new Sample(millis / 100, false, 0.55, leaderIdleCores),
                         millis -> new Sample(millis / 100 + 2, false, 0.75, followerIdleCores)))

@@ -45,7 +45,8 @@
  *   <tr><th>Cause <th>Condition
  *   <tr><td>Slow disk <td>For 400 ms its appends have taken over 100 ms each, and the follower's have not
  *   <tr><td>CPU shortage <td>For 400 ms the follower's node has had over twice its share of a core. The share is what
- *       other processes and the hypervisor left in the last 3 s
+ *       other processes and the hypervisor left in the last 3 s. Or its own node has had under 10% of a core idle, and
+ *       the follower's over 20%
  *   <tr><td>Lag <td>It has not applied an entry that the follower had applied 400 ms ago
  * </table>
  *
