@@ -36,6 +36,20 @@ They therefore give shares, not times, and each is one run.
 
 There was no full collection. The growth includes the book's own, so one still comes, after about 2.6 times as long. No run of 30 minutes has checked that.
 
+### The last comparison
+
+`adb5f1cb` and the code of `3a97c65e` ran alternately in the same way, on another host. That build no longer holds long rounds on loopback. No run had a violation, and the energy served was equal to 0.02 points in each pair.
+
+| Commands/s per core | Build | p50, ms | p99, ms | p99 of the median second, ms | Refusals | CPU per command, µs |
+|---|---|---|---|---|---|---|
+| 20,000 | Old | 39, 65, 57 | 132, 3,621, 7,111 | 89, 169, 116 | 0, 4,374, 11,494 | 45.9, 48.9, 48.3 |
+| | New | 71, 68, 63 | 5,276, 2,327, 569 | 159, 153, 121 | 15,454, 14,242, 2,365 | 46.8, 46.2, 46.3 |
+| 25,000 | Old | 51, 346, 240 | 330, 24,642, 29,360 | 111, 13,828, 19,399 | 0, 69,051, 50,022 | 38.1, 41.1, 39.8 |
+| | New | 194, 70, 92 | 22,938, 2,179, 5,636 | 10,093, 150, 971 | 63,987, 13,404, 30,774 | 39.4, 38.2, 38.5 |
+
+**No gain.** Both rates exceeded this host's capacity for both builds, so the runs do not show which rate holds. The old runs waited 3, 6 and 65 core-seconds for the host, and the new ones 30, 3 and 3.
+The new build's median p50 at 20,000 is above the old one's range, and it had refusals in every run. That was not traced.
+
 ## The slowest 1%
 
 | Cause | Evidence | Change |

@@ -304,3 +304,17 @@ One run of `a89b3900` on 45 nodes and three spares, for 230 s with measurements,
 | A herd exceeds twelve cores | They were 98% busy, and the markets got 35 points |
 
 **Wrong guess:** that a model with a tunnel and steal time would rank the changes as the machines do. It missed the standbys' bursts and the full cores that kept their shards, and credited two changes that gained nothing.
+
+### The overload reproductions
+
+On `3a97c65e`, four tests at a time shared a slower 32-core machine. Each ran once, except the last.
+
+| Case | Result |
+|---|---|
+| 100 exports at once | All done after 47 s. A command took up to 5.9 s, and a quote was 2.3 s old |
+| An outage of a feeder with 100,000 orders | Effective after 6 s |
+| 60 lagging readers | Quotes up to 0.8 s old |
+| A backup of a saturated cell | 18 s, at 18,700 decisions/s. `adb5f1cb` had none after 215 s, at 21,000 to 45,000 in the same first seconds, and more later. Whether the new build decides fewer under overload is not known |
+| A restart in a saturated cell | Ready after 54 s |
+| A supply point's outage | **Failed:** a quote was 2.4 s old, against the test's limit of 2 s |
+| A parent of 9,000 feeders | **Failed** twice, with quotes of 1.3 and 1.5 s against 1.25. `adb5f1cb` had 1.0 and 2.4 s |
