@@ -108,8 +108,8 @@ invalidated later matches of its order. Each rule answered one case of an edited
 | History positions as the start | Needs every shard at the start, although a partition must run while other cells are down |
 | **One record at the start: hash, start time, last row time** | Built |
 
-With the files known to be unchanged, counting equal commands since the start is exact, so both rules went. The start is a node's clock reading. A rerun could repeat
-a command only if a shard's clock were behind by more than the time from that record to the first decision.
+With the files known to be unchanged, counting equal commands since the start is exact, so both rules went. The start is the earliest committed time of the partitions' shards.
+[A node's clock reading](bugs/bug-fleet-start-after-shard-time.md) could follow the run's first decisions.
 
 The first record could have adopted all earlier history, which would continue a run of an earlier release without an option. It would also drop a row whenever any client had once
 sent an equal cancel, so that case is refused until the user decides.

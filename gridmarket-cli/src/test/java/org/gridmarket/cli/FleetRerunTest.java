@@ -22,7 +22,6 @@ import org.gridmarket.client.CommandRequest;
 import org.gridmarket.client.GridClient;
 import org.gridmarket.client.RoutingTable;
 import org.gridmarket.control.rebalancing.MarketMover;
-import org.gridmarket.core.fixture.ExpectedFailure;
 import org.gridmarket.core.network.Direction;
 import org.gridmarket.core.network.ScheduledLimit;
 import org.gridmarket.core.view.MarketDetail;
@@ -248,7 +247,6 @@ class FleetRerunTest {
 
     /** The run's record has the start that a node whose clock is an hour ahead of the shard's would have given it. */
     @Test
-    @ExpectedFailure("a rerun ignores the decisions whose time precedes the clock reading at the run's start")
     void rerunRepeatsNoCommandOfAShardWhoseClockIsBehind() throws Exception {
         Scenario scenario = writeScenario();
         String time = Instant.ofEpochMilli(scenario.getStartMillis()).toString();

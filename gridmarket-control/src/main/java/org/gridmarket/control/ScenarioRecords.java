@@ -46,10 +46,15 @@ final class ScenarioRecords {
         }
         FleetRun stored = load.getFleetRuns(index);
         if (stored.getContentHash() == run.getContentHash()) {
-            if (stored.getProgressMillis() >= run.getProgressMillis()) {
+            // Another partition's shards may be behind those of the first.
+            FleetRun extended = stored.toBuilder()
+                    .setStartMillis(Math.min(stored.getStartMillis(), run.getStartMillis()))
+                    .setProgressMillis(Math.max(stored.getProgressMillis(), run.getProgressMillis()))
+                    .build();
+            if (extended.equals(stored)) {
                 return ControlChanges.NONE;
             }
-            load.setFleetRuns(index, stored.toBuilder().setProgressMillis(run.getProgressMillis()));
+            load.setFleetRuns(index, extended);
         } else if (run.getFirstRowMillis() > stored.getProgressMillis()) {
             load.setFleetRuns(index, run);
         } else {

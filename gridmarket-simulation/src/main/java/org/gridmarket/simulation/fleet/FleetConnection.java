@@ -159,9 +159,22 @@ final class FleetConnection implements AutoCloseable {
                     }
                 });
         watchForFailure(subscription.getCompletion());
+        awaitPastEvents(listUsedShardIds());
+    }
+
+    /** Returns the partition's shards, and those that its feeders have moved to. */
+    private Set<Integer> listUsedShardIds() {
         Set<Integer> shardIds = new HashSet<>(listShardIds());
         feederIds.forEach(feederId -> shardIds.add(routing.getShardId(feederId)));
-        awaitPastEvents(shardIds);
+        return shardIds;
+    }
+
+    /** Returns a market time that no later decision for this partition precedes, whatever the nodes' clocks read. */
+    long readEarliestShardMillis() {
+        return Futures.await(Futures.gather(listUsedShardIds(), client.getQueries()::getShard)).values().stream()
+                .mapToLong(ShardState::marketMillis)
+                .min()
+                .orElseGet(this::pollClock);
     }
 
     /** Returns {@link #requiredPositionsByShardId} once it includes every command that has been decided. */

@@ -99,14 +99,7 @@ final class RunProgress {
             FleetRun run = FleetRun.newBuilder()
                     .setId(options.runId())
                     .setContentHash(contentHash)
-                    .setStartMillis(
-                            adoptsHistory
-                                    ? 0
-                                    : Futures.await(connection
-                                                    .getClient()
-                                                    .getQueries()
-                                                    .getTradingClock())
-                                            .readingMillis())
+                    .setStartMillis(adoptsHistory ? 0 : connection.readEarliestShardMillis())
                     .setFirstRowMillis(rowMillis.getMin())
                     .setProgressMillis(Math.min(rowMillis.getMax(), endMillis))
                     .build();
