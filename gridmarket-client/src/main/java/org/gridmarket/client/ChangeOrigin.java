@@ -21,6 +21,9 @@ public record ChangeOrigin(@Nullable Long startNanos, BooleanSupplier isAbandone
     /** An unnoticed stall takes up to 300 ms, and the clocks' tolerance 100 ms, of the 500 ms after which two calls are ordered. */
     private static final long MAX_AGE_ERROR_MILLIS = 100;
 
+    /** From this read on, an overstated age is accepted, so that a call ends although its transit times keep changing. */
+    private static final int MAX_EXACT_READ_COUNT = 8;
+
     /** Returns the origin of a call that started {@code ageMillis} ago, and whose caller waits for its result. */
     public static ChangeOrigin ofAge(long ageMillis) {
         return new ChangeOrigin(System.nanoTime() - TimeUnit.MILLISECONDS.toNanos(ageMillis), () -> false);
@@ -38,25 +41,27 @@ public record ChangeOrigin(@Nullable Long startNanos, BooleanSupplier isAbandone
      */
     public <T> CompletableFuture<T> readVersion(
             LongFunction<CompletableFuture<T>> reader, ToLongFunction<T> handlingReader) {
-        return startCall().readVersion(reader, handlingReader, 0, 0);
+        return startCall().readVersion(reader, handlingReader, 0, 0, 1);
     }
 
     private <T> CompletableFuture<T> readVersion(
             LongFunction<CompletableFuture<T>> reader,
             ToLongFunction<T> handlingReader,
             long paddingMillis,
-            long previousTransitMillis) {
+            long previousTransitMillis,
+            int readCount) {
         long ageMillis = computeAgeMillis();
         return reader.apply(ageMillis + paddingMillis).thenCompose(response -> {
             long transitMillis = computeAgeMillis() - ageMillis - handlingReader.applyAsLong(response);
-            if (transitMillis - paddingMillis <= MAX_AGE_ERROR_MILLIS) {
+            // Excess padding dates the call before an earlier change, and so causes a conflict.
+            boolean isOverstated = paddingMillis - transitMillis > MAX_AGE_ERROR_MILLIS;
+            if (transitMillis - paddingMillis <= MAX_AGE_ERROR_MILLIS
+                    && (!isOverstated || readCount >= MAX_EXACT_READ_COUNT)) {
                 return CompletableFuture.completedFuture(response);
             }
             checkNotAbandoned();
-            // Padding can date the call before an earlier change, and so cause a conflict. It takes two slow reads in a
-            // row.
             long nextPaddingMillis = Math.min(transitMillis, previousTransitMillis) - MAX_AGE_ERROR_MILLIS / 2;
-            return readVersion(reader, handlingReader, Math.max(0, nextPaddingMillis), transitMillis);
+            return readVersion(reader, handlingReader, Math.max(0, nextPaddingMillis), transitMillis, readCount + 1);
         });
     }
 

@@ -16,6 +16,7 @@ class ChangeOriginTest {
 
     private final long startNanos = System.nanoTime();
     private final List<Long> paddingsMillis = new ArrayList<>();
+    private int slowReadCount = Integer.MAX_VALUE;
 
     @Test
     void readThatTheNodeHeldIsNotRepeated() {
@@ -34,20 +35,31 @@ class ChangeOriginTest {
     }
 
     @Test
+    void fastReadAfterTwoSlowOnesDoesNotOverstateTheAge() {
+        slowReadCount = 2;
+
+        readVersion(new ChangeOrigin(startNanos, () -> false), 0);
+
+        assertThat(paddingsMillis.get(paddingsMillis.size() - 1)).isLessThan(READ_MILLIS / 2);
+    }
+
+    @Test
     void abandonedCallRepeatsNoRead() {
         assertThatThrownBy(() -> readVersion(new ChangeOrigin(startNanos, () -> true), 0))
                 .hasMessageContaining("abandoned");
         assertThat(paddingsMillis).hasSize(1);
     }
 
-    /** Each read takes {@link #READ_MILLIS}, and its response states {@code handlingMillis}. */
+    /** Each slow read takes {@link #READ_MILLIS}, and its response states {@code handlingMillis}. */
     private void readVersion(ChangeOrigin origin, long handlingMillis) {
         origin.<Long>readVersion(
                         ageMillis -> {
                             paddingsMillis.add(
                                     ageMillis - TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos));
-                            return new CompletableFuture<Long>()
-                                    .completeOnTimeout(handlingMillis, READ_MILLIS, TimeUnit.MILLISECONDS);
+                            return paddingsMillis.size() > slowReadCount
+                                    ? CompletableFuture.completedFuture(handlingMillis)
+                                    : new CompletableFuture<Long>()
+                                            .completeOnTimeout(handlingMillis, READ_MILLIS, TimeUnit.MILLISECONDS);
                         },
                         Long::longValue)
                 .join();
