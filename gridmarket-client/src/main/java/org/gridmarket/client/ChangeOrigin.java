@@ -54,7 +54,7 @@ public record ChangeOrigin(@Nullable Long startNanos, BooleanSupplier isAbandone
         return reader.apply(ageMillis + paddingMillis).thenCompose(response -> {
             long transitMillis = computeAgeMillis() - ageMillis - handlingReader.applyAsLong(response);
             // Excess padding dates the call before an earlier change, and so causes a conflict.
-            boolean isOverstated = paddingMillis - transitMillis > MAX_AGE_ERROR_MILLIS;
+            boolean isOverstated = paddingMillis - Math.max(0, transitMillis) > MAX_AGE_ERROR_MILLIS;
             if (transitMillis - paddingMillis <= MAX_AGE_ERROR_MILLIS
                     && (!isOverstated || readCount >= MAX_EXACT_READ_COUNT)) {
                 return CompletableFuture.completedFuture(response);
