@@ -15,8 +15,9 @@ premium that its buyer is refunded. Curtailments with another cause, such as a d
 
 **Cost.** One bit a device. The operator's release margin bears the price change of its own removals.
 
-**Open.** A dependent fill on another feeder is still refunded from the release margin. The removed device's feeder sees only that its pledge returns. The amount would have to pass through the summaries and
-signals, and the removal would have to stay open until it arrives. That was not built. A second attempt, also on paper, tried three shortcuts:
+## A dependent fill on another feeder
+
+The first fix left such a fill's refund to the release margin, because the removed device's feeder sees only that its pledge returns. Three shortcuts failed on paper:
 
 | Shortcut | Defect |
 |---|---|
@@ -24,4 +25,12 @@ signals, and the removal would have to stay open until it arrives. That was not 
 | Release the removed sale at the slot's highest price since its fill | The owner pays for refunds that never happen, and other shards' prices and relief premiums are unknown |
 | Refund the dependent fill only its value | It breaks the promise on curtailments |
 
-The right amount needs the parent that nets the two feeders to attribute each cut to a pledge. The test has an expected failure for it.
+**Fix.** A curtailment's cause already names the parent that returns the pledge. The dependent feeder sends its margin to that parent, as a cumulative total on each link (`OffsetMargins`).
+The parent divides it between the children whose curtailments await headroom, by that headroom, and so on downward. A feeder keeps the part that owners' removals require, and drops that of a derating or an operator's removal.
+
+**Wrong guess:** that the removal must stay open until the amount arrives. The margin is in the same message as the freed headroom, or an earlier one, so the device is charged in the pass that releases its fill.
+
+`ForcedReleaseTest.ownerPaysTheRefundOfADependentFillOnAnotherFeeder` was the expected failure. It now has a sibling and a cousin, on one shard and three, with restarts.
+
+The operator still pays a margin that arrives during a forced recovery of the link, whose totals may have been lost, or after other headroom has already released the fill.
+Neither is in the owner's control alone: the second needs headroom to come free within the round trip of the cut.

@@ -11,6 +11,9 @@ public interface Allocator {
     /** Notes that {@code signal} has changed {@code rows}. */
     void invalidateAll(BitSet rows, Update signal);
 
+    /** Passes on or charges a margin of fills that have relied on the subtree's pledge. */
+    void assignMargin(OffsetMargins.Entry margin);
+
     /** Adopts the supply curves and the supply signal of the boundary's link, and sets the energy prices. */
     void applySupply(AllowanceState.PriceListener listener);
 

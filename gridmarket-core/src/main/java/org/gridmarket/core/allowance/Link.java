@@ -2,6 +2,7 @@ package org.gridmarket.core.allowance;
 
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -88,6 +89,9 @@ public final class Link {
     private ReliefMessage outgoingRelief = ReliefMessage.EMPTY;
     private ReliefMessage incomingRelief = ReliefMessage.EMPTY;
     private long reliefChangeVersion;
+    private OffsetMargins outgoingMargins = OffsetMargins.NONE;
+    private OffsetMargins incomingMargins = OffsetMargins.NONE;
+    private long marginsChangeVersion;
     private long lastChangeVersion = 1;
     private long sentVersion;
     private long acknowledgedVersion;
@@ -395,6 +399,24 @@ public final class Link {
         }
     }
 
+    /** The peer gets {@code margin} no later than any allowance that this end grants or returns afterwards. */
+    public void sendMargin(OffsetMargins.Entry margin) {
+        if (margin.amount() != 0) {
+            outgoingMargins = outgoingMargins.addEntry(margin, horizon.toRowId(0));
+            marginsChangeVersion = markChanged();
+        }
+    }
+
+    /** Must precede {@link #receive}. Returns the margins that are new in {@code update}, or none if either end may have lost totals. */
+    public List<OffsetMargins.Entry> listNewMargins(Update update) {
+        return update.margins == null
+                        || update.version <= receivedVersion
+                        || isRecovering()
+                        || update.recoveryPhase != RecoveryPhase.NONE
+                ? List.of()
+                : update.margins.listChanges(incomingMargins);
+    }
+
     private void markRowChanged(int row) {
         changeVersions.setLong(row, 0, markChanged());
         changedRows.set(row);
@@ -503,6 +525,7 @@ public final class Link {
         update.periods = periodChangeVersion > acknowledgedVersion && !toParent ? periods : null;
         update.periodReport = periodChangeVersion > acknowledgedVersion && toParent ? periodReport : null;
         update.relief = reliefChangeVersion > acknowledgedVersion ? outgoingRelief : null;
+        update.margins = marginsChangeVersion > acknowledgedVersion ? outgoingMargins : null;
         update.rows = copyUnacknowledgedRows();
         update.promptRows = promptRows;
         recovery.amendUpdate(update);
@@ -559,6 +582,7 @@ public final class Link {
         periods = Objects.requireNonNullElse(update.periods, periods);
         periodReport = Objects.requireNonNullElse(update.periodReport, periodReport);
         incomingRelief = Objects.requireNonNullElse(update.relief, incomingRelief);
+        incomingMargins = Objects.requireNonNullElse(update.margins, incomingMargins);
         horizon.deferTradingTo(update.notBeforeSecond);
         followPeerHorizon(update.startSecond);
         // Recovery changes totals without a row, so the rows that follow it count as changed.
@@ -571,6 +595,7 @@ public final class Link {
             setOutgoingForecast(outgoingForecast);
             reliefChangeVersion = reliefChangeVersion > 0 ? markChanged() : 0;
             curvesChangeVersion = curvesChangeVersion > 0 ? markChanged() : 0;
+            marginsChangeVersion = markChanged();
             periodChangeVersion = markChanged();
             supplyChangeVersion = markChanged();
         }
@@ -713,6 +738,11 @@ public final class Link {
             periods = periods.readOrWriteFields(codec);
             periodReport = periodReport.readOrWriteFields(codec);
             periodChangeVersion = codec.readOrWriteField(periodChangeVersion);
+        }
+        if (codec.hasFieldsOf(5)) {
+            outgoingMargins = outgoingMargins.readOrWriteFields(codec);
+            incomingMargins = incomingMargins.readOrWriteFields(codec);
+            marginsChangeVersion = codec.readOrWriteField(marginsChangeVersion);
         }
         if (hasUnacknowledgedForecast()) {
             acknowledgedForecast =

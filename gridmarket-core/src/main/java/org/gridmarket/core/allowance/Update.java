@@ -53,6 +53,9 @@ public final class Update {
     @Nullable
     ReliefMessage relief;
 
+    @Nullable
+    OffsetMargins margins;
+
     /** For each row, its index followed by its columns. */
     int[] rows = new int[0];
 
@@ -171,6 +174,9 @@ public final class Update {
         }
         if (codec.hasFieldsOf(2) && codec.readOrWriteField(relief != null)) {
             relief = Objects.requireNonNullElse(relief, ReliefMessage.EMPTY).readOrWriteFields(codec);
+        }
+        if (codec.hasFieldsOf(5) && codec.readOrWriteField(margins != null)) {
+            margins = Objects.requireNonNullElse(margins, OffsetMargins.NONE).readOrWriteFields(codec);
         }
     }
 }

@@ -8,6 +8,7 @@ import java.util.function.IntToLongFunction;
 import org.gridmarket.core.allowance.Allocator;
 import org.gridmarket.core.allowance.AllowanceState;
 import org.gridmarket.core.allowance.Link;
+import org.gridmarket.core.allowance.OffsetMargins;
 import org.gridmarket.core.allowance.PresentFlows;
 import org.gridmarket.core.allowance.Summary;
 import org.gridmarket.core.allowance.Update;
@@ -169,6 +170,11 @@ public final class Feeder implements Allocator {
             }
             recordBoundaryChange(row);
         }
+    }
+
+    @Override
+    public void assignMargin(OffsetMargins.Entry margin) {
+        book.forcedReleases.receiveMargin(horizon.findTradingRow(margin.rowId()), margin.amount());
     }
 
     @Override

@@ -4,8 +4,12 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
 import org.gridmarket.core.IntegerMath;
 import org.gridmarket.core.allowance.CurtailmentCauses;
+import org.gridmarket.core.allowance.OffsetMargins;
 import org.gridmarket.core.order.CauseKind;
 import org.gridmarket.core.order.EventType;
 import org.gridmarket.core.order.FillKind;
@@ -16,7 +20,8 @@ import org.gridmarket.core.time.Horizon;
 
 /**
  * Decides who pays for the releases that the removal or the change of a device forces. After an operator's, the device is refunded what it
- * paid. After its owner's, it is released at a cancel's price, and also pays what the feeder's dependent fills are refunded above their value.
+ * paid. After its owner's, it is released at a cancel's price, and also pays what the dependent fills are refunded above their value.
+ * Those of other feeders arrive as {@link OffsetMargins}, no later than the headroom for the release.
  */
 final class ForcedReleases {
     /** A fill that its owner has forced out, on which the fills in {@code dependentRow} may rely. */
@@ -30,10 +35,13 @@ final class ForcedReleases {
     private boolean isChangingDevice;
 
     /** Empty outside a pass of the {@link Curtailer}. */
-    private final List<LiableFill> liableFills = new ArrayList<>();
+    private List<LiableFill> liableFills = List.of();
 
-    /** By dependent row, the release margin of that pass, from the dependent and the liable fills. */
-    private long[] margins = {};
+    /** Their power by dependent row. */
+    private long[] liableWatts = {};
+
+    /** By the id of a dependent row, the uncharged release margin of the dependent and the liable fills. */
+    private final NavigableMap<Long, Long> marginsByRowId = new TreeMap<>();
 
     ForcedReleases(Book book) {
         this.book = book;
@@ -56,11 +64,12 @@ final class ForcedReleases {
         return isForced && !ownerRemovedDevices.get(book.orders.getDevice(order));
     }
 
-    void beginCurtailment() {
+    private List<LiableFill> listLiableFills() {
         OrderTable orders = book.orders;
         if (ownerRemovedDevices.isEmpty() || orders.getReleasePendingCount() == 0) {
-            return;
+            return List.of();
         }
+        List<LiableFill> fills = new ArrayList<>();
         for (int order = 0; order < orders.getRowCount(); order++) {
             if (orders.isReleasePending(order) && ownerRemovedDevices.get(orders.getDevice(order))) {
                 Schedule schedule = book.readSchedule(order);
@@ -69,57 +78,108 @@ final class ForcedReleases {
                         int row = Horizon.toRow(
                                 book.horizon.getSlot(schedule.getStart(fill)),
                                 orders.getDirection(order).getOpposite());
-                        liableFills.add(new LiableFill(order, row, schedule.getWatts(fill)));
+                        fills.add(new LiableFill(order, row, schedule.getWatts(fill)));
                     }
                 }
             }
         }
-        margins = new long[book.horizon.getRowCount()];
+        return fills;
+    }
+
+    private long[] sumWattsByRow(List<LiableFill> fills) {
+        long[] watts = new long[book.horizon.getRowCount()];
+        fills.forEach(fill -> watts[fill.dependentRow] += fill.watts);
+        return watts;
+    }
+
+    private void addMargin(int row, long amount) {
+        marginsByRowId.merge(book.horizon.toRowId(row), amount, Long::sum);
+    }
+
+    /** Takes the liable fills' part of the margin of other feeders' fills in {@code row}, which is -1 if it has closed. */
+    void receiveMargin(int row, long amount) {
+        long requiredWatts = row < 0 ? 0 : book.positions.getRequiredWatts(row);
+        long watts = requiredWatts == 0 ? 0 : Math.min(requiredWatts, sumWattsByRow(listLiableFills())[row]);
+        if (watts > 0) {
+            addMargin(row, IntegerMath.scale(amount, watts, requiredWatts));
+        }
+    }
+
+    /** Returns whether only a pass of the {@link Curtailer} may release the order's fill on which {@code dependentRow} has relied. */
+    boolean awaitsCharge(int order, int dependentRow) {
+        return !marginsByRowId.isEmpty()
+                && marginsByRowId.containsKey(book.horizon.toRowId(dependentRow))
+                && ownerRemovedDevices.get(book.orders.getDevice(order));
+    }
+
+    void beginCurtailment() {
+        liableFills = listLiableFills();
+        if (!liableFills.isEmpty()) {
+            liableWatts = sumWattsByRow(liableFills);
+        }
+        marginsByRowId.keySet().removeIf(rowId -> !hasLiableFill(book.horizon.findTradingRow(rowId)));
+    }
+
+    private boolean hasLiableFill(int row) {
+        return !liableFills.isEmpty() && row >= 0 && liableWatts[row] > 0;
     }
 
     /** Records the release margin of a release or a curtailment of {@code order} in {@code slot}. */
     void recordMargin(int order, int slot, FillKind kind, long margin) {
-        if (liableFills.isEmpty()) {
+        if (margin == 0 || (kind == FillKind.RELEASE && liableFills.isEmpty())) {
             return;
         }
         int row = Horizon.toRow(slot, book.orders.getDirection(order));
-        if (kind == FillKind.RELEASE && ownerRemovedDevices.get(book.orders.getDevice(order))) {
-            margins[Horizon.toOppositeRow(row)] += margin;
-        } else if (kind == FillKind.CURTAILMENT
-                && CurtailmentCauses.getKind(book.causes.findCurtailmentCause(order, row, 0))
-                        == CauseKind.LOST_OFFSET) {
-            margins[row] += margin;
+        if (kind == FillKind.RELEASE) {
+            if (ownerRemovedDevices.get(book.orders.getDevice(order))) {
+                addMargin(Horizon.toOppositeRow(row), margin);
+            }
+            return;
+        }
+        int cause = book.causes.findCurtailmentCause(order, row, 0);
+        if (CurtailmentCauses.getKind(cause) != CauseKind.LOST_OFFSET) {
+            return;
+        }
+        int depth = CurtailmentCauses.getDepth(cause);
+        if (hasLiableFill(row)) {
+            addMargin(row, margin);
+        } else if (depth < book.allowanceState.getDepth()) {
+            book.allowanceState.getLink().sendMargin(new OffsetMargins.Entry(book.horizon.toRowId(row), depth, margin));
         }
     }
 
-    /** Divides each row's negative margin among its liable fills by their power, and charges their orders. */
+    /** Divides each row's negative margin among its liable fills by their power. A fill is charged once it has been released, with its own margin. */
     void finishCurtailment(ScheduleUpdater scheduleUpdater) {
-        if (liableFills.isEmpty()) {
+        List<LiableFill> fills = marginsByRowId.isEmpty() ? List.of() : liableFills;
+        liableFills = List.of();
+        if (fills.isEmpty()) {
             return;
         }
-        long[] liableWatts = new long[margins.length];
-        liableFills.forEach(fill -> liableWatts[fill.dependentRow] += fill.watts);
-        for (LiableFill fill : liableFills) {
+        Set<LiableFill> remainingFills = Set.copyOf(listLiableFills());
+        for (LiableFill fill : fills) {
             int row = fill.dependentRow;
-            long amount = IntegerMath.scale(Math.max(0, -margins[row]), fill.watts, liableWatts[row]);
-            margins[row] += amount;
-            liableWatts[row] -= fill.watts;
-            if (amount > 0) {
+            long margin = marginsByRowId.getOrDefault(book.horizon.toRowId(row), 0L);
+            long amount = IntegerMath.scale(Math.max(0, -margin), fill.watts, liableWatts[row]);
+            if (amount > 0 && !remainingFills.contains(fill)) {
+                liableWatts[row] -= fill.watts;
+                addMargin(row, amount);
                 scheduleUpdater.begin(fill.order);
                 scheduleUpdater.chargeReleaseMargin(fill.order, Horizon.toSlot(row), amount);
                 scheduleUpdater.commitAndEmitChanges(fill.order, EventType.RELEASED);
             }
         }
-        liableFills.clear();
+        long[] remainingWatts = sumWattsByRow(List.copyOf(remainingFills));
+        marginsByRowId.keySet().removeIf(rowId -> remainingWatts[(int) (rowId - book.horizon.toRowId(0))] == 0);
     }
 
     void collectHotObjects(List<Object> objects) {
-        Collections.addAll(objects, this, liableFills);
+        Collections.addAll(objects, this, marginsByRowId);
     }
 
     void readOrWriteFields(Codec codec) {
         if (codec.hasFieldsOf(5)) {
             codec.readOrWriteBits(ownerRemovedDevices);
+            codec.readOrWriteMap(marginsByRowId, 0L, amount -> codec.readOrWriteField((long) amount));
         }
     }
 }

@@ -165,6 +165,7 @@ final class ScheduleUpdater {
         }
         long amount = IntegerMath.scale(paidAmount, energyWh, paidWh);
         long value = postTrade(order, slot, fill, energyWh, amount, amount, false, 0);
+        book.forcedReleases.recordMargin(order, slot, FillKind.CURTAILMENT, amount - value);
         recordUniformCost(fill, energyWh, amount);
         updateFill(order, slot, fill, newWatts, FillKind.FILL, amount, amount - value, amount);
     }
@@ -291,6 +292,9 @@ final class ScheduleUpdater {
         int row = Horizon.toRow(
                 horizon.getSlot(schedule.getStart(fill)),
                 orders.getDirection(order).getOpposite());
+        if (kind == FillKind.RELEASE && book.forcedReleases.awaitsCharge(order, row)) {
+            return 0;
+        }
         long limit = kind == FillKind.CURTAILMENT ? book.getUnwindLimit(row) : book.allowanceState.getTradingLimit(row);
         long partSlotWatts = kind == FillKind.CURTAILMENT
                 ? book.partSlotLimits.getUnwindWatts(row)

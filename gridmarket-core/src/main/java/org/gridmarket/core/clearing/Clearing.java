@@ -13,6 +13,7 @@ import org.gridmarket.core.allowance.Capacity;
 import org.gridmarket.core.allowance.Curve;
 import org.gridmarket.core.allowance.Forecast;
 import org.gridmarket.core.allowance.Link;
+import org.gridmarket.core.allowance.OffsetMargins;
 import org.gridmarket.core.allowance.PeriodReport;
 import org.gridmarket.core.allowance.PresentFlows;
 import org.gridmarket.core.allowance.RecoveryPhase;
@@ -269,6 +270,13 @@ public final class Clearing implements Allocator {
         List<ReliefQuote> oldReliefQuotes = link.getIncomingRelief().quotes();
         RowChange change = new RowChange(child);
         boolean wasUnreported = !link.hasReceived();
+        for (OffsetMargins.Entry margin : link.listNewMargins(update)) {
+            if (margin.depth() < allowanceState.getDepth()) {
+                allowanceState.getLink().sendMargin(margin);
+            } else {
+                assignMargin(margin);
+            }
+        }
         link.receive(update, change::removeOldRow, change::addNewRow);
         if (wasUnreported && link.hasReceived()) {
             allowanceState.setUnreportedChildCount(allowanceState.getUnreportedChildCount() - 1);
@@ -284,6 +292,11 @@ public final class Clearing implements Allocator {
         if (update.hasSupplyReport()) {
             balancer.recordChildReport();
         }
+    }
+
+    @Override
+    public void assignMargin(OffsetMargins.Entry margin) {
+        pledges.divideMargin(horizon.findTradingRow(margin.rowId()), margin);
     }
 
     /** Replaces a row of one child in the sums, and schedules the work that the difference needs. */

@@ -3,6 +3,8 @@ package org.gridmarket.core.clearing;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.function.IntConsumer;
+import org.gridmarket.core.IntegerMath;
+import org.gridmarket.core.allowance.OffsetMargins;
 import org.gridmarket.core.allowance.Signal;
 import org.gridmarket.core.allowance.Summary;
 import org.gridmarket.core.time.Horizon;
@@ -89,6 +91,19 @@ final class Pledges {
             if (grossWatts > Math.max(oppositeBudget, sums.get(oppositeRow, Summary.FLOOR))) {
                 selectRow(oppositeRow);
             }
+        }
+    }
+
+    /** Divides {@code margin} between the children by the headroom that their curtailments await in {@code row}, which is -1 if it has closed. */
+    void divideMargin(int row, OffsetMargins.Entry margin) {
+        long remainingWatts = row < 0 ? 0 : sums.get(row, Summary.REQUIRED);
+        long remainingAmount = margin.amount();
+        for (int index = 0; index < children.length && remainingWatts > 0; index++) {
+            long watts = children[index].getSummary(row, Summary.REQUIRED);
+            long amount = IntegerMath.scale(remainingAmount, watts, remainingWatts);
+            children[index].getLink().sendMargin(margin.withAmount(amount));
+            remainingAmount -= amount;
+            remainingWatts -= watts;
         }
     }
 

@@ -528,6 +528,7 @@ final class Market {
             return;
         }
         boolean wasUnconfirmed = allowanceState.isPathUnconfirmed();
+        link.listNewMargins(update).forEach(allocator::assignMargin);
         BitSet changedRows = allowanceState.receive(update);
         if (allowanceState.isPathUnconfirmed() != wasUnconfirmed) {
             allocator.recomputeAllSlots();

@@ -7,16 +7,17 @@ import static org.gridmarket.core.fixture.TestOrder.buy;
 import static org.gridmarket.core.fixture.TestOrder.sell;
 
 import java.util.List;
-import org.gridmarket.core.fixture.ExpectedFailure;
 import org.gridmarket.core.fixture.GridBuilder;
 import org.gridmarket.core.fixture.RecordedEvent;
 import org.gridmarket.core.fixture.TestGrid;
 import org.gridmarket.core.fixture.TestOrder;
+import org.gridmarket.core.fixture.TestShard;
 import org.gridmarket.core.market.Operation;
 import org.gridmarket.core.order.Side;
 import org.gridmarket.core.pricing.Tranche;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -36,15 +37,33 @@ class ForcedReleaseTest {
 
     /** The dependent buy pays the high price, and is worth the low one when the seller is removed. No net flow remains. */
     private void removeSeller(String dependentFeederId, long dependentMillis, boolean isByOwner) {
+        fillDependentBuy(dependentFeederId, dependentMillis, 1);
+        grid.apply(new Operation.RemoveDevices("export", List.of("seller"), isByOwner));
+        cancelDependentBuy();
+    }
+
+    /** The nearest market above both feeders has no import headroom of its own. */
+    private void fillDependentBuy(String dependentFeederId, long dependentMillis, int shardCount) {
         grid = new GridBuilder()
                 .addNode("gsp", null, 400_000)
-                .addNode("substation", "gsp", dependentFeederId.equals("export") ? 100_000 : 1, 100_000)
+                .addNode("primary", "gsp", dependentFeederId.equals("cousin") ? 1 : 100_000, 100_000)
+                .addNode("substation", "primary", dependentFeederId.equals("sibling") ? 1 : 100_000, 100_000)
                 .addNode("export", "substation", 1, 100_000)
                 .addNode("sibling", "substation", 100_000)
+                .addNode("uncle", "primary", 100_000)
+                .addNode("cousin", "uncle", 100_000)
                 .addNode("other", "gsp", 100_000)
                 .addDevices("export", "seller")
                 .addDevices(dependentFeederId, "dependent")
                 .addDevices("other", "first", "last")
+                .assignShard("gsp", shardCount > 1 ? 1 : 0)
+                .assignShard("primary", shardCount > 1 ? 2 : 0)
+                .assignShard("substation", shardCount > 1 ? 1 : 0)
+                .assignShard("uncle", shardCount > 1 ? 1 : 0)
+                .assignShard("export", 0)
+                .assignShard("sibling", 0)
+                .assignShard("cousin", 0)
+                .assignShard("other", 0)
                 .build();
         grid.publishSupply(
                 "gsp",
@@ -58,8 +77,9 @@ class ForcedReleaseTest {
         long dependentWh = 2000 * dependentMillis / grid.getSlotMillis();
         placeAndFill("dependent", buy(dependentWh).withWindow(toSlotMillis(1), toSlotMillis(1) + dependentMillis));
         placeAndFill("last", sell(4000));
+    }
 
-        grid.apply(new Operation.RemoveDevices("export", List.of("seller"), isByOwner));
+    private void cancelDependentBuy() {
         grid.runPriceRounds();
         grid.cancel("dependent");
         grid.runPriceRounds();
@@ -81,21 +101,44 @@ class ForcedReleaseTest {
         grid.finishAudit();
     }
 
-    @Test
-    @ExpectedFailure("a removed device pays only for the dependent fills of its own feeder")
-    void ownerPaysTheRefundOfADependentFillOnAnotherFeeder() {
-        removeSeller("sibling", 1_800_000, true);
+    /** With a {@code tickCount}, every shard restarts that long after the removal. */
+    @ParameterizedTest
+    @CsvSource({"sibling,1,", "sibling,3,", "cousin,1,", "cousin,3,", "cousin,3,2", "cousin,3,4", "cousin,3,6"})
+    void ownerPaysTheRefundOfADependentFillOnAnotherFeeder(String feederId, int shardCount, Integer tickCount) {
+        fillDependentBuy(feederId, 1_800_000, shardCount);
 
-        assertThat(sumAmounts("seller", "dependent", "first", "last")).isNotNegative();
+        grid.apply(new Operation.RemoveDevices("export", List.of("seller"), true));
+        if (tickCount != null) {
+            grid.runTicks(tickCount);
+            grid.getShards().forEach(TestShard::restart);
+        }
+        cancelDependentBuy();
+
+        assertThat(sumAmounts("dependent")).isZero();
+        assertThat(sumAmounts("seller", "first", "last")).isZero();
+        grid.finishAudit();
     }
 
-    @Test
-    void deviceThatTheOperatorRemovesPaysNothingForDependentFills() {
-        removeSeller("export", 1_800_000, false);
+    @ParameterizedTest
+    @ValueSource(strings = {"export", "sibling", "cousin"})
+    void deviceThatTheOperatorRemovesPaysNothingForDependentFills(String feederId) {
+        removeSeller(feederId, 1_800_000, false);
 
         assertThat(sumAmounts("seller")).isZero();
         assertThat(sumAmounts("dependent")).isZero();
         grid.finishAudit();
+    }
+
+    @Test
+    void ownerPaysNothingForAFillThatADeratingCurtails() {
+        fillDependentBuy("sibling", 1_800_000, 3);
+
+        grid.apply(new Operation.RemoveDevices("export", List.of("seller"), true));
+        grid.setLimits("sibling", 0, 100_000);
+        cancelDependentBuy();
+
+        assertThat(grid.sumEnergyWh("seller")).isZero();
+        assertThat(sumAmounts("seller")).isZero();
     }
 
     private void fillAndLowerValue(Side side) {
