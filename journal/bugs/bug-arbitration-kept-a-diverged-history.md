@@ -15,4 +15,4 @@
 - **Fix:** a snapshot names the node whose state it holds, and a copy reports that. It adds no vote to that node's. A copy of the leader goes straight to the replay if the follower contradicts it.
 - **Tests:** `DivergedLeaderTest.copyOfTheLeadersSnapshotOutvotesNoFollower` and `DivergenceDetectorTest`.
 - **Cost:** two optional fields. A diverged follower now also costs that replay while the standby has an unverified copy of the leader.
-- **Open:** a replica that is not the standby treats any snapshot that it loads as verified.
+- [A later fix](bug-copy-confirms-its-source.md) covers followers too, and replaces the arbitration.

@@ -155,7 +155,7 @@ final class RaftNode<C> {
 
     /** Such a replica lets the other follower campaign first. */
     private boolean isSlowToLead() {
-        return applyLoop.hasDeferredEntries() || getBacklog().isExcessive();
+        return applyLoop.hasDeferredEntries() || getBacklog().isExcessive() || stateMachine.isDisputed();
     }
 
     Backlog getBacklog() {

@@ -1,6 +1,7 @@
 package org.gridmarket.replication;
 
 import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Objects;
 import java.util.Set;
@@ -224,6 +225,11 @@ final class Replica<C> implements ReplicatedLog<C> {
     @Override
     public void reportCorruption(String reason, @Nullable Throwable readFailure) {
         run.reportDamage(new CorruptDataException(config.directory(), reason, readFailure));
+    }
+
+    @Override
+    public void restoreState(String reason) {
+        run.terminate(new IOException(reason));
     }
 
     @Override

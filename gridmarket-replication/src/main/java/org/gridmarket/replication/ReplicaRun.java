@@ -21,6 +21,7 @@ import org.gridmarket.replication.rejoin.RejoinTarget;
 import org.gridmarket.replication.storage.CorruptDataException;
 import org.gridmarket.replication.storage.DirectoryLock;
 import org.gridmarket.replication.storage.ExternalArchive;
+import org.gridmarket.replication.storage.LogEnd;
 import org.gridmarket.replication.storage.LogPosition;
 import org.gridmarket.replication.storage.Memberships;
 import org.gridmarket.replication.storage.RecoveryEpochs;
@@ -45,21 +46,16 @@ final class ReplicaRun<C> {
     private static final int MIN_SEGMENTS_PER_SNAPSHOT = 4;
     private static final int ELECTION_TIMEOUTS_PER_READ_RETRY = 15;
 
-    /**
-     * Damage that a run must repair.
-     *
-     * @param lastPosition the end of the damaged log, or null if it cannot be read
-     */
-    record Damage(CorruptDataException cause, @Nullable LogPosition lastPosition) {
+    /** Damage that a run must repair. */
+    record Damage(CorruptDataException cause, LogEnd end) {
         /**
          * A damaged log may still hold the only copy of an acknowledged entry. Running peers soon pass it, in a new term. Peers
-         * that have restarted without its last entries wait with it for an operator. A log of unknown length waits until the
-         * peers run without it, because their leader then has every committed entry.
+         * that have restarted without its last entries wait with it for an operator. Two intact peers also have each committed
+         * entry that a failed read hides.
          */
         boolean isRepairable(PeerLogStates reports) {
-            return lastPosition == null
-                    ? reports.findRunningMember(true) != null && reports.findRunningMember(false) != null
-                    : reports.computeTarget().position().isAtLeast(lastPosition);
+            return reports.computeTarget().position().isAtLeast(end.position())
+                    && (end.hiddenBytes() == 0 || !reports.suggestsLostEntries(end));
         }
     }
 
@@ -155,10 +151,10 @@ final class ReplicaRun<C> {
         }
         if (damage != null) {
             // This run never opened the log, which still ends where it did at the first report.
-            return new Damage(cause, damage.lastPosition());
+            return new Damage(cause, damage.end());
         }
         ReplicaStorage loaded = storage;
-        return new Damage(cause, loaded == null ? LogPosition.EMPTY : loaded.getLastPosition());
+        return new Damage(cause, new LogEnd(loaded == null ? LogPosition.EMPTY : loaded.getLastPosition(), 0));
     }
 
     /** After {@link #execute}, returns null unless the replica has rejoined in this process and lost nothing since. */
@@ -192,7 +188,7 @@ final class ReplicaRun<C> {
             }
         } catch (CorruptDataException e) {
             LOG.error("The replica of group {} is damaged: {}", config.groupId(), e.getMessage());
-            damage = new Damage(e, ReplicaStorage.findLastPosition(config.directory()));
+            damage = new Damage(e, ReplicaStorage.findEnd(config.directory()));
         }
     }
 

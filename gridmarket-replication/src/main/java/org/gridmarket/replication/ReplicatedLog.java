@@ -97,6 +97,9 @@ public interface ReplicatedLog<C> extends AutoCloseable {
     /** As {@link #reportCorruption(String)}. With a {@code readFailure}, the replica runs on while a peer is absent, and otherwise loads its data again unless its peers replace it soon. */
     void reportCorruption(String reason, @Nullable Throwable readFailure);
 
+    /** Restarts the replica with its data, so that the state machine is restored and applies the log again. That needs only one peer. */
+    void restoreState(String reason);
+
     /** Stops the replica and waits for its threads. Must not be called from a {@link StateMachine} callback. */
     @Override
     void close();

@@ -2,7 +2,6 @@ package org.gridmarket.replication;
 
 import java.io.IOException;
 import java.nio.file.Path;
-import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
 /** A stored snapshot. */
@@ -13,12 +12,12 @@ public interface SnapshotSource {
     /** Returns the read-only directory with the files that were written to {@link SnapshotSink#getDirectory}. */
     Path getDirectory();
 
-    /**
-     * Returns the latest kept state that is at least {@code minAge} of uptime older than this one, or else the oldest from which the entries
-     * of {@code rulesVersion} start. Null is the state before entry 1.
-     */
+    /** Returns whether an older state is kept, after which all entries have {@code rulesVersion}. */
+    boolean hasOlderState(int rulesVersion);
+
+    /** Returns the kept state before this one. Null is the state before entry 1. */
     @Nullable
-    SnapshotSource openOlderState(Duration minAge, int rulesVersion) throws IOException;
+    SnapshotSource openOlderState() throws IOException;
 
     /** Visits the entries from {@code firstIndex}, which must follow a kept state, up to this snapshot. */
     void forEachArchivedEntry(long firstIndex, CommittedLog.EntryVisitor visitor) throws IOException;

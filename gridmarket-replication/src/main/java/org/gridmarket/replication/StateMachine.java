@@ -3,6 +3,7 @@ package org.gridmarket.replication;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.time.temporal.ChronoUnit;
 import org.gridmarket.replication.storage.ExternalArchive;
 import org.jspecify.annotations.Nullable;
 
@@ -80,6 +81,11 @@ public interface StateMachine<C> {
     /** Returns whether the state may be wrong. It is then neither saved nor offered to a peer. Called on any thread. */
     default boolean isDisputed() {
         return false;
+    }
+
+    /** Returns the time in which a fault in the state shows. A state of at least this age is kept, and at most twice as old. */
+    default Duration getVerificationPeriod() {
+        return ChronoUnit.FOREVER.getDuration();
     }
 
     /** Returns whether a snapshot may be written now. A request for one fails otherwise. */

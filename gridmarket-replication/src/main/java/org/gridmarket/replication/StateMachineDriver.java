@@ -257,7 +257,10 @@ final class StateMachineDriver<C> {
         snapshotTrigger.resetThresholds();
         LogPosition position = applied;
         RetentionPolicy policy = new RetentionPolicy(
-                archiveRetention, context.storage().snapshots().getUptimeMillis(), stateMachine.getRulesVersion());
+                archiveRetention,
+                stateMachine.getVerificationPeriod(),
+                context.storage().snapshots().getUptimeMillis(),
+                stateMachine.getRulesVersion());
         // Created before the capture, so that a captured task always runs and can release what it holds.
         SnapshotBuilder builder =
                 new SnapshotBuilder(context.storage(), position, RaftConversions.toMembership(meta), policy);

@@ -2,7 +2,6 @@ package org.gridmarket.replication;
 
 import java.io.IOException;
 import java.nio.file.Path;
-import java.time.Duration;
 import org.gridmarket.replication.proto.KeptSnapshot;
 import org.gridmarket.replication.storage.StoredSnapshot;
 import org.jspecify.annotations.Nullable;
@@ -31,11 +30,17 @@ record StoredSnapshotSource(StoredSnapshot snapshot, long index, boolean copiesF
     }
 
     @Override
-    public @Nullable SnapshotSource openOlderState(Duration minAge, int rulesVersion) throws IOException {
+    public boolean hasOlderState(int rulesVersion) {
+        return snapshot.findReplayBaseIndex(rulesVersion) < index;
+    }
+
+    @Override
+    public @Nullable SnapshotSource openOlderState() throws IOException {
         long olderIndex = snapshot.manifest().getKeptSnapshotsList().stream()
-                .filter(kept -> snapshot.manifest().getUptimeMillis() - kept.getUptimeMillis() >= minAge.toMillis())
                 .mapToLong(KeptSnapshot::getIndex)
-                .reduce(snapshot.findReplayBaseIndex(rulesVersion), Math::max);
+                .filter(keptIndex -> keptIndex < index)
+                .max()
+                .orElseThrow();
         return olderIndex == 0 ? null : openBaseState(snapshot, olderIndex);
     }
 

@@ -21,38 +21,43 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class OlderStateTest {
-    /** Entry N has a snapshot at N seconds of uptime. Those of entries 3 and 5 are kept. */
+    /** Entry N has a snapshot at N seconds of uptime, and a quarter of the retention is 8 s. */
     @ParameterizedTest
-    @CsvSource({"1, 5", "2, 3", "3, 3", "4, 0", "100, 0"})
-    void replayStartsAtTheLatestKeptStateThatIsOldEnough(int minAgeSeconds, long expectedIndex, @TempDir Path directory)
-            throws IOException {
+    @CsvSource({"100, 17 9 0", "2, 19 17 9 0", "3, 19 16 10 0"})
+    void twoRecentStatesAreKeptBesideThoseOfTheRetention(
+            int recentSeconds, String expectedIndexes, @TempDir Path directory) throws IOException {
         try (ReplicaStorage storage = ReplicaStorage.open(directory, "a", ReplicaStorage.MAX_SEGMENT_BYTES)) {
-            for (int index = 1; index <= 6; index++) {
+            for (int index = 1; index <= 20; index++) {
                 LogPosition position = new LogPosition(1, index);
                 storage.log().appendRecords(List.of(new LogRecord(position, false, ByteBuffer.allocate(10))));
                 SnapshotBuilder builder = new SnapshotBuilder(
                         storage,
                         position,
                         GroupMembership.getDefaultInstance(),
-                        new RetentionPolicy(Duration.ofSeconds(8), 1000L * index, 0));
+                        new RetentionPolicy(
+                                Duration.ofSeconds(32), Duration.ofSeconds(recentSeconds), 1000L * index, 0));
                 Files.writeString(builder.getDirectory().resolve("state"), "state " + index);
                 builder.commitSnapshot();
             }
             SnapshotSource latest =
                     StoredSnapshotSource.openLatestState(storage.snapshots().getLatest());
 
-            SnapshotSource older = latest.openOlderState(Duration.ofSeconds(minAgeSeconds), 0);
-            List<Long> indexes = new ArrayList<>();
-            latest.forEachArchivedEntry(expectedIndex + 1, (index, term, data) -> indexes.add(index));
-
-            assertThat(
-                            older == null
-                                    ? "state 0"
-                                    : Files.readString(older.getDirectory().resolve("state")))
-                    .isEqualTo("state " + expectedIndex);
-            assertThat(indexes)
-                    .isEqualTo(
-                            LongStream.rangeClosed(expectedIndex + 1, 6).boxed().toList());
+            List<String> keptIndexes = new ArrayList<>();
+            for (SnapshotSource state = latest; state != null && state.hasOlderState(0); ) {
+                state = state.openOlderState();
+                long keptIndex = state == null ? 0 : state.getIndex();
+                keptIndexes.add(Long.toString(keptIndex));
+                if (state != null) {
+                    assertThat(state.getDirectory().resolve("state")).hasContent("state " + keptIndex);
+                }
+                List<Long> indexes = new ArrayList<>();
+                latest.forEachArchivedEntry(keptIndex + 1, (index, term, data) -> indexes.add(index));
+                assertThat(indexes)
+                        .isEqualTo(LongStream.rangeClosed(keptIndex + 1, 20)
+                                .boxed()
+                                .toList());
+            }
+            assertThat(String.join(" ", keptIndexes)).isEqualTo(expectedIndexes);
         }
     }
 }

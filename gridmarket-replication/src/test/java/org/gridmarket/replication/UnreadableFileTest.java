@@ -68,6 +68,20 @@ class UnreadableFileTest extends ClusterFixture {
         cluster.assertNoValueLost("a", "b", "c");
     }
 
+    @Test
+    void groupRestartsAlthoughAFailedReadHidesTheEndOfOneLog() throws IOException {
+        startMembers();
+        cluster.commitValues(5);
+        cluster.stopNodes("a", "b", "c");
+        makeUnreadable(TestFiles.findFiles(cluster.getDirectory("a"), ".log"));
+        makeUnreadable(List.of(cluster.getDirectory("a").resolve("current/vote")));
+
+        cluster.startNodes("a", "b", "c");
+
+        cluster.commitValues(1);
+        cluster.assertNoValueLost("a", "b", "c");
+    }
+
     private static Map<Path, byte[]> makeUnreadable(List<Path> files) throws IOException {
         Map<Path, byte[]> contentsByFile = new HashMap<>();
         for (Path file : files) {

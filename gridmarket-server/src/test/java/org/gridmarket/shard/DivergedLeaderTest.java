@@ -29,11 +29,15 @@ import org.gridmarket.protocol.v1.log.ScopedCommandBatch;
 import org.gridmarket.protocol.v1.log.StateHash;
 import org.gridmarket.protocol.v1.log.StateHashReport;
 import org.gridmarket.replication.ReplicaDirectories;
+import org.gridmarket.replication.ReplicaStatus;
+import org.gridmarket.replication.SnapshotExport;
 import org.gridmarket.shard.audit.Audit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Node a leads, b follows and c is the standby. */
 class DivergedLeaderTest {
@@ -57,9 +61,7 @@ class DivergedLeaderTest {
     @Test
     void divergedLeaderRecoversAlthoughTheStandbyHasLoadedASnapshot() throws IOException {
         cluster.takeSnapshots();
-        cluster.stopNode("c");
-        cluster.startNode("c");
-        awaitCondition().until(() -> getReplica("c").createHashReport().getUnverifiedCopy());
+        restartWithSnapshotOf("c", "b");
 
         corruptLeaderState();
 
@@ -89,46 +91,76 @@ class DivergedLeaderTest {
         assertThat(isQuarantined("b")).isFalse();
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"b", "c"})
+    void copyOfTheLeadersSnapshotOutvotesNoFollower(String copyId) throws IOException {
+        pauseAfterACommand();
+        corruptLeaderState();
+        getReplica("a").getLog().takeSnapshot().join();
+        restartWithSnapshotOf(copyId, "a");
+
+        assertLeaderLosesAfterThePause(copyId.equals("b") ? "c" : "b");
+    }
+
     @Test
-    void copyOfTheLeadersSnapshotOutvotesNoFollower() throws IOException {
+    @ExpectedFailure("No hash can show a fault once both peers have replaced their states with the faulty snapshot")
+    void faultIsRepairedAfterBothPeersHaveCopiedIt() throws IOException {
+        pauseAfterACommand();
+        corruptLeaderState();
+        getReplica("a").getLog().takeSnapshot().join();
+        restartWithSnapshotOf("b", "a");
+        restartWithSnapshotOf("c", "a");
+        ShardCluster.NODE_IDS.forEach(nodeId -> getReplica(nodeId).setPaused(false));
+
+        awaitCondition().until(() -> getReplica("b").createHashReport().getSourceNodeIdsCount() == 1);
+
+        assertThat(hasUnloggedDevice("b")).as("b has the unlogged device").isFalse();
+    }
+
+    /** Without entries, no hash shows a fault or verifies a copy. */
+    private void pauseAfterACommand() {
         cluster.takeSnapshots();
         ShardRecoveryTest.moveLeader(cluster, "a");
         client.submit(createCommands("far-0", 1, 1));
         ShardCluster.NODE_IDS.forEach(nodeId -> getReplica(nodeId).setPaused(true));
-        cluster.stopNode("c");
-        MoreFiles.deleteRecursively(
-                cluster.getDirectory("c", FAR_SHARD).getLogDirectory(), RecursiveDeleteOption.ALLOW_INSECURE);
-        corruptLeaderState();
-        getReplica("a").getLog().takeSnapshot().join();
-        cluster.startNode("c");
-        awaitCondition().until(() -> getReplica("c").createHashReport().getUnverifiedCopy());
+    }
 
-        assertLeaderLosesAfterThePause();
+    private void restartWithSnapshotOf(String nodeId, String sourceId) throws IOException {
+        boolean isPaused = getReplica(nodeId).isPaused();
+        cluster.stopNode(nodeId);
+        Path logDirectory = cluster.getDirectory(nodeId, FAR_SHARD).getLogDirectory();
+        MoreFiles.deleteRecursively(logDirectory, RecursiveDeleteOption.ALLOW_INSECURE);
+        try (SnapshotExport export =
+                getReplica(sourceId).getLog().exportSnapshot().join()) {
+            ReplicaDirectories.importSnapshot(logDirectory, nodeId, export);
+        }
+        cluster.startNode(nodeId);
+        getReplica(nodeId).setPaused(isPaused);
+        awaitCondition()
+                .until(() -> getReplica(nodeId).getLog().getStatus().state() == ReplicaStatus.State.FOLLOWER
+                        && getReplica(nodeId).findState() != null);
     }
 
     private void assertLeaderLosesWithItsSnapshot(Runnable fault) throws IOException {
-        cluster.takeSnapshots();
-        ShardRecoveryTest.moveLeader(cluster, "a");
-        client.submit(createCommands("far-0", 1, 1));
-        // Without entries, no hash shows the fault or verifies the standby's copy.
-        ShardCluster.NODE_IDS.forEach(nodeId -> getReplica(nodeId).setPaused(true));
-        cluster.stopNode("c");
-        cluster.startNode("c");
-        getReplica("c").setPaused(true);
-        awaitCondition().until(() -> getReplica("c").createHashReport().getUnverifiedCopy());
+        pauseAfterACommand();
+        restartWithSnapshotOf("c", "b");
         fault.run();
         getReplica("a").getLog().takeSnapshot().join();
 
-        assertLeaderLosesAfterThePause();
+        assertLeaderLosesAfterThePause("b");
     }
 
-    private void assertLeaderLosesAfterThePause() {
+    private void assertLeaderLosesAfterThePause(String correctId) {
         ShardCluster.NODE_IDS.forEach(nodeId -> getReplica(nodeId).setPaused(false));
-        awaitCondition().until(() -> isQuarantined("a") || isQuarantined("b"));
+        awaitCondition().until(() -> isQuarantined("a") || isQuarantined(correctId));
 
         assertThat(isQuarantined("a")).isTrue();
         client.submit(createCommands("far-0", 2, 1));
-        assertThat(isQuarantined("b")).isFalse();
+        awaitCondition()
+                .ignoreExceptions()
+                .until(() -> ShardCluster.NODE_IDS.stream()
+                        .noneMatch(nodeId -> getReplica(nodeId).isDisputed() || hasUnloggedDevice(nodeId)));
+        assertThat(isQuarantined(correctId)).isFalse();
     }
 
     @Test
@@ -149,22 +181,42 @@ class DivergedLeaderTest {
         assertThat(isQuarantined("b")).isFalse();
     }
 
-    @Test
-    @ExpectedFailure(
-            "Two replicas with different hashes wait for the third, although a replay of their log could decide")
-    void shardServesAgainAfterADivergenceWhileTheThirdReplicaIsDown() throws IOException {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void shardServesAgainAfterADivergenceWhileTheThirdReplicaIsDown(boolean isFaultInSnapshot) throws IOException {
+        pauseAfterACommand();
         cluster.stopNode("c");
         corruptLeaderState();
-        awaitCondition().until(() -> getReplica("a").isDisputed());
-        // The standby stays down, so only a and b can end the dispute.
-        for (int round = 0; round < 100; round++) {
-            getReplica("a").compareHashes("b", getReplica("b").createHashReport());
-            getReplica("b").compareHashes("a", getReplica("a").createHashReport());
+        if (isFaultInSnapshot) {
+            getReplica("a").getLog().takeSnapshot().join();
         }
+        List.of("a", "b").forEach(nodeId -> getReplica(nodeId).setPaused(false));
+        awaitCondition().until(() -> getReplica("a").isDisputed());
 
-        assertThat(getReplica("a").isDisputed())
-                .as("disputed after 100 exchanges of hashes")
-                .isFalse();
+        awaitCondition()
+                .until(() -> getReplica("a").createHashReport().getDiverged()
+                        && getReplica("b").findLeader() != null
+                        && !getReplica("b").isDisputed());
+
+        client.submit(createCommands("far-0", 2, 1));
+        assertThat(hasUnloggedDevice("b")).isFalse();
+        cluster.startNode("c");
+        awaitCondition().until(() -> isQuarantined("a") && !getReplica("a").isDisputed());
+        assertThat(isQuarantined("b")).isFalse();
+    }
+
+    @Test
+    @ExpectedFailure("A leader answers from its own execution, before a follower has repeated it")
+    void divergedLeaderGivesNoAnswerThatItsLogContradicts() {
+        pauseAfterACommand();
+        corruptLeaderState();
+
+        boolean isEnrolled = cluster.getHost("a")
+                .requireLeader(FAR_SHARD)
+                .getState()
+                .query(view -> view.queries().findDevice("unlogged") != null);
+
+        assertThat(isEnrolled).as("the leader reports the unlogged device").isFalse();
     }
 
     @Test
@@ -179,7 +231,7 @@ class DivergedLeaderTest {
     @Test
     void survivorIgnoresTheHashesOfReplicasFromBeforeItsRecovery() throws IOException {
         StateHashReport.Builder staleReport =
-                getReplica("b").createHashReport().toBuilder().clearHashes().clearUnverifiedCopy();
+                getReplica("b").createHashReport().toBuilder().clearHashes();
         cluster.awaitHistory("a", FAR_SHARD);
         ShardCluster.NODE_IDS.forEach(cluster::stopNode);
         ReplicaDirectories.forceRecovery(cluster.getDirectory("a", FAR_SHARD).getLogDirectory(), 1);
@@ -236,6 +288,10 @@ class DivergedLeaderTest {
                     .setMonotonicMillis(applier.getView().monotonicMillis());
             return assertDoesNotThrow(() -> state.apply(0, leader.getTerm(), entry.build()));
         });
+    }
+
+    private boolean hasUnloggedDevice(String nodeId) {
+        return getReplica(nodeId).findState().query(view -> view.queries().findDevice("unlogged") != null);
     }
 
     private boolean isQuarantined(String nodeId) {

@@ -1,57 +1,98 @@
 package org.gridmarket.shard;
 
-import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.OptionalLong;
-import java.util.stream.Stream;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.LongStream;
 import org.gridmarket.protocol.v1.log.StateHash;
 import org.gridmarket.protocol.v1.log.StateHashReport;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** Compares a replica's recent state hashes with its peers'. It is thread-safe. */
+/**
+ * Compares a replica's recent state hashes with its peers'. Two states are independent votes only if no node's execution is a source of
+ * both. Where the votes decide nothing, each replica checks itself by a replay. It is thread-safe.
+ */
 final class DivergenceDetector {
+    /** Leaves time for the third replica's vote, and exceeds the interval of the reports. */
+    static final long REPLAY_DELAY_NANOS = TimeUnit.SECONDS.toNanos(3);
+
+    private static final Logger LOGGER = LoggerFactory.getLogger(DivergenceDetector.class);
     private static final int RETAINED_HASH_COUNT = 16;
 
-    /** Four times the usual interval, since ticks are slower under load. */
-    private static final Duration MAX_HASH_INTERVAL = Duration.ofSeconds(4);
+    /** The first replay starts at the latest snapshot, and the last at a verified state. */
+    private static final int MAX_REPLAY_COUNT = 2;
 
-    /** How a standby whose state is a copy decides between its peers. Either one's snapshot may hold the fault. */
-    private enum Arbitration {
+    /** What a replica must do after a comparison. */
+    enum Action {
         NONE,
-        AWAITS_LEADER_SNAPSHOT,
 
-        /** Its execution can contradict the leader, but cannot confirm it. */
-        HAS_LEADER_SNAPSHOT,
+        /** Restore the state, and execute the log again. */
+        REPLAY,
 
-        /** The state must be recomputed from one after which every market has been hashed. */
-        AWAITS_REPLAY
+        /** Set the data aside, and copy a peer's. */
+        RECOVER
     }
 
+    private record Peer(String nodeId, StateHashReport report, long receivedNanos) {
+        boolean isRunning(long nowNanos) {
+            return nowNanos - receivedNanos < REPLAY_DELAY_NANOS;
+        }
+    }
+
+    /** Outlasts the contradiction that began it, because a replica reports no hashes while it replays. */
+    private static final class Dispute {
+        private final long index;
+
+        /** The peers that have contradicted this replica, and not confirmed it since. */
+        private final Set<String> opponentIds = new HashSet<>();
+
+        private List<StateHash> hashesBeforeReplay = List.of();
+        private int startedReplayCount;
+        private boolean isRestorePending;
+        private @Nullable Long waitStartNanos;
+
+        Dispute(long index) {
+            this.index = index;
+        }
+    }
+
+    private final int shardId;
+    private final String nodeId;
     private final ArrayDeque<StateHash> ownHashes = new ArrayDeque<>();
-    private final Map<String, StateHashReport> reportsByNodeId = new HashMap<>();
-    private int unverifiedMarketCount;
+    private final Set<String> sourceNodeIds = new TreeSet<>();
+    private final Map<String, Peer> peersById = new HashMap<>();
+    private int hashCycleLength;
+    private long hashCountSinceLoad;
+    private long unconfirmedHashCount;
     private int hashRecoveryEpoch;
     private int logRecoveryEpoch;
     private @Nullable StateHash loggedHash;
-    private int hashCycleLength;
-    private String sourceNodeId = "";
-    private Arbitration arbitration = Arbitration.NONE;
-    private @Nullable String arbitratedLeaderId;
-    private boolean hasDivergence;
-    private volatile boolean peersDisagree;
-    private volatile boolean disputed;
+    private boolean isRecoveryPending;
+    private long divergedIndex;
+    private volatile @Nullable Dispute dispute;
+    private volatile boolean hasDiverged;
+    private volatile boolean isVoteNeeded;
 
-    /**
-     * A checkpoint at which a peer has another hash.
-     *
-     * @param outvoted whether a majority of the replicas agree on another hash, so that this replica is the wrong one
-     */
-    record Divergence(long index, boolean outvoted) {}
+    DivergenceDetector(int shardId, String nodeId) {
+        this.shardId = shardId;
+        this.nodeId = nodeId;
+        sourceNodeIds.add(nodeId);
+    }
+
+    /** Returns after how many hashes a fault in any of {@code marketCount} markets has shown. */
+    static int computeHashCycleLength(int marketCount) {
+        return marketCount + RETAINED_HASH_COUNT;
+    }
 
     /** @param recoveryEpoch that of the hashed entry's term */
     synchronized void recordOwnHash(StateHash hash, int recoveryEpoch) {
@@ -60,10 +101,10 @@ final class DivergenceDetector {
             ownHashes.remove();
         }
         ownHashes.add(hash);
-        if (unverifiedMarketCount == 0) {
-            arbitration = Arbitration.NONE;
-        } else if (!peersDisagree) {
-            unverifiedMarketCount--;
+        hashCountSinceLoad++;
+        unconfirmedHashCount++;
+        if (dispute != null && contradictsHashes(dispute.hashesBeforeReplay, hash)) {
+            markDiverged();
         }
     }
 
@@ -78,142 +119,226 @@ final class DivergenceDetector {
         logRecoveryEpoch = recoveryEpoch;
     }
 
-    /** Forgets the hashes of a state that has been replaced. */
-    synchronized void reset() {
+    /** Forgets the hashes of a state that is being replaced. Returns whether an {@link Action} has caused that. */
+    synchronized boolean startRestore() {
+        boolean followsAction = isRecoveryPending || (dispute != null && dispute.isRestorePending);
         ownHashes.clear();
         loggedHash = null;
-        disputed = false;
-    }
-
-    /** Records that the state is that of {@code nodeId}. A fault in it can stay hidden until each market has been hashed. */
-    synchronized void recordCopiedState(int marketCount, String nodeId) {
-        sourceNodeId = nodeId;
-        hashCycleLength = marketCount + RETAINED_HASH_COUNT;
-        unverifiedMarketCount = arbitration == Arbitration.AWAITS_REPLAY ? 0 : hashCycleLength;
-        if (arbitration == Arbitration.AWAITS_LEADER_SNAPSHOT) {
-            arbitration = Arbitration.HAS_LEADER_SNAPSHOT;
-        } else if (arbitration == Arbitration.HAS_LEADER_SNAPSHOT && !peersDisagree) {
-            arbitration = Arbitration.NONE;
+        if (isRecoveryPending) {
+            isRecoveryPending = false;
+            hasDiverged = false;
+            dispute = null;
+        } else if (dispute != null) {
+            dispute.isRestorePending = false;
         }
+        return followsAction;
     }
 
-    /** Records that the state is the initial one, or this replica's own. */
-    synchronized void recordOwnState() {
-        unverifiedMarketCount = 0;
+    /** Returns whether a restore must not trust the latest snapshot, and recompute it from a verified state. */
+    synchronized boolean isSnapshotSuspect() {
+        return dispute != null && dispute.startedReplayCount == MAX_REPLAY_COUNT;
     }
 
-    /** Returns the age of the state from which the next snapshot must be recomputed, or null if it may be loaded. */
-    synchronized @Nullable Duration findMinStateAge() {
-        return arbitration == Arbitration.AWAITS_REPLAY ? MAX_HASH_INTERVAL.multipliedBy(hashCycleLength) : null;
+    /** Returns the hash cycle of the state that was loaded last. */
+    synchronized int getHashCycleLength() {
+        return hashCycleLength;
     }
 
-    /** Follows {@link #compare}. Returns whether this replica must recover from the leader, because its copy cannot decide between its peers. */
-    synchronized boolean advanceArbitration(@Nullable String leaderId) {
-        if (unverifiedMarketCount == 0 || !peersDisagree || !hasDivergence) {
-            return false;
-        }
-        StateHashReport leaderReport = reportsByNodeId.getOrDefault(leaderId, StateHashReport.getDefaultInstance());
-        if (arbitration == Arbitration.NONE && sourceNodeId.equals(leaderId) && reportsByNodeId.containsKey(leaderId)) {
-            arbitration = Arbitration.HAS_LEADER_SNAPSHOT;
-            arbitratedLeaderId = leaderId;
-        } else if (arbitration == Arbitration.NONE && contradictsOwnHashes(leaderReport)) {
-            arbitration = Arbitration.AWAITS_LEADER_SNAPSHOT;
-            arbitratedLeaderId = leaderId;
-            return true;
-        }
-        if (arbitration != Arbitration.HAS_LEADER_SNAPSHOT) {
-            return false;
-        }
-        if (Objects.equals(leaderId, arbitratedLeaderId) && contradictsHashesOf(leaderReport)) {
-            arbitration = Arbitration.NONE;
-            unverifiedMarketCount = 0;
-        } else if (reportsByNodeId.values().stream().anyMatch(this::contradictsOwnHashes)) {
-            arbitration = Arbitration.AWAITS_REPLAY;
-        }
-        return arbitration == Arbitration.AWAITS_REPLAY;
+    /** Records that the state is that of a snapshot, whose writer had {@code report}. */
+    synchronized void recordLoadedState(StateHashReport report, int marketCount) {
+        ownHashes.clear();
+        ownHashes.addAll(report.getHashesList());
+        hashRecoveryEpoch = report.getRecoveryEpoch();
+        sourceNodeIds.clear();
+        sourceNodeIds.add(nodeId);
+        sourceNodeIds.addAll(report.getSourceNodeIdsList());
+        unconfirmedHashCount = report.getUnconfirmedHashCount();
+        hashCountSinceLoad = 0;
+        hashCycleLength = computeHashCycleLength(marketCount);
     }
 
-    private boolean contradictsOwnHashes(StateHashReport report) {
-        return report.getHashesList().stream().anyMatch(this::contradictsOwnHash);
+    /** Records that the stored data holds a fault. The replica then only votes, until its peers can replace that data. */
+    synchronized void markDiverged() {
+        divergedIndex = ownHashes.isEmpty() ? 0 : ownHashes.getLast().getIndex();
+        hasDiverged = true;
     }
 
-    /** Also finds a difference that only the longer span of {@code report} shows. */
-    private boolean contradictsHashesOf(StateHashReport report) {
-        return contradictsOwnHashes(report)
-                || ownHashes.stream().anyMatch(hash -> contradictsHashes(report.getHashesList(), hash));
+    boolean hasDiverged() {
+        return hasDiverged;
     }
 
-    /** Returns whether a peer or the log contradicts this replica's state, and no peer with a verified state confirms it. */
+    /** Returns whether the stored data is wrong, or the state is contradicted and no independent one confirms it. */
     boolean isDisputed() {
-        return disputed;
+        return dispute != null || hasDiverged;
+    }
+
+    /** Returns whether two peers have different hashes for one entry, or one of them waits for a confirmation. */
+    boolean isVoteNeeded() {
+        return isVoteNeeded;
     }
 
     synchronized StateHashReport createReport() {
         return StateHashReport.newBuilder()
-                .addAllHashes(arbitration == Arbitration.NONE ? ownHashes : List.of())
+                .addAllHashes(ownHashes)
                 .setRecoveryEpoch(hashRecoveryEpoch)
-                .setUnverifiedCopy(unverifiedMarketCount > 0)
-                .setSourceNodeId(unverifiedMarketCount > 0 ? sourceNodeId : "")
+                .addAllSourceNodeIds(sourceNodeIds)
+                .setUnconfirmedHashCount(unconfirmedHashCount)
+                .setDisputed(dispute != null)
+                .setReplayCount(dispute == null ? 0 : dispute.startedReplayCount - (isReplaying(dispute) ? 1 : 0))
+                .setDiverged(hasDiverged)
                 .build();
     }
 
-    /** Returns whether the latest reports of two peers each share a hash with this replica. */
-    synchronized boolean isConfirmedByBothPeers() {
-        return reportsByNodeId.values().stream()
-                        .filter(report -> report.getHashesList().stream().anyMatch(ownHashes::contains))
-                        .count()
-                >= 2;
-    }
-
-    /** Returns whether two peers have reported different hashes for one entry, so that they need this replica's. */
-    boolean doPeersDisagree() {
-        return peersDisagree;
-    }
-
-    /**
-     * Records a peer's report, and compares the latest reports of the {@code memberIds}.
-     *
-     * @param isLeader whether to ignore unverified copies, which could repeat a follower's fault and outvote the only correct state
-     */
-    synchronized @Nullable Divergence compare(
-            String peerId, StateHashReport report, List<String> memberIds, boolean isLeader) {
-        reportsByNodeId.put(peerId, report);
-        reportsByNodeId.keySet().retainAll(memberIds);
-        reportsByNodeId.values().removeIf(peerReport -> peerReport.getRecoveryEpoch() != logRecoveryEpoch);
-        Map<StateHash, Integer> voteCounts = new HashMap<>();
-        reportsByNodeId.forEach((nodeId, peerReport) -> {
-            String sourceId = peerReport.getSourceNodeId();
-            boolean repeatsOtherPeer = !sourceId.equals(nodeId) && reportsByNodeId.containsKey(sourceId);
-            int weight = peerReport.getUnverifiedCopy() && (isLeader || repeatsOtherPeer) ? 0 : 1;
-            peerReport.getHashesList().forEach(hash -> voteCounts.merge(hash, weight, Integer::sum));
-        });
-        peersDisagree = reportsByNodeId.values().stream()
-                .anyMatch(first ->
-                        reportsByNodeId.values().stream().anyMatch(second -> doReportsDisagree(first, second)));
+    /** Records a peer's report, and compares the latest reports of the {@code memberIds}. The caller must take the returned action. */
+    synchronized Action compare(
+            String peerId, StateHashReport report, List<String> memberIds, boolean isLeader, long nowNanos) {
+        peersById.put(peerId, new Peer(peerId, report, nowNanos));
+        peersById.keySet().retainAll(memberIds);
+        peersById.values().removeIf(peer -> peer.report().getRecoveryEpoch() != logRecoveryEpoch);
+        if (dispute != null) {
+            dispute.opponentIds.retainAll(memberIds);
+        }
+        Collection<Peer> peers = peersById.values();
+        isVoteNeeded = peers.stream()
+                .anyMatch(first -> first.report().getDisputed()
+                        || first.report().getDiverged()
+                        || peers.stream().anyMatch(second -> doReportsDisagree(first.report(), second.report())));
+        if (isRecoveryPending) {
+            return Action.NONE;
+        }
+        listContradictingHashes().stream()
+                .mapToLong(StateHash::getIndex)
+                .min()
+                .ifPresent(index -> LOGGER.error(
+                        "The replicas of shard {} have different state hashes at entry {}", shardId, index));
+        verifyState();
         updateDispute();
-        hasDivergence = voteCounts.keySet().stream().anyMatch(this::contradictsOwnHash);
-        return voteCounts.entrySet().stream()
-                .filter(votes -> contradictsOwnHash(votes.getKey()))
-                .max(Map.Entry.comparingByValue())
-                .map(votes -> new Divergence(votes.getKey().getIndex(), 2 * votes.getValue() > memberIds.size()))
-                .orElse(null);
+        // A recovery would stop the shard until an absent peer returns.
+        if (peers.stream().filter(peer -> peer.isRunning(nowNanos)).count() >= 2
+                && (isOutvoted(memberIds.size()) || (hasDiverged && isRecoveryPossible()))) {
+            isRecoveryPending = true;
+            hasDiverged = true;
+            ownHashes.clear();
+            return Action.RECOVER;
+        }
+        return dispute != null && tryStartReplay(dispute, isLeader, nowNanos) ? Action.REPLAY : Action.NONE;
+    }
+
+    /** A copy becomes this replica's own state once a whole cycle of its hashes is confirmed. */
+    private void verifyState() {
+        long laterHashCount = ownHashes.size();
+        for (StateHash hash : ownHashes) {
+            laterHashCount--;
+            List<Peer> holders = listHolders(hash);
+            if (holders.size() >= 2 || holders.stream().anyMatch(this::isIndependent)) {
+                unconfirmedHashCount = Math.min(unconfirmedHashCount, laterHashCount);
+            }
+        }
+        if (hashCountSinceLoad - unconfirmedHashCount >= hashCycleLength) {
+            sourceNodeIds.retainAll(Set.of(nodeId));
+        }
     }
 
     /** A hash covers all earlier output, so a peer that agrees at a later index also agrees at the contradicted one. */
     private void updateDispute() {
-        OptionalLong contradictedIndex = Stream.concat(
-                        Stream.ofNullable(loggedHash).filter(hash -> isMissingAfterStart(ownHashes, hash)),
-                        reportsByNodeId.values().stream()
-                                .flatMap(report -> report.getHashesList().stream())
-                                .filter(this::contradictsOwnHash))
-                .mapToLong(StateHash::getIndex)
+        OptionalLong contradictedIndex = findContradictedIndex();
+        if (dispute == null && contradictedIndex.isEmpty()) {
+            return;
+        }
+        Dispute current = dispute != null ? dispute : new Dispute(contradictedIndex.getAsLong());
+        long minIndex = Math.max(current.index, contradictedIndex.orElse(0));
+        List<Peer> confirmers = ownHashes.stream()
+                .filter(hash -> hash.getIndex() >= minIndex)
+                .flatMap(hash -> listHolders(hash).stream())
+                .toList();
+        confirmers.forEach(peer -> current.opponentIds.remove(peer.nodeId()));
+        peersById.values().stream()
+                .filter(peer -> peer.report().getHashesList().stream().anyMatch(this::contradictsOwnHash))
+                .forEach(peer -> current.opponentIds.add(peer.nodeId()));
+        boolean isUnopposed = contradictedIndex.isEmpty()
+                && current.opponentIds.isEmpty()
+                && (current.startedReplayCount == 0 || !confirmers.isEmpty());
+        dispute = isUnopposed || confirmers.stream().anyMatch(this::isIndependent) ? null : current;
+    }
+
+    private OptionalLong findContradictedIndex() {
+        // A disputed leader proposes nothing, so an index after the last own checkpoint could never be confirmed.
+        LongStream loggedIndex = loggedHash != null && isMissingAfterStart(ownHashes, loggedHash)
+                ? LongStream.of(
+                        Math.min(loggedHash.getIndex(), ownHashes.getLast().getIndex()))
+                : LongStream.empty();
+        return LongStream.concat(loggedIndex, listContradictingHashes().stream().mapToLong(StateHash::getIndex))
                 .min();
-        disputed = contradictedIndex.isPresent()
-                && reportsByNodeId.values().stream()
-                        .filter(report -> !report.getUnverifiedCopy())
-                        .flatMap(report -> report.getHashesList().stream())
-                        .noneMatch(
-                                hash -> hash.getIndex() >= contradictedIndex.getAsLong() && ownHashes.contains(hash));
+    }
+
+    private boolean isOutvoted(int memberCount) {
+        return listContradictingHashes().stream()
+                .map(this::listHolders)
+                .filter(holders -> 2 * holders.size() > memberCount)
+                .anyMatch(holders -> holders.stream()
+                        .skip(1)
+                        .anyMatch(peer ->
+                                hasNoSourceIn(peer, holders.get(0).report().getSourceNodeIdsList())));
+    }
+
+    /** A recovery needs both peers, so two replicas that share a fault take turns. */
+    private boolean isRecoveryPossible() {
+        return ownHashes.stream()
+                        .anyMatch(hash -> hash.getIndex() >= divergedIndex
+                                && listHolders(hash).size() >= 2)
+                && dispute == null
+                && peersById.values().stream()
+                        .noneMatch(peer ->
+                                peer.report().getDiverged() && peer.nodeId().compareTo(nodeId) < 0);
+    }
+
+    /** Replicas replay in step, and the leader last, so that none starts a replay that another's result makes needless. */
+    private boolean tryStartReplay(Dispute current, boolean isLeader, long nowNanos) {
+        if (current.waitStartNanos == null || isReplaying(current)) {
+            current.waitStartNanos = nowNanos;
+        }
+        int requiredCount = current.startedReplayCount + (isLeader ? 1 : 0);
+        boolean awaitsOpponent = peersById.values().stream()
+                .anyMatch(peer -> current.opponentIds.contains(peer.nodeId())
+                        && peer.isRunning(nowNanos)
+                        && peer.report().getDisputed()
+                        && peer.report().getReplayCount() < requiredCount);
+        if (awaitsOpponent
+                || current.startedReplayCount == MAX_REPLAY_COUNT
+                || nowNanos - current.waitStartNanos < REPLAY_DELAY_NANOS) {
+            return false;
+        }
+        if (current.startedReplayCount++ == 0) {
+            current.hashesBeforeReplay = List.copyOf(ownHashes);
+        }
+        current.isRestorePending = true;
+        return true;
+    }
+
+    private boolean isReplaying(Dispute current) {
+        return current.startedReplayCount > 0
+                && (current.isRestorePending || ownHashes.stream().noneMatch(hash -> hash.getIndex() >= current.index));
+    }
+
+    private boolean isIndependent(Peer peer) {
+        return hasNoSourceIn(peer, sourceNodeIds);
+    }
+
+    private static boolean hasNoSourceIn(Peer peer, Collection<String> nodeIds) {
+        return Collections.disjoint(peer.report().getSourceNodeIdsList(), nodeIds);
+    }
+
+    private List<Peer> listHolders(StateHash hash) {
+        return peersById.values().stream()
+                .filter(peer -> peer.report().getHashesList().contains(hash))
+                .toList();
+    }
+
+    private List<StateHash> listContradictingHashes() {
+        return peersById.values().stream()
+                .flatMap(peer -> peer.report().getHashesList().stream())
+                .filter(this::contradictsOwnHash)
+                .toList();
     }
 
     private boolean contradictsOwnHash(StateHash hash) {

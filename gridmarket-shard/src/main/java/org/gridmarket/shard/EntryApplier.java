@@ -2,7 +2,6 @@ package org.gridmarket.shard;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -28,7 +27,7 @@ public final class EntryApplier {
     public static final String UPGRADE_ADVICE =
             "start the release that wrote it, run 'gridmarket cluster pause', and then upgrade";
 
-    private static final int TICKS_PER_CHECKPOINT = 4;
+    static final int TICKS_PER_CHECKPOINT = 4;
 
     private static final SnapshotHeader INITIAL_HEADER = SnapshotHeader.newBuilder()
             .setLastSettlementPosition(DeviceEvent.NO_POSITION)
@@ -75,25 +74,6 @@ public final class EntryApplier {
                 snapshot.getDirectory(), (header, chunks) -> new EntryApplier(header, chunks, skippedInputs, observer));
     }
 
-    /** As {@link #load}, but recomputes the state of {@code snapshot} from one that is at least {@code minAge} older, and from the archive. */
-    static EntryApplier recompute(
-            SnapshotSource snapshot,
-            Duration minAge,
-            int rulesVersion,
-            SkippedInputs skippedInputs,
-            ShardObserver observer)
-            throws IOException {
-        SnapshotFile.read(snapshot.getDirectory(), (header, chunks) -> header.getSkippedInputs())
-                .getInputsList()
-                .forEach(skippedInputs::add);
-        SnapshotSource base = snapshot.openOlderState(minAge, rulesVersion);
-        EntryApplier applier = load(base, skippedInputs, observer);
-        snapshot.forEachArchivedEntry(
-                base == null ? 1 : base.getIndex() + 1,
-                (index, term, data) -> applier.apply(index, term, parseEntry(index, data, rulesVersion)));
-        return applier;
-    }
-
     /** Refuses an entry of other rules, because executing it would give other fills than its clients received. */
     public static LogEntry parseEntry(long index, ByteBuffer data, int rulesVersion) throws IOException {
         LogEntry entry = LogEntry.parseFrom(data);
@@ -137,8 +117,7 @@ public final class EntryApplier {
 
     /** Returns whether this state has produced the same output as the state of {@code snapshot}. */
     boolean hasOutputOf(SnapshotSource snapshot) throws IOException {
-        return SnapshotFile.read(snapshot.getDirectory(), (header, chunks) -> header.getRunningHash())
-                == output.getRunningHash();
+        return SnapshotFile.readHeader(snapshot).getRunningHash() == output.getRunningHash();
     }
 
     HistoryEpochs getEpochs() {

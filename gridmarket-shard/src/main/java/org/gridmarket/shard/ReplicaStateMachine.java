@@ -31,19 +31,21 @@ final class ReplicaStateMachine implements StateMachine<Proposal> {
     private static final long SLOW_ENTRY_MILLIS = 500;
     private static final double BATCHED_APPLY_CPU_UTILIZATION = 0.25;
 
+    /** A standby downloads one more state in each period. */
+    private static final long MIN_VERIFICATION_SECONDS = 600;
+
     private final ShardReplica replica;
     private final int shardId;
     private final ShardDirectory directory;
     private final NodeContext node;
     private final long historySegmentBytes;
-    private final DivergenceDetector divergenceDetector = new DivergenceDetector();
+    private final DivergenceDetector divergenceDetector;
     private final LongAdder entryCount = new LongAdder();
     private final LongAdder commandCount = new LongAdder();
     private final LongAdder applyNanos = new LongAdder();
     private final LongAdder refusedCommandCount = new LongAdder();
     private volatile @Nullable ShardState state;
     private volatile @Nullable ShardLeader leader;
-    private volatile boolean diverged;
     private SkippedInputs skippedInputs = new SkippedInputs();
 
     ReplicaStateMachine(ShardReplica replica, NodeContext node, long historySegmentBytes) {
@@ -52,6 +54,7 @@ final class ReplicaStateMachine implements StateMachine<Proposal> {
         this.directory = replica.getDirectory();
         this.node = node;
         this.historySegmentBytes = historySegmentBytes;
+        this.divergenceDetector = new DivergenceDetector(shardId, node.nodeId());
     }
 
     @Nullable
@@ -83,30 +86,16 @@ final class ReplicaStateMachine implements StateMachine<Proposal> {
     void compareHashes(String peerId, StateHashReport report) {
         divergenceDetector.setLogRecoveryEpoch(
                 RecoveryEpochs.getEpoch(replica.getLog().getStatus().term()));
-        DivergenceDetector.Divergence divergence =
-                divergenceDetector.compare(peerId, report, node.routing().getReplicaNodeIds(shardId), leader != null);
-        boolean startsArbitration =
-                divergenceDetector.advanceArbitration(replica.getLog().getLeaderHint());
-        if (hasForeignHistory() && (leader != null || divergenceDetector.isConfirmedByBothPeers())) {
-            replica.getLog().reportCorruption("the history has the events of a diverged replica's snapshot");
-            return;
+        DivergenceDetector.Action action = divergenceDetector.compare(
+                peerId, report, node.routing().getReplicaNodeIds(shardId), leader != null, System.nanoTime());
+        if (action == DivergenceDetector.Action.RECOVER) {
+            replica.getLog().reportCorruption("the state hashes differ from the majority's");
+        } else if (action == DivergenceDetector.Action.REPLAY) {
+            replica.getLog().restoreState("the state hashes differ from another replica's, and no majority decides");
+        } else if (divergenceDetector.hasDiverged() && leader != null && !report.getDiverged()) {
+            // The next report repeats a failed transfer.
+            var unused = replica.getLog().transferLeadership(peerId);
         }
-        if (divergence == null) {
-            return;
-        }
-        LOGGER.error("The replicas of shard {} have different state hashes at entry {}", shardId, divergence.index());
-        if (divergence.outvoted() || startsArbitration) {
-            diverged = true;
-            divergenceDetector.reset();
-            replica.getLog()
-                    .reportCorruption("the state hash at entry " + divergence.index() + " differs from "
-                            + (divergence.outvoted() ? "the majority's" : "a peer's"));
-        }
-    }
-
-    private boolean hasForeignHistory() {
-        ShardState currentState = state;
-        return currentState != null && currentState.hasForeignHistory();
     }
 
     void closeState() throws IOException {
@@ -122,12 +111,10 @@ final class ReplicaStateMachine implements StateMachine<Proposal> {
         closeState();
         // The heap has no room for both states.
         state = null;
-        divergenceDetector.reset();
         Path skippedInputsFile = directory.getSkippedInputsFile();
-        if (diverged) {
+        if (divergenceDetector.startRestore()) {
             // An input that failed on this replica alone may be the cause.
             Files.deleteIfExists(skippedInputsFile);
-            diverged = false;
         }
         skippedInputs = SkippedInputs.load(List.of(skippedInputsFile));
         Path historyDirectory = Files.createDirectories(directory.getHistoryDirectory());
@@ -140,27 +127,18 @@ final class ReplicaStateMachine implements StateMachine<Proposal> {
         } else {
             snapshot.restoreAppendOnlyFiles(historyDirectory);
         }
-        Duration minAge = divergenceDetector.findMinStateAge();
-        EntryApplier applier = snapshot == null || minAge == null
-                ? EntryApplier.load(snapshot, skippedInputs, node.observer())
-                : EntryApplier.recompute(snapshot, minAge, node.rulesVersion(), skippedInputs, node.observer());
+        EntryApplier applier = new StateReplay(divergenceDetector, skippedInputs, node).restoreState(snapshot);
         if (skippedInputs.getCount() > 0) {
             skippedInputs.save(skippedInputsFile);
         }
         node.clock().observeStamp(applier.getView().queries().getMarketMillis());
         ShardState newState = new ShardState(
                 applier, new History(historyDirectory, historySegmentBytes), SnapshotFile.readDecisionIndex(snapshot));
-        if (snapshot != null && minAge != null && !applier.hasOutputOf(snapshot)) {
+        if (snapshot != null && !applier.hasOutputOf(snapshot)) {
             newState.markHistoryForeign();
+            divergenceDetector.markDiverged();
         }
         state = newState;
-        if (snapshot != null && isStandby()) {
-            divergenceDetector.recordCopiedState(
-                    applier.getView().queries().listMarketIds().size(),
-                    SnapshotFile.read(snapshot.getDirectory(), (header, chunks) -> header.getSourceNodeId()));
-        } else {
-            divergenceDetector.recordOwnState();
-        }
         node.standbyPolicy().recordApply(isStandby(), ThreadCpuTime.readNanos() - startCpuNanos);
     }
 
@@ -258,7 +236,7 @@ final class ReplicaStateMachine implements StateMachine<Proposal> {
     }
 
     private boolean isExecutionUrgent() {
-        return replica.isPaused() || divergenceDetector.doPeersDisagree();
+        return replica.isPaused() || divergenceDetector.isVoteNeeded() || isDisputed();
     }
 
     @Override
@@ -273,7 +251,16 @@ final class ReplicaStateMachine implements StateMachine<Proposal> {
 
     @Override
     public boolean isDisputed() {
-        return divergenceDetector.isDisputed() || hasForeignHistory();
+        return divergenceDetector.isDisputed();
+    }
+
+    /** A hash takes a second, and longer while ticks are late. */
+    @Override
+    public Duration getVerificationPeriod() {
+        int marketCount = Objects.requireNonNull(state)
+                .query(view -> view.queries().listMarketIds().size());
+        return Duration.ofSeconds(
+                Math.max(MIN_VERIFICATION_SECONDS, 2L * DivergenceDetector.computeHashCycleLength(marketCount)));
     }
 
     @Override
@@ -283,10 +270,9 @@ final class ReplicaStateMachine implements StateMachine<Proposal> {
 
     @Override
     public SnapshotTask captureSnapshot() {
-        StateHashReport report = divergenceDetector.createReport();
         return new SnapshotWriter(
                 Objects.requireNonNull(state),
-                report.getUnverifiedCopy() ? report.getSourceNodeId() : node.nodeId(),
+                divergenceDetector.createReport(),
                 leader != null ? Long.MAX_VALUE : SnapshotWriter.MAX_BUFFER_BYTES,
                 StorageOptions.DEFAULTS.statementRetention(),
                 reason -> replica.getLog().reportCorruption(reason));

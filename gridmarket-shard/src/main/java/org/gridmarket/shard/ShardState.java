@@ -57,10 +57,6 @@ public final class ShardState {
         hasForeignHistory = true;
     }
 
-    boolean hasForeignHistory() {
-        return hasForeignHistory;
-    }
-
     /** Returns the markets' estimated memory, as of the last entry. It takes no lock. */
     long getMemoryBytes() {
         return memory.getBytes();

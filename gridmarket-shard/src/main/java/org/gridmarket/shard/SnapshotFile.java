@@ -10,7 +10,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.function.BiFunction;
 import java.util.stream.Stream;
-import org.gridmarket.protocol.v1.log.DecisionIndexState;
 import org.gridmarket.protocol.v1.log.SnapshotHeader;
 import org.gridmarket.replication.SnapshotSink;
 import org.gridmarket.replication.SnapshotSource;
@@ -61,12 +60,16 @@ final class SnapshotFile {
         }
     }
 
+    /** Returns the header of {@code snapshot}, or for null an empty one. */
+    static SnapshotHeader readHeader(@Nullable SnapshotSource snapshot) throws IOException {
+        return snapshot == null
+                ? SnapshotHeader.getDefaultInstance()
+                : read(snapshot.getDirectory(), (header, chunks) -> header);
+    }
+
     /** Returns the index in {@code snapshot}, or for null an empty one. */
     static DecisionIndex readDecisionIndex(@Nullable SnapshotSource snapshot) throws IOException {
-        return new DecisionIndex(
-                snapshot == null
-                        ? DecisionIndexState.getDefaultInstance()
-                        : read(snapshot.getDirectory(), (header, chunks) -> header.getDecisionIndex()));
+        return new DecisionIndex(readHeader(snapshot).getDecisionIndex());
     }
 
     private static ByteBuffer readChunk(DataInputStream input) {

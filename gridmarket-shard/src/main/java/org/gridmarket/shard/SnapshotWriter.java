@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.gridmarket.protocol.v1.log.SnapshotHeader;
+import org.gridmarket.protocol.v1.log.StateHashReport;
 import org.gridmarket.replication.SnapshotSink;
 import org.gridmarket.replication.SnapshotTask;
 import org.gridmarket.shard.history.History;
@@ -57,7 +58,7 @@ final class SnapshotWriter implements SnapshotTask {
      */
     SnapshotWriter(
             ShardState state,
-            String sourceNodeId,
+            StateHashReport hashReport,
             long maxBufferBytes,
             Duration statementRetention,
             Consumer<String> corruptionHandler) {
@@ -68,7 +69,7 @@ final class SnapshotWriter implements SnapshotTask {
                 state.query(view -> view.queries().getMarketMillis()) - statementRetention.toMillis();
         state.getDecisionIndex().expireEntries(state.getHistory().getRetainedPosition());
         this.header = state.callLocked(applier -> applier.startSnapshot(this::acceptChunk).toBuilder()
-                .setSourceNodeId(sourceNodeId)
+                .setHashReport(hashReport)
                 .setDecisionIndex(state.getDecisionIndex().captureState())
                 .build());
     }

@@ -60,8 +60,8 @@
  *   <tr><td>A replica's state diverges <td>Each second, replicas exchange a hash of all output so far and of one more
  *       market's state <td>The replica that a majority contradicts stops, sets its data aside and recovers from its
  *       peers. While a peer or the log contradicts a replica and no peer confirms it, that replica answers no call and
- *       saves no snapshot, so a shard with two replicas that disagree waits for the third. A standby's hash does not
- *       always count
+ *       saves no snapshot. A copied state is no vote for its source. Without a majority, each replica checks itself by a
+ *       replay
  *   <tr><td>A history record is damaged <td>Its checksum, when it is read and before it enters a snapshot <td>The same
  *       recovery
  *   <tr><td>An input makes the engine throw <td>The exception <td>Each replica records the input in

@@ -1,141 +1,98 @@
 package org.gridmarket.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.gridmarket.shard.DivergenceDetector.Action.NONE;
+import static org.gridmarket.shard.DivergenceDetector.Action.RECOVER;
+import static org.gridmarket.shard.DivergenceDetector.Action.REPLAY;
 
 import java.util.List;
 import org.gridmarket.protocol.v1.log.StateHash;
 import org.gridmarket.protocol.v1.log.StateHashReport;
-import org.gridmarket.shard.DivergenceDetector.Divergence;
+import org.gridmarket.shard.DivergenceDetector.Action;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
+/** The detector is that of node b. */
 class DivergenceDetectorTest {
-    private final DivergenceDetector detector = new DivergenceDetector();
+    private static final int MARKET_COUNT = 3;
+    private static final int CYCLE_LENGTH = DivergenceDetector.computeHashCycleLength(MARKET_COUNT);
+
+    private final DivergenceDetector detector = new DivergenceDetector(1, "b");
+    private boolean isLeader;
+    private long nowNanos;
 
     @BeforeEach
-    void recordOwnHash() {
-        detector.recordOwnHash(createHash(100), 0);
+    void loadOwnState() {
+        restoreState(createReport("b", 100));
     }
 
     @Test
     void oneDifferingPeerDoesNotOutvoteTheReplica() {
-        assertThat(receiveHash("b", 100)).isNull();
-        assertThat(receiveHash("c", 200)).isEqualTo(new Divergence(7, false));
-        assertThat(receiveHash("retired", 200)).isEqualTo(new Divergence(7, false));
+        assertThat(receiveHash("a", 100)).isEqualTo(NONE);
+        assertThat(receiveHash("c", 200)).isEqualTo(NONE);
+        assertThat(receiveHash("retired", 200)).isEqualTo(NONE);
+        assertThat(detector.isDisputed()).isFalse();
     }
 
     @Test
     void onlyPeersThatAgreeOutvoteTheReplica() {
-        receiveHash("b", 200);
-        assertThat(receiveHash("c", 300)).isEqualTo(new Divergence(7, false));
-        assertThat(receiveHash("c", 200)).isEqualTo(new Divergence(7, true));
-    }
-
-    @Test
-    void anUnverifiedCopyOutvotesAFollowerButNotALeader() {
-        DivergenceDetector copy = new DivergenceDetector();
-        copy.recordCopiedState(3, "a");
-        copy.recordOwnHash(createHash(200), 0);
-        List<String> memberIds = List.of("a", "b", "c");
-        receiveHash("b", 200);
-
-        assertThat(detector.compare("c", copy.createReport(), memberIds, false)).isEqualTo(new Divergence(7, true));
-        assertThat(detector.compare("c", copy.createReport(), memberIds, true)).isEqualTo(new Divergence(7, false));
-
-        for (int checkpoint = 0; checkpoint < 20; checkpoint++) {
-            copy.recordOwnHash(createHash(200), 0);
-        }
-        assertThat(detector.compare("c", copy.createReport(), memberIds, true)).isEqualTo(new Divergence(7, true));
-    }
-
-    @Test
-    void anUnverifiedCopyThatContradictsTheLeaderArbitratesAndThenOutvotesIt() {
-        List<String> memberIds = List.of("a", "b", "c");
-        DivergenceDetector copy = new DivergenceDetector();
-        copy.recordCopiedState(3, "c");
-        copy.recordOwnHash(createHash(200), 0);
-        copy.compare("a", detector.createReport(), memberIds, false);
-        copy.compare(
-                "b", StateHashReport.newBuilder().addHashes(createHash(200)).build(), memberIds, false);
-        receiveHash("b", 200);
-
-        assertThat(copy.advanceArbitration("b")).isFalse();
-        assertThat(copy.advanceArbitration("a")).isTrue();
-        copy.reset();
-        copy.recordCopiedState(3, "a");
-        copy.recordOwnHash(createHash(200), 0);
-        assertThat(copy.advanceArbitration("a")).isFalse();
-
-        assertThat(detector.compare("c", copy.createReport(), memberIds, true)).isEqualTo(new Divergence(7, true));
-    }
-
-    @Test
-    void aCopyOfTheLeaderConfirmsItOnlyAfterAReplay() {
-        List<String> memberIds = List.of("a", "b", "c");
-        DivergenceDetector copy = new DivergenceDetector();
-        copy.recordCopiedState(4, "b");
-        copy.recordOwnHash(createHash(200), 0);
-        copy.compare("a", detector.createReport(), memberIds, false);
-        copy.compare(
-                "b", StateHashReport.newBuilder().addHashes(createHash(200)).build(), memberIds, false);
-        assertThat(copy.advanceArbitration("a")).isTrue();
-        assertThat(copy.findMinStateAge()).isNull();
-        copy.reset();
-        copy.recordCopiedState(4, "b");
-        copy.recordOwnHash(createHash(100), 0);
-
-        assertThat(copy.createReport().getHashesList()).isEmpty();
-        assertThat(copy.advanceArbitration("a")).isTrue();
-        assertThat(copy.findMinStateAge()).hasSeconds(80);
-
-        copy.reset();
-        copy.recordCopiedState(4, "b");
-        copy.recordOwnHash(createHash(100), 0);
-        assertThat(copy.createReport()).isEqualTo(detector.createReport());
-        assertThat(copy.findMinStateAge()).isNull();
-    }
-
-    @Test
-    void aCopyThatCameFromTheLeaderOutvotesNoFollowerAndReplays() {
-        DivergenceDetector copy = new DivergenceDetector();
-        copy.recordCopiedState(4, "a");
-        copy.recordOwnHash(createHash(200), 0);
         receiveHash("a", 200);
-        assertThat(receiveReport("c", copy.createReport())).isEqualTo(new Divergence(7, false));
-
-        copy.compare("a", createReport(createHash(200)), List.of("a", "b", "c"), false);
-        copy.compare("b", detector.createReport(), List.of("a", "b", "c"), false);
-        assertThat(copy.advanceArbitration("a")).isTrue();
-        assertThat(copy.findMinStateAge()).isNotNull();
-    }
-
-    /** The caller acts on an arbitration only together with a divergence. */
-    @Test
-    void aHashThatFollowsTheComparisonStartsNoArbitrationBeforeTheNext() {
-        List<String> memberIds = List.of("a", "b", "c");
-        DivergenceDetector copy = new DivergenceDetector();
-        copy.recordCopiedState(4, "b");
-        copy.compare("a", detector.createReport(), memberIds, false);
-        assertThat(copy.compare("b", createReport(createHash(200)), memberIds, false))
-                .isNull();
-
-        copy.recordOwnHash(createHash(200), 0);
-
-        assertThat(copy.advanceArbitration("a")).isFalse();
-        assertThat(copy.compare("a", detector.createReport(), memberIds, false)).isNotNull();
-        assertThat(copy.advanceArbitration("a")).isTrue();
+        assertThat(receiveHash("c", 300)).isEqualTo(NONE);
+        assertThat(receiveHash("c", 200)).isEqualTo(RECOVER);
     }
 
     @Test
-    void aContradictedStateIsDisputedUntilAVerifiedPeerConfirmsIt() {
-        detector.recordLoggedHash(createHash(100));
+    void anOutvotedReplicaRecoversOnlyWhileBothPeersRun() {
+        receiveHash("a", 200);
+        nowNanos += DivergenceDetector.REPLAY_DELAY_NANOS;
+
+        assertThat(receiveHash("c", 200)).isEqualTo(REPLAY);
+    }
+
+    @Test
+    void aCopyAddsNoVoteToItsSource() {
+        receiveHash("a", 200);
+
+        assertThat(receiveReport("c", createReport("c", 200).addSourceNodeIds("a")))
+                .isEqualTo(NONE);
+        assertThat(receiveReport("c", createReport("c", 200).addSourceNodeIds("b")))
+                .isEqualTo(RECOVER);
+    }
+
+    @Test
+    void twoCopiesOfOneStateAreOneVote() {
+        receiveReport("a", createReport("a", 200).addSourceNodeIds("retired"));
+
+        assertThat(receiveReport("c", createReport("c", 200).addSourceNodeIds("retired")))
+                .isEqualTo(NONE);
+    }
+
+    @Test
+    void aCopyIsVerifiedOnlyByAnIndependentCycleOfHashes() {
+        restoreState(createReport("a", 100));
+        for (int count = 1; count <= 2 * CYCLE_LENGTH; count++) {
+            detector.recordOwnHash(createHash(7 + count, count), 0);
+            receiveReport("a", createReport("a", createHash(7 + count, count)));
+        }
+        assertThat(detector.createReport().getSourceNodeIdsList()).containsExactly("a", "b");
+
+        restoreState(createReport("c", 100));
+        for (int count = 1; count <= CYCLE_LENGTH; count++) {
+            assertThat(detector.createReport().getSourceNodeIdsList()).containsExactly("b", "c");
+            detector.recordOwnHash(createHash(7 + count, count), 0);
+            receiveReport("a", createReport("a", createHash(7 + count, count)));
+        }
+        assertThat(detector.createReport().getSourceNodeIdsList()).containsExactly("b");
+    }
+
+    @Test
+    void aContradictedStateIsDisputedUntilAnIndependentPeerConfirmsIt() {
+        detector.recordLoggedHash(createHash(7, 100));
         assertThat(detector.isDisputed()).isFalse();
-        detector.recordLoggedHash(createHash(200));
+        detector.recordLoggedHash(createHash(7, 200));
         assertThat(detector.isDisputed()).isTrue();
 
-        StateHashReport copy =
-                detector.createReport().toBuilder().setUnverifiedCopy(true).build();
-        detector.compare("c", copy, List.of("a", "b", "c"), true);
+        receiveReport("c", createReport("c", 100).addSourceNodeIds("b"));
         assertThat(detector.isDisputed()).isTrue();
 
         receiveHash("c", 100);
@@ -143,58 +100,125 @@ class DivergenceDetectorTest {
     }
 
     @Test
+    void aDisputeLastsWhileTheOpponentReplays() {
+        receiveHash("a", 200);
+
+        receiveReport("a", createReport("a").setDisputed(true));
+        assertThat(detector.isDisputed()).isTrue();
+
+        receiveReport("a", createReport("a", 100).addSourceNodeIds("b"));
+        assertThat(detector.isDisputed()).isFalse();
+    }
+
+    @Test
+    void anUndecidedDisputeCausesTwoReplaysInStepWithTheOpponent() {
+        assertThat(receiveLateReport(0)).isEqualTo(REPLAY);
+        assertThat(detector.isSnapshotSuspect()).isFalse();
+        restoreState(createReport("b"));
+        assertThat(receiveLateReport(1)).isEqualTo(NONE);
+        detector.recordOwnHash(createHash(7, 100), 0);
+        assertThat(receiveLateReport(0)).isEqualTo(NONE);
+
+        assertThat(receiveLateReport(1)).isEqualTo(REPLAY);
+        assertThat(detector.isSnapshotSuspect()).isTrue();
+        restoreState(createReport("b", 100));
+        assertThat(receiveLateReport(2)).isEqualTo(NONE);
+        assertThat(detector.isDisputed()).isTrue();
+        assertThat(detector.hasDiverged()).isFalse();
+    }
+
+    @Test
+    void aLeaderReplaysAfterItsOpponent() {
+        isLeader = true;
+
+        assertThat(receiveLateReport(0)).isEqualTo(NONE);
+        assertThat(receiveLateReport(1)).isEqualTo(REPLAY);
+    }
+
+    @Test
+    void aReplicaThatItsReplayContradictsRecoversInItsTurn() {
+        receiveLateReport(0);
+        restoreState(createReport("b"));
+        detector.recordOwnHash(createHash(7, 200), 0);
+
+        assertThat(receiveReport("a", createReport("a", 200).setDiverged(true))).isEqualTo(NONE);
+        assertThat(detector.isDisputed()).isTrue();
+        assertThat(receiveHash("c", 200)).isEqualTo(NONE);
+        assertThat(receiveHash("a", 200)).isEqualTo(RECOVER);
+        restoreState(createReport("a", 200));
+        assertThat(detector.isDisputed()).isFalse();
+    }
+
+    @Test
     void reportsPeersThatDisagreeWithoutAHashOfItsOwn() {
-        detector.reset();
-        receiveHash("b", 200);
+        detector.startRestore();
+        receiveHash("a", 200);
         receiveHash("c", 300);
-        assertThat(detector.doPeersDisagree()).isTrue();
+        assertThat(detector.isVoteNeeded()).isTrue();
 
         receiveHash("c", 200);
-        assertThat(detector.doPeersDisagree()).isFalse();
+        assertThat(detector.isVoteNeeded()).isFalse();
     }
 
     @Test
     void aCheckpointBetweenTwoOwnCheckpointsIsADivergence() {
         detector.recordOwnHash(createHash(11, 101), 0);
 
-        assertThat(receiveReport("b", createReport(createHash(3, 99), createHash(15, 102))))
-                .isNull();
-        assertThat(receiveReport("b", createReport(createHash(9, 200)))).isEqualTo(new Divergence(9, false));
+        receiveReport("a", createReport("a", createHash(3, 99), createHash(15, 102)));
+        assertThat(detector.isDisputed()).isFalse();
+        assertThat(receiveReport("a", createReport("a", createHash(9, 200)))).isEqualTo(NONE);
         assertThat(detector.isDisputed()).isTrue();
-        assertThat(receiveReport("c", createReport(createHash(9, 200)))).isEqualTo(new Divergence(9, true));
+        assertThat(receiveReport("c", createReport("c", createHash(9, 200)))).isEqualTo(RECOVER);
     }
 
     @Test
-    void aLoggedCheckpointThatTheReplicaLacksIsADispute() {
+    void aLoggedCheckpointThatTheReplicaLacksIsADisputeThatItsLastHashDecides() {
         detector.recordLoggedHash(createHash(3, 99));
         assertThat(detector.isDisputed()).isFalse();
         detector.recordLoggedHash(createHash(9, 200));
         assertThat(detector.isDisputed()).isTrue();
+
+        receiveHash("c", 100);
+        assertThat(detector.isDisputed()).isFalse();
     }
 
     @Test
     void peersWithInterleavedCheckpointsDisagree() {
-        detector.reset();
-        receiveReport("b", createReport(createHash(7, 100), createHash(11, 101)));
-        receiveReport("c", createReport(createHash(9, 200), createHash(13, 201)));
+        detector.startRestore();
+        receiveReport("a", createReport("a", createHash(7, 100), createHash(11, 101)));
+        receiveReport("c", createReport("c", createHash(9, 200), createHash(13, 201)));
 
-        assertThat(detector.doPeersDisagree()).isTrue();
+        assertThat(detector.isVoteNeeded()).isTrue();
     }
 
-    private static StateHashReport createReport(StateHash... hashes) {
-        return StateHashReport.newBuilder().addAllHashes(List.of(hashes)).build();
+    private void restoreState(StateHashReport.Builder writerReport) {
+        detector.startRestore();
+        detector.recordLoadedState(writerReport.build(), MARKET_COUNT);
     }
 
-    private Divergence receiveReport(String peerId, StateHashReport report) {
-        return detector.compare(peerId, report, List.of("a", "b", "c"), true);
+    /** Node a contradicts the initial state for the whole delay of a replay. */
+    private Action receiveLateReport(int replayCount) {
+        StateHashReport.Builder report =
+                createReport("a", 200).setDisputed(true).setReplayCount(replayCount);
+        Action action = receiveReport("a", report);
+        nowNanos += DivergenceDetector.REPLAY_DELAY_NANOS;
+        return action != NONE ? action : receiveReport("a", report);
     }
 
-    private Divergence receiveHash(String peerId, long hash) {
-        return receiveReport(peerId, createReport(createHash(hash)));
+    private Action receiveReport(String peerId, StateHashReport.Builder report) {
+        return detector.compare(peerId, report.build(), List.of("a", "b", "c"), isLeader, nowNanos);
     }
 
-    private static StateHash createHash(long hash) {
-        return createHash(7, hash);
+    private Action receiveHash(String peerId, long hash) {
+        return receiveReport(peerId, createReport(peerId, hash));
+    }
+
+    private static StateHashReport.Builder createReport(String nodeId, long hash) {
+        return createReport(nodeId, createHash(7, hash));
+    }
+
+    private static StateHashReport.Builder createReport(String nodeId, StateHash... hashes) {
+        return StateHashReport.newBuilder().addSourceNodeIds(nodeId).addAllHashes(List.of(hashes));
     }
 
     private static StateHash createHash(long index, long hash) {

@@ -23,6 +23,7 @@ import org.gridmarket.core.network.DeviceKind;
 import org.gridmarket.protocol.OperationCodec;
 import org.gridmarket.protocol.v1.log.LogEntry;
 import org.gridmarket.protocol.v1.log.OperationBatch;
+import org.gridmarket.protocol.v1.log.StateHashReport;
 import org.gridmarket.replication.SnapshotSink;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -65,8 +66,12 @@ class SnapshotWriterTest {
         try (UnreplicatedShard shard = new UnreplicatedShard(directory, ShardObserver.NONE)) {
             applyOperations(shard, TestGrid.listSetupOperations(TestGrid.ROOT_SHARD));
             List<ByteBuffer> expectedChunks = writeStateFile(captureSnapshot(shard));
-            SnapshotWriter writer =
-                    new SnapshotWriter(shard.getState(), "a", maxBufferBytes, Duration.ofDays(1), reason -> {});
+            SnapshotWriter writer = new SnapshotWriter(
+                    shard.getState(),
+                    StateHashReport.getDefaultInstance(),
+                    maxBufferBytes,
+                    Duration.ofDays(1),
+                    reason -> {});
             BlockingOutput output = new BlockingOutput(
                     Integer.BYTES + SnapshotFile.read(directory, (header, chunks) -> header.getSerializedSize()));
             FutureTask<List<ByteBuffer>> result = new FutureTask<>(() -> writeStateFile(writer, output::wrap));
@@ -133,7 +138,7 @@ class SnapshotWriterTest {
     private static SnapshotWriter captureSnapshot(UnreplicatedShard shard) {
         return new SnapshotWriter(
                 shard.getState(),
-                "a",
+                StateHashReport.getDefaultInstance(),
                 SnapshotWriter.MAX_BUFFER_BYTES,
                 StorageOptions.DEFAULTS.statementRetention(),
                 reason -> {});

@@ -11,6 +11,7 @@ import java.util.List;
 import org.gridmarket.core.market.MarketMessage;
 import org.gridmarket.protocol.v1.log.LogEntry;
 import org.gridmarket.protocol.v1.log.MessageBatch;
+import org.gridmarket.protocol.v1.log.StateHashReport;
 import org.gridmarket.replication.SnapshotSink;
 import org.gridmarket.replication.SnapshotSource;
 import org.gridmarket.shard.history.History;
@@ -80,7 +81,7 @@ public final class UnreplicatedShard implements AutoCloseable {
         state.getHistory().expireEvents(firstRetained.startPosition(), directory);
         new SnapshotWriter(
                         state,
-                        "a",
+                        StateHashReport.getDefaultInstance(),
                         SnapshotWriter.MAX_BUFFER_BYTES,
                         StorageOptions.DEFAULTS.statementRetention(),
                         reason -> {})

@@ -5,10 +5,12 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Objects;
 import org.gridmarket.replication.proto.GroupMembership;
 import org.gridmarket.replication.proto.ProbeReport;
+import org.gridmarket.replication.storage.LogEnd;
 import org.gridmarket.replication.storage.LogPosition;
 import org.gridmarket.replication.storage.Memberships;
 import org.gridmarket.replication.storage.RecoveryEpochs;
@@ -17,6 +19,12 @@ import org.jspecify.annotations.Nullable;
 
 /** The reports that a starting replica has collected, including its own, and the rules for when they suffice. */
 public final class PeerLogStates {
+    /** A few bad blocks hide only the last seconds of a log. */
+    private static final long MAX_SHORT_TAIL_BYTES = 64 << 10;
+
+    /** More than the entries in flight when a cell stops. */
+    private static final long MAX_IN_FLIGHT_ENTRIES = 64;
+
     private final String nodeId;
     private final Map<String, ProbeReport> reports = new HashMap<>();
     private Collection<String> assignedMembers = List.of();
@@ -103,6 +111,25 @@ public final class PeerLogStates {
                         .map(PeerLogStates::getPosition)
                         .max(Comparator.naturalOrder())
                         .orElse(LogPosition.EMPTY));
+    }
+
+    /**
+     * Returns whether a peer's disk may have lost entries that only the hidden part after {@code end} still has: the peers do not run, and
+     * one is empty, or much is hidden and their logs end far apart.
+     */
+    public boolean suggestsLostEntries(LogEnd end) {
+        if (findRunningMember(true) != null && findRunningMember(false) != null) {
+            return false;
+        }
+        LongSummaryStatistics lastIndexes = listMembers().stream()
+                .filter(member -> !member.equals(nodeId))
+                .mapToLong(member -> reports.getOrDefault(member, ProbeReport.getDefaultInstance())
+                        .getLastLogIndex())
+                .summaryStatistics();
+        return lastIndexes.getCount() < 2
+                || lastIndexes.getMin() == 0
+                || (end.hiddenBytes() > MAX_SHORT_TAIL_BYTES
+                        && lastIndexes.getMax() - lastIndexes.getMin() > MAX_IN_FLIGHT_ENTRIES);
     }
 
     /** Returns the leader or a follower of the highest term, with its report, or null if none has rejoined. */

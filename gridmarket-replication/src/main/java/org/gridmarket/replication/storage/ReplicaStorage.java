@@ -6,7 +6,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import org.gridmarket.files.DurableFiles;
 import org.gridmarket.replication.proto.GroupMembership;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Everything that a replica stores, under {@code current/} in its directory. The getters do no I/O, and still describe
@@ -48,20 +47,22 @@ public record ReplicaStorage(VoteFile vote, SnapshotStore snapshots, SegmentedLo
         return new VoteFile(directory.resolve(VOTE)).getState().getNodeId();
     }
 
-    /** Returns the last position of which a storage that does not load has an intact trace, or null if a failed read hides it. */
-    public static @Nullable LogPosition findLastPosition(Path directory) throws IOException {
+    /** Returns the last position of which a storage that does not load has an intact trace. */
+    public static LogEnd findEnd(Path directory) throws IOException {
+        long hiddenBytes = 0;
         try {
             for (Path file : LogFiles.listByIndex(directory.resolve(LOG), Segment.SUFFIX)
                     .descendingMap()
                     .values()) {
-                LogPosition position = SegmentTail.findLastPosition(file);
-                if (position.index() > 0) {
-                    return position;
+                LogEnd end = SegmentTail.findEnd(file);
+                hiddenBytes += end.hiddenBytes();
+                if (end.position().index() > 0) {
+                    return new LogEnd(end.position(), hiddenBytes);
                 }
             }
-            return new SnapshotStore(directory.resolve(SNAPSHOTS)).getLatestPosition();
+            return new LogEnd(new SnapshotStore(directory.resolve(SNAPSHOTS)).getLatestPosition(), hiddenBytes);
         } catch (CorruptDataException e) {
-            return e.isReadFailure() ? null : LogPosition.EMPTY;
+            return new LogEnd(LogPosition.EMPTY, e.isReadFailure() ? Long.MAX_VALUE : hiddenBytes);
         }
     }
 

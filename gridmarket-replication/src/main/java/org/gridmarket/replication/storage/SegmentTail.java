@@ -17,22 +17,18 @@ final class SegmentTail {
         void readBlock(long offset, ByteBuffer block) throws IOException;
     }
 
-    /**
-     * Returns the position in the last intact record header, or {@link LogPosition#EMPTY}.
-     *
-     * @throws CorruptDataException if an unreadable block may hold a later header
-     */
-    static LogPosition findLastPosition(Path file) throws IOException {
+    /** Returns the position in the last intact record header, or {@link LogPosition#EMPTY}. */
+    static LogEnd findEnd(Path file) throws IOException {
         try (FileChannel channel = FileChannel.open(file)) {
-            return findLastPosition(
+            return findEnd(
                     Math.toIntExact(channel.size()),
                     (offset, block) -> LogFiles.readFully(file, channel, offset, block));
         }
     }
 
-    static LogPosition findLastPosition(int sizeBytes, BlockReader reader) throws IOException {
+    static LogEnd findEnd(int sizeBytes, BlockReader reader) throws IOException {
         ByteBuffer content = ByteBuffer.allocate(sizeBytes);
-        CorruptDataException readFailure = null;
+        long unreadableBytes = 0;
         int blockOffset = sizeBytes;
         for (int offset = sizeBytes - 1; offset >= 0; offset--) {
             if (offset < blockOffset) {
@@ -41,20 +37,15 @@ final class SegmentTail {
                 try {
                     reader.readBlock(blockOffset, content.slice(blockOffset, endOffset - blockOffset));
                 } catch (CorruptDataException e) {
-                    readFailure = e;
+                    unreadableBytes += endOffset - blockOffset;
                 }
             }
             RecordHeader header = RecordHeader.decode(content, offset);
             if (header != null) {
-                if (readFailure == null || header.payloadBytes() >= sizeBytes - offset - RecordHeader.BYTES) {
-                    return header.position();
-                }
-                break;
+                boolean isLast = header.payloadBytes() >= sizeBytes - offset - RecordHeader.BYTES;
+                return new LogEnd(header.position(), isLast ? 0 : unreadableBytes);
             }
         }
-        if (readFailure != null) {
-            throw readFailure;
-        }
-        return LogPosition.EMPTY;
+        return new LogEnd(LogPosition.EMPTY, unreadableBytes);
     }
 }

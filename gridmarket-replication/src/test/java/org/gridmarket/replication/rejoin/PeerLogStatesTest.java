@@ -5,8 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import org.gridmarket.replication.proto.GroupMembership;
 import org.gridmarket.replication.proto.ProbeReport;
+import org.gridmarket.replication.storage.LogEnd;
 import org.gridmarket.replication.storage.LogPosition;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class PeerLogStatesTest {
     @Test
@@ -47,6 +50,17 @@ class PeerLogStatesTest {
         reports.addReport("b", rejoined);
 
         assertThat(reports.isSufficient()).isTrue();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"4096, 990, false", "4096, 10, false", "4096, 0, true", "1000000, 990, false", "1000000, 10, true"})
+    void hiddenEndOfALogWaitsOnlyIfAPeerMayHaveLostEntriesToo(long hiddenBytes, long lastIndexOfC, boolean expected) {
+        PeerLogStates reports = new PeerLogStates("a", ProbeReport.getDefaultInstance());
+        reports.addReport("b", createReport(2, 2, 1000, "a", "b", "c"));
+        reports.addReport("c", createReport(2, 2, lastIndexOfC, "a", "b", "c"));
+
+        assertThat(reports.suggestsLostEntries(new LogEnd(new LogPosition(2, 900), hiddenBytes)))
+                .isEqualTo(expected);
     }
 
     private static ProbeReport createReport(long term, long lastLogTerm, long lastLogIndex, String... members) {

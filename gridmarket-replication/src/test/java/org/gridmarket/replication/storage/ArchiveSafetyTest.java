@@ -152,7 +152,7 @@ class ArchiveSafetyTest {
                 storage,
                 position,
                 GroupMembership.getDefaultInstance(),
-                new RetentionPolicy(Duration.ofMillis(100), uptimeMillis, 0));
+                new RetentionPolicy(Duration.ofMillis(100), Duration.ofDays(1), uptimeMillis, 0));
     }
 
     /** Takes a snapshot with one more record and one more immutable file. */

@@ -1,7 +1,6 @@
 package org.gridmarket.replication.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -35,17 +34,17 @@ class SegmentTailTest {
     @ParameterizedTest
     @ValueSource(ints = {0, 1, 2, 3, 5, 6})
     void findsTheEndBesideAnUnreadableBlock(int blockIndex) throws IOException {
-        assertThat(findLastPosition(blockIndex)).isEqualTo(LAST_POSITION);
+        assertThat(findEnd(blockIndex)).isEqualTo(new LogEnd(LAST_POSITION, 0));
     }
 
     @Test
-    void failsIfTheUnreadableBlockHidesTheLastHeader() {
-        assertThatThrownBy(() -> findLastPosition(4)).isInstanceOf(CorruptDataException.class);
+    void reportsAnUnreadableBlockThatHidesTheLastHeader() throws IOException {
+        assertThat(findEnd(4)).isEqualTo(new LogEnd(new LogPosition(1, 2), SegmentTail.BLOCK_BYTES));
     }
 
-    private LogPosition findLastPosition(int unreadableBlockIndex) throws IOException {
+    private LogEnd findEnd(int unreadableBlockIndex) throws IOException {
         byte[] bytes = Files.readAllBytes(file);
-        return SegmentTail.findLastPosition(bytes.length, (offset, block) -> {
+        return SegmentTail.findEnd(bytes.length, (offset, block) -> {
             long firstIndex = offset / SegmentTail.BLOCK_BYTES;
             long lastIndex = (offset + block.remaining() - 1) / SegmentTail.BLOCK_BYTES;
             if (firstIndex <= unreadableBlockIndex && unreadableBlockIndex <= lastIndex) {

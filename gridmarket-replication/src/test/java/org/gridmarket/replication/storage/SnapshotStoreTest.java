@@ -48,7 +48,10 @@ class SnapshotStoreTest {
             LogPosition position = new LogPosition(1, 1);
             storage.log().appendRecords(List.of(new LogRecord(position, false, ByteBuffer.allocate(10))));
             SnapshotBuilder builder = new SnapshotBuilder(
-                    storage, position, GroupMembership.getDefaultInstance(), new RetentionPolicy(RETENTION, 0, 0));
+                    storage,
+                    position,
+                    GroupMembership.getDefaultInstance(),
+                    new RetentionPolicy(RETENTION, RETENTION, 0, 0));
             try (OutputStream output = builder.createStateFile("state")) {
                 output.write(new byte[] {1, 2, 3});
             }
@@ -244,7 +247,7 @@ class SnapshotStoreTest {
                 storage,
                 position,
                 GroupMembership.getDefaultInstance(),
-                new RetentionPolicy(RETENTION, uptimeMillis, 0));
+                new RetentionPolicy(RETENTION, RETENTION, uptimeMillis, 0));
         Files.writeString(builder.getDirectory().resolve("state"), Long.toString(position.index()));
         builder.addAppendOnlyFile(Files.writeString(directory.resolve("history"), "event"), 5);
         for (Path file : immutableFiles) {
