@@ -1,5 +1,7 @@
 package org.gridmarket.core.market;
 
+import org.gridmarket.core.network.DeviceBound;
+import java.util.stream.LongStream;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -458,20 +460,41 @@ public sealed interface Operation {
     sealed interface NetworkChange extends OnMarket {}
 
     /**
-     * Replaces a node's rating. One of the powers may be {@link ScheduledLimit#UNCHANGED}. A lower rating also lowers the scheduled
-     * limits above it. A cluster raises a rating only for a call that has a version.
+     * Replaces a node's ratings and a feeder's {@link DeviceBound}. All but one of the powers may be {@link ScheduledLimit#UNCHANGED}. A lower
+     * rating also lowers the scheduled limits above it. A cluster raises a value only for a call that has a version.
      */
-    record SetRating(String marketId, long importLimitWatts, long exportLimitWatts) implements NetworkChange {
+    record SetRating(
+            String marketId,
+            long importLimitWatts,
+            long exportLimitWatts,
+            long maxDeviceImportWatts,
+            long maxDeviceExportWatts)
+            implements NetworkChange {
+        public SetRating(String marketId, long importLimitWatts, long exportLimitWatts) {
+            this(marketId, importLimitWatts, exportLimitWatts, ScheduledLimit.UNCHANGED, ScheduledLimit.UNCHANGED);
+        }
+
         public SetRating {
-            if (importLimitWatts == ScheduledLimit.UNCHANGED && exportLimitWatts == ScheduledLimit.UNCHANGED) {
-                throw new InvalidInputException("an import limit or an export limit is required");
+            if (LongStream.of(importLimitWatts, exportLimitWatts, maxDeviceImportWatts, maxDeviceExportWatts)
+                    .allMatch(watts -> watts == ScheduledLimit.UNCHANGED)) {
+                throw new InvalidInputException("an import limit, an export limit or a device bound is required");
             }
-            if (importLimitWatts != ScheduledLimit.UNCHANGED) {
-                InputBounds.checkPower("import limit", importLimitWatts, 0, InputBounds.MAX_NODE_WATTS);
+            checkNewPower("import limit", importLimitWatts, InputBounds.MAX_NODE_WATTS);
+            checkNewPower("export limit", exportLimitWatts, InputBounds.MAX_NODE_WATTS);
+            checkNewPower("device import bound", maxDeviceImportWatts, DeviceBound.UNBOUNDED);
+            checkNewPower("device export bound", maxDeviceExportWatts, DeviceBound.UNBOUNDED);
+        }
+
+        private static void checkNewPower(String name, long watts, long maxWatts) {
+            if (watts != ScheduledLimit.UNCHANGED) {
+                InputBounds.checkPower(name, watts, 0, maxWatts);
             }
-            if (exportLimitWatts != ScheduledLimit.UNCHANGED) {
-                InputBounds.checkPower("export limit", exportLimitWatts, 0, InputBounds.MAX_NODE_WATTS);
-            }
+        }
+
+        public DeviceBound applyTo(DeviceBound bound) {
+            return new DeviceBound(
+                    maxDeviceImportWatts == ScheduledLimit.UNCHANGED ? bound.importWatts() : maxDeviceImportWatts,
+                    maxDeviceExportWatts == ScheduledLimit.UNCHANGED ? bound.exportWatts() : maxDeviceExportWatts);
         }
 
         public long getWatts(Direction direction) {
@@ -479,7 +502,7 @@ public sealed interface Operation {
         }
 
         public boolean raisesRatingOf(NetworkNode node) {
-            return importLimitWatts > node.importLimitWatts() || exportLimitWatts > node.exportLimitWatts();
+            return importLimitWatts > node.importLimitWatts() || exportLimitWatts > node.exportLimitWatts() || maxDeviceImportWatts > node.deviceBound().importWatts() || maxDeviceExportWatts > node.deviceBound().exportWatts();
         }
     }
 

@@ -1,5 +1,9 @@
 package org.gridmarket.core.network;
 
+import org.gridmarket.core.Units;
+import java.math.BigDecimal;
+import java.util.Optional;
+import org.gridmarket.core.InvalidInputException;
 import org.gridmarket.core.InputBounds;
 
 /**
@@ -19,11 +23,29 @@ public record DeviceBound(long importWatts, long exportWatts) {
         return direction == Direction.IMPORT ? importWatts : exportWatts;
     }
 
+    /** Returns nothing if {@code direction} is unbounded. */
+    public Optional<BigDecimal> findKilowatts(Direction direction) {
+        return getWatts(direction) == UNBOUNDED ? Optional.empty() : Optional.of(Units.toKilo(getWatts(direction)));
+    }
+
+    /** Throws {@link InvalidInputException} if the feeder cannot take this bound, because its devices' ratings add up to {@code totalWatts}. */
+    public void checkEnrolledRatings(String feederId, Direction direction, long totalWatts) {
+        if (totalWatts > getWatts(direction)) {
+            throw new InvalidInputException("feeder '" + feederId + "': the " + formatDirection(direction)
+                    + " ratings of its devices add up to " + totalWatts + " W, above the new bound of "
+                    + getWatts(direction) + " W; first lower them with 'gridmarket device change'");
+        }
+    }
+
+    private static String formatDirection(Direction direction) {
+        return direction == Direction.IMPORT ? "import" : "export";
+    }
+
     /** Returns the reason for refusing ratings that exceed the bound in {@code direction}. */
     public String describeExcess(Direction direction) {
-        return "the " + (direction == Direction.IMPORT ? "import" : "export")
+        return "the " + formatDirection(direction)
                 + " ratings of the feeder's devices would exceed its bound of " + getWatts(direction)
                 + " W, which protects lines that the network omits; removed devices count, so to replace a device"
-                + " in its home, first set the old one's ratings to 0";
+                + " in its home, first set the old one's ratings to 0; an operator changes the bound with 'gridmarket rating'";
     }
 }

@@ -1,5 +1,6 @@
 package org.gridmarket.core.allowance;
 
+import org.gridmarket.core.network.DeviceBound;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -399,6 +400,11 @@ public final class Capacity {
     public void setRating(Direction direction, long watts) {
         node = node.withRating(direction, watts);
         limits.setRating(direction, watts);
+        requestedVersion++;
+    }
+
+    public void setDeviceBound(DeviceBound bound) {
+        node = node.withDeviceBound(bound);
         requestedVersion++;
     }
 

@@ -63,9 +63,7 @@ final class DeviceRegistry {
         DeviceBound bound = market.getNode().deviceBound();
         DeviceTable table = requireFeeder(market).getDevices();
         for (Direction direction : bound.equals(DeviceBound.NONE) ? new Direction[0] : Direction.values()) {
-            long totalWatts = IntStream.range(0, table.getDeviceCount())
-                    .mapToLong(row -> table.getRatingWatts(row, direction))
-                    .sum();
+            long totalWatts = sumRatingWatts(table, direction);
             for (Device device : changedDevices) {
                 int location = deviceIndex.find(device.id());
                 totalWatts += device.getRatingWatts(direction)
@@ -78,6 +76,19 @@ final class DeviceRegistry {
                         "feeder '" + market.getNode().id() + "': " + bound.describeExcess(direction));
             }
         }
+    }
+
+    static void checkNewBound(Market market, DeviceBound bound) {
+        for (Direction direction : Direction.BOTH) {
+            bound.checkEnrolledRatings(
+                    market.getNode().id(), direction, sumRatingWatts(requireFeeder(market).getDevices(), direction));
+        }
+    }
+
+    private static long sumRatingWatts(DeviceTable table, Direction direction) {
+        return IntStream.range(0, table.getDeviceCount())
+                .mapToLong(row -> table.getRatingWatts(row, direction))
+                .sum();
     }
 
     void enrolDevices(Market market, List<Device> devices) {

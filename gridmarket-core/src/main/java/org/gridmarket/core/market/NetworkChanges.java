@@ -1,5 +1,6 @@
 package org.gridmarket.core.market;
 
+import org.gridmarket.core.network.DeviceBound;
 import java.util.Objects;
 import org.gridmarket.core.InvalidInputException;
 import org.gridmarket.core.allowance.Summary;
@@ -29,6 +30,11 @@ final class NetworkChanges {
     }
 
     private static void setRating(Market market, Operation.SetRating rating) {
+        DeviceBound bound = rating.applyTo(market.getNode().deviceBound());
+        if (!bound.equals(market.getNode().deviceBound())) {
+            DeviceRegistry.checkNewBound(market, bound);
+            market.getAllowanceState().getCapacity().setDeviceBound(bound);
+        }
         for (Direction direction : Direction.BOTH) {
             if (rating.getWatts(direction) != ScheduledLimit.UNCHANGED) {
                 market.getAllowanceState().getCapacity().setRating(direction, rating.getWatts(direction));

@@ -1,5 +1,6 @@
 package org.gridmarket.core.market;
 
+import org.gridmarket.core.network.ScheduledLimit;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -61,6 +62,23 @@ class DeviceBoundTest {
         assertThatThrownBy(() -> enrolDevice("second", 6000)).hasMessageContaining(REFUSAL);
         assertThatThrownBy(() -> enrolDevice("first", 10_001)).hasMessageContaining(REFUSAL);
         enrolDevice("first", 10_000);
+    }
+
+    @Test
+    void boundChangesOnlyToWhatTheDevicesFit() {
+        assertThatThrownBy(() -> setExportBound("merged", 5999)).hasMessageContaining("add up to 6000 W");
+        assertThatThrownBy(() -> setExportBound("substation", 5999)).hasMessageContaining("is not a feeder");
+
+        setExportBound("merged", 12_000);
+        grid.getShard("merged").restart();
+
+        enrolDevice("second", 6000);
+        assertThatThrownBy(() -> enrolDevice("third", 1)).hasMessageContaining("its bound of 12000 W");
+    }
+
+    private void setExportBound(String marketId, long watts) {
+        long unchanged = ScheduledLimit.UNCHANGED;
+        grid.apply(new Operation.SetRating(marketId, unchanged, unchanged, unchanged, watts));
     }
 
     private void enrolDevice(String deviceId, long exportWatts) {

@@ -45,14 +45,17 @@ final class NetworkRoutes {
     }
 
     private static CompletableFuture<Response> setRating(Request request, Field body, GridClient client) {
-        body.asObject("importLimitKw", "exportLimitKw");
+        body.asObject("importLimitKw", "exportLimitKw", "maxDeviceImportKw", "maxDeviceExportKw");
         long importWatts = readRatingWatts(body.get("importLimitKw"));
         long exportWatts = readRatingWatts(body.get("exportLimitKw"));
-        if (importWatts == ScheduledLimit.UNCHANGED && exportWatts == ScheduledLimit.UNCHANGED) {
-            throw body.get("importLimitKw").reject("expected it, exportLimitKw or both");
-        }
+        long deviceImportWatts = readRatingWatts(body.get("maxDeviceImportKw"));
+        long deviceExportWatts = readRatingWatts(body.get("maxDeviceExportKw"));
+        String marketId = request.getPathId("marketId");
         return applyChange(
-                request, client, new Operation.SetRating(request.getPathId("marketId"), importWatts, exportWatts));
+                request,
+                client,
+                body.get("importLimitKw").validate(() -> new Operation.SetRating(
+                        marketId, importWatts, exportWatts, deviceImportWatts, deviceExportWatts)));
     }
 
     private static long readRatingWatts(Field kilowatts) {

@@ -1380,6 +1380,8 @@ components:
       properties:
         normalImportLimitKw: {type: number}
         normalExportLimitKw: {type: number}
+        maxDeviceImportKw: {type: number, description: "Absent without a bound."}
+        maxDeviceExportKw: {type: number, description: "Absent without a bound."}
         limits: {type: array, items: {$ref: "#/components/schemas/ScheduledLimit"}}
         limitId: {type: string, description: "The limit that the call has added."}
         lowerLimitIds: {type: array, items: {type: string}, description: "The lower limits that overlap it."}
@@ -1520,6 +1522,8 @@ components:
       properties:
         importLimitKw: {type: number}
         exportLimitKw: {type: number}
+        maxDeviceImportKw: {type: number, description: "Bounds the sum of the import ratings of a feeder's devices."}
+        maxDeviceExportKw: {type: number, description: "Bounds the sum of their export ratings."}
         reason: {type: string, maxLength: 512}
     Retirement:
       type: object

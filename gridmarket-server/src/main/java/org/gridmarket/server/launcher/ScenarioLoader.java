@@ -68,7 +68,7 @@ public final class ScenarioLoader {
 
     /**
      * Loads the network, devices and base load, and the supply and limits known at the cluster's present time. Returns
-     * when every market that has supply quotes. A cluster that already holds the scenario is left as it is.
+     * when every market that has supply quotes. A cluster that already holds the scenario only gets the device bounds that it lacks.
      *
      * @return false if the cluster already held the scenario's network and devices
      */
@@ -85,12 +85,16 @@ public final class ScenarioLoader {
         }
         if (load.getPhase() == Load.Phase.LOADED) {
             monitor.awaitQuotes(Set.of());
-            if (load.getScenarioHash() != scenarioHash
-                    || !load.hasMinPowerHash()
-                    || load.getMinPowerHash() != minPowerHash) {
-                LiveNetworkCheck.checkNodesAndDevices(scenario, client.getQueries());
-            }
+            boolean isSameScenario = load.getScenarioHash() == scenarioHash
+                    && load.hasMinPowerHash()
+                    && load.getMinPowerHash() == minPowerHash;
+            List<Operation> boundChanges =
+                    isSameScenario ? List.of() : LiveNetworkCheck.checkNodesAndDevices(scenario, client.getQueries());
             LiveNetworkCheck.checkMargins(scenario, client.getQueries());
+            Futures.await(client.getOperations().applyAll(boundChanges));
+            if (!boundChanges.isEmpty()) {
+                LOGGER.warn("Set the device bounds of {} feeders that had none", boundChanges.size());
+            }
             return false;
         }
         // A status that shows the load also lists each shard that lacks the parameters.

@@ -1,5 +1,6 @@
 package org.gridmarket.server.launcher;
 
+import org.gridmarket.core.network.ScheduledLimit;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -88,31 +89,26 @@ class InterruptedLoadTest {
     }
 
     @Test
-    void repeatWithAnotherDeviceBoundIsRefused() throws Exception {
+    void repeatSetsAMissingDeviceBoundAndUndoesNoLaterOne() throws Exception {
         interruptLoad(AFTER_OPENING);
         ScenarioLoader loader = createBoundedLoader();
         ClusterMonitor monitor = new ClusterMonitor(client, () -> {});
-
         assertThatThrownBy(() -> loader.loadInto(client, monitor)).hasMessageContaining("another network");
         repeatLoad();
-        assertThatThrownBy(() -> loader.loadInto(client, monitor)).hasMessageContaining("node 'north-1'");
+
+        loader.loadInto(client, monitor);
+        loader.loadInto(client, monitor);
+        assertThat(readDeviceBound()).isEqualTo(new DeviceBound(DeviceBound.UNBOUNDED, 50_000));
+
+        long unchanged = ScheduledLimit.UNCHANGED;
+        Futures.await(client.getOperations().apply(new Operation.SetRating("north-1", unchanged, unchanged, unchanged, 40_000)));
+        assertThatThrownBy(() -> loader.loadInto(client, monitor))
+                .hasMessageContaining("max_device_export_kw of node 'north-1' is 50000 W, but the cluster has 40000 W");
+        assertThat(readDeviceBound().exportWatts()).isEqualTo(40_000);
     }
 
-    @Test
-    @ExpectedFailure("No call sets the device bounds of a loaded cluster")
-    void repeatAppliesAnotherDeviceBound() throws Exception {
-        interruptLoad(AFTER_OPENING);
-        repeatLoad();
-
-        assertThatCode(() -> createBoundedLoader().loadInto(client, new ClusterMonitor(client, () -> {})))
-                .doesNotThrowAnyException();
-        assertThat(client.getQueries()
-                        .getMarket("north-1")
-                        .join()
-                        .overview()
-                        .node()
-                        .deviceBound())
-                .isNotEqualTo(DeviceBound.NONE);
+    private DeviceBound readDeviceBound() {
+        return client.getQueries().getMarket("north-1").join().overview().node().deviceBound();
     }
 
     private static ScenarioLoader createBoundedLoader() {
