@@ -7,5 +7,5 @@
   or else to the last one before, since a revoked token's orders still fill.
 - **Test.** `PrefixInvoiceTest` had `expired+first` and then `expired+second` before.
 - **A regression,** found by an independent test of this fix: a replacement token read its predecessor's charges under its own name. It now reads them as `(earlier)`; the same test failed before.
-- **Cost.** Additive fields in the control state. Trades from before any covering token stay `(unassigned)`. A stored token counts from the beginning and until its revocation, so its past invoices do not change.
+- **Cost.** Additive fields in the control state. Trades from before any covering token stay `(unassigned)`. A stored token counts from the beginning, and [until its expiry](bug-stored-token-never-leaves-invoices.md) or revocation.
   On a simulated clock, the market time of an expiry is projected at the token's creation.

@@ -7,5 +7,5 @@
   [Reducing a network model](../network-reduction.md#devices-that-are-enrolled-later) has the options.
 - **Tests:** `DeviceBoundTest`, `NetworkImporterTest.batteryThatIsAddedBesideAMergedLineIsRefused` and `NetworkReducerTest.laterDevicesInsideTheSpareRatingOverloadNoLine`, which failed without the fix.
   The former expected failure demanded a node for the line, and now asserts the bound.
-- **Cost:** most imported feeders take no further exporting device, and some no further charger. No call changes a bound.
+- **Cost:** most imported feeders take no further exporting device, and some no further charger. [An operator can raise a bound](bug-device-bounds-cannot-change.md).
 - **Limits:** a network that an earlier release imported has no bounds. `generate` and `import sessions` drop them for the devices that they invent. A device that takes the part of a derated one may be at another bus.

@@ -8,4 +8,4 @@
 - **Rejected:** dropping the outdated copy later, which needs a repair of the events that it has emitted meanwhile.
 - **Test:** `LostCellTest.survivorFromBeforeACellDropsTheMarketsThatMovedThere`, which was an expected failure.
 - **Cost:** a cell that has never run blocks the recovery, until it starts or the command is repeated with a lower `--cells`. `cluster status` says so.
-- **Limit:** with `--epoch` and without `--cells`, the count is that of the survivor's bundle, which may be as old as its disk.
+- **Later:** [the epoch carries the count](bug-epoch-omits-cell-count.md).

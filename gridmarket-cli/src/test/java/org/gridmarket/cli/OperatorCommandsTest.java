@@ -86,6 +86,14 @@ class OperatorCommandsTest {
     }
 
     @Test
+    void setsAndRaisesTheDeviceBoundOfAnAddedFeeder() {
+        runCommand(0, "add-market bounded --parent north --import-kw 50 --export-kw 50 --base-load 20:00=0");
+
+        assertThat(runCommand(0, "rating bounded --max-device-export-kw 5")).containsPattern("maxDeviceExportKw +5");
+        assertThat(runCommand(0, "rating bounded --max-device-export-kw 8")).containsPattern("maxDeviceExportKw +8").doesNotContain("maxDeviceImportKw");
+    }
+
+    @Test
     void repeatedKeyIsInvalid() {
         assertThat(runCommand(2, "measure south-1=105 north-1=3 south-1=2")).contains("'south-1' is given twice");
         assertThat(runCommand(

@@ -1,5 +1,8 @@
 package org.gridmarket.cli;
 
+import org.gridmarket.protocol.control.ControlState;
+import org.gridmarket.control.ControlView;
+import org.gridmarket.control.placement.CellLayout;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 import static org.gridmarket.cli.TestCommandLine.runCommand;
@@ -142,6 +145,36 @@ class RecoveryCommandsTest {
                 .contains("epoch of a recovery of node-3");
     }
 
+    @Test
+    void issuedEpochNamesTheCellsThatTheSurvivorsFilesLack() throws Exception {
+        Path original = directory.resolve("original");
+        Path bundle = directory.resolve("remote");
+        InProcessCluster.start(original, 3, SCENARIO, CLOCK).close();
+        NodeBundle peer = new ClusterDirectory(original).readBundles().get(0);
+        peer.writeMembership(peer.initialState().toBuilder()
+                .addAllShards(CellLayout.assignNewCells(peer.initialState().getMembersList(), 4))
+                .build());
+        Files.move(original.resolve("nodes/node-3"), bundle);
+
+        String epoch = runOn(original, 0, "cluster issue-epoch").strip();
+        runCommand(0, "cluster", "force-recovery", bundle, "--accept-data-loss", "--epoch", epoch);
+
+        Files.delete(peer.directory().resolve("membership.txtpb"));
+        Files.move(bundle, original.resolve("nodes/node-3"));
+        ClusterFile file = ClusterFile.read(original.resolve("cluster.json"));
+        String secret = Files.readString(original.resolve("nodes/node-3/data/recovery-token")).strip();
+        Process process = new ProcessBuilder(TestCommandLine.createProcessCommand("node", original.resolve("nodes/node-3").toString()))
+                .redirectErrorStream(true)
+                .redirectOutput(ProcessBuilder.Redirect.DISCARD)
+                .start();
+        try (GridClient client = GridClient.create(new ClusterFile(secret, null, file.nodes()))) {
+            ControlState state = awaitCondition().ignoreExceptions().until(new ClusterMaintenance(client)::readState, read -> true);
+            assertThat(new ControlView(state).countMissingCells()).isOne();
+        } finally {
+            process.destroyForcibly().waitFor();
+        }
+    }
+
     private void assertTradingAwaitsConfirmation(Path clusterDirectory) throws Exception {
         LocalClusterOptions options =
                 LocalClusterOptions.create(clusterDirectory).withMode(LocalClusterOptions.Mode.IN_PROCESS);
@@ -224,6 +257,8 @@ class RecoveryCommandsTest {
         for (NodeBundle bundle : bundles) {
             Files.delete(bundle.directory().resolve("node.pem"));
         }
+        Path movedBundle = Files.move(bundles.get(2).directory(), directory.resolve("moved"));
+        assertThat(runCommand(2, "node", movedBundle)).contains("has no certificate for its peer port");
 
         Process process = new ProcessBuilder(TestCommandLine.createProcessCommand(
                         "node", bundles.get(0).directory().toString()))
@@ -233,7 +268,7 @@ class RecoveryCommandsTest {
         try {
             awaitCondition()
                     .until(() -> new DataDirectory(bundles.get(0)).findProcess().isPresent());
-            assertThat(bundles).allMatch(bundle -> bundle.findPeerTls() != null);
+            assertThat(bundles.subList(0, 2)).allMatch(NodeBundle::hasPeerCertificate);
         } finally {
             process.destroyForcibly().waitFor();
         }

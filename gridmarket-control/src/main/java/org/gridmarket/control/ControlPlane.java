@@ -1,5 +1,7 @@
 package org.gridmarket.control;
 
+import org.gridmarket.protocol.control.ControlChange;
+import java.util.function.Function;
 import com.google.common.collect.Maps;
 import com.google.common.util.concurrent.MoreExecutors;
 import io.netty.util.concurrent.DefaultThreadFactory;
@@ -181,14 +183,24 @@ public final class ControlPlane implements AutoCloseable {
             membership.reconcileShard(getView().getShard(entry.getKey()), entry.getValue());
         }
         replacer.repairCell(Maps.transformValues(logs, ReplicatedLog::getStatus));
-        upgradeCompleter.completeUpgradeIfReady(logs.get(CellLayout.CONTROL_SHARD_ID));
+        ReplicatedLog<?> controlLog = logs.get(CellLayout.CONTROL_SHARD_ID);
+        upgradeCompleter.completeUpgradeIfReady(controlLog);
+        if (controlLog != null && controlLog.isElected() && !getView().isUpgradePending()) {
+            commitIfNeeded(createPrefixTokenTimes()::stampStoredExpiries);
+        }
     }
 
     private void restoreLostMembership() throws InterruptedException {
         ControlView lostView = cache.findViewBeforeRecovery();
-        if (lostView != null
-                && !MembershipChanges.restoreMembership(getView(), lostView).equals(ControlChanges.NONE)) {
-            createProposer().updateState(view -> MembershipChanges.restoreMembership(view, lostView));
+        if (lostView != null) {
+            commitIfNeeded(view -> MembershipChanges.restoreMembership(view, lostView));
+        }
+    }
+
+    /** Sends no message while the cached state needs no change. */
+    private void commitIfNeeded(Function<ControlView, ControlChange> planner) throws InterruptedException {
+        if (!planner.apply(getView()).equals(ControlChanges.NONE)) {
+            createProposer().updateState(planner);
         }
     }
 

@@ -98,7 +98,7 @@ public final class ControlView {
                 .addAllMembers(mergeElements(
                         membersById, change.getMembersList(), Member::getId, change.getRemovedMemberIdsList()))
                 .clearShards()
-                .addAllShards(mergeElements(shardsById, change.getShardsList(), ShardAssignment::getId, List.of()))
+                .addAllShards(mergeElements(shardsById, change.getShardsList(), ShardAssignment::getId, change.getRemovedShardIdsList()))
                 .clearMarkets()
                 .addAllMarkets(mergeElements(marketsById, change.getMarketsList(), ControlView::getMarketId, List.of()))
                 .clearTokens()
@@ -201,10 +201,9 @@ public final class ControlView {
                 .toList();
     }
 
-    /** Returns how many cells the recovery {@code epoch} must wait for although this state does not list them as started. */
-    public int countMissingCells(int epoch) {
-        int startedCount = listStartedShardIds().size() / CellLayout.CELL_SIZE;
-        return epoch == state.getRecoveryEpoch() ? Math.max(0, state.getRecoveryCellCount() - startedCount) : 0;
+    /** Returns how many cells every recovered shard must wait for, because a recovery of this state has forgotten that they started. */
+    public int countMissingCells() {
+        return Math.max(0, state.getRecoveryCellCount() - listStartedShardIds().size() / CellLayout.CELL_SIZE);
     }
 
     /** Also returns the forming shards that may have opened in changes that a forced recovery has lost. */

@@ -54,21 +54,33 @@ public final class MembershipChanges {
                 .toList());
         ControlChange.Builder change = ControlChanges.startChange(view).addAllMembers(members);
         if (request.getFormCells()) {
-            change.addAllShards(
-                    CellLayout.assignNewCells(members, view.getState().getShardsCount()));
+            int lastShardId = view.getState().getShardsList().stream().mapToInt(ShardAssignment::getId).max().orElseThrow();
+            change.addAllShards(CellLayout.assignNewCells(members, lastShardId + 1));
         }
         return change.build();
     }
 
+    /** A node of a cell that has never opened is removed with that cell and its other two nodes. */
     public static ControlChange removeNode(ControlView view, String nodeId) {
         if (view.getState().getRemovedMemberIdsList().contains(nodeId)) {
             return ControlChanges.NONE;
         }
         requireMember(view, nodeId);
-        if (!view.listShardsOfNode(nodeId).isEmpty()) {
+        List<ShardAssignment> shards = view.listShardsOfNode(nodeId);
+        if (shards.isEmpty()) {
+            return ControlChanges.startChange(view).addRemovedMemberIds(nodeId).build();
+        }
+        if (CellLayout.listUnopenedShards(shards).isEmpty()) {
             throw new InvalidInputException("node '" + nodeId + "' holds replicas; drain it first");
         }
-        return ControlChanges.startChange(view).addRemovedMemberIds(nodeId).build();
+        if (view.countMissingCells() > 0) {
+            throw new InvalidInputException("the cell of node '" + nodeId + "' may have opened in changes that a recovery"
+                    + " has lost; start it or, if it has never run, repeat force-recovery with a lower --cells");
+        }
+        return ControlChanges.startChange(view)
+                .addAllRemovedMemberIds(shards.get(0).getReplicaNodeIdsList())
+                .addAllRemovedShardIds(shards.stream().map(ShardAssignment::getId).toList())
+                .build();
     }
 
     /**
@@ -90,7 +102,7 @@ public final class MembershipChanges {
         List<String> removedIds = lostView.getState().getRemovedMemberIdsList();
         for (ShardAssignment lost : lostView.getState().getShardsList()) {
             ShardAssignment shard = view.getShard(lost.getId());
-            if (shard.getReplicaNodeIdsCount() == 0) {
+            if (shard.getReplicaNodeIdsCount() == 0 || (shard.getForming() && removedIds.containsAll(shard.getReplicaNodeIdsList()))) {
                 change.addShards(lost);
             } else if (Collections.disjoint(shard.getReplicaNodeIdsList(), recoveredNodeIds)) {
                 change.addShards(assignNodes(shard, listTargetIds(lost), lost.getRetiringNodeIdsList()));
@@ -102,6 +114,11 @@ public final class MembershipChanges {
                         shard.getReplicaNodeIdsList().stream()
                                 .filter(id -> !targetIds.contains(id))
                                 .toList()));
+            }
+        }
+        for (ShardAssignment shard : CellLayout.listUnopenedShards(view.getState().getShardsList())) {
+            if (lostView.getReplicaNodeIds(shard.getId()).isEmpty()) {
+                change.addRemovedShardIds(shard.getId());
             }
         }
         for (String nodeId : removedIds) {
@@ -228,7 +245,7 @@ public final class MembershipChanges {
         if (shards.stream().anyMatch(ShardAssignment::getForming)) {
             // Its replicas are formatted with the assigned members, which must therefore not change.
             throw new InvalidInputException(
-                    "node '" + nodeId + "' is in a cell that has not formed yet; start its three nodes first");
+                    "node '" + nodeId + "' is in a cell that has not formed yet; start its three nodes first, or remove the node, which removes that cell");
         }
         Set<String> cellHosts = listTargetIds(shards.get(0)).stream()
                 .map(id -> requireMember(view, id).getHost())

@@ -1,5 +1,6 @@
 package org.gridmarket.control;
 
+import java.util.List;
 import io.grpc.Status;
 import org.gridmarket.protocol.control.ControlChange;
 import org.gridmarket.protocol.control.Token;
@@ -18,12 +19,27 @@ record PrefixTokenTimes(MarketClock clock, double clockSpeed) {
                                 .withDescription("the node does not know the market time yet")
                                 .asRuntimeException()));
                 if (scope.hasExpiresMillis()) {
-                    long remainingMillis = scope.getExpiresMillis() - System.currentTimeMillis();
-                    token.setEndMillis(token.getStartMillis() + (long) (remainingMillis * clockSpeed));
+                    token.setEndMillis(projectExpiry(scope, token.getStartMillis()));
                 }
             }
         }
         return stamped.build();
+    }
+
+    /** Returns the change that records the expiries of the tokens that an earlier release created, once the market time is known. */
+    ControlChange stampStoredExpiries(ControlView view) {
+        List<Token> tokens = view.getState().getTokensList().stream()
+                .filter(token -> token.getScope().getDeviceIdPrefixesCount() > 0
+                        && token.getScope().hasExpiresMillis()
+                        && !token.hasEndMillis())
+                .flatMap(token -> clock.findMarketMillis().stream()
+                        .mapToObj(nowMillis -> token.toBuilder().setEndMillis(projectExpiry(token.getScope(), nowMillis)).build()))
+                .toList();
+        return tokens.isEmpty() ? ControlChanges.NONE : ControlChanges.startChange(view).addAllTokens(tokens).build();
+    }
+
+    private long projectExpiry(TokenScope scope, long nowMillis) {
+        return nowMillis + (long) ((scope.getExpiresMillis() - System.currentTimeMillis()) * clockSpeed);
     }
 
     /** A revocation never waits for the clock. Without one, the token keeps its share of the invoices. */

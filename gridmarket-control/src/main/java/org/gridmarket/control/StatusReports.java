@@ -146,10 +146,10 @@ public final class StatusReports {
     static String describeRecovery(ShardLeader leader, ControlView view) {
         if (leader.isRecoveryPending()) {
             return "it decides nothing until the other shards have listed their markets"
-                    + (view.countMissingCells(RecoveryEpochs.getEpoch(leader.getTerm())) == 0
+                    + (view.countMissingCells() == 0
                             ? ""
                             : "; start the cells that were added last or, if one has never run, repeat force-recovery"
-                                    + " with a lower --cells");
+                                    + " in the control shard's cell with a lower --cells");
         }
 
         boolean hasRecovered = RecoveryEpochs.getEpoch(leader.getTerm()) > 0;

@@ -1,5 +1,6 @@
 package org.gridmarket.cli.cluster;
 
+import org.gridmarket.server.node.NodeBundle;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.util.ArrayList;
@@ -68,7 +69,7 @@ final class MembershipCommands {
         }
     }
 
-    @Command(name = "remove-node", description = "Removes a node that holds no replica from the cluster.")
+    @Command(name = "remove-node", description = "Removes a node that holds no replica, or all three nodes of its cell if that has never run.")
     static final class RemoveNode extends MaintenanceAction {
         @Parameters(paramLabel = "NODE", description = "The node's id.")
         private String nodeId;
@@ -76,12 +77,21 @@ final class MembershipCommands {
         @Override
         String runMaintenance(ClusterMaintenance maintenance) throws IOException {
             LocalCluster localNodes = LocalCluster.open(getDirectory().path());
-            boolean runsLocally = localNodes.isRunning(nodeId);
-            maintenance.removeNode(getDirectory(), nodeId);
-            if (runsLocally) {
-                localNodes.stopNode(nodeId);
+            List<String> runningIds = new ArrayList<>();
+            for (NodeBundle bundle : getDirectory().readBundles()) {
+                if (localNodes.isRunning(bundle.getNodeId())) {
+                    runningIds.add(bundle.getNodeId());
+                }
             }
-            return nodeId + " is removed. " + (runsLocally ? "Delete" : "Stop it, and delete") + " its bundle.";
+            List<String> lines = new ArrayList<>();
+            for (String removedId : maintenance.removeNode(getDirectory(), nodeId)) {
+                boolean runsLocally = runningIds.contains(removedId);
+                if (runsLocally) {
+                    localNodes.stopNode(removedId);
+                }
+                lines.add(removedId + " is removed. " + (runsLocally ? "Delete" : "Stop it, and delete") + " its bundle.");
+            }
+            return String.join("\n", lines);
         }
     }
 

@@ -128,11 +128,8 @@ final class RecoveryCommands {
 
         @Override
         protected boolean execute(PrintWriter output) throws IOException {
-            output.println(cluster.getDirectory().issueEpoch(knownEpoch));
-            int cellCount = cluster.getDirectory().countCells();
-            if (cellCount > 1) {
-                getErrorOutput().println("Also give force-recovery --cells " + cellCount);
-            }
+            ClusterDirectory directory = cluster.getDirectory();
+            output.println(new IssuedEpoch(directory.issueEpoch(knownEpoch), directory.countCells()).format());
             return true;
         }
     }
@@ -167,17 +164,16 @@ final class RecoveryCommands {
         private @Nullable Path clusterPath;
 
         @Option(
-                names = "--epoch",
-                paramLabel = "N",
-                description = "From 'cluster issue-epoch', if this host lacks the cluster's directory.")
-        private @Nullable Integer epoch;
+                names = "--epoch", paramLabel = "EPOCH",
+                description = "The whole output of 'cluster issue-epoch', if this host lacks the cluster's directory.")
+        private @Nullable String epoch;
 
         @Option(
                 names = "--cells",
                 paramLabel = "N",
                 description =
                         "The number of cells that have ever run. The recovery waits for them, also if the node's disk predates some"
-                                + " (default: those in the cluster's directory, or with --epoch in BUNDLE).")
+                                + " (default: those in the cluster's directory, which EPOCH includes).")
         private @Nullable Integer cellCount;
 
         @Override
@@ -198,7 +194,7 @@ final class RecoveryCommands {
             if (epoch == null) {
                 recoverWithDirectory(bundle, output);
             } else {
-                recoverInEpoch(bundle, epoch, output);
+                recoverInEpoch(bundle, IssuedEpoch.parse(epoch), output);
             }
             output.println("Start the node. Its peers or spares then copy its data.");
             output.println(CONFIRMATION_ADVICE);
@@ -232,10 +228,10 @@ final class RecoveryCommands {
                             "--cells", cellCount, 1, CellLayout.MAX_NODE_COUNT / CellLayout.CELL_SIZE);
         }
 
-        private void recoverInEpoch(NodeBundle bundle, int newEpoch, PrintWriter output)
+        private void recoverInEpoch(NodeBundle bundle, IssuedEpoch issued, PrintWriter output)
                 throws IOException, InterruptedException {
             Optional<String> secret =
-                    new DataDirectory(bundle).forceRecovery(newEpoch, getCellCount(bundle.countCells()));
+                    new DataDirectory(bundle).forceRecovery(issued.epoch(), getCellCount(Math.max(issued.cellCount(), bundle.countCells())));
             if (secret.isPresent()) {
                 Path tokenFile = bundle.getDataDirectory().resolve("recovery-token");
                 DurableFiles.writePrivateFile(tokenFile, secret.get() + "\n");

@@ -103,6 +103,17 @@ public final class CellLayout {
                 .toList();
     }
 
+    /** Returns the shards of the cells of which no shard has begun to open, and which therefore have never held a market. */
+    public static List<ShardAssignment> listUnopenedShards(List<ShardAssignment> shards) {
+        Set<String> startedNodeIds = shards.stream()
+                .filter(shard -> !shard.getForming() || shard.getOpening())
+                .flatMap(shard -> shard.getReplicaNodeIdsList().stream())
+                .collect(Collectors.toSet());
+        return shards.stream()
+                .filter(shard -> Collections.disjoint(shard.getReplicaNodeIdsList(), startedNodeIds))
+                .toList();
+    }
+
     private static ShardAssignment createAssignment(int shardId, List<String> nodeIds, int cellIndex, int leaderIndex) {
         List<String> replicas = new ArrayList<>(nodeIds.subList(cellIndex * CELL_SIZE, (cellIndex + 1) * CELL_SIZE));
         Collections.rotate(replicas, -leaderIndex);

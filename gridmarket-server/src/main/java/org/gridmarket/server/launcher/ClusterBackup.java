@@ -1,5 +1,6 @@
 package org.gridmarket.server.launcher;
 
+import com.google.common.collect.Streams;
 import com.google.common.base.Throwables;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
@@ -224,7 +225,10 @@ public record ClusterBackup(Path directory) {
                 .clearMembers()
                 .addAllMembers(newCluster.getMembersList())
                 .clearShards()
-                .addAllShards(CellLayout.assignShards(nodeIds, nodeIds.size() - shardCount))
+                .addAllShards(Streams.zip(
+                        stored.getShardsList().stream().map(ShardAssignment::getId).sorted(),
+                        CellLayout.assignShards(nodeIds, nodeIds.size() - shardCount).stream(),
+                        (shardId, shard) -> shard.toBuilder().setId(shardId).build()).toList())
                 .build();
     }
 
@@ -251,7 +255,7 @@ public record ClusterBackup(Path directory) {
     private static List<ShardStatus> awaitLeaders(ClusterMaintenance cluster) {
         long deadlineNanos = System.nanoTime() + RETRY_TIMEOUT.toNanos();
         while (true) {
-            List<ShardStatus> shards = cluster.readStatus().getShardsList();
+            List<ShardStatus> shards = ClusterMaintenance.omitUnstartedCells(cluster.readStatus()).getShardsList();
             if (System.nanoTime() - deadlineNanos > 0
                     || shards.stream()
                             .noneMatch(shard -> shard.getLeaderNodeId().isEmpty())) {
@@ -287,6 +291,8 @@ public record ClusterBackup(Path directory) {
             pendingShardIds = Set.copyOf(shardIdsByMarketId.values());
             if (pendingShardIds.isEmpty()) {
                 return after.getState().toBuilder()
+                        .clearShards()
+                        .addAllShards(after.getState().getShardsList().stream().filter(shard -> !shard.getForming()).toList())
                         .clearMarkets()
                         .addAllMarkets(after.getState().getMarketsList().stream()
                                 .filter(market -> market.hasMove()
@@ -330,7 +336,7 @@ public record ClusterBackup(Path directory) {
             }
         }
         if (!before.getMarketShardIds().equals(after.getMarketShardIds())
-                || after.getState().getShardsList().stream().anyMatch(ShardAssignment::getForming)) {
+                || after.getMarketShardIds().size() % CellLayout.CELL_SIZE != 0) {
             throw new ClusterException("a cell is forming; repeat the backup afterwards");
         }
     }

@@ -26,6 +26,10 @@ record ClusterCertificates(Path directory) {
         return storeAuthority(loadAuthority(getClusterId(bundles)), bundles);
     }
 
+    boolean hasAuthority() {
+        return Files.exists(directory.resolve(KEY_FILE_NAME));
+    }
+
     void certifyNodes(List<NodeBundle> bundles) throws IOException {
         CertificateAuthority authority = loadAuthority(getClusterId(bundles));
         String certificatePem = Files.readString(directory.resolve(CERTIFICATE_FILE_NAME));

@@ -128,8 +128,10 @@ public record ClusterDirectory(Path path) {
             bundle.writeMembership(state.toBuilder().addAllMembers(members).build());
             bundles.add(bundle);
         }
-        if (template.findPeerTls() != null) {
+        if (template.settings().tls()) {
             new ClusterCertificates(path).certifyNodes(bundles);
+        } else {
+            addMissingCertificates();
         }
         return members;
     }
@@ -173,10 +175,8 @@ public record ClusterDirectory(Path path) {
 
     /** Gives every bundle a new key and certificate. A new authority also invalidates all earlier certificates. */
     public void renewCertificates(boolean replacesAuthority) throws IOException {
+        addMissingCertificates();
         ClusterFile file = ClusterFile.read(getClusterFilePath());
-        if (!hasCertificates()) {
-            throw new InvalidInputException("the cluster in " + path + " has no certificates");
-        }
         ClusterCertificates certificates = new ClusterCertificates(path);
         String certificatePem = replacesAuthority
                 ? certificates.createAuthority(readBundles())
@@ -185,40 +185,32 @@ public record ClusterDirectory(Path path) {
                 file.operatorToken(), file.caCertificate() == null ? null : certificatePem, file.nodes()));
     }
 
-    /**
-     * Certifies the bundles that an earlier release wrote without TLS, unless a node runs, which would then not reach the others. Processes
-     * may call it at once, but none that runs a node.
-     */
+    /** Certifies the bundles that an earlier release wrote without TLS. That release ignores the new files. Processes may call it at once. */
     public void addMissingCertificates() throws IOException {
-        if (hasCertificates()) {
+        if (listUncertifiedBundles().isEmpty()) {
             return;
         }
         try (FileChannel channel = FileChannel.open(
                         path.resolve("certificates.lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
                 FileLock lock = channel.lock()) {
-            for (NodeBundle bundle : readBundles()) {
-                if (new DataDirectory(bundle).findProcess().isPresent()) {
-                    return;
-                }
-            }
-            if (!hasCertificates()) {
-                new ClusterCertificates(path).createAuthority(readBundles());
+            List<NodeBundle> bundles = listUncertifiedBundles();
+            ClusterCertificates certificates = new ClusterCertificates(path);
+            if (!certificates.hasAuthority() && bundles.equals(readRemainingBundles())) {
+                certificates.createAuthority(bundles);
+            } else if (!bundles.isEmpty()) {
+                certificates.certifyNodes(bundles);
             }
         }
     }
 
-    /** Returns the directory that holds {@code bundle} and the bundles of all other nodes, if there is one. */
+    /** Returns the directory that holds {@code bundle}, if there is one. */
     public static Optional<ClusterDirectory> findOwner(NodeBundle bundle) {
-        try {
-            return Optional.of(new ClusterDirectory(bundle.directory().resolve("../..")))
-                    .filter(directory -> directory.readBundles().contains(bundle));
-        } catch (InvalidInputException exception) {
-            return Optional.empty();
-        }
+        return Optional.of(new ClusterDirectory(bundle.directory().resolve("../..")))
+                .filter(directory -> directory.ownsBundle(bundle));
     }
 
-    private boolean hasCertificates() {
-        return readBundles().stream().allMatch(bundle -> bundle.findPeerTls() != null);
+    private List<NodeBundle> listUncertifiedBundles() {
+        return readRemainingBundles().stream().filter(bundle -> !bundle.hasPeerCertificate()).toList();
     }
 
     /** Returns an epoch for a forced recovery, above {@code knownEpoch} and above every epoch that this directory has issued. */
@@ -247,9 +239,11 @@ public record ClusterDirectory(Path path) {
         return secret.isPresent();
     }
 
-    /** Counts the cells that this directory has created. */
+    /** Counts the cells that this directory has created. The bundle of a removed node may still list a removed cell. */
     public int countCells() {
+        List<String> memberIds = ClusterFile.read(getClusterFilePath()).nodes().stream().map(ClusterFile.Node::id).toList();
         return readRemainingBundles().stream()
+                .filter(bundle -> memberIds.contains(bundle.getNodeId()))
                 .mapToInt(NodeBundle::countCells)
                 .max()
                 .orElse(0);

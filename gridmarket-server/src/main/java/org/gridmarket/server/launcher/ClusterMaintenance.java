@@ -1,5 +1,7 @@
 package org.gridmarket.server.launcher;
 
+import java.util.HashSet;
+import java.util.Set;
 import com.google.common.collect.Maps;
 import io.grpc.MethodDescriptor;
 import java.io.Closeable;
@@ -151,12 +153,15 @@ public final class ClusterMaintenance {
                 .toList();
     }
 
-    public void removeNode(ClusterDirectory directory, String nodeId) throws IOException {
+    /** Returns the ids of the removed nodes, which are three for a cell that has never opened. */
+    public List<String> removeNode(ClusterDirectory directory, String nodeId) throws IOException {
         try (Closeable lock = directory.lockMembership()) {
+            List<ShardAssignment> shards = new ControlView(readState()).listShardsOfNode(nodeId);
             callMethod(
                     MaintenanceGrpc.getRemoveNodeMethod(),
                     NodeReference.newBuilder().setNodeId(nodeId).build());
             directory.updateMembership(readState());
+            return CellLayout.listUnopenedShards(shards).isEmpty() ? List.of(nodeId) : shards.get(0).getReplicaNodeIdsList();
         }
     }
 
@@ -219,12 +224,11 @@ public final class ClusterMaintenance {
 
     private ClusterStatus awaitPausableStatus() throws InterruptedException {
         long deadlineNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(SETTLE_TIMEOUT_SECONDS);
-        ClusterStatus status = readStatus();
+        ClusterStatus status = omitUnstartedCells(readStatus());
         while (!listPauseProblems(status).isEmpty()
                 && status.getNodesList().stream().allMatch(NodeStatus::getReachable)
                 && System.nanoTime() - deadlineNanos < 0) {
-            Thread.sleep(SETTLE_POLL_MILLIS);
-            status = readStatus();
+            Thread.sleep(SETTLE_POLL_MILLIS); status = omitUnstartedCells(readStatus());
         }
         List<String> problems = listPauseProblems(status);
         if (!problems.isEmpty()) {
@@ -259,7 +263,8 @@ public final class ClusterMaintenance {
     private ClusterStatus pauseNodes(ClusterStatus initialStatus, PauseReference pause) throws InterruptedException {
         setPaused(initialStatus, pause, true, PAUSE_TIMEOUT_SECONDS);
         AtomicLong lastPausedNanos = new AtomicLong(System.nanoTime());
-        return monitor.awaitStatus(status -> {
+        return monitor.awaitStatus(fullStatus -> {
+            ClusterStatus status = omitUnstartedCells(fullStatus);
             List<String> unpausedIds = status.getNodesList().stream()
                     .filter(node -> !node.getPaused()
                             && holdsReplica(status, node.getMember().getId()))
@@ -272,6 +277,26 @@ public final class ClusterMaintenance {
             }
             return listMissingSnapshots(status);
         });
+    }
+
+    /** Returns {@code status} without the new cells that have no leader and have never held a market. */
+    static ClusterStatus omitUnstartedCells(ClusterStatus status) {
+        Set<String> nodeIds = new HashSet<>();
+        CellLayout.listUnopenedShards(status.getShardsList().stream().map(ShardStatus::getAssignment).toList())
+                .forEach(shard -> nodeIds.addAll(shard.getReplicaNodeIdsList()));
+        status.getShardsList().stream()
+                .filter(shard -> !shard.getLeaderNodeId().isEmpty())
+                .forEach(shard -> shard.getAssignment().getReplicaNodeIdsList().forEach(nodeIds::remove));
+        return status.toBuilder()
+                .clearShards()
+                .addAllShards(status.getShardsList().stream()
+                        .filter(shard -> !nodeIds.containsAll(shard.getAssignment().getReplicaNodeIdsList()))
+                        .toList())
+                .clearNodes()
+                .addAllNodes(status.getNodesList().stream()
+                        .filter(node -> node.getReachable() || !nodeIds.contains(node.getMember().getId()))
+                        .toList())
+                .build();
     }
 
     private static boolean holdsReplica(ClusterStatus status, String nodeId) {

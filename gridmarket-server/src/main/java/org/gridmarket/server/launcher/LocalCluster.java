@@ -54,9 +54,7 @@ public final class LocalCluster implements AutoCloseable {
         }
         LocalCluster cluster = new LocalCluster(options);
         List<NodeRunner> stoppedRunners = cluster.listStoppedRunners();
-        if (stoppedRunners.size() == cluster.bundles.size()) {
-            directory.addMissingCertificates();
-        }
+        directory.addMissingCertificates();
         try {
             for (NodeRunner runner : stoppedRunners) {
                 runner.startNode();

@@ -119,7 +119,7 @@ public final class RecoveryReconciler implements AutoCloseable {
         ShardLeader leader = replica.findLeader();
         try {
             if (leader != null && leader.isRecoveryPending()) {
-                if (proposer.readLatestView().countMissingCells(RecoveryEpochs.getEpoch(leader.getTerm())) == 0) {
+                if (proposer.readLatestView().countMissingCells() == 0) {
                     leader.setRecoveryPlan(planRecovery(leader));
                 }
             } else if (leader != null) {

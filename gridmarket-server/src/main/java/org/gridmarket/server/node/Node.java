@@ -85,7 +85,7 @@ public final class Node {
     private final Member member;
     private final InetAddress bindAddress;
     private final @Nullable NodeTls tls;
-    private final @Nullable NodeTls peerTls;
+    private final NodeTls peerTls;
     private final EventLoopGroup eventLoops;
     private final PrometheusMeterRegistry registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
     private final Deque<AutoCloseable> components = new ArrayDeque<>();
@@ -95,7 +95,7 @@ public final class Node {
         member = bundle.getMember();
         bindAddress = bundle.resolveBindAddress();
         tls = bundle.findTls();
-        peerTls = bundle.findPeerTls();
+        peerTls = bundle.getPeerTls();
         int threadCount = Math.min(MAX_EVENT_LOOP_COUNT, Runtime.getRuntime().availableProcessors());
         eventLoops = new MultiThreadIoEventLoopGroup(
                 threadCount, new DefaultThreadFactory("event-loop", true), NioIoHandler.newFactory());
@@ -179,17 +179,13 @@ public final class Node {
     }
 
     private NodeTransport startTransport(ControlCache cache) throws IOException {
-        if (peerTls == null) {
-            LOGGER.warn(
-                    "The bundle has no certificate, so any local process can use the peer port; stop all nodes and run 'gridmarket cluster start'");
-        }
         return NodeTransport.start(new TransportConfig(
                 bundle.initialState().getClusterId(),
                 member.getId(),
                 new InetSocketAddress(bindAddress, member.getPeerPort()),
                 new MemberResolver(cache, member.getId()),
                 eventLoops,
-                peerTls == null ? null : peerTls.createPeerContexts()));
+                peerTls.createPeerContexts()));
     }
 
     /** Creates the client through which the node acts for its callers. It has no token of its own. */
@@ -250,9 +246,7 @@ public final class Node {
     }
 
     private NodeMetrics createMetrics(ControlPlane control, ShardHost shards) {
-        if (peerTls != null) {
-            new CertificateMetrics(peerTls).bindTo(registry);
-        }
+        new CertificateMetrics(peerTls).bindTo(registry);
         return new NodeMetrics(
                 shards,
                 () -> control.getView().getState().getRemovedMemberIdsList().contains(member.getId()),

@@ -209,9 +209,18 @@ public record NodeBundle(Path directory, Settings settings, ControlState initial
         return settings.tls() ? new NodeTls(directory) : null;
     }
 
-    /** Peers use mutual TLS on loopback too. Returns null only for a bundle that a release before 0.4.0 wrote without TLS. */
-    public @Nullable NodeTls findPeerTls() {
-        NodeTls tls = new NodeTls(directory);
-        return settings.tls() || tls.hasFiles() ? tls : null;
+    /** Returns false only for a bundle that a release before 0.4.0 wrote without TLS. */
+    public boolean hasPeerCertificate() {
+        return settings.tls() || new NodeTls(directory).hasFiles();
+    }
+
+    /** Peers use mutual TLS on loopback too. */
+    NodeTls getPeerTls() {
+        if (!hasPeerCertificate()) {
+            throw new InvalidInputException("bundle " + directory + " has no certificate for its peer port; put it or a"
+                    + " copy below nodes/ in the cluster's directory, run 'gridmarket cluster renew-certificates' once,"
+                    + " and copy each bundle's ca.pem, node.pem and node.key from there");
+        }
+        return new NodeTls(directory);
     }
 }

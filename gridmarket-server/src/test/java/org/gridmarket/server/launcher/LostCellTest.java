@@ -119,6 +119,29 @@ class LostCellTest {
     }
 
     @Test
+    void cellThatIsRecoveredInAnotherEpochAlsoWaitsForAForgottenCell(@TempDir Path directory) throws Exception {
+        try (LocalCluster cluster = InProcessCluster.start(directory, 6, TestClusters.SCENARIO, TestClusters.CLOCK);
+                GridClient client = GridClient.create(cluster.getClusterFile())) {
+            ClusterDirectory files = new ClusterDirectory(directory);
+            List<String> nodeIds = files.readBundles().stream().map(NodeBundle::getNodeId).toList();
+            for (String nodeId : nodeIds) {
+                cluster.stopNode(nodeId);
+            }
+            files.forceRecovery(files.readBundles().get(0), 3);
+            files.forceRecovery(files.readBundles().get(3), 3);
+            startNodes(cluster, nodeIds);
+            TestClusters.confirmTokens(cluster);
+
+            awaitCondition()
+                    .during(Duration.ofSeconds(5))
+                    .until(() -> ClusterMonitor.listProblems(new ClusterMaintenance(client).readStatus()).stream()
+                                    .filter(problem -> problem.contains("start the cells that were added last"))
+                                    .count()
+                            == 6);
+        }
+    }
+
+    @Test
     void recoveryThatMissedADrainInAnotherCellKeepsThatDrain(@TempDir Path directory) throws Exception {
         try (LocalCluster cluster = InProcessCluster.start(directory, 7, TestClusters.SCENARIO, TestClusters.CLOCK);
                 GridClient client = GridClient.create(cluster.getClusterFile())) {

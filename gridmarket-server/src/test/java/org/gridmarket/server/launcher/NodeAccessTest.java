@@ -56,6 +56,13 @@ class NodeAccessTest {
         try (LocalCluster cluster = LocalCluster.start(TestClusters.createOptions(directory), null)) {
             assertThat(cluster.getClusterFile().caCertificate()).isNull();
             assertPeerPortRefusesPlainText();
+
+            cluster.stopNode("node-1");
+            Files.delete(directory.resolve("nodes/node-1/node.pem"));
+            new ClusterDirectory(directory).addMissingCertificates();
+            cluster.startNode("node-1");
+            cluster.awaitHealthy();
+            assertPeerPortRefusesPlainText();
         }
     }
 

@@ -61,18 +61,45 @@ class NodeAdditionTest {
         }
     }
 
+    /** The two new cells have alternate shard ids, so the removal leaves gaps. */
     @Test
-    @ExpectedFailure("a pause needs the nodes of a cell that has never run, and a cell cannot be removed")
-    void clusterPausesAlthoughANewCellHasNeverRun() throws Exception {
+    void cellThatHasNeverRunBlocksNoMaintenanceAndCanBeRemoved(@TempDir Path outputDirectory) throws Exception {
         LocalClusterOptions options =
-                TestClusters.createOptions(directory).withBasePort(LoopbackPorts.findFreeRange(18));
+                TestClusters.createOptions(directory).withBasePort(LoopbackPorts.findFreeRange(36));
+        ClusterBackup backup = new ClusterBackup(outputDirectory.resolve("backup"));
         try (LocalCluster cluster = LocalCluster.start(options, TestClusters.SCENARIO);
                 GridClient client = GridClient.create(cluster.getClusterFile())) {
             ClusterMaintenance maintenance = new ClusterMaintenance(client);
-            maintenance.addNodes(
-                    new ClusterDirectory(directory), Collections.nCopies(3, LoopbackPorts.HOST), List.of(), 0, true);
+            ClusterDirectory files = new ClusterDirectory(directory);
+            maintenance.addNodes(files, Collections.nCopies(6, LoopbackPorts.HOST), List.of(), 0, true);
 
-            assertThatCode(maintenance::pauseCluster).doesNotThrowAnyException();
+            maintenance.pauseBetweenMoves();
+            maintenance.resumeCluster();
+            assertThat(new ClusterBackup(outputDirectory.resolve("first")).writeBackup(maintenance)).isEqualTo(3);
+            assertThat(maintenance.removeNode(files, "node-5")).containsExactly("node-4", "node-5", "node-6");
+            assertThat(files.countCells()).isEqualTo(2);
+
+            try (LocalCluster newCell = new LocalCluster(options)) {
+                for (String nodeId : List.of("node-7", "node-8", "node-9")) {
+                    newCell.startNode(nodeId);
+                }
+                newCell.awaitHealthy();
+                TestClusters.moveMarkets(client, List.of("north-1"), 9);
+                assertThatThrownBy(() -> maintenance.removeNode(files, "node-7")).hasMessageContaining("drain it first");
+                maintenance.addNodes(files, Collections.nCopies(3, LoopbackPorts.HOST), List.of(), 0, true);
+                assertThat(backup.writeBackup(maintenance)).isEqualTo(6);
+            }
+        }
+
+        ClusterDirectory restored = new ClusterDirectory(outputDirectory.resolve("restored"));
+        restored.createCluster(
+                new ClusterSpecification(Collections.nCopies(6, LoopbackPorts.HOST), LoopbackPorts.findFreeRange(18), 0, TestClusters.CLOCK, false),
+                backup);
+        try (LocalCluster cluster = LocalCluster.start(TestClusters.createOptions(restored.path()), TestClusters.SCENARIO);
+                GridClient client = GridClient.create(cluster.getClusterFile())) {
+            TestClusters.confirmRecovery(cluster);
+            assertThat(client.getQueries().getShard(9).join().marketIds()).contains("north-1");
+            TestClusters.assertDecided(TestClusters.placeOrder(client, "ev-1", "north-1", "after"));
         }
     }
 

@@ -1,5 +1,13 @@
 package org.gridmarket.server.launcher;
 
+import org.gridmarket.protocol.access.Tokens;
+import org.gridmarket.files.DurableFiles;
+import org.gridmarket.server.node.DataDirectory;
+import org.gridmarket.server.node.NodeBundle;
+import org.gridmarket.protocol.v1.ListInvoiceOwnersRequest;
+import org.gridmarket.protocol.v1.InvoiceOwnerServiceGrpc;
+import org.gridmarket.protocol.control.Token;
+import java.util.Collections;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -57,6 +65,35 @@ class PrefixInvoiceTest {
             assertThat(List.of(invoiceIds, readInvoiceIds(operator, startMillis)))
                     .containsOnly(Set.of("first"));
             assertThat(readInvoiceIds(second, startMillis)).containsExactly("(earlier)");
+        }
+    }
+
+    /** An earlier release stored a token without market times. */
+    @Test
+    void storedTokenLeavesTheInvoicesAtItsExpiry(@TempDir Path directory) throws Exception {
+        ClusterDirectory files = new ClusterDirectory(directory);
+        files.createCluster(new ClusterSpecification(
+                Collections.nCopies(3, LoopbackPorts.HOST), LoopbackPorts.findFreeRange(9), 0, TestClusters.CLOCK, false));
+        Token token = Tokens.createToken(
+                createScope("stored").setExpiresMillis(System.currentTimeMillis() - 3_600_000).build(), "secret");
+        for (NodeBundle bundle : files.readBundles()) {
+            NodeBundle stored = new NodeBundle(
+                    bundle.directory(), bundle.settings(), bundle.initialState().toBuilder().addTokens(token).build());
+            stored.writeFiles();
+            DurableFiles.deleteRecursively(stored.getDataDirectory());
+            new DataDirectory(stored).formatReplicas();
+        }
+
+        try (LocalCluster cluster = LocalCluster.start(TestClusters.createOptions(directory), TestClusters.SCENARIO);
+                GridClient operator = GridClient.create(cluster.getClusterFile())) {
+            await().atMost(Duration.ofSeconds(20))
+                    .untilAsserted(() -> assertThat(operator.callAnyNode(
+                                            InvoiceOwnerServiceGrpc.getListInvoiceOwnersMethod(),
+                                            ListInvoiceOwnersRequest.getDefaultInstance())
+                                    .join()
+                                    .getPrefixTokens(0)
+                                    .getEndMillis())
+                            .isBetween(1L, TestClusters.CLOCK.startMillis()));
         }
     }
 
