@@ -72,8 +72,8 @@ public final class OperationCodec {
             OperationProto.SetRating.Builder builder = message.getSetRatingBuilder();
             setIfDifferent(rating.importLimitWatts(), ScheduledLimit.UNCHANGED, builder::setImportLimitWatts);
             setIfDifferent(rating.exportLimitWatts(), ScheduledLimit.UNCHANGED, builder::setExportLimitWatts);
-setIfDifferent(rating.maxDeviceImportWatts(), ScheduledLimit.UNCHANGED, builder::setMaxDeviceImportWatts);
-setIfDifferent(rating.maxDeviceExportWatts(), ScheduledLimit.UNCHANGED, builder::setMaxDeviceExportWatts);
+            setIfDifferent(rating.maxDeviceImportWatts(), ScheduledLimit.UNCHANGED, builder::setMaxDeviceImportWatts);
+            setIfDifferent(rating.maxDeviceExportWatts(), ScheduledLimit.UNCHANGED, builder::setMaxDeviceExportWatts);
         } else if (operation instanceof Operation.RetireMarket retirement) {
             message.getRetireMarketBuilder().setCancelOrders(retirement.cancelOrders());
         } else if (operation instanceof Operation.BeginSwitch begin) {
@@ -191,8 +191,8 @@ setIfDifferent(rating.maxDeviceExportWatts(), ScheduledLimit.UNCHANGED, builder:
                 marketId,
                 rating.hasImportLimitWatts() ? rating.getImportLimitWatts() : ScheduledLimit.UNCHANGED,
                 rating.hasExportLimitWatts() ? rating.getExportLimitWatts() : ScheduledLimit.UNCHANGED,
-rating.hasMaxDeviceImportWatts() ? rating.getMaxDeviceImportWatts() : ScheduledLimit.UNCHANGED,
-rating.hasMaxDeviceExportWatts() ? rating.getMaxDeviceExportWatts() : ScheduledLimit.UNCHANGED);
+                rating.hasMaxDeviceImportWatts() ? rating.getMaxDeviceImportWatts() : ScheduledLimit.UNCHANGED,
+                rating.hasMaxDeviceExportWatts() ? rating.getMaxDeviceExportWatts() : ScheduledLimit.UNCHANGED);
     }
 
     private static Operation decodeSetLimit(String marketId, OperationProto.SetLimit limit) {

@@ -90,7 +90,9 @@ class OperatorCommandsTest {
         runCommand(0, "add-market bounded --parent north --import-kw 50 --export-kw 50 --base-load 20:00=0");
 
         assertThat(runCommand(0, "rating bounded --max-device-export-kw 5")).containsPattern("maxDeviceExportKw +5");
-        assertThat(runCommand(0, "rating bounded --max-device-export-kw 8")).containsPattern("maxDeviceExportKw +8").doesNotContain("maxDeviceImportKw");
+        assertThat(runCommand(0, "rating bounded --max-device-export-kw 8"))
+                .containsPattern("maxDeviceExportKw +8")
+                .doesNotContain("maxDeviceImportKw");
     }
 
     @Test

@@ -1,8 +1,5 @@
 package org.gridmarket.cli;
 
-import org.gridmarket.protocol.control.ControlState;
-import org.gridmarket.control.ControlView;
-import org.gridmarket.control.placement.CellLayout;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 import static org.gridmarket.cli.TestCommandLine.runCommand;
@@ -24,8 +21,11 @@ import java.util.stream.Stream;
 import org.awaitility.core.ConditionFactory;
 import org.gridmarket.client.ClusterFile;
 import org.gridmarket.client.GridClient;
+import org.gridmarket.control.ControlView;
+import org.gridmarket.control.placement.CellLayout;
 import org.gridmarket.protocol.control.AddFeederRequest;
 import org.gridmarket.protocol.control.ControlGrpc;
+import org.gridmarket.protocol.control.ControlState;
 import org.gridmarket.protocol.control.RevokeTokenRequest;
 import org.gridmarket.protocol.control.TokenScope;
 import org.gridmarket.scenario.Scenario;
@@ -162,13 +162,16 @@ class RecoveryCommandsTest {
         Files.delete(peer.directory().resolve("membership.txtpb"));
         Files.move(bundle, original.resolve("nodes/node-3"));
         ClusterFile file = ClusterFile.read(original.resolve("cluster.json"));
-        String secret = Files.readString(original.resolve("nodes/node-3/data/recovery-token")).strip();
-        Process process = new ProcessBuilder(TestCommandLine.createProcessCommand("node", original.resolve("nodes/node-3").toString()))
+        String secret = Files.readString(original.resolve("nodes/node-3/data/recovery-token"))
+                .strip();
+        Process process = new ProcessBuilder(TestCommandLine.createProcessCommand(
+                        "node", original.resolve("nodes/node-3").toString()))
                 .redirectErrorStream(true)
                 .redirectOutput(ProcessBuilder.Redirect.DISCARD)
                 .start();
         try (GridClient client = GridClient.create(new ClusterFile(secret, null, file.nodes()))) {
-            ControlState state = awaitCondition().ignoreExceptions().until(new ClusterMaintenance(client)::readState, read -> true);
+            ControlState state =
+                    awaitCondition().ignoreExceptions().until(new ClusterMaintenance(client)::readState, read -> true);
             assertThat(new ControlView(state).countMissingCells()).isOne();
         } finally {
             process.destroyForcibly().waitFor();

@@ -1,7 +1,5 @@
 package org.gridmarket.control;
 
-import org.gridmarket.protocol.control.ControlChange;
-import java.util.function.Function;
 import com.google.common.collect.Maps;
 import com.google.common.util.concurrent.MoreExecutors;
 import io.netty.util.concurrent.DefaultThreadFactory;
@@ -14,9 +12,11 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.Function;
 import org.gridmarket.control.placement.CellLayout;
 import org.gridmarket.core.InvalidInputException;
 import org.gridmarket.protocol.control.ClusterStatus;
+import org.gridmarket.protocol.control.ControlChange;
 import org.gridmarket.protocol.control.ControlState;
 import org.gridmarket.protocol.control.NodeStatus;
 import org.gridmarket.protocol.v1.MarketMove;

@@ -98,7 +98,8 @@ public final class ControlView {
                 .addAllMembers(mergeElements(
                         membersById, change.getMembersList(), Member::getId, change.getRemovedMemberIdsList()))
                 .clearShards()
-                .addAllShards(mergeElements(shardsById, change.getShardsList(), ShardAssignment::getId, change.getRemovedShardIdsList()))
+                .addAllShards(mergeElements(
+                        shardsById, change.getShardsList(), ShardAssignment::getId, change.getRemovedShardIdsList()))
                 .clearMarkets()
                 .addAllMarkets(mergeElements(marketsById, change.getMarketsList(), ControlView::getMarketId, List.of()))
                 .clearTokens()

@@ -54,7 +54,10 @@ public final class MembershipChanges {
                 .toList());
         ControlChange.Builder change = ControlChanges.startChange(view).addAllMembers(members);
         if (request.getFormCells()) {
-            int lastShardId = view.getState().getShardsList().stream().mapToInt(ShardAssignment::getId).max().orElseThrow();
+            int lastShardId = view.getState().getShardsList().stream()
+                    .mapToInt(ShardAssignment::getId)
+                    .max()
+                    .orElseThrow();
             change.addAllShards(CellLayout.assignNewCells(members, lastShardId + 1));
         }
         return change.build();
@@ -74,12 +77,14 @@ public final class MembershipChanges {
             throw new InvalidInputException("node '" + nodeId + "' holds replicas; drain it first");
         }
         if (view.countMissingCells() > 0) {
-            throw new InvalidInputException("the cell of node '" + nodeId + "' may have opened in changes that a recovery"
-                    + " has lost; start it or, if it has never run, repeat force-recovery with a lower --cells");
+            throw new InvalidInputException(
+                    "the cell of node '" + nodeId + "' may have opened in changes that a recovery"
+                            + " has lost; start it or, if it has never run, repeat force-recovery with a lower --cells");
         }
         return ControlChanges.startChange(view)
                 .addAllRemovedMemberIds(shards.get(0).getReplicaNodeIdsList())
-                .addAllRemovedShardIds(shards.stream().map(ShardAssignment::getId).toList())
+                .addAllRemovedShardIds(
+                        shards.stream().map(ShardAssignment::getId).toList())
                 .build();
     }
 
@@ -102,7 +107,8 @@ public final class MembershipChanges {
         List<String> removedIds = lostView.getState().getRemovedMemberIdsList();
         for (ShardAssignment lost : lostView.getState().getShardsList()) {
             ShardAssignment shard = view.getShard(lost.getId());
-            if (shard.getReplicaNodeIdsCount() == 0 || (shard.getForming() && removedIds.containsAll(shard.getReplicaNodeIdsList()))) {
+            if (shard.getReplicaNodeIdsCount() == 0
+                    || (shard.getForming() && removedIds.containsAll(shard.getReplicaNodeIdsList()))) {
                 change.addShards(lost);
             } else if (Collections.disjoint(shard.getReplicaNodeIdsList(), recoveredNodeIds)) {
                 change.addShards(assignNodes(shard, listTargetIds(lost), lost.getRetiringNodeIdsList()));
@@ -116,7 +122,8 @@ public final class MembershipChanges {
                                 .toList()));
             }
         }
-        for (ShardAssignment shard : CellLayout.listUnopenedShards(view.getState().getShardsList())) {
+        for (ShardAssignment shard :
+                CellLayout.listUnopenedShards(view.getState().getShardsList())) {
             if (lostView.getReplicaNodeIds(shard.getId()).isEmpty()) {
                 change.addRemovedShardIds(shard.getId());
             }
@@ -245,7 +252,8 @@ public final class MembershipChanges {
         if (shards.stream().anyMatch(ShardAssignment::getForming)) {
             // Its replicas are formatted with the assigned members, which must therefore not change.
             throw new InvalidInputException(
-                    "node '" + nodeId + "' is in a cell that has not formed yet; start its three nodes first, or remove the node, which removes that cell");
+                    "node '" + nodeId
+                            + "' is in a cell that has not formed yet; start its three nodes first, or remove the node, which removes that cell");
         }
         Set<String> cellHosts = listTargetIds(shards.get(0)).stream()
                 .map(id -> requireMember(view, id).getHost())

@@ -1,7 +1,7 @@
 package org.gridmarket.control;
 
-import java.util.List;
 import io.grpc.Status;
+import java.util.List;
 import org.gridmarket.protocol.control.ControlChange;
 import org.gridmarket.protocol.control.Token;
 import org.gridmarket.protocol.control.TokenScope;
@@ -33,9 +33,13 @@ record PrefixTokenTimes(MarketClock clock, double clockSpeed) {
                         && token.getScope().hasExpiresMillis()
                         && !token.hasEndMillis())
                 .flatMap(token -> clock.findMarketMillis().stream()
-                        .mapToObj(nowMillis -> token.toBuilder().setEndMillis(projectExpiry(token.getScope(), nowMillis)).build()))
+                        .mapToObj(nowMillis -> token.toBuilder()
+                                .setEndMillis(projectExpiry(token.getScope(), nowMillis))
+                                .build()))
                 .toList();
-        return tokens.isEmpty() ? ControlChanges.NONE : ControlChanges.startChange(view).addAllTokens(tokens).build();
+        return tokens.isEmpty()
+                ? ControlChanges.NONE
+                : ControlChanges.startChange(view).addAllTokens(tokens).build();
     }
 
     private long projectExpiry(TokenScope scope, long nowMillis) {

@@ -1,18 +1,18 @@
 package org.gridmarket.core.market;
 
-import org.gridmarket.core.network.DeviceBound;
-import java.util.stream.LongStream;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.LongPredicate;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.gridmarket.core.InputBounds;
 import org.gridmarket.core.InvalidInputException;
 import org.gridmarket.core.config.MarketParameters;
 import org.gridmarket.core.network.BaseLoad;
 import org.gridmarket.core.network.Device;
+import org.gridmarket.core.network.DeviceBound;
 import org.gridmarket.core.network.Direction;
 import org.gridmarket.core.network.FeederSwitch;
 import org.gridmarket.core.network.FileRow;
@@ -502,7 +502,10 @@ public sealed interface Operation {
         }
 
         public boolean raisesRatingOf(NetworkNode node) {
-            return importLimitWatts > node.importLimitWatts() || exportLimitWatts > node.exportLimitWatts() || maxDeviceImportWatts > node.deviceBound().importWatts() || maxDeviceExportWatts > node.deviceBound().exportWatts();
+            return importLimitWatts > node.importLimitWatts()
+                    || exportLimitWatts > node.exportLimitWatts()
+                    || maxDeviceImportWatts > node.deviceBound().importWatts()
+                    || maxDeviceExportWatts > node.deviceBound().exportWatts();
         }
     }
 

@@ -1,10 +1,10 @@
 package org.gridmarket.core.network;
 
-import org.gridmarket.core.Units;
 import java.math.BigDecimal;
 import java.util.Optional;
-import org.gridmarket.core.InvalidInputException;
 import org.gridmarket.core.InputBounds;
+import org.gridmarket.core.InvalidInputException;
+import org.gridmarket.core.Units;
 
 /**
  * The most that the import ratings, and the export ratings, of a feeder's devices may add up to. A node's limit bounds only its net flow, so

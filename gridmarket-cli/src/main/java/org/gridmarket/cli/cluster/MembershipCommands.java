@@ -1,6 +1,5 @@
 package org.gridmarket.cli.cluster;
 
-import org.gridmarket.server.node.NodeBundle;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.util.ArrayList;
@@ -10,6 +9,7 @@ import java.util.stream.Collectors;
 import org.gridmarket.server.launcher.ClusterMaintenance;
 import org.gridmarket.server.launcher.ClusterSpecification;
 import org.gridmarket.server.launcher.LocalCluster;
+import org.gridmarket.server.node.NodeBundle;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -69,7 +69,9 @@ final class MembershipCommands {
         }
     }
 
-    @Command(name = "remove-node", description = "Removes a node that holds no replica, or all three nodes of its cell if that has never run.")
+    @Command(
+            name = "remove-node",
+            description = "Removes a node that holds no replica, or all three nodes of its cell if that has never run.")
     static final class RemoveNode extends MaintenanceAction {
         @Parameters(paramLabel = "NODE", description = "The node's id.")
         private String nodeId;
@@ -89,7 +91,8 @@ final class MembershipCommands {
                 if (runsLocally) {
                     localNodes.stopNode(removedId);
                 }
-                lines.add(removedId + " is removed. " + (runsLocally ? "Delete" : "Stop it, and delete") + " its bundle.");
+                lines.add(removedId + " is removed. " + (runsLocally ? "Delete" : "Stop it, and delete")
+                        + " its bundle.");
             }
             return String.join("\n", lines);
         }

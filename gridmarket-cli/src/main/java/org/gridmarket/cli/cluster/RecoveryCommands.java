@@ -164,7 +164,8 @@ final class RecoveryCommands {
         private @Nullable Path clusterPath;
 
         @Option(
-                names = "--epoch", paramLabel = "EPOCH",
+                names = "--epoch",
+                paramLabel = "EPOCH",
                 description = "The whole output of 'cluster issue-epoch', if this host lacks the cluster's directory.")
         private @Nullable String epoch;
 
@@ -230,8 +231,8 @@ final class RecoveryCommands {
 
         private void recoverInEpoch(NodeBundle bundle, IssuedEpoch issued, PrintWriter output)
                 throws IOException, InterruptedException {
-            Optional<String> secret =
-                    new DataDirectory(bundle).forceRecovery(issued.epoch(), getCellCount(Math.max(issued.cellCount(), bundle.countCells())));
+            Optional<String> secret = new DataDirectory(bundle)
+                    .forceRecovery(issued.epoch(), getCellCount(Math.max(issued.cellCount(), bundle.countCells())));
             if (secret.isPresent()) {
                 Path tokenFile = bundle.getDataDirectory().resolve("recovery-token");
                 DurableFiles.writePrivateFile(tokenFile, secret.get() + "\n");

@@ -63,15 +63,29 @@ public final class NetworkCommands {
         @Option(names = "--export-kw", paramLabel = "KW", description = "The export rating (default: unchanged).")
         private @Nullable String exportKw;
 
-        @Option(names = "--max-device-import-kw", paramLabel = "KW", description = "Bounds the sum of the import ratings of a feeder's devices (default: unchanged).")
+        @Option(
+                names = "--max-device-import-kw",
+                paramLabel = "KW",
+                description = "Bounds the sum of the import ratings of a feeder's devices (default: unchanged).")
         private @Nullable String maxDeviceImportKw;
 
-        @Option(names = "--max-device-export-kw", paramLabel = "KW", description = "Bounds the sum of their export ratings (default: unchanged).")
+        @Option(
+                names = "--max-device-export-kw",
+                paramLabel = "KW",
+                description = "Bounds the sum of their export ratings (default: unchanged).")
         private @Nullable String maxDeviceExportKw;
 
         @Override
         boolean execute(ApiClient api) throws InterruptedException {
-            Map<String, Object> body = ApiClient.collectFields("importLimitKw", importKw, "exportLimitKw", exportKw, "maxDeviceImportKw", maxDeviceImportKw, "maxDeviceExportKw", maxDeviceExportKw);
+            Map<String, Object> body = ApiClient.collectFields(
+                    "importLimitKw",
+                    importKw,
+                    "exportLimitKw",
+                    exportKw,
+                    "maxDeviceImportKw",
+                    maxDeviceImportKw,
+                    "maxDeviceExportKw",
+                    maxDeviceExportKw);
             String path = ApiClient.formatPath("markets", marketId);
             return awaitEffective(
                     api, marketId, sendChange(api, "PATCH", path, body, readMarketVersion(api, marketId)));

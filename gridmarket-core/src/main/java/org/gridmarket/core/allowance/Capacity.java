@@ -1,6 +1,5 @@
 package org.gridmarket.core.allowance;
 
-import org.gridmarket.core.network.DeviceBound;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -16,6 +15,7 @@ import org.gridmarket.core.config.Parameter;
 import org.gridmarket.core.migration.DiscardedTurns;
 import org.gridmarket.core.migration.ForecastWithZeros;
 import org.gridmarket.core.network.BaseLoad;
+import org.gridmarket.core.network.DeviceBound;
 import org.gridmarket.core.network.Direction;
 import org.gridmarket.core.network.LimitEdit;
 import org.gridmarket.core.network.MeasuredFlow;

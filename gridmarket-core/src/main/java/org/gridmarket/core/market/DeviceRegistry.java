@@ -81,7 +81,9 @@ final class DeviceRegistry {
     static void checkNewBound(Market market, DeviceBound bound) {
         for (Direction direction : Direction.BOTH) {
             bound.checkEnrolledRatings(
-                    market.getNode().id(), direction, sumRatingWatts(requireFeeder(market).getDevices(), direction));
+                    market.getNode().id(),
+                    direction,
+                    sumRatingWatts(requireFeeder(market).getDevices(), direction));
         }
     }
 

@@ -1,10 +1,10 @@
 package org.gridmarket.core.market;
 
-import org.gridmarket.core.network.DeviceBound;
 import java.util.Objects;
 import org.gridmarket.core.InvalidInputException;
 import org.gridmarket.core.allowance.Summary;
 import org.gridmarket.core.book.Feeder;
+import org.gridmarket.core.network.DeviceBound;
 import org.gridmarket.core.network.Direction;
 import org.gridmarket.core.network.ScheduledLimit;
 import org.gridmarket.core.order.CauseKind;

@@ -18,7 +18,9 @@ record LimitsJson(
         @Nullable List<String> lowerLimitIds,
         @JsonUnwrapped ChangeStatusJson change,
         BigDecimal normalImportLimitKw,
-        BigDecimal normalExportLimitKw, @Nullable BigDecimal maxDeviceImportKw, @Nullable BigDecimal maxDeviceExportKw,
+        BigDecimal normalExportLimitKw,
+        @Nullable BigDecimal maxDeviceImportKw,
+        @Nullable BigDecimal maxDeviceExportKw,
         List<Limit> limits) {
     /** @param limitId the limit that the call has added, if any */
     static LimitsJson of(@Nullable String limitId, MarketDetail market) {
@@ -28,8 +30,16 @@ record LimitsJson(
                 ChangeStatusJson.of(market.overview().changeStatus()),
                 Units.toKilo(market.overview().node().importLimitWatts()),
                 Units.toKilo(market.overview().node().exportLimitWatts()),
-market.overview().node().deviceBound().findKilowatts(Direction.IMPORT).orElse(null),
-market.overview().node().deviceBound().findKilowatts(Direction.EXPORT).orElse(null),
+                market.overview()
+                        .node()
+                        .deviceBound()
+                        .findKilowatts(Direction.IMPORT)
+                        .orElse(null),
+                market.overview()
+                        .node()
+                        .deviceBound()
+                        .findKilowatts(Direction.EXPORT)
+                        .orElse(null),
                 market.scheduledLimits().stream().map(Limit::of).toList());
     }
 

@@ -54,8 +54,9 @@ final class NetworkRoutes {
         return applyChange(
                 request,
                 client,
-                body.get("importLimitKw").validate(() -> new Operation.SetRating(
-                        marketId, importWatts, exportWatts, deviceImportWatts, deviceExportWatts)));
+                body.get("importLimitKw")
+                        .validate(() -> new Operation.SetRating(
+                                marketId, importWatts, exportWatts, deviceImportWatts, deviceExportWatts)));
     }
 
     private static long readRatingWatts(Field kilowatts) {

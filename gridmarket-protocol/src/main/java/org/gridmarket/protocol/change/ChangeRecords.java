@@ -46,9 +46,13 @@ public final class ChangeRecords {
         } else if (values instanceof SettingValues.NodeValue value) {
             message.setImportLimitWatts(value.node().importLimitWatts())
                     .setExportLimitWatts(value.node().exportLimitWatts());
-            value.node().deviceBound().findKilowatts(Direction.IMPORT)
+            value.node()
+                    .deviceBound()
+                    .findKilowatts(Direction.IMPORT)
                     .ifPresent(kilowatts -> message.putAttributes("maxDeviceImportKw", kilowatts.toPlainString()));
-            value.node().deviceBound().findKilowatts(Direction.EXPORT)
+            value.node()
+                    .deviceBound()
+                    .findKilowatts(Direction.EXPORT)
                     .ifPresent(kilowatts -> message.putAttributes("maxDeviceExportKw", kilowatts.toPlainString()));
         } else if (values instanceof SettingValues.ParentValue value) {
             message.putAttributes("parentId", value.parentId());

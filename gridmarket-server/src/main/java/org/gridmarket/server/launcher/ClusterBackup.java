@@ -1,7 +1,7 @@
 package org.gridmarket.server.launcher;
 
-import com.google.common.collect.Streams;
 import com.google.common.base.Throwables;
+import com.google.common.collect.Streams;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
@@ -226,9 +226,13 @@ public record ClusterBackup(Path directory) {
                 .addAllMembers(newCluster.getMembersList())
                 .clearShards()
                 .addAllShards(Streams.zip(
-                        stored.getShardsList().stream().map(ShardAssignment::getId).sorted(),
-                        CellLayout.assignShards(nodeIds, nodeIds.size() - shardCount).stream(),
-                        (shardId, shard) -> shard.toBuilder().setId(shardId).build()).toList())
+                                stored.getShardsList().stream()
+                                        .map(ShardAssignment::getId)
+                                        .sorted(),
+                                CellLayout.assignShards(nodeIds, nodeIds.size() - shardCount).stream(),
+                                (shardId, shard) ->
+                                        shard.toBuilder().setId(shardId).build())
+                        .toList())
                 .build();
     }
 
@@ -255,7 +259,8 @@ public record ClusterBackup(Path directory) {
     private static List<ShardStatus> awaitLeaders(ClusterMaintenance cluster) {
         long deadlineNanos = System.nanoTime() + RETRY_TIMEOUT.toNanos();
         while (true) {
-            List<ShardStatus> shards = ClusterMaintenance.omitUnstartedCells(cluster.readStatus()).getShardsList();
+            List<ShardStatus> shards =
+                    ClusterMaintenance.omitUnstartedCells(cluster.readStatus()).getShardsList();
             if (System.nanoTime() - deadlineNanos > 0
                     || shards.stream()
                             .noneMatch(shard -> shard.getLeaderNodeId().isEmpty())) {
@@ -292,7 +297,9 @@ public record ClusterBackup(Path directory) {
             if (pendingShardIds.isEmpty()) {
                 return after.getState().toBuilder()
                         .clearShards()
-                        .addAllShards(after.getState().getShardsList().stream().filter(shard -> !shard.getForming()).toList())
+                        .addAllShards(after.getState().getShardsList().stream()
+                                .filter(shard -> !shard.getForming())
+                                .toList())
                         .clearMarkets()
                         .addAllMarkets(after.getState().getMarketsList().stream()
                                 .filter(market -> market.hasMove()

@@ -210,7 +210,9 @@ public record ClusterDirectory(Path path) {
     }
 
     private List<NodeBundle> listUncertifiedBundles() {
-        return readRemainingBundles().stream().filter(bundle -> !bundle.hasPeerCertificate()).toList();
+        return readRemainingBundles().stream()
+                .filter(bundle -> !bundle.hasPeerCertificate())
+                .toList();
     }
 
     /** Returns an epoch for a forced recovery, above {@code knownEpoch} and above every epoch that this directory has issued. */
@@ -241,7 +243,9 @@ public record ClusterDirectory(Path path) {
 
     /** Counts the cells that this directory has created. The bundle of a removed node may still list a removed cell. */
     public int countCells() {
-        List<String> memberIds = ClusterFile.read(getClusterFilePath()).nodes().stream().map(ClusterFile.Node::id).toList();
+        List<String> memberIds = ClusterFile.read(getClusterFilePath()).nodes().stream()
+                .map(ClusterFile.Node::id)
+                .toList();
         return readRemainingBundles().stream()
                 .filter(bundle -> memberIds.contains(bundle.getNodeId()))
                 .mapToInt(NodeBundle::countCells)

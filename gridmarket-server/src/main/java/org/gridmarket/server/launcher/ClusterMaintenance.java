@@ -1,7 +1,5 @@
 package org.gridmarket.server.launcher;
 
-import java.util.HashSet;
-import java.util.Set;
 import com.google.common.collect.Maps;
 import io.grpc.MethodDescriptor;
 import java.io.Closeable;
@@ -10,8 +8,10 @@ import java.nio.file.Files;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
@@ -161,7 +161,9 @@ public final class ClusterMaintenance {
                     MaintenanceGrpc.getRemoveNodeMethod(),
                     NodeReference.newBuilder().setNodeId(nodeId).build());
             directory.updateMembership(readState());
-            return CellLayout.listUnopenedShards(shards).isEmpty() ? List.of(nodeId) : shards.get(0).getReplicaNodeIdsList();
+            return CellLayout.listUnopenedShards(shards).isEmpty()
+                    ? List.of(nodeId)
+                    : shards.get(0).getReplicaNodeIdsList();
         }
     }
 
@@ -228,7 +230,8 @@ public final class ClusterMaintenance {
         while (!listPauseProblems(status).isEmpty()
                 && status.getNodesList().stream().allMatch(NodeStatus::getReachable)
                 && System.nanoTime() - deadlineNanos < 0) {
-            Thread.sleep(SETTLE_POLL_MILLIS); status = omitUnstartedCells(readStatus());
+            Thread.sleep(SETTLE_POLL_MILLIS);
+            status = omitUnstartedCells(readStatus());
         }
         List<String> problems = listPauseProblems(status);
         if (!problems.isEmpty()) {
@@ -282,7 +285,9 @@ public final class ClusterMaintenance {
     /** Returns {@code status} without the new cells that have no leader and have never held a market. */
     static ClusterStatus omitUnstartedCells(ClusterStatus status) {
         Set<String> nodeIds = new HashSet<>();
-        CellLayout.listUnopenedShards(status.getShardsList().stream().map(ShardStatus::getAssignment).toList())
+        CellLayout.listUnopenedShards(status.getShardsList().stream()
+                        .map(ShardStatus::getAssignment)
+                        .toList())
                 .forEach(shard -> nodeIds.addAll(shard.getReplicaNodeIdsList()));
         status.getShardsList().stream()
                 .filter(shard -> !shard.getLeaderNodeId().isEmpty())
@@ -290,11 +295,13 @@ public final class ClusterMaintenance {
         return status.toBuilder()
                 .clearShards()
                 .addAllShards(status.getShardsList().stream()
-                        .filter(shard -> !nodeIds.containsAll(shard.getAssignment().getReplicaNodeIdsList()))
+                        .filter(shard ->
+                                !nodeIds.containsAll(shard.getAssignment().getReplicaNodeIdsList()))
                         .toList())
                 .clearNodes()
                 .addAllNodes(status.getNodesList().stream()
-                        .filter(node -> node.getReachable() || !nodeIds.contains(node.getMember().getId()))
+                        .filter(node -> node.getReachable()
+                                || !nodeIds.contains(node.getMember().getId()))
                         .toList())
                 .build();
     }

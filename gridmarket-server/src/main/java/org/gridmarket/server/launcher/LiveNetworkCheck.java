@@ -1,24 +1,23 @@
 package org.gridmarket.server.launcher;
 
-import org.gridmarket.core.network.Direction;
-import org.gridmarket.core.network.ScheduledLimit;
-import org.gridmarket.core.market.Operation;
-import org.gridmarket.core.network.DeviceBound;
-import java.util.Locale;
-import java.util.ArrayList;
-import java.util.Map;
-import java.util.List;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
-import java.util.Set;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
 import java.util.stream.Collectors;
 import org.gridmarket.client.Futures;
 import org.gridmarket.client.Queries;
 import org.gridmarket.core.Hashing;
 import org.gridmarket.core.InvalidInputException;
+import org.gridmarket.core.market.Operation;
 import org.gridmarket.core.network.Device;
+import org.gridmarket.core.network.DeviceBound;
+import org.gridmarket.core.network.Direction;
 import org.gridmarket.core.network.NetworkNode;
 import org.gridmarket.core.network.NodeKind;
+import org.gridmarket.core.network.ScheduledLimit;
 import org.gridmarket.core.view.MarketOverview;
 import org.gridmarket.scenario.Scenario;
 
@@ -41,7 +40,8 @@ final class LiveNetworkCheck {
         List<Operation> boundChanges = new ArrayList<>();
         for (NetworkNode node : scenario.getNetwork().getNodes()) {
             NetworkNode liveNode = liveNodesById.get(node.id());
-            if (liveNode == null || !liveNode.withDeviceBound(node.deviceBound()).equals(node)) {
+            if (liveNode == null
+                    || !liveNode.withDeviceBound(node.deviceBound()).equals(node)) {
                 throw new InvalidInputException("network.csv: node '" + node.id()
                         + "' is not in the cluster with this parent, kind and limits" + ADVICE);
             }
@@ -66,19 +66,26 @@ final class LiveNetworkCheck {
     }
 
     /** Rejects a bound that differs from the cluster's, because applying it could undo a later change. */
-    private static long findMissingBound(NetworkNode node, NetworkNode liveNode, List<Device> devices, Direction direction) {
+    private static long findMissingBound(
+            NetworkNode node, NetworkNode liveNode, List<Device> devices, Direction direction) {
         long fileWatts = node.deviceBound().getWatts(direction);
         long clusterWatts = liveNode.deviceBound().getWatts(direction);
         if (fileWatts == clusterWatts || fileWatts == DeviceBound.UNBOUNDED) {
             return ScheduledLimit.UNCHANGED;
         }
         if (clusterWatts != DeviceBound.UNBOUNDED) {
-            throw new InvalidInputException("network.csv: max_device_" + direction.name().toLowerCase(Locale.ROOT)
+            throw new InvalidInputException("network.csv: max_device_"
+                    + direction.name().toLowerCase(Locale.ROOT)
                     + "_kw of node '" + node.id() + "' is " + fileWatts + " W, but the cluster has " + clusterWatts
                     + " W; set it with 'gridmarket rating' or correct the file, then repeat the command");
         }
-        node.deviceBound().checkEnrolledRatings(node.id(), direction,
-                devices.stream().mapToLong(device -> device.getRatingWatts(direction)).sum());
+        node.deviceBound()
+                .checkEnrolledRatings(
+                        node.id(),
+                        direction,
+                        devices.stream()
+                                .mapToLong(device -> device.getRatingWatts(direction))
+                                .sum());
         return fileWatts;
     }
 

@@ -89,6 +89,7 @@ public final class LocalCluster implements AutoCloseable {
     /** Starts a node that is not running, and returns before it serves. */
     public synchronized void startNode(String nodeId) throws IOException {
         if (!isRunning(nodeId)) {
+            directory.addMissingCertificates();
             getRunner(nodeId).startNode();
             updateClusterFile();
         }

@@ -1,8 +1,6 @@
 package org.gridmarket.server.launcher;
 
-import org.gridmarket.core.network.ScheduledLimit;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.gridmarket.server.launcher.TestClusters.SCENARIO;
 
@@ -12,12 +10,12 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.gridmarket.client.Futures;
 import org.gridmarket.client.GridClient;
-import org.gridmarket.core.fixture.ExpectedFailure;
 import org.gridmarket.core.market.Operation;
 import org.gridmarket.core.network.Device;
 import org.gridmarket.core.network.DeviceBound;
 import org.gridmarket.core.network.DeviceKind;
 import org.gridmarket.core.network.Network;
+import org.gridmarket.core.network.ScheduledLimit;
 import org.gridmarket.protocol.control.Load;
 import org.gridmarket.scenario.Scenario;
 import org.junit.jupiter.api.AutoClose;
@@ -101,7 +99,8 @@ class InterruptedLoadTest {
         assertThat(readDeviceBound()).isEqualTo(new DeviceBound(DeviceBound.UNBOUNDED, 50_000));
 
         long unchanged = ScheduledLimit.UNCHANGED;
-        Futures.await(client.getOperations().apply(new Operation.SetRating("north-1", unchanged, unchanged, unchanged, 40_000)));
+        Futures.await(client.getOperations()
+                .apply(new Operation.SetRating("north-1", unchanged, unchanged, unchanged, 40_000)));
         assertThatThrownBy(() -> loader.loadInto(client, monitor))
                 .hasMessageContaining("max_device_export_kw of node 'north-1' is 50000 W, but the cluster has 40000 W");
         assertThat(readDeviceBound().exportWatts()).isEqualTo(40_000);

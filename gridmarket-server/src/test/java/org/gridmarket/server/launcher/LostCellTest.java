@@ -123,7 +123,8 @@ class LostCellTest {
         try (LocalCluster cluster = InProcessCluster.start(directory, 6, TestClusters.SCENARIO, TestClusters.CLOCK);
                 GridClient client = GridClient.create(cluster.getClusterFile())) {
             ClusterDirectory files = new ClusterDirectory(directory);
-            List<String> nodeIds = files.readBundles().stream().map(NodeBundle::getNodeId).toList();
+            List<String> nodeIds =
+                    files.readBundles().stream().map(NodeBundle::getNodeId).toList();
             for (String nodeId : nodeIds) {
                 cluster.stopNode(nodeId);
             }

@@ -1,7 +1,6 @@
 package org.gridmarket.server.launcher;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.channels.FileChannel;
@@ -12,7 +11,6 @@ import java.util.Collections;
 import java.util.List;
 import org.gridmarket.client.GridClient;
 import org.gridmarket.core.InvalidInputException;
-import org.gridmarket.core.fixture.ExpectedFailure;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -75,7 +73,8 @@ class NodeAdditionTest {
 
             maintenance.pauseBetweenMoves();
             maintenance.resumeCluster();
-            assertThat(new ClusterBackup(outputDirectory.resolve("first")).writeBackup(maintenance)).isEqualTo(3);
+            assertThat(new ClusterBackup(outputDirectory.resolve("first")).writeBackup(maintenance))
+                    .isEqualTo(3);
             assertThat(maintenance.removeNode(files, "node-5")).containsExactly("node-4", "node-5", "node-6");
             assertThat(files.countCells()).isEqualTo(2);
 
@@ -85,7 +84,8 @@ class NodeAdditionTest {
                 }
                 newCell.awaitHealthy();
                 TestClusters.moveMarkets(client, List.of("north-1"), 9);
-                assertThatThrownBy(() -> maintenance.removeNode(files, "node-7")).hasMessageContaining("drain it first");
+                assertThatThrownBy(() -> maintenance.removeNode(files, "node-7"))
+                        .hasMessageContaining("drain it first");
                 maintenance.addNodes(files, Collections.nCopies(3, LoopbackPorts.HOST), List.of(), 0, true);
                 assertThat(backup.writeBackup(maintenance)).isEqualTo(6);
             }
@@ -93,9 +93,15 @@ class NodeAdditionTest {
 
         ClusterDirectory restored = new ClusterDirectory(outputDirectory.resolve("restored"));
         restored.createCluster(
-                new ClusterSpecification(Collections.nCopies(6, LoopbackPorts.HOST), LoopbackPorts.findFreeRange(18), 0, TestClusters.CLOCK, false),
+                new ClusterSpecification(
+                        Collections.nCopies(6, LoopbackPorts.HOST),
+                        LoopbackPorts.findFreeRange(18),
+                        0,
+                        TestClusters.CLOCK,
+                        false),
                 backup);
-        try (LocalCluster cluster = LocalCluster.start(TestClusters.createOptions(restored.path()), TestClusters.SCENARIO);
+        try (LocalCluster cluster =
+                        LocalCluster.start(TestClusters.createOptions(restored.path()), TestClusters.SCENARIO);
                 GridClient client = GridClient.create(cluster.getClusterFile())) {
             TestClusters.confirmRecovery(cluster);
             assertThat(client.getQueries().getShard(9).join().marketIds()).contains("north-1");

@@ -1,18 +1,11 @@
 package org.gridmarket.server.launcher;
 
-import org.gridmarket.protocol.access.Tokens;
-import org.gridmarket.files.DurableFiles;
-import org.gridmarket.server.node.DataDirectory;
-import org.gridmarket.server.node.NodeBundle;
-import org.gridmarket.protocol.v1.ListInvoiceOwnersRequest;
-import org.gridmarket.protocol.v1.InvoiceOwnerServiceGrpc;
-import org.gridmarket.protocol.control.Token;
-import java.util.Collections;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -22,7 +15,14 @@ import org.gridmarket.client.GridClient;
 import org.gridmarket.core.order.OrderTerms;
 import org.gridmarket.core.order.ServiceLevel;
 import org.gridmarket.core.order.Side;
+import org.gridmarket.files.DurableFiles;
+import org.gridmarket.protocol.access.Tokens;
+import org.gridmarket.protocol.control.Token;
 import org.gridmarket.protocol.control.TokenScope;
+import org.gridmarket.protocol.v1.InvoiceOwnerServiceGrpc;
+import org.gridmarket.protocol.v1.ListInvoiceOwnersRequest;
+import org.gridmarket.server.node.DataDirectory;
+import org.gridmarket.server.node.NodeBundle;
 import org.gridmarket.shard.clock.ClockDefinition;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -73,12 +73,21 @@ class PrefixInvoiceTest {
     void storedTokenLeavesTheInvoicesAtItsExpiry(@TempDir Path directory) throws Exception {
         ClusterDirectory files = new ClusterDirectory(directory);
         files.createCluster(new ClusterSpecification(
-                Collections.nCopies(3, LoopbackPorts.HOST), LoopbackPorts.findFreeRange(9), 0, TestClusters.CLOCK, false));
+                Collections.nCopies(3, LoopbackPorts.HOST),
+                LoopbackPorts.findFreeRange(9),
+                0,
+                TestClusters.CLOCK,
+                false));
         Token token = Tokens.createToken(
-                createScope("stored").setExpiresMillis(System.currentTimeMillis() - 3_600_000).build(), "secret");
+                createScope("stored")
+                        .setExpiresMillis(System.currentTimeMillis() - 3_600_000)
+                        .build(),
+                "secret");
         for (NodeBundle bundle : files.readBundles()) {
             NodeBundle stored = new NodeBundle(
-                    bundle.directory(), bundle.settings(), bundle.initialState().toBuilder().addTokens(token).build());
+                    bundle.directory(),
+                    bundle.settings(),
+                    bundle.initialState().toBuilder().addTokens(token).build());
             stored.writeFiles();
             DurableFiles.deleteRecursively(stored.getDataDirectory());
             new DataDirectory(stored).formatReplicas();
