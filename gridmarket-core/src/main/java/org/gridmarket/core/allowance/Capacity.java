@@ -69,6 +69,9 @@ public final class Capacity {
 
     private Forecast childrenForecast = Forecast.EMPTY;
 
+    /** The sum of the subtree's revisions during this node's outages, which change no flow that an ancestor measures. */
+    private LoadRange unmeteredRevisions = LoadRange.EMPTY;
+
     private long requestedVersion;
     private long effectiveVersion;
     private long forecastVersion;
@@ -350,9 +353,11 @@ public final class Capacity {
 
     /** Returns the forecast for the parent, which spans this node's outages too. */
     public Forecast getSubtreeForecast() {
+        long nowMillis = horizon.getClock().getMarketMillis();
         return ownForecast
                 .plus(childrenForecast)
-                .widenToOutages(limits, horizon.getClock().getMarketMillis(), switches.computeOutageRange());
+                .widenToOutages(limits, nowMillis, switches.computeOutageRange())
+                .withUnmeteredRevisions(unmeteredRevisions.sliceAround(nowMillis));
     }
 
     /**
@@ -527,8 +532,13 @@ public final class Capacity {
     }
 
     private void reviseMeter(Forecast oldForecast, Forecast newForecast) {
+        LoadRange revision = newForecast.getMeteredRange().minus(oldForecast.getMeteredRange());
         for (Direction direction : Direction.BOTH) {
-            meter.reviseForecast(direction, oldForecast, newForecast, getPeriodMillis());
+            meter.reviseForecast(direction, revision, getPeriodMillis());
+        }
+        long nowMillis = horizon.getClock().getMarketMillis();
+        if (limits.hasOutage(nowMillis, nowMillis + 1)) {
+            unmeteredRevisions = unmeteredRevisions.sliceAround(nowMillis).plus(revision.sliceAround(nowMillis));
         }
     }
 
@@ -694,6 +704,9 @@ public final class Capacity {
                     List.of(),
                     periods -> codec.readOrWriteList(
                             periods, PartSlotLimit.BLANK, period -> period.readOrWriteFields(codec)));
+        }
+        if (codec.hasFieldsOf(5)) {
+            unmeteredRevisions = unmeteredRevisions.readOrWriteFields(codec);
         }
     }
 }

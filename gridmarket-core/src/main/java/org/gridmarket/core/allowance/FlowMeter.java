@@ -152,23 +152,17 @@ public final class FlowMeter {
     }
 
     /**
-     * Replaces {@code oldForecast} in the running half hour, which starts at {@code periodMillis}. A measurement that was
+     * Adds {@code revision} to the forecast of the running half hour, which starts at {@code periodMillis}. A measurement that was
      * fresh in that half hour keeps the load that it has shown, so its deviation moves the other way.
      */
-    void reviseForecast(Direction direction, Forecast oldForecast, Forecast newForecast, long periodMillis) {
-        long addedWatts = newForecast.getPublishedWatts(periodMillis, direction)
-                - oldForecast.getPublishedWatts(periodMillis, direction);
-        // A measurement may not have shown base load in an outage, so its revision frees no more than the capacity
-        // reserves for it.
-        long reservedWatts =
-                newForecast.getFlowWatts(periodMillis, direction) - oldForecast.getFlowWatts(periodMillis, direction);
-        addedWatts = Math.min(addedWatts, Math.max(0, reservedWatts));
+    void reviseForecast(Direction direction, LoadRange revision, long periodMillis) {
+        long addedWatts = revision.getFlowWatts(periodMillis, direction);
         DirectionState state = states[direction.getIndex()];
         state.expectedWatts.shiftValues(addedWatts);
         state.negatedExpectedWatts.shiftValues(-addedWatts);
         if (wasFreshAt(periodMillis)) {
             state.revisedWatts =
-                    state.revisedWatts.combineWith(newForecast.subtractFlow(oldForecast, direction), Long::sum);
+                    state.revisedWatts.combineWith(revision.listFlows(direction), Long::sum);
             state.deductedWatts += addedWatts;
             state.previousDeviationWatts -= addedWatts;
             state.lowestDeviationWatts -= addedWatts;

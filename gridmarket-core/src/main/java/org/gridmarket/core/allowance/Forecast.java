@@ -1,12 +1,14 @@
 package org.gridmarket.core.allowance;
 
+import java.util.function.BinaryOperator;
 import org.gridmarket.core.migration.DiscardedTurns;
 import org.gridmarket.core.network.Direction;
 import org.gridmarket.core.state.Codec;
 
 /**
  * The immutable base-load forecast of a node or a subtree. Its range spans the possible values, as in a gap. Base load in
- * an outage may not flow, so capacities use a range that also spans 0 W there. Prices and meters use the published range.
+ * an outage may not flow, so capacities use a range that also spans 0 W there. Prices use the published range. Meters
+ * follow only the revisions of base load that was flowing.
  */
 public final class Forecast {
     public static final Forecast EMPTY = new Forecast(LoadRange.EMPTY);
@@ -16,13 +18,30 @@ public final class Forecast {
     /** It is {@link #publishedRange} itself unless an outage removes a base load. */
     private final LoadRange range;
 
+    /** The published range without the revisions that were made during an outage. It is {@link #publishedRange} itself if there are none. */
+    private final LoadRange meteredRange;
+
     Forecast(LoadRange range) {
-        this(range, range);
+        this(range, range, range);
     }
 
-    private Forecast(LoadRange publishedRange, LoadRange range) {
+    private Forecast(LoadRange publishedRange, LoadRange range, LoadRange meteredRange) {
         this.publishedRange = publishedRange;
         this.range = range;
+        this.meteredRange = meteredRange;
+    }
+
+    LoadRange getMeteredRange() {
+        return meteredRange;
+    }
+
+    @SuppressWarnings("ReferenceEquality")
+    private boolean hasUnmeteredRevisions() {
+        return meteredRange != publishedRange;
+    }
+
+    Forecast withUnmeteredRevisions(LoadRange revisions) {
+        return revisions.getEndMillis() == 0 ? this : new Forecast(publishedRange, range, meteredRange.minus(revisions));
     }
 
     LoadRange getPublishedRange() {
@@ -42,7 +61,7 @@ public final class Forecast {
     /** Returns the forecast that also spans {@code outageRange} in each outage of {@code limits} from {@code nowMillis} on. */
     Forecast widenToOutages(LimitSchedule limits, long nowMillis, LoadRange outageRange) {
         LoadRange widenedRange = range.spanOutages(limits, nowMillis, outageRange);
-        return range.covers(widenedRange) ? this : new Forecast(publishedRange, widenedRange);
+        return range.covers(widenedRange) ? this : new Forecast(publishedRange, widenedRange, meteredRange);
     }
 
     public boolean hasPublishedValuesOf(Forecast other) {
@@ -51,11 +70,6 @@ public final class Forecast {
 
     public boolean covers(Forecast other) {
         return range.covers(other.range);
-    }
-
-    /** Returns by half hour how much higher the published flow in {@code direction} is than that of {@code other}. */
-    HalfHourSeries subtractFlow(Forecast other, Direction direction) {
-        return publishedRange.subtractFlow(other.publishedRange, direction);
     }
 
     /** Returns the highest base flow in {@code direction} at {@code millis}. */
@@ -68,12 +82,11 @@ public final class Forecast {
     }
 
     public Forecast plus(Forecast other) {
-        LoadRange sum = range.plus(other.range);
-        return new Forecast(hasOutage() || other.hasOutage() ? publishedRange.plus(other.publishedRange) : sum, sum);
+        return combineRanges(other, LoadRange::plus);
     }
 
     Forecast minus(Forecast other) {
-        return new Forecast(range.minus(other.range));
+        return combineRanges(other, LoadRange::minus);
     }
 
     /** Returns the forecast that also covers {@code requested}. */
@@ -82,13 +95,23 @@ public final class Forecast {
     }
 
     Forecast widenTo(Forecast other) {
-        LoadRange span = range.spanWith(other.range);
+        return combineRanges(other, LoadRange::spanWith);
+    }
+
+    private Forecast combineRanges(Forecast other, BinaryOperator<LoadRange> operator) {
+        LoadRange published = operator.apply(publishedRange, other.publishedRange);
         return new Forecast(
-                hasOutage() || other.hasOutage() ? publishedRange.spanWith(other.publishedRange) : span, span);
+                published,
+                hasOutage() || other.hasOutage() ? operator.apply(range, other.range) : published,
+                hasUnmeteredRevisions() || other.hasUnmeteredRevisions()
+                        ? operator.apply(meteredRange, other.meteredRange)
+                        : published);
     }
 
     long getAllocatedBytes() {
-        return range.getAllocatedBytes() + (hasOutage() ? publishedRange.getAllocatedBytes() : 0);
+        return publishedRange.getAllocatedBytes()
+                + (hasOutage() ? range.getAllocatedBytes() : 0)
+                + (hasUnmeteredRevisions() ? meteredRange.getAllocatedBytes() : 0);
     }
 
     /** Includes the published load and the own forecast, which a restored market holds in arrays of their own. */
@@ -100,7 +123,11 @@ public final class Forecast {
         LoadRange storedRange = publishedRange.readOrWriteFields(codec);
         DiscardedTurns.skipPendingForecast(codec, () -> LoadRange.EMPTY.readOrWriteFields(codec));
         boolean hasOutage = codec.hasFieldsOf(5) && codec.readOrWriteField(hasOutage());
-        Forecast result = new Forecast(storedRange, hasOutage ? range.readOrWriteFields(codec) : storedRange);
+        boolean hasUnmeteredRevisions = codec.hasFieldsOf(5) && codec.readOrWriteField(hasUnmeteredRevisions());
+        Forecast result = new Forecast(
+                storedRange,
+                hasOutage ? range.readOrWriteFields(codec) : storedRange,
+                hasUnmeteredRevisions ? meteredRange.readOrWriteFields(codec) : storedRange);
         return codec.isReading() ? result : this;
     }
 }

@@ -50,6 +50,11 @@ final class HalfHourSeries {
         return new HalfHourSeries(firstPeriod, results, other.defaultValue);
     }
 
+    /** Returns the values in {@code [fromPeriod, endPeriod)}, and 0 elsewhere. */
+    HalfHourSeries slice(long fromPeriod, long endPeriod) {
+        return new HalfHourSeries(fromPeriod, LongStream.range(fromPeriod, endPeriod).map(this::getValue).toArray(), 0);
+    }
+
     boolean isAtMost(HalfHourSeries other) {
         return defaultValue <= other.defaultValue
                 && LongStream.range(

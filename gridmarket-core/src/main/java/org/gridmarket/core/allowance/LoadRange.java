@@ -1,5 +1,6 @@
 package org.gridmarket.core.allowance;
 
+import java.util.stream.LongStream;
 import java.util.List;
 import java.util.function.LongBinaryOperator;
 import java.util.function.LongPredicate;
@@ -66,10 +67,16 @@ final class LoadRange {
         return lowWatts.isAtMost(other.lowWatts) && other.highWatts.isAtMost(highWatts);
     }
 
-    HalfHourSeries subtractFlow(LoadRange other, Direction direction) {
-        return direction == Direction.IMPORT
-                ? highWatts.combineWith(other.highWatts, Math::subtractExact)
-                : other.lowWatts.combineWith(lowWatts, Math::subtractExact);
+    HalfHourSeries listFlows(Direction direction) {
+        return direction == Direction.IMPORT ? highWatts : lowWatts.mapFrom(0, Math::negateExact);
+    }
+
+    /** Returns the values of the half hour of {@code millis} and of both adjacent ones, and 0 W elsewhere. */
+    LoadRange sliceAround(long millis) {
+        long period = millis / BaseLoad.PERIOD_MILLIS;
+        boolean isZero = LongStream.rangeClosed(period - 1, period + 1)
+                .allMatch(other -> lowWatts.getValue(other) == 0 && highWatts.getValue(other) == 0);
+        return isZero ? EMPTY : new LoadRange(lowWatts.slice(period - 1, period + 2), highWatts.slice(period - 1, period + 2));
     }
 
     private LoadRange combine(LoadRange other, LongBinaryOperator combineLow, LongBinaryOperator combineHigh) {

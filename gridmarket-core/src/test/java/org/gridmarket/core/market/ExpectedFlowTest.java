@@ -119,6 +119,32 @@ class ExpectedFlowTest {
         }
     }
 
+    /** The substation measures 3 kW of unforecast load. The outage of "left" is in force from minute 0 or from minute 20. */
+    @ParameterizedTest
+    @CsvSource({"0, 5000, 1000, 3000", "0, 5000, 7000, 3000", "0, -5000, -7000, 3000", "20, -5000, -3000, 1000"})
+    void revisionChangesAReductionOnlyIfItsBaseLoadFlows(
+            int outageMinute, long oldWatts, long newWatts, long expectedWatts) {
+        TestGrid grid = createTree();
+        setForecast(grid, 0, 6, oldWatts);
+        long outageMillis = toSlotMillis(1) + outageMinute * MINUTE_MILLIS;
+        grid.apply(new Operation.AddLimit("left", "work", outageMillis, toSlotMillis(2), 0, 0));
+        advanceToMinute(grid, 0);
+        advanceToMinute(grid, 3);
+        long measuredWatts = 3000 + (outageMinute == 0 ? 0 : oldWatts);
+        for (String nodeId : List.of("substation", "gsp")) {
+            assertThat(reportFlow(grid, nodeId, measuredWatts).importReductionWatts()).isEqualTo(3000);
+        }
+
+        setForecast(grid, 0, 6, newWatts);
+        grid.advanceClocks(1000, 0);
+
+        for (String nodeId : List.of("substation", "gsp")) {
+            assertThat(grid.getMarket(nodeId).overview().measurement().importReductionWatts()).isEqualTo(expectedWatts);
+            assertThat(reportFlow(grid, nodeId, measuredWatts + 500).importReductionWatts())
+                    .isEqualTo(expectedWatts + 500);
+        }
+    }
+
     @Test
     void fillThatIsCancelledBeforeTheNextTickIsExpected() {
         TestGrid grid = createTree();

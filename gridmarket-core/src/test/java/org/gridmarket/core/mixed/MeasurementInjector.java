@@ -1,5 +1,6 @@
 package org.gridmarket.core.mixed;
 
+import org.gridmarket.core.allowance.PresentFlows;
 import static org.gridmarket.core.fixture.TestGrid.toSlotMillis;
 
 import java.util.List;
@@ -95,6 +96,7 @@ record MeasurementInjector(
                                 + sumPeakWatts(change.feeder, slot, Direction.IMPORT)
                                 + sumPeakWatts(change.feeder, slot, Direction.EXPORT),
                         Long::sum));
+        int lookaheadSlot = Slots.toSlot(shardMillis + PresentFlows.LOOKAHEAD_SECONDS * 1000L);
         return new NodeLedger.MeasuredLoad(
                 slot,
                 watts - sumPeakWatts(node, slot, Direction.IMPORT),
@@ -104,7 +106,7 @@ record MeasurementInjector(
                                 .mapToLong(Long::longValue)
                                 .sum(),
                 Direction.BOTH.stream()
-                        .map(direction -> node.computeOutageWatts(slot, direction))
+                        .map(direction -> node.computeOutageWatts(slot, lookaheadSlot, direction))
                         .toList(),
                 switchedWattsByOldParent);
     }

@@ -1,5 +1,6 @@
 package org.gridmarket.core.mixed;
 
+import java.util.Arrays;
 import static org.gridmarket.core.fixture.TestGrid.toSlotMillis;
 
 import java.util.ArrayList;
@@ -128,6 +129,9 @@ final class NodeLedger {
     private final BitSet outageSlots = new BitSet();
     private final BitSet revisedSlots = new BitSet();
 
+    /** By row, the highest {@link #computeOutageWatts} from before a feeder left the subtree or moved inside it. */
+    private final long[] formerOutageWatts = new long[Slots.COUNT * Horizon.ROWS_PER_SLOT];
+
     NodeLedger(String id, NodeLedger parent) {
         this.id = id;
         if (parent != null) {
@@ -139,6 +143,7 @@ final class NodeLedger {
 
     /** Moves this feeder, and its fills from {@code fromMillis} on. */
     void switchParent(NodeLedger parent, long fromMillis) {
+        path.forEach(NodeLedger::recordOutageWatts);
         addToAncestors(-1, fromMillis);
         path.get(1).children.remove(this);
         path.subList(1, path.size()).clear();
@@ -289,18 +294,26 @@ final class NodeLedger {
                 || children.stream().anyMatch(child -> child.hasRevisedOutage(slot, isRemoved));
     }
 
-    /** Returns the highest base flow that the meter may have expected. A later switch can change the base load that an outage removes. */
+    /** Returns the highest base flow that the meter may have expected. A switch can change the base load that an outage removes. */
     private long computeHighestMeteredWatts(Direction direction) {
         return sumHighestBaseWatts(measuredLoad.slot, direction, child -> false)
                 + Math.max(
                         measuredLoad.outageWatts.get(direction.getIndex()),
-                        computeOutageWatts(measuredLoad.slot, direction));
+                        computeOutageWatts(measuredLoad.slot, measuredLoad.slot, direction));
     }
 
-    /** Returns by how much the outages of {@code slot} may raise the base flow, depending on which of them are in force. */
-    long computeOutageWatts(int slot, Direction direction) {
-        return sumHighestBaseWatts(slot, direction, child -> child.hadOutageIn(slot))
-                - sumHighestBaseWatts(slot, direction, child -> false);
+    /** Returns by how much the outages of {@code slot} and {@code lastSlot} may raise its base flow, or may have before a switch. */
+    long computeOutageWatts(int slot, int lastSlot, Direction direction) {
+        return Math.max(
+                formerOutageWatts[Horizon.toRow(slot, direction)],
+                sumHighestBaseWatts(slot, direction, child -> child.hadOutageIn(slot) || child.hadOutageIn(lastSlot))
+                        - sumHighestBaseWatts(slot, direction, child -> false));
+    }
+
+    private void recordOutageWatts() {
+        Arrays.setAll(
+                formerOutageWatts,
+                row -> computeOutageWatts(Horizon.toSlot(row), Horizon.toSlot(row), Horizon.toDirection(row)));
     }
 
     long computeLowestCapacityWatts(int slot, Direction direction) {
