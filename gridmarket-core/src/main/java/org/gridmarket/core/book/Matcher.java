@@ -236,10 +236,9 @@ final class Matcher {
                 continue;
             }
             // From the gate on, idle headroom would soon be lost, so only a grant that is under way counts, or one that
-            // gold's claim
-            // will cause. The maximum flow shows the latter only if the parent counts the feeder's headroom as unsold.
+            // gold's claim will cause.
             boolean expectsGrant =
-                    orders.getLevel(order) == ServiceLevel.GOLD.ordinal() && book.positions.getFloor(row) >= 0;
+                    orders.getLevel(order) == ServiceLevel.GOLD.ordinal();
             long reachableWatts = book.availability.getReachableWatts(row);
             long expectedWatts = horizon.hasReachedGate(slot) && !expectsGrant
                     ? Math.min(reachableWatts, book.allowanceState.getTarget(row) - book.positions.getFloor(row))

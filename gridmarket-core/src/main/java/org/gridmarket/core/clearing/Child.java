@@ -172,7 +172,8 @@ final class Child {
     /** Signals the floor plus {@code unsoldWatts}. A value that separates no orders is left out, which saves its messages. */
     void setMaxAllowance(int row, long unsoldWatts) {
         long watts = getSummary(row, Summary.FLOOR) + unsoldWatts;
-        boolean separates = unsoldWatts > 0 && watts < getSummary(row, Summary.CAPACITY);
+        // In a gross row, the child also has what its own opposite fills free.
+        boolean separates = watts > link.getIncoming(row, Summary.FLOOR) && watts < getSummary(row, Summary.CAPACITY);
         link.setOutgoing(
                 row, Signal.MAX_ALLOWANCE, Signal.toggleMaxAllowance(separates ? (int) watts : Integer.MAX_VALUE));
     }

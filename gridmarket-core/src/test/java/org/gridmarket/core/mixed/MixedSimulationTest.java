@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.util.Set;
-import org.gridmarket.core.fixture.ExpectedFailure;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 
@@ -176,8 +175,6 @@ class MixedSimulationTest {
     }
 
     @Test
-    @ExpectedFailure(
-            "a feeder keeps no headroom that its opposite fills free for a gold minimum power that also needs a grant")
     void goldMinimumGetsItsFeedersOffsetAndAGrant() {
         assertAllChecksHold(2_406_618);
     }
@@ -220,6 +217,11 @@ class MixedSimulationTest {
     @Test
     void meterExpectsOnlyFlowsThatCanOccur() {
         assertAllChecksHold(8_009_349, 8_010_748);
+    }
+
+    @Test
+    void checksAllowAnOutageInTheLookaheadAndOneAboveAFormerChild() {
+        assertAllChecksHold(8_602_512, 8_620_359, 8_610_419);
     }
 
     @Test
