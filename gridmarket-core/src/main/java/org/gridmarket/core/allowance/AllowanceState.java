@@ -359,13 +359,13 @@ public final class AllowanceState {
     }
 
     /** Returns the limit that grants for a waiting curtailment can give {@link #getUnwindLimit}. */
-    public long getGrantableLimit(int row, boolean drained) {
+    public long getGrantableLimit(int row, boolean drained, boolean expectsGrant) {
         long watts = capacity.getWatts(row);
         if (isTargetMandatory(row)) {
             watts = Math.min(watts, mustCurtailBelowZero(row) ? getTarget(row) : Math.max(0, getTarget(row)));
         }
         watts = drained ? Math.max(0, watts) : watts;
-        return canGetGrant(row) ? watts : Math.min(watts, getAllowance(row));
+        return expectsGrant ? watts : Math.min(watts, getAllowance(row));
     }
 
     /** Returns false if a floor above the allowance of {@code row} depends on an unreachable market. */

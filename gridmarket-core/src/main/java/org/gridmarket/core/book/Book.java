@@ -51,6 +51,7 @@ final class Book {
     final PartSlotLimits partSlotLimits = new PartSlotLimits(this);
     final DepthRequests depthRequests = new DepthRequests(this);
     final LowestFloors lowestFloors = new LowestFloors(this);
+    final GrantStall grantStall = new GrantStall(this);
     final FillCloser fillCloser = new FillCloser(this);
     final PartSlotFlow partSlotFlow = new PartSlotFlow(this);
     final WaitRecorder waitRecorder = new WaitRecorder(this);
@@ -337,6 +338,7 @@ final class Book {
         positions.readOrWriteFields(codec, this);
         if (codec.hasFieldsOf(5)) {
             lowestFloors.readOrWriteFields(codec);
+            grantStall.readOrWriteFields(codec);
             depthRequests.readOrWriteFields(codec);
             maxMinimumWatts = codec.readOrWriteField(maxMinimumWatts);
         }

@@ -68,7 +68,9 @@ final class Curtailer {
         book.partSlotLimits.beginCurtailment();
         book.causes.beginCurtailment();
         book.forcedReleases.beginCurtailment();
+        book.grantStall.updateStall();
         curtailRows();
+        book.grantStall.updateStall();
         book.partSlotLimits.finishCurtailment();
         book.forcedReleases.finishCurtailment(scheduleUpdater);
         return true;

@@ -55,7 +55,7 @@ final class LowestFloors {
     private long getExpectedLimit(int row) {
         return isSuspended(row)
                 ? book.allowanceState.getTradingLimit(row)
-                : book.allowanceState.getGrantableLimit(row, false);
+                : book.allowanceState.getGrantableLimit(row, false, book.grantStall.expectsGrant(row));
     }
 
     private boolean isSuspended(int row) {
@@ -77,7 +77,7 @@ final class LowestFloors {
                 deniedLimitsByRowId.remove(book.horizon.toRowId(row));
             }
         } else if (allowanceState.isTargetMandatory(oppositeRow)
-                || !allowanceState.canGetGrant(oppositeRow)
+                || !book.grantStall.expectsGrant(oppositeRow)
                 || isSuspended(oppositeRow)) {
             deniedLimitsByRowId.merge(book.horizon.toRowId(row), getExpectedLimit(oppositeRow), Math::min);
         }

@@ -184,7 +184,7 @@ final class Escrow {
 
     /** Returns whether the parent's grant or a reachable child's release is still to come. */
     private boolean expectsHeadroom(int row) {
-        long grantableWatts = allowanceState.getGrantableLimit(row, isDrained(row));
+        long grantableWatts = allowanceState.getGrantableLimit(row, isDrained(row), allowanceState.canGetGrant(row));
         return Math.min(sums.get(row, Summary.FLOOR), grantableWatts) > allowanceState.getAllowance(row)
                 || Arrays.stream(children)
                         .anyMatch(child -> child.getAllowance(row) > child.getTarget(row)

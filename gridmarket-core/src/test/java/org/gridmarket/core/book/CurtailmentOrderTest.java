@@ -173,6 +173,22 @@ class CurtailmentOrderTest {
         assertThat(List.of("a", "gold")).map(grid::sumEnergyWh).containsExactly(5000L, 0L);
     }
 
+    /** A change of leader takes up to 2 s, and a link is stale after 1.5 s. */
+    @ParameterizedTest
+    @ValueSource(strings = {"left", "substation", "other", "far"})
+    void goldWaitsForAMarketThatIsCutOffBriefly(String marketId) {
+        TestGrid grid = createPledgedFeeder();
+        grid.getNetwork().isolateMarket(marketId);
+
+        grid.setLimits("left", 10_000, 100_000);
+        grid.runTicks(12);
+        grid.getNetwork().clearFaults();
+        grid.runPriceRounds();
+
+        assertThat(grid.getChangeStatus("left").isPending()).isFalse();
+        assertNeverCurtailed(grid, "gold");
+    }
+
     /** Such a market neither grants nor releases until it has been told of all its children. */
     @ParameterizedTest
     @ValueSource(strings = {"gsp", "substation", "other"})
