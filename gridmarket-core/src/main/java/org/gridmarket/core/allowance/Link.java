@@ -684,7 +684,7 @@ public final class Link {
     }
 
     private void readOrWriteRows(RowStore rows, boolean isSummary, Codec codec) {
-        if (codec.hasFieldsOf(isSummary ? 5 : 4)) {
+        if (codec.hasFieldsOf(5)) {
             rows.readOrWriteFields(codec);
         } else if (isSummary) {
             LegacyTables.readSummaries(codec, rows, Summary.RELEASED, count -> createSummaryStore(horizon, count));

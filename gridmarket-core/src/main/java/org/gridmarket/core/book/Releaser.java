@@ -197,6 +197,10 @@ final class Releaser {
         return watts;
     }
 
+    boolean awaitsHeadroom(int row) {
+        return awaitedRows.get(row);
+    }
+
     void retryAll() {
         retryDue = true;
     }

@@ -178,6 +178,14 @@ final class Child {
                 row, Signal.MAX_ALLOWANCE, Signal.toggleMaxAllowance(separates ? (int) watts : Integer.MAX_VALUE));
     }
 
+    /** Signals that releases may raise the position by only {@code watts}, if the child has more to release. Returns the flag for its terms. */
+    int setReleaseLimit(int row, long watts) {
+        boolean isLimited = Math.max(0, watts) < Summary.sumSoldWatts(0, level -> getSummary(Horizon.toOppositeRow(row), Summary.SOLD + level));
+        link.setOutgoing(
+                row, Signal.RELEASE_LIMIT, isLimited ? IntegerMath.saturate(getSummary(row, Summary.POSITION) + watts) : 0);
+        return isLimited ? Signal.RELEASE_LIMITED : 0;
+    }
+
     /** Signals the floor at which the child has freed {@code missingWatts}. In a gross row, a floor below 0 frees nothing. */
     void setGoldFloor(int row, long missingWatts) {
         long floor = getSummary(row, Summary.FLOOR) - missingWatts;

@@ -1,11 +1,12 @@
 package org.gridmarket.core.policy;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.gridmarket.core.fixture.TestOrder.buy;
 import static org.gridmarket.core.fixture.TestOrder.sell;
 
 import org.gridmarket.core.config.Parameter;
-import org.gridmarket.core.fixture.ExpectedFailure;
 import org.gridmarket.core.fixture.GridBuilder;
 import org.gridmarket.core.fixture.TestGrid;
 import org.gridmarket.core.fixture.TestOrder;
@@ -73,9 +74,54 @@ class RevisedOrderRationingTest {
     }
 
     @Test
-    @ExpectedFailure("a feeder does not know the holdback of the fills on its siblings")
     void cancelledSaleLeavesTheHoldbackOfBuyersOnAnotherFeeder() {
         assertHoldbackRemainsAfterACancel("c");
+    }
+
+    /** The buyer is below another substation. Its cancel, or else the gate, ends the wait. */
+    @ParameterizedTest
+    @CsvSource({"1, true", "1, false", "5, true", "5, false"})
+    void saleThatTheRootsHoldbackKeepsIsReleasedLater(int shardCount, boolean cancelsBuy) {
+        TestGrid grid = GridBuilder.describeTree(10_000, 100_000, 100_000)
+                .addNode("far", "gsp", 100_000)
+                .addDevices("far", "e")
+                .set(Parameter.HOLDBACK_PERMILLE, 150)
+                .assignShards(shardCount)
+                .build();
+        grid.place("a", sell(2250).withSlots(10, 10).withLevel(ServiceLevel.BRONZE));
+        grid.place("e", buy(5000).withSlots(10, 10).withLevel(ServiceLevel.BRONZE));
+        grid.runTicks(60);
+        grid.cancel("a");
+        grid.runPriceRounds();
+        assertThat(grid.getFlowWatts("gsp", 10)).isLessThanOrEqualTo(5500);
+        assertThat(grid.sumEnergyWh("a")).isNegative();
+
+        if (cancelsBuy) {
+            grid.cancel("e");
+            grid.runPriceRounds();
+        } else {
+            grid.advanceThroughGates(10);
+        }
+
+        assertThat(grid.sumEnergyWh("a")).isZero();
+        grid.finishAudit();
+    }
+
+    @Test
+    void saleIsReleasedIfEachLevelOnAnotherFeederFitsItsHoldback() {
+        TestGrid grid = GridBuilder.describeTree(400_000, 10_000, 100_000)
+                .set(Parameter.HOLDBACK_PERMILLE, 150)
+                .build();
+        grid.place("a", sell(500).withSlots(10, 10));
+        grid.place("c", buy(2000).withSlots(10, 10).withLevel(ServiceLevel.BRONZE));
+        grid.place("d", buy(2000).withSlots(10, 10).withLevel(ServiceLevel.GOLD));
+        grid.runPriceRounds();
+
+        grid.cancel("a");
+        grid.runPriceRounds();
+
+        assertThat(grid.sumEnergyWh("a")).isZero();
+        assertThat(grid.getFlowWatts("substation", 10)).isGreaterThan(5500);
     }
 
     private static void assertHoldbackRemainsAfterACancel(String buyerId) {
