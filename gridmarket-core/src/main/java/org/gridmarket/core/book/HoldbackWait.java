@@ -53,7 +53,8 @@ final class HoldbackWait {
         int endSlot = book.getEndSlot(order);
         for (int slot = book.getFirstSlot(order); slot < endSlot; slot++) {
             int row = Horizon.toRow(slot, orders.getDirection(order));
-            if (book.availability.getCost(row) >= cost) {
+            // The present headroom of a returned slot covers all of its energy below that cost.
+            if (book.availability.getCost(row) >= cost || book.scratch.slotQueue.holdsReturnedSlot(slot)) {
                 continue;
             }
             int bookedWatts = getBookedWatts(slot);

@@ -88,6 +88,16 @@ final class SlotQueue {
         return hasReturnedSlot;
     }
 
+    /** Returns whether {@code slot} has been put back, and not polled again. */
+    boolean holdsReturnedSlot(int slot) {
+        for (int index = 0; hasReturnedSlot && index < size; index++) {
+            if ((int) keys[index] == (slot | RETURNED)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     private static int toSlot(long key) {
         return (int) key & ~RETURNED;
     }

@@ -180,6 +180,26 @@ class MixedSimulationTest {
     }
 
     @Test
+    void orderDoesNotWaitForASlotWhoseCheapTrancheIsBelowItsMinimum() {
+        assertAllChecksHold(8_602_093);
+    }
+
+    @Test
+    void briefStallCostsNoGold() {
+        for (long seed : new long[] {11_100_166, 11_101_107, 11_101_838}) {
+            assertThat(new MixedSimulation(
+                                    seed,
+                                    Set.of(Feature.SELLS, Feature.PART_SLOTS, Feature.DERATINGS, Feature.MEASUREMENTS),
+                                    Set.of(Feature.MESSAGE_FAULTS, Feature.RECOVERIES),
+                                    false)
+                            .runPhases()
+                            .getViolationsByKind())
+                    .as("seed %d", seed)
+                    .isEmpty();
+        }
+    }
+
+    @Test
     void smallGoldClaimPrecedesSilver() {
         assertAllChecksHold(2_609_954);
     }
