@@ -287,7 +287,7 @@ public final class Feeder implements Allocator {
             curveBuilder.publishChangedPositions();
         }
         for (int row = book.urgentRows.nextSetBit(0); row >= 0; row = book.urgentRows.nextSetBit(row + 1)) {
-            book.allowanceState.releaseUnused(row, book.positions.getFloor(row));
+            releaseRecalledWatts(row);
             curveBuilder.publishPosition(row);
 
             if (book.allowanceState.isAncestorOverloaded(row)) {
@@ -304,6 +304,10 @@ public final class Feeder implements Allocator {
         if (!curveTimer.isRequested()) {
             reportTotals(book.allowanceState.getLink());
         }
+    }
+
+    private void releaseRecalledWatts(int row) {
+        book.allowanceState.releaseUnused(row, book.positions.getFloor(row));
     }
 
     private void buildCurves() {
@@ -336,6 +340,8 @@ public final class Feeder implements Allocator {
         if (curtailer.curtail()) {
             // While a mass curtailment waits for its own budget, clearing its rows in every tick gains nothing.
             pace.getPromptBudget().consumeWithoutDebt(curtailer.getCurtailedUnits() - oldCurtailedUnits);
+            // A target that an outdated summary raises before the next report must not let the queue undo the cut.
+            book.urgentRows.stream().forEach(this::releaseRecalledWatts);
             // A cancelled order ends with its last fill.
             releaser.retryAll();
             reportCurtailment();

@@ -21,6 +21,8 @@ class MixedSimulationTest {
     private static final Set<Feature> TIGHT_FEATURES =
             Set.of(Feature.SELLS, Feature.PART_SLOTS, Feature.DERATINGS, Feature.MINIMUM_POWERS, Feature.OVERLOADS);
 
+    private static final Set<Feature> MEASURED_FEATURES =
+            Set.of(Feature.SELLS, Feature.PART_SLOTS, Feature.DERATINGS, Feature.MEASUREMENTS);
     private static SeedReport report;
 
     @BeforeAll
@@ -185,11 +187,15 @@ class MixedSimulationTest {
     }
 
     @Test
+    void curtailedOrderDoesNotRefillFromTheRecalledAllowance() {
+        assertAllChecksHold(MEASURED_FEATURES, 11_201_092);
+    }
+
+    @Test
     void briefStallCostsNoGold() {
         for (long seed : new long[] {11_100_166, 11_101_107, 11_101_838}) {
             assertThat(new MixedSimulation(
-                                    seed,
-                                    Set.of(Feature.SELLS, Feature.PART_SLOTS, Feature.DERATINGS, Feature.MEASUREMENTS),
+                                    seed, MEASURED_FEATURES,
                                     Set.of(Feature.MESSAGE_FAULTS, Feature.RECOVERIES),
                                     false)
                             .runPhases()
