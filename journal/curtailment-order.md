@@ -28,7 +28,7 @@ Curtailing bronze together with the sells that it offsets would free nothing, an
 | A timeout of 3 s, as in 0.3.0 | A pledge that crosses eight links with a delay of 250 ms each is not back in time, and gold is cut on a healthy network |
 | Wait while the feeder can reach the root | Not built. A cut-off sibling would keep an overload that the feeder could end by itself |
 | Stop whenever any market of the tree is cut off | Not built. One dead feeder would end the order of levels everywhere |
-| The parent says so | Chosen |
+| The parent says so | Chosen. The feeder [waits 3 s more](bugs/bug-gold-curtailed-in-a-brief-stall.md), because a change of leader also makes a link stale |
 
 A parent sets `GRANT_STALLED` for a child whose floor still lacks its grant, if a market above or below is unreachable and no reachable one has anything left to release or grant. The flag passes down
 by the same rule. The cut-off share of the supply report already tells a parent of an unreachable descendant, so no message has a new field. A child with such a descendant counts as unable

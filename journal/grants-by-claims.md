@@ -115,7 +115,7 @@ The open cases of level order have expected failures in `MixedSimulationTest` an
 |---|---|---|
 | 1,027,529, 1,055,314 | Gold whose limit price refuses the highest rent or the reported price makes no claim, but books from the headroom that was kept for other gold | Its claim would keep headroom that it stops wanting once the price rises |
 | 2,210,281, 2,608,238 | A substation and its parent divide freed headroom at once. Silver books the substation's remainder while the parent recalls that much for another subtree, and gold's minimum no longer fits | [Fixed](bugs/bug-gold-lost-a-recalled-grant.md) |
-| 2,406,618 | A gold minimum needs its feeder's offset and a grant, and silver books the offset first | The feeder cannot tell this from seed 2,214,472, in which no grant comes |
+| 2,406,618 | A gold minimum needs its feeder's offset and a grant, and silver books the offset first | [Fixed](bugs/bug-gold-minimum-lost-its-offset.md) |
 | 2,609,954 | The deadband of 200 W leaves a gold claim of 160 W unmet, and silver books the rest | [Fixed](bugs/bug-gold-lost-a-recalled-grant.md) |
 | 2,600,348 | A buy waits beside its feeder's offset, in a slot whose lowest capacity is 0 | [Fixed](bugs/bug-offset-below-a-limit-inside-a-slot.md) |
 | 1,053,472 | Silver leaves room for another minimum power, and claims it. A later fill makes that room too small, which wakes no queue before the gate | [Fixed](bugs/bug-orders-waited-beside-headroom.md) |

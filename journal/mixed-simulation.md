@@ -141,9 +141,9 @@ The first row's failures of deratings, curtailment order, level order and order 
 | `WASH_TRADE` | 8,606,009 | A cancelled order with no net flow got a rebate |
 | `SOLVENCY`, `SUPPLIER` | 8,614,746 | Not traced |
 | `RENT` | 8,500,369 | Not traced |
-| `REDUCTION` | 8,602,512, 8,610,419, 8,620,359 | Not traced. Earlier ones combined an outage with a switch or a revised forecast |
+| `REDUCTION` | 8,602,512, 8,610,419, 8,620,359 | The check was wrong. In the first and the third, the next slot's outage was inside the meter's lookahead of 10 s. In the second, a feeder had left an outage by a switch within the last minute |
 | `LEVEL_ORDER` | 8,605,898 | Probably a pending release on another feeder took the headroom that was left for gold |
-| `PROGRESS` | 8,602,093 | Not traced. A seller with a minimum power leaves its allowance unused before the gate |
+| `PROGRESS` | 8,602,093 | [Fixed](bugs/bug-order-waited-for-a-rejected-slot.md) |
 | `CAUSE` | 8,501,524 | A curtailment after outages of feeders names `base_load_below`, although no forecast has changed |
 
 ## Sustained load

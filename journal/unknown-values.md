@@ -27,7 +27,7 @@ Once the simulation's model knew the rule, it found two holes in 1,000 and 2,000
 | The flow at the present second, in the header | Built first. A scheduled start reached a parent after its meter had seen it, and curtailed gold |
 | The highest flow of the next 10 s in each direction, with the time of its next change | Chosen. From 5 s after that time the position applies, which covers a child that is cut off or slow |
 
-A revised forecast below an outage stays ambiguous: the meter cannot tell whether it had measured that load. Such a revision frees no more than the capacity reserves for it, but can leave a reduction too high or too low for a minute of measurements.
+An ancestor cannot tell whether it had measured a revised base load, so the market in the outage [tells it](bugs/bug-revision-below-an-outage.md).
 
 ## A pending forecast
 

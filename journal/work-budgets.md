@@ -90,6 +90,22 @@ They shared one disk, and each logs megabytes of messages a second, but that exp
 | Spread new supply curves, to spread the repricing | A shard's feeders share their curves, so all reprice when the first gets them. Only the messages are spread |
 | Fewer than half of 1,000 remote children in a tick | Impossible: each needs a heartbeat in every second tick. The bound holds from about 3,000 children |
 
+## A limit's grants and curtailments
+
+A supply point's limit was lowered and raised above 600 feeders on one busy shard, each with one order. The table counts ticks until the last event.
+
+| Slots of the limit | Curtailment | Grant |
+|---|---|---|
+| 4, as with 120 feeders | 5 | 2 |
+| 70 | 9 | 7 |
+| 70, if rows without a queue or an excess leave 90% of the prompt budget | 9 | 5 |
+
+The last row was undone. It also made the limit of 4 slots effective three ticks later, since its recalls waited for their turns. The rows in their own turn still lengthen every signal, and a signal cannot carry only some of its rows.
+One step over 140 rows of 620 markets costs about 260,000 units, or ten ticks' budget, so at this cost a tick cannot do it and keep its quotes. `TickWorkTest` has both cases, the second as an expected failure.
+
+Below a parent of 6,000 remote feeders, 13% of the rows in summaries were repeats, without any loss (`WideParentTrafficTest`, an expected failure). Retransmitting after 1.5 s instead of 0.5 s halved that, since acknowledgements of signals repeat the rest.
+It was undone: 6% fewer rows cure no stall, and each lost summary would cost a second more.
+
 ## What is still unbounded
 
 - One scan reads a feeder's whole book, at about 1 µs an order, and a slot closes in all markets in one entry.

@@ -19,4 +19,14 @@ idle network would wait for a grant that no demand requests. A forced release is
 
 With all of this round's changes of releases, `CellBenchmark` at 100,000 devices and 4,000 commands/s took 79 ms a second before and 84 after in one pair of runs, and 91 and 87 in another, on a busy machine. A shorter run at 300,000 devices took 96 and 113 before, and 117 after. Its schedule changes rose by about 35%, all from the advance share's releases, and its served share fell from 49 to 47%.
 
-**Open.** A cancel can still pass an ancestor's holdback if the buyers are on other feeders. The parent returns the seller's pledge before any cancel, and no signal has the held-back power.
+## Buyers on other feeders
+
+**Cause.** A parent returns the seller's pledge as soon as the gross flow fits its limit, and the seller's feeder knew nothing of its siblings' fills.
+
+**Fix.** A signal has the position up to which the child may release, if the child has more opposite fills than that allows. Each level, with the lower ones, must stay within its holdback at every ancestor.
+Using only the lowest level, as a feeder does, was rejected: one bronze fill below a substation would then keep every sale there from a cancel once gold had passed 55%.
+
+**Test.** `cancelledSaleLeavesTheHoldbackOfBuyersOnAnotherFeeder` was an expected failure, and the four cases of `saleThatTheRootsHoldbackKeepsIsReleasedLater` failed without the fix.
+The mixed simulation's `PENDING_RELEASE` now allows for the holdback of the fills below each node, and not only of those on the feeder.
+
+**Cost.** A signal's row has a ninth column, in format 5. A parent clears a row at each change while it limits releases. Sellers on several feeders who cancel within one round trip can each use the same room.

@@ -161,8 +161,7 @@ public final class FlowMeter {
         state.expectedWatts.shiftValues(addedWatts);
         state.negatedExpectedWatts.shiftValues(-addedWatts);
         if (wasFreshAt(periodMillis)) {
-            state.revisedWatts =
-                    state.revisedWatts.combineWith(revision.listFlows(direction), Long::sum);
+            state.revisedWatts = state.revisedWatts.combineWith(revision.listFlows(direction), Long::sum);
             state.deductedWatts += addedWatts;
             state.previousDeviationWatts -= addedWatts;
             state.lowestDeviationWatts -= addedWatts;

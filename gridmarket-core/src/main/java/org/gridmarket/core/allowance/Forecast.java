@@ -41,7 +41,9 @@ public final class Forecast {
     }
 
     Forecast withUnmeteredRevisions(LoadRange revisions) {
-        return revisions.getEndMillis() == 0 ? this : new Forecast(publishedRange, range, meteredRange.minus(revisions));
+        return revisions.getEndMillis() == 0
+                ? this
+                : new Forecast(publishedRange, range, meteredRange.minus(revisions));
     }
 
     LoadRange getPublishedRange() {

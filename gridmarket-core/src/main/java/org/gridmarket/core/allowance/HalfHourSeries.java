@@ -52,7 +52,10 @@ final class HalfHourSeries {
 
     /** Returns the values in {@code [fromPeriod, endPeriod)}, and 0 elsewhere. */
     HalfHourSeries slice(long fromPeriod, long endPeriod) {
-        return new HalfHourSeries(fromPeriod, LongStream.range(fromPeriod, endPeriod).map(this::getValue).toArray(), 0);
+        return new HalfHourSeries(
+                fromPeriod,
+                LongStream.range(fromPeriod, endPeriod).map(this::getValue).toArray(),
+                0);
     }
 
     boolean isAtMost(HalfHourSeries other) {

@@ -1,9 +1,9 @@
 package org.gridmarket.core.allowance;
 
-import java.util.stream.LongStream;
 import java.util.List;
 import java.util.function.LongBinaryOperator;
 import java.util.function.LongPredicate;
+import java.util.stream.LongStream;
 import org.gridmarket.core.migration.VersionOneState;
 import org.gridmarket.core.network.BaseLoad;
 import org.gridmarket.core.network.Direction;
@@ -76,7 +76,9 @@ final class LoadRange {
         long period = millis / BaseLoad.PERIOD_MILLIS;
         boolean isZero = LongStream.rangeClosed(period - 1, period + 1)
                 .allMatch(other -> lowWatts.getValue(other) == 0 && highWatts.getValue(other) == 0);
-        return isZero ? EMPTY : new LoadRange(lowWatts.slice(period - 1, period + 2), highWatts.slice(period - 1, period + 2));
+        return isZero
+                ? EMPTY
+                : new LoadRange(lowWatts.slice(period - 1, period + 2), highWatts.slice(period - 1, period + 2));
     }
 
     private LoadRange combine(LoadRange other, LongBinaryOperator combineLow, LongBinaryOperator combineHigh) {

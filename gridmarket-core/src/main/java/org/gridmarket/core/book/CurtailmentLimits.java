@@ -73,7 +73,10 @@ final class CurtailmentLimits {
     boolean canAwaitHeadroom(int row) {
         int oppositeRow = Horizon.toOppositeRow(row);
         return book.positions.getWatts(oppositeRow)
-                        < book.allowanceState.getGrantableLimit(oppositeRow, book.positions.isEmpty(oppositeRow), book.grantStall.expectsGrant(oppositeRow))
+                        < book.allowanceState.getGrantableLimit(
+                                oppositeRow,
+                                book.positions.isEmpty(oppositeRow),
+                                book.grantStall.expectsGrant(oppositeRow))
                 && book.partSlotLimits.getUnwindWatts(oppositeRow) > 0;
     }
 

@@ -237,8 +237,7 @@ final class Matcher {
             }
             // From the gate on, idle headroom would soon be lost, so only a grant that is under way counts, or one that
             // gold's claim will cause.
-            boolean expectsGrant =
-                    orders.getLevel(order) == ServiceLevel.GOLD.ordinal();
+            boolean expectsGrant = orders.getLevel(order) == ServiceLevel.GOLD.ordinal();
             long reachableWatts = book.availability.getReachableWatts(row);
             long expectedWatts = horizon.hasReachedGate(slot) && !expectsGrant
                     ? Math.min(reachableWatts, book.allowanceState.getTarget(row) - book.positions.getFloor(row))

@@ -180,9 +180,12 @@ final class Child {
 
     /** Signals that releases may raise the position by only {@code watts}, if the child has more to release. Returns the flag for its terms. */
     int setReleaseLimit(int row, long watts) {
-        boolean isLimited = Math.max(0, watts) < Summary.sumSoldWatts(0, level -> getSummary(Horizon.toOppositeRow(row), Summary.SOLD + level));
+        boolean isLimited = Math.max(0, watts)
+                < Summary.sumSoldWatts(0, level -> getSummary(Horizon.toOppositeRow(row), Summary.SOLD + level));
         link.setOutgoing(
-                row, Signal.RELEASE_LIMIT, isLimited ? IntegerMath.saturate(getSummary(row, Summary.POSITION) + watts) : 0);
+                row,
+                Signal.RELEASE_LIMIT,
+                isLimited ? IntegerMath.saturate(getSummary(row, Summary.POSITION) + watts) : 0);
         return isLimited ? Signal.RELEASE_LIMITED : 0;
     }
 

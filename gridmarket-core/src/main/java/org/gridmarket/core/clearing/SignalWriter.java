@@ -48,9 +48,12 @@ final class SignalWriter {
 
     /** Returns whether the summed curve calls for another rent, holdback or curtailment than the children have. */
     boolean hasOutdatedTerms(int row, Curve sum) {
-        return exceedsCurtailmentLimit(row) || limitsReleases(row, sum) || (children.length > 0
+        return exceedsCurtailmentLimit(row)
+                || limitsReleases(row, sum)
+                || (children.length > 0
                         && computeTerms(row, sum)
-                                != (children[0].getLink().getOutgoing(row, Signal.TERMS) & ~(Signal.CLAIM_DENIED | Signal.RELEASE_LIMITED)));
+                                != (children[0].getLink().getOutgoing(row, Signal.TERMS)
+                                        & ~(Signal.CLAIM_DENIED | Signal.RELEASE_LIMITED)));
     }
 
     boolean startsCurtailment(int row) {
@@ -114,12 +117,14 @@ final class SignalWriter {
                 children[index].setGoldFloor(row, missingWatts);
             }
             int childTerms = terms | children[index].setReleaseLimit(row, releasableWatts);
-            children[index].setTerms(row, curtailing ? childTerms | children[index].computeCurtailmentFlags(row) : childTerms);
+            children[index].setTerms(
+                    row, curtailing ? childTerms | children[index].computeCurtailmentFlags(row) : childTerms);
         }
     }
 
     private boolean limitsReleases(int row, Curve sum) {
-        long oppositeWatts = Summary.sumSoldWatts(0, level -> sums.get(Horizon.toOppositeRow(row), Summary.SOLD + level));
+        long oppositeWatts =
+                Summary.sumSoldWatts(0, level -> sums.get(Horizon.toOppositeRow(row), Summary.SOLD + level));
         return oppositeWatts > 0 && computeReleasableWatts(row, sum) < oppositeWatts;
     }
 

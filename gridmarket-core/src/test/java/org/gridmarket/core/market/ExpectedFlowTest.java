@@ -132,14 +132,16 @@ class ExpectedFlowTest {
         advanceToMinute(grid, 3);
         long measuredWatts = 3000 + (outageMinute == 0 ? 0 : oldWatts);
         for (String nodeId : List.of("substation", "gsp")) {
-            assertThat(reportFlow(grid, nodeId, measuredWatts).importReductionWatts()).isEqualTo(3000);
+            assertThat(reportFlow(grid, nodeId, measuredWatts).importReductionWatts())
+                    .isEqualTo(3000);
         }
 
         setForecast(grid, 0, 6, newWatts);
         grid.advanceClocks(1000, 0);
 
         for (String nodeId : List.of("substation", "gsp")) {
-            assertThat(grid.getMarket(nodeId).overview().measurement().importReductionWatts()).isEqualTo(expectedWatts);
+            assertThat(grid.getMarket(nodeId).overview().measurement().importReductionWatts())
+                    .isEqualTo(expectedWatts);
             assertThat(reportFlow(grid, nodeId, measuredWatts + 500).importReductionWatts())
                     .isEqualTo(expectedWatts + 500);
         }

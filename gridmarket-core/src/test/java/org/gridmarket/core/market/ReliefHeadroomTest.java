@@ -5,6 +5,7 @@ import static org.gridmarket.core.fixture.TestGrid.ENERGY_PRICE;
 
 import java.util.List;
 import org.gridmarket.core.config.Parameter;
+import org.gridmarket.core.fixture.ExpectedFailure;
 import org.gridmarket.core.fixture.GridBuilder;
 import org.gridmarket.core.fixture.TestGrid;
 import org.gridmarket.core.fixture.TestOrder;
@@ -108,5 +109,16 @@ class ReliefHeadroomTest {
                 .map(id -> grid.getLastEvent(id).queuedWh())
                 .containsExactly(3500L, 3500L);
         grid.finishAudit();
+    }
+
+    @Test
+    @ExpectedFailure("one side commits first also on one shard, and must fit the limits alone")
+    void fixedPowersAboveBothLimitsTradeOnOneShard() {
+        TestGrid grid = createTree(Side.BUY, 1);
+
+        placeOrder(grid, "buyer", "left", 7000, 7000, BID_PREMIUM);
+        placeOrder(grid, "seller", "right", -7000, 7000, 0);
+
+        assertThat(grid.sumEnergyWh("buyer")).isEqualTo(3500);
     }
 }

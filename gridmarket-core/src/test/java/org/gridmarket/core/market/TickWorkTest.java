@@ -6,7 +6,9 @@ import static org.gridmarket.core.fixture.TestOrder.buy;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.gridmarket.core.config.Parameter;
+import org.gridmarket.core.fixture.ExpectedFailure;
 import org.gridmarket.core.fixture.GridBuilder;
 import org.gridmarket.core.fixture.TestGrid;
 import org.gridmarket.core.network.BaseLoad;
@@ -115,6 +117,48 @@ class TickWorkTest {
             grid.runTicks(1);
             assertThat(context.pace.getPromptBudget().getRemainingUnits()).isEqualTo(fullUnits);
         }
+    }
+
+    @Test
+    void limitOfTwoHoursOn600FeedersDefersNoCurtailmentAndNoGrant() {
+        assertLimitDefersNothing(4);
+    }
+
+    @Test
+    @ExpectedFailure("every row of every market changes, which takes the prompt budget of several ticks")
+    void limitOfTheWholeHorizonOn600FeedersDefersNoCurtailmentAndNoGrant() {
+        assertLimitDefersNothing(70);
+    }
+
+    /** Without a budget, a cut takes the recall period and two ticks, and a grant two ticks. */
+    private static void assertLimitDefersNothing(int slotCount) {
+        int feederCount = 600;
+        GridBuilder builder = new GridBuilder()
+                .set(Parameter.HORIZON_HOURS, 36)
+                .setSuppliedHours(36)
+                .addNode("gsp", null, 100_000_000);
+        IntStream.range(0, 20).forEach(index -> builder.addNode("substation-" + index, "gsp", 10_000_000));
+        for (int index = 0; index < feederCount; index++) {
+            builder.addNode("feeder-" + index, "substation-" + index / 30, 100_000)
+                    .addDevices("feeder-" + index, "device-" + index);
+        }
+        TestGrid grid = builder.build();
+        grid.setChecksEnabled(false);
+        IntStream.range(0, feederCount).forEach(index -> grid.place("device-" + index, buy(5000)));
+        Paces.setMinLevel(grid, TickPace.Level.BUSY);
+        grid.runTicks(40);
+
+        long startMillis = TestGrid.toSlotMillis(1);
+        long endMillis = TestGrid.toSlotMillis(1 + slotCount);
+
+        grid.apply(new Operation.SetLimit("gsp", startMillis, endMillis, 3_000_000, 3_000_000));
+        grid.runTicks(5);
+        assertThat(grid.getFlowWatts("gsp", 1)).isEqualTo(3_000_000);
+
+        grid.runPriceRounds();
+        grid.apply(new Operation.SetLimit("gsp", startMillis, endMillis, 100_000_000, 100_000_000));
+        grid.runTicks(2);
+        assertThat(grid.getFlowWatts("gsp", 1)).isEqualTo(6_000_000);
     }
 
     private static GridBuilder describeFlatTree(int feederCount) {

@@ -142,8 +142,7 @@ final class IdleChecker {
                             order.feeder,
                             watts,
                             expectsNetting,
-                            node -> computeDeadbandWatts(slot)
-                                    + computeHoldbackWatts(node, slot, direction));
+                            node -> computeDeadbandWatts(slot) + computeHoldbackWatts(node, slot, direction));
                     results.add(new Result(Check.PENDING_RELEASE, !fits, description));
                 }
                 continue;

@@ -1,11 +1,12 @@
 package org.gridmarket.core.mixed;
 
-import org.gridmarket.core.allowance.PresentFlows;
 import static org.gridmarket.core.fixture.TestGrid.toSlotMillis;
 
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import org.gridmarket.core.allowance.PresentFlows;
 import org.gridmarket.core.fixture.TestGrid;
 import org.gridmarket.core.market.Operation;
 import org.gridmarket.core.network.Direction;
@@ -118,9 +119,19 @@ record MeasurementInjector(
                 .filter(change -> change.oldPath.contains(node) && shardMillis - SLOT_OVERLAP_MILLIS < change.endMillis)
                 .map(change -> change.feeder)
                 .toList();
+        // The confirmation removes only the net flow, so the base load that opposite fills offset then stays expected
+        // too.
+        return sumFillWatts(feeder -> feeder.path.contains(node) || formerFeeders.contains(feeder), slot, direction)
+                + formerFeeders.stream()
+                        .mapToLong(feeder -> Math.min(
+                                Math.max(0, direction.getSign() * feeder.sumBaseWatts(slot)),
+                                sumFillWatts(feeder::equals, slot, direction.getOpposite())))
+                        .sum();
+    }
+
+    private long sumFillWatts(Predicate<NodeLedger> isIncluded, int slot, Direction direction) {
         return ledger.ordersById.values().stream()
-                .filter(order -> order.getDirection() == direction
-                        && (order.feeder.path.contains(node) || formerFeeders.contains(order.feeder)))
+                .filter(order -> order.getDirection() == direction && isIncluded.test(order.feeder))
                 .mapToLong(order -> order.peakWatts[slot])
                 .sum();
     }

@@ -195,9 +195,7 @@ class MixedSimulationTest {
     void briefStallCostsNoGold() {
         for (long seed : new long[] {11_100_166, 11_101_107, 11_101_838}) {
             assertThat(new MixedSimulation(
-                                    seed, MEASURED_FEATURES,
-                                    Set.of(Feature.MESSAGE_FAULTS, Feature.RECOVERIES),
-                                    false)
+                                    seed, MEASURED_FEATURES, Set.of(Feature.MESSAGE_FAULTS, Feature.RECOVERIES), false)
                             .runPhases()
                             .getViolationsByKind())
                     .as("seed %d", seed)
@@ -248,6 +246,11 @@ class MixedSimulationTest {
     @Test
     void checksAllowAnOutageInTheLookaheadAndOneAboveAFormerChild() {
         assertAllChecksHold(8_602_512, 8_620_359, 8_610_419);
+    }
+
+    @Test
+    void checksAllowTheEarlierBaseFlowOfAFeederThatHasLeft() {
+        assertAllChecksHold(MEASURED_FEATURES, 11_202_640);
     }
 
     @Test

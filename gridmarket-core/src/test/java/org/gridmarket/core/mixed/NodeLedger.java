@@ -1,9 +1,9 @@
 package org.gridmarket.core.mixed;
 
-import java.util.Arrays;
 import static org.gridmarket.core.fixture.TestGrid.toSlotMillis;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.EnumSet;
 import java.util.List;
