@@ -125,7 +125,7 @@ public final class DeviceCommand {
             A device that is already enrolled with the same attributes is no error, so a failed import can be \
             repeated. A removed device is refused; 'device enrol' restores it, in its own home and feeder.
 
-            An aggregator's quota counts every device with its id, including removed ones. An aggregator cannot \
+            An aggregator's quota counts every enrolled device with its id. An aggregator cannot \
             enrol a device again that an operator has removed or derated.""")
     static final class Import extends ChangeCommand {
         @Parameters(

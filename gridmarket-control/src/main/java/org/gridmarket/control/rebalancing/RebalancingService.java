@@ -4,7 +4,6 @@ import io.grpc.Status;
 import io.grpc.stub.StreamObserver;
 import java.util.Comparator;
 import java.util.List;
-import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -170,11 +169,10 @@ public final class RebalancingService extends RebalancingGrpc.RebalancingImplBas
     private static ListMarketLoadsResponse readCounters(ShardQueries queries) {
         ListMarketLoadsResponse.Builder response = ListMarketLoadsResponse.newBuilder();
         for (String marketId : queries.listMarketIds()) {
-            LongSummaryStatistics eventCounts = queries.summarizeEventCounts(marketId);
             response.addMarketsBuilder()
                     .setMarketId(marketId)
-                    .setDeviceCount(eventCounts.getCount())
-                    .setEventCount(eventCounts.getSum());
+                    .setDeviceCount(queries.countDeviceRows(marketId))
+                    .setEventCount(queries.countEvents(marketId));
         }
         return response.build();
     }

@@ -6,6 +6,7 @@ import java.util.List;
 import org.gridmarket.core.allowance.AllowanceState;
 import org.gridmarket.core.allowance.Summary;
 import org.gridmarket.core.config.MemoryPressure;
+import org.gridmarket.core.network.Device;
 import org.gridmarket.core.order.DeviceTable;
 import org.gridmarket.core.order.OrderStatus;
 import org.gridmarket.core.order.OrderTable;
@@ -106,6 +107,19 @@ final class Book {
         rebates = new Rebates(this);
         availability =
                 new SlotAvailability(allowanceState, maker, energy, quotes, positions, orders, policy, queueTimer);
+    }
+
+    int addHome(String homeId) {
+        int home = devices.addHome(homeId);
+        orders.getIndex().addHome(home);
+        policy.unarchiveHome(home);
+        return home;
+    }
+
+    int addDevice(Device attributes, int home, int ordinal) {
+        int device = devices.addDevice(attributes, home, ordinal);
+        orders.getIndex().addDevice(device, home);
+        return device;
     }
 
     /** Returns the first second of the order's window that can still be traded. */

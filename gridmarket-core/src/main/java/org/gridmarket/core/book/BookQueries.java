@@ -209,7 +209,7 @@ public final class BookQueries {
 
     /** Passes each device's owner with the number of its live orders, and of the fills that those have or will receive. */
     public void visitOrderCounts(@Nullable UnaryOperator<String> ownerFinder, OrderCountVisitor visitor) {
-        for (int device = 0; device < book.devices.getDeviceCount(); device++) {
+        for (int device : book.devices.streamRows().toArray()) {
             int orderCount = 0;
             long fillCount = 0;
             for (int order = orders.getFirstOfDevice(device);

@@ -15,6 +15,7 @@ import org.gridmarket.core.order.FillKind;
 import org.gridmarket.core.order.OrderTable;
 import org.gridmarket.core.order.Schedule;
 import org.gridmarket.core.state.Codec;
+import org.gridmarket.core.view.DeviceDetail;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -71,6 +72,20 @@ public final class DeviceChanges {
 
     List<Ownership.Transfer> listTransfers(int device) {
         return transfersByDevice.getOrDefault((long) device, List.of());
+    }
+
+    /** Forgets a device that gives up its row. */
+    void clearRow(int device) {
+        transfersByDevice.remove((long) device);
+        histories.clearRow(device);
+        setRemovedByOwner(device, false);
+    }
+
+    void restoreRow(int device, DeviceDetail detail) {
+        if (!detail.transfers().isEmpty()) {
+            transfersByDevice.put((long) device, List.copyOf(detail.transfers()));
+        }
+        histories.restoreRow(device, detail.enrolmentHistory());
     }
 
     /** Must precede each removal or change of the device, except its restoration. */
@@ -225,16 +240,17 @@ public final class DeviceChanges {
         if (codec.hasFieldsOf(4)) {
             book.ratingChanges.readOrWriteFields(codec);
             codec.readOrWriteMap(pendingOwnersByDevice, "", codec::readOrWriteField);
-            codec.readOrWriteMap(
-                    transfersByDevice,
-                    List.of(),
-                    transfers -> codec.readOrWriteList(
-                            transfers,
-                            new Ownership.Transfer("", 0, 0),
-                            transfer -> new Ownership.Transfer(
-                                    codec.readOrWriteField(transfer.fromAggregatorId()),
-                                    codec.readOrWriteField(transfer.lastEventSequence()),
-                                    codec.readOrWriteField(transfer.timeMillis()))));
+            codec.readOrWriteMap(transfersByDevice, List.of(), transfers -> readOrWriteTransfers(codec, transfers));
         }
+    }
+
+    static List<Ownership.Transfer> readOrWriteTransfers(Codec codec, List<Ownership.Transfer> transfers) {
+        return codec.readOrWriteList(
+                transfers,
+                new Ownership.Transfer("", 0, 0),
+                transfer -> new Ownership.Transfer(
+                        codec.readOrWriteField(transfer.fromAggregatorId()),
+                        codec.readOrWriteField(transfer.lastEventSequence()),
+                        codec.readOrWriteField(transfer.timeMillis())));
     }
 }

@@ -23,33 +23,40 @@ public final class Enrolment {
     private final DeviceTable devices;
     private final DeviceChanges changes;
     private final Curtailer curtailer;
-    private long activeDeviceCount;
+    private final DeviceArchive archive;
 
     /** Whether a removed device has an order that is not cancelled, as releases before 0.3.0 left them. It follows from the orders. */
     private boolean hasUncancelledOrders;
 
-    Enrolment(Book book, DeviceChanges changes, Curtailer curtailer) {
+    Enrolment(Book book, DeviceChanges changes, Curtailer curtailer, DeviceArchive archive) {
+        this.archive = archive;
         this.changes = changes;
         this.curtailer = curtailer;
         this.book = book;
         devices = book.devices;
     }
 
-    /**
-     * Throws {@link InvalidInputException} if the feeder has no rows for {@code newDevices}, or a home has no room for them and {@code
-     * restoredDevices}. A removed device keeps its row, but leaves its home.
-     */
+    /** Returns how many devices the feeder can still enrol or restore. One row stays free, for a command of an archived device. */
+    public int getRemainingCount() {
+        return Math.max(
+                0,
+                Math.min(
+                        InputBounds.MAX_DEVICES_PER_FEEDER - devices.getEnrolledCount(),
+                        DeviceTable.MAX_ROW_COUNT - 1 - devices.getDeviceCount()));
+    }
+
+    /** Throws {@link InvalidInputException} if the feeder or a home has no room for {@code newDevices} and {@code restoredDevices}. */
     public void checkLimits(List<Device> newDevices, Collection<Device> restoredDevices) {
         InputBounds.checkRange(
                 "device count of feeder '" + book.feederId + "'",
-                (long) devices.getDeviceCount() + newDevices.size(),
+                devices.getEnrolledCount() + newDevices.size() + restoredDevices.size(),
                 0,
-                InputBounds.MAX_DEVICES_PER_FEEDER);
+                devices.getEnrolledCount() + getRemainingCount());
         Map<String, Integer> deviceCountsByHomeId = new HashMap<>();
-        for (int device = 0; device < devices.getDeviceCount(); device++) {
-            deviceCountsByHomeId.merge(
-                    devices.getHomeId(devices.getHome(device)), devices.isRemoved(device) ? 0 : 1, Integer::sum);
-        }
+        devices.streamRows()
+                .filter(device -> !devices.isRemoved(device))
+                .forEach(device ->
+                        deviceCountsByHomeId.merge(devices.getHomeId(devices.getHome(device)), 1, Integer::sum));
         Stream.concat(newDevices.stream(), restoredDevices.stream()).forEach(device -> {
             if (deviceCountsByHomeId.merge(device.homeId(), 1, Integer::sum) > InputBounds.MAX_DEVICES_PER_HOME) {
                 throw new InvalidInputException("home '" + device.homeId() + "' has more than "
@@ -58,17 +65,26 @@ public final class Enrolment {
         });
     }
 
-    /** Appends {@code newDevices}, whose ids must be new and which must pass {@link #checkLimits}, to the device table. */
-    public void enrol(List<Device> newDevices) {
+    /**
+     * Adds {@code newDevices}, whose ids must be new and which must pass {@link #checkLimits}, and returns their rows.
+     *
+     * @param isAfterLoad whether they count as absent until now
+     */
+    public int[] enrol(List<Device> newDevices, boolean isAfterLoad) {
         Map<String, Integer> homesById = new HashMap<>();
-        for (int home = 0; home < devices.getHomeCount(); home++) {
-            homesById.put(devices.getHomeId(home), home);
+        devices.streamHomes().forEach(home -> homesById.put(devices.getHomeId(home), home));
+        int firstOrdinal = devices.getDeviceCount() + archive.getCount();
+        if (isAfterLoad && !newDevices.isEmpty()) {
+            changes.getHistories().recordEnrolment(firstOrdinal);
         }
-        for (Device device : newDevices) {
-            int home = homesById.computeIfAbsent(device.homeId(), devices::addHome);
-            book.orders.getIndex().addDevice(home);
-            countDevice(devices.addDevice(device, home), 1);
+        int[] rows = new int[newDevices.size()];
+        for (int index = 0; index < rows.length; index++) {
+            Device device = newDevices.get(index);
+            int home = homesById.computeIfAbsent(device.homeId(), book::addHome);
+            rows[index] = book.addDevice(device, home, firstOrdinal + index);
+            book.policy.countDevice(rows[index], 1);
         }
+        return rows;
     }
 
     /**
@@ -78,7 +94,7 @@ public final class Enrolment {
     public void setRemoved(int device, boolean removed) {
         if (devices.isRemoved(device) != removed) {
             devices.setRemoved(device, removed);
-            countDevice(device, removed ? -1 : 1);
+            book.policy.countDevice(device, removed ? -1 : 1);
             if (removed) {
                 changes.getHistories().recordRemoval(device);
             } else {
@@ -137,20 +153,17 @@ public final class Enrolment {
         book.markWindowImproved(order, ScanPriority.PROMPT);
     }
 
-    private void countDevice(int device, int sign) {
-        activeDeviceCount += sign;
-        book.policy.countDevice(device, sign);
-    }
-
     void report(Link link) {
-        link.setOutgoingHeader(Summary.Header.DEVICE_COUNT, activeDeviceCount);
+        link.setOutgoingHeader(Summary.Header.DEVICE_COUNT, devices.getEnrolledCount());
     }
 
     void readOrWriteFields(Codec codec) {
-        activeDeviceCount = codec.readOrWriteField(activeDeviceCount);
+        if (!codec.hasFieldsOf(5)) {
+            codec.readOrWriteField(devices.getEnrolledCount());
+        }
         VersionOneState.skipDemandEstimates(codec);
         if (codec.isReading()) {
-            hasUncancelledOrders = activeDeviceCount < devices.getDeviceCount()
+            hasUncancelledOrders = devices.getEnrolledCount() < devices.getDeviceCount()
                     && streamUncancelledOrders().findAny().isPresent();
         }
     }

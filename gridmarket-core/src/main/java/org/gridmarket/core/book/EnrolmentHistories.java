@@ -13,10 +13,13 @@ import org.gridmarket.core.state.Codec;
 
 /** The {@link EnrolmentHistory} of each device of a feeder. Trading does not read it, and an unchanged device takes no memory. */
 public final class EnrolmentHistories {
+    /** An entry of the map, with one absence. */
+    private static final long HISTORY_BYTES = 140;
+
     private final Book book;
 
-    /** The first row and the time of each enrolment since the first load. Rows are appended, so both ascend. */
-    private long[] firstRows = {};
+    /** The first ordinal and the time of each enrolment since the first load. Both ascend. */
+    private long[] firstOrdinals = {};
 
     private long[] enrolmentsMillis = {};
 
@@ -27,13 +30,13 @@ public final class EnrolmentHistories {
         this.book = book;
     }
 
-    /** Records that the rows from {@code firstRow} have been enrolled now. */
-    public void recordEnrolment(int firstRow) {
-        int count = firstRows.length;
-        if (firstRow < book.devices.getDeviceCount() && (count == 0 || !isInRunningSlot(enrolmentsMillis[count - 1]))) {
-            firstRows = Arrays.copyOf(firstRows, count + 1);
+    /** Records that the devices from {@code firstOrdinal} on are enrolled now. */
+    void recordEnrolment(int firstOrdinal) {
+        int count = firstOrdinals.length;
+        if (count == 0 || !isInRunningSlot(enrolmentsMillis[count - 1])) {
+            firstOrdinals = Arrays.copyOf(firstOrdinals, count + 1);
             enrolmentsMillis = Arrays.copyOf(enrolmentsMillis, count + 1);
-            firstRows[count] = firstRow;
+            firstOrdinals[count] = firstOrdinal;
             enrolmentsMillis[count] = getMarketMillis();
         }
     }
@@ -66,14 +69,37 @@ public final class EnrolmentHistories {
 
     EnrolmentHistory getHistory(int device) {
         EnrolmentHistory history = getStoredHistory(device);
-        int position = Arrays.binarySearch(firstRows, device);
-        int index = position >= 0 ? position : -position - 2;
+        int index = findEnrolmentIndex(device);
         if (index < 0) {
             return history;
         }
         List<Absence> absences = new ArrayList<>(List.of(new Absence(0, enrolmentsMillis[index])));
         absences.addAll(history.absences());
         return new EnrolmentHistory(absences, history.formerRatingWatts());
+    }
+
+    /** Returns -1 for a device of the first load. */
+    private int findEnrolmentIndex(int device) {
+        int position = Arrays.binarySearch(firstOrdinals, book.devices.getOrdinal(device));
+        return position >= 0 ? position : -position - 2;
+    }
+
+    void clearRow(int device) {
+        historiesByDevice.remove((long) device);
+    }
+
+    /** Undoes {@link #clearRow}, given the result of {@link #getHistory}. */
+    void restoreRow(int device, EnrolmentHistory history) {
+        List<Absence> absences = history.absences();
+        historiesByDevice.put(
+                (long) device,
+                new EnrolmentHistory(
+                        absences.subList(findEnrolmentIndex(device) < 0 ? 0 : 1, absences.size()),
+                        history.formerRatingWatts()));
+    }
+
+    long getAllocatedBytes() {
+        return 2L * Long.BYTES * firstOrdinals.length + HISTORY_BYTES * historiesByDevice.size();
     }
 
     private EnrolmentHistory getStoredHistory(int device) {
@@ -100,24 +126,27 @@ public final class EnrolmentHistories {
             completeUpgrade();
             return;
         }
-        firstRows = codec.readOrWriteField(firstRows);
+        firstOrdinals = codec.readOrWriteField(firstOrdinals);
         enrolmentsMillis = codec.readOrWriteField(enrolmentsMillis);
-        codec.readOrWriteMap(
-                historiesByDevice,
-                EnrolmentHistory.EMPTY,
-                history -> new EnrolmentHistory(
-                        codec.readOrWriteList(
-                                history.absences(),
-                                new Absence(0, 0),
-                                absence -> new Absence(
-                                        codec.readOrWriteField(absence.startMillis()),
-                                        codec.readOrWriteField(absence.endMillis()))),
-                        codec.readOrWriteField(history.formerRatingWatts())));
+        codec.readOrWriteMap(historiesByDevice, EnrolmentHistory.EMPTY, history -> readOrWriteHistory(codec, history));
+    }
+
+    static EnrolmentHistory readOrWriteHistory(Codec codec, EnrolmentHistory history) {
+        return new EnrolmentHistory(
+                codec.readOrWriteList(
+                        history.absences(),
+                        new Absence(0, 0),
+                        absence -> new Absence(
+                                codec.readOrWriteField(absence.startMillis()),
+                                codec.readOrWriteField(absence.endMillis() == Long.MAX_VALUE)
+                                        ? Long.MAX_VALUE
+                                        : codec.readOrWriteField(absence.endMillis()))),
+                codec.readOrWriteField(history.formerRatingWatts()));
     }
 
     /** Earlier releases stored neither the time of a removal nor the rating before a derating. */
     private void completeUpgrade() {
-        for (int device = 0; device < book.devices.getDeviceCount(); device++) {
+        for (int device = 0; device < book.devices.getRowCount(); device++) {
             if (book.devices.isRemoved(device)) {
                 recordRemoval(device);
             }

@@ -54,6 +54,7 @@ public final class Feeder implements Allocator {
     private final CurveBuilder curveBuilder;
     private final DeviceChanges deviceChanges;
     private final Enrolment enrolment;
+    private final DeviceArchive archive;
     private final BookQueries queries;
     private final IntToLongFunction getPresentWatts = this::getPresentWatts;
 
@@ -94,8 +95,9 @@ public final class Feeder implements Allocator {
 
         curveBuilder = new CurveBuilder(book, matcher, reliefQuoter, releaser);
         deviceChanges = new DeviceChanges(book, scheduleUpdater, commandHandler, closer, curtailer);
-        enrolment = new Enrolment(book, deviceChanges, curtailer);
         queries = new BookQueries(book, deviceChanges, pathIds);
+        archive = new DeviceArchive(book, deviceChanges, queries);
+        enrolment = new Enrolment(book, deviceChanges, curtailer, archive);
     }
 
     /** Returns the objects that nearly every command reads, with {@code market} among them, for the {@link CommandPrefetcher}. */
@@ -122,6 +124,10 @@ public final class Feeder implements Allocator {
 
     public Enrolment getEnrolment() {
         return enrolment;
+    }
+
+    public DeviceArchive getArchive() {
+        return archive;
     }
 
     public DeviceChanges getDeviceChanges() {
@@ -498,6 +504,7 @@ public final class Feeder implements Allocator {
         oppositeOrderMatcher.readOrWriteFields(codec);
         enrolment.readOrWriteFields(codec);
         deviceChanges.readOrWriteFields(codec);
+        archive.readOrWriteFields(codec);
         curveBuilder.readOrWriteFields(codec);
         nextCurveMillis = codec.readOrWriteField(nextCurveMillis);
         hasClosedSlot = codec.readOrWriteField(hasClosedSlot);

@@ -2,12 +2,13 @@ package org.gridmarket.core.market;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.IntStream;
+import java.util.function.ObjIntConsumer;
 import java.util.stream.Stream;
 import org.gridmarket.core.Hashing;
 import org.gridmarket.core.InvalidInputException;
@@ -38,8 +39,8 @@ final class DeviceRegistry {
             int location = deviceIndex.find(device.id());
             long hash = Hashing.hashText(device.id());
             if (location != DeviceIndex.ABSENT) {
-                checkRepeatedEnrolment(device, location);
-                if (deviceIndex.getFeeder(location).getDevices().isRemoved(DeviceIndex.getRow(location))) {
+                checkRepeatedEnrolment(device);
+                if (!deviceIndex.isEnrolled(device.id())) {
                     restoredDevicesById.put(device.id(), device);
                 }
             } else if (deviceIndex.containsHash(hash) || !hashes.add(hash)) {
@@ -61,15 +62,14 @@ final class DeviceRegistry {
     /** Checks the ratings that the feeder would have with {@code changedDevices}. A removed device counts, since its bus is unknown. */
     private void checkBound(Market market, List<Device> changedDevices) {
         DeviceBound bound = market.getNode().deviceBound();
-        DeviceTable table = requireFeeder(market).getDevices();
         for (Direction direction : bound.equals(DeviceBound.NONE) ? new Direction[0] : Direction.values()) {
-            long totalWatts = sumRatingWatts(table, direction);
+            long totalWatts = sumRatingWatts(requireFeeder(market), direction);
             for (Device device : changedDevices) {
-                int location = deviceIndex.find(device.id());
                 totalWatts += device.getRatingWatts(direction)
-                        - (location == DeviceIndex.ABSENT
-                                ? 0
-                                : table.getRatingWatts(DeviceIndex.getRow(location), direction));
+                        - deviceIndex
+                                .findRequestedAttributes(device.id())
+                                .map(old -> old.getRatingWatts(direction))
+                                .orElse(0L);
             }
             if (totalWatts > bound.getWatts(direction)) {
                 throw new InvalidInputException(
@@ -81,32 +81,25 @@ final class DeviceRegistry {
     static void checkNewBound(Market market, DeviceBound bound) {
         for (Direction direction : Direction.BOTH) {
             bound.checkEnrolledRatings(
-                    market.getNode().id(),
-                    direction,
-                    sumRatingWatts(requireFeeder(market).getDevices(), direction));
+                    market.getNode().id(), direction, sumRatingWatts(requireFeeder(market), direction));
         }
     }
 
-    private static long sumRatingWatts(DeviceTable table, Direction direction) {
-        return IntStream.range(0, table.getDeviceCount())
-                .mapToLong(row -> table.getRatingWatts(row, direction))
-                .sum();
+    private static long sumRatingWatts(Feeder feeder, Direction direction) {
+        DeviceTable table = feeder.getDevices();
+        return feeder.getArchive().getRatingWatts(direction)
+                + table.streamRows()
+                        .mapToLong(row -> table.getRatingWatts(row, direction))
+                        .sum();
     }
 
     void enrolDevices(Market market, List<Device> devices) {
         List<Device> newDevices = checkEnrolment(market, devices);
         Feeder feeder = requireFeeder(market);
-        int firstHome = feeder.getDevices().getHomeCount();
-        int firstRow = feeder.getDevices().getDeviceCount();
-        feeder.getEnrolment().enrol(newDevices);
-        if (market.isOpen()) {
-            feeder.getDeviceChanges().getHistories().recordEnrolment(firstRow);
-        }
-        deviceIndex.addDevices(market, feeder.getDevices(), firstRow);
-        markets.getHomeIndex().addHomes(market, firstHome);
+        indexRows(market, feeder.getEnrolment().enrol(newDevices, market.isOpen()));
         for (Device device : newDevices.size() < devices.size() ? devices : List.<Device>of()) {
-            int row = findRow(market, device.id());
-            if (feeder.getDevices().isRemoved(row)) {
+            if (!deviceIndex.isEnrolled(device.id())) {
+                int row = requireRow(market, device.id());
                 // Only an operator can restore a restricted device.
                 if (feeder.getDevices().isRestricted(row)) {
                     markIfDerated(feeder, row, device);
@@ -119,11 +112,53 @@ final class DeviceRegistry {
         feeder.getEnrolment().relinkDevices();
     }
 
-    void changeDevice(Market market, Operation.ChangeDevice change) {
-        int row = findRow(market, change.deviceId());
+    private void indexRows(Market market, int... rows) {
+        DeviceTable devices = requireFeeder(market).getDevices();
+        ObjIntConsumer<String> updater = deviceIndex.createUpdater(market);
+        Arrays.stream(rows).forEach(row -> updater.accept(devices.getId(row), row));
+        markets.getHomeIndex().addHomes(market, Arrays.stream(rows).map(devices::getHome));
+    }
+
+    /** Frees the rows of the removed devices to which no other state refers. */
+    void archiveRemovedDevices(Market market) {
+        if (market.getAllocator() instanceof Feeder feeder
+                && feeder.getDevices().getEnrolledCount() < feeder.getDevices().getDeviceCount()) {
+            BitSet rows = feeder.getArchive().findUnusedRows();
+            if (rows.isEmpty()) {
+                return;
+            }
+            market.saveForSnapshot();
+            ObjIntConsumer<String> updater = deviceIndex.createUpdater(market);
+            rows.stream().forEach(row -> updater.accept(feeder.getDevices().getId(row), DeviceIndex.ARCHIVED_ROW));
+            feeder.getArchive()
+                    .archiveRows(rows)
+                    .forEach(homeId -> markets.getHomeIndex().removeHome(market, homeId));
+        }
+    }
+
+    /** Returns the row of a device of {@code market}. An archived one gets a row until its feeder's next turn to archive, or the next call. */
+    int requireRow(Market market, String deviceId) {
+        int location = findLocation(market, deviceId);
+        if (DeviceIndex.hasRow(location)) {
+            return DeviceIndex.getRow(location);
+        }
+        market.saveForSnapshot();
         Feeder feeder = requireFeeder(market);
-        Device next = change.applyTo(feeder.getDeviceChanges().getRequestedAttributes(row));
+        if (feeder.getDevices().getDeviceCount() == DeviceTable.MAX_ROW_COUNT) {
+            archiveRemovedDevices(market);
+        }
+        int row = feeder.getArchive().unarchiveDevice(deviceId);
+        indexRows(market, row);
+        return row;
+    }
+
+    void changeDevice(Market market, Operation.ChangeDevice change) {
+        findLocation(market, change.deviceId());
+        Feeder feeder = requireFeeder(market);
+        Device next = change.applyTo(
+                deviceIndex.findRequestedAttributes(change.deviceId()).orElseThrow());
         checkBound(market, List.of(next));
+        int row = requireRow(market, change.deviceId());
         markIfDerated(feeder, row, next);
         if (!next.equals(feeder.getDeviceChanges().getRequestedAttributes(row))) {
             feeder.getDeviceChanges().setRemovedByOwner(row, false);
@@ -138,11 +173,12 @@ final class DeviceRegistry {
         }
     }
 
-    /** Includes the removed devices. */
-    long countDevices(String aggregatorId) {
+    /** Counts either the enrolled or the removed devices of {@code aggregatorId}. */
+    long countDevices(String aggregatorId, boolean isRemoved) {
         return Arrays.stream(markets.listParentsFirst())
                 .mapToLong(market -> market.getAllocator() instanceof Feeder feeder
-                        ? feeder.getDevices().countDevices(aggregatorId)
+                        ? feeder.getDevices().countDevices(aggregatorId, isRemoved)
+                                + (isRemoved ? feeder.getArchive().countDevices(aggregatorId) : 0)
                         : 0)
                 .sum();
     }
@@ -159,10 +195,9 @@ final class DeviceRegistry {
     }
 
     /** A removed device returns with any attributes, but to its own home and feeder, which hold its history. */
-    private void checkRepeatedEnrolment(Device device, int location) {
-        Feeder feeder = deviceIndex.getFeeder(location);
-        Device enrolled = feeder.getDeviceChanges().getRequestedAttributes(DeviceIndex.getRow(location));
-        if (!enrolled.equals(device) && !feeder.getDevices().isRemoved(DeviceIndex.getRow(location))) {
+    private void checkRepeatedEnrolment(Device device) {
+        Device enrolled = deviceIndex.findRequestedAttributes(device.id()).orElseThrow();
+        if (!enrolled.equals(device) && deviceIndex.isEnrolled(device.id())) {
             throw new InvalidInputException(
                     "device '" + device.id() + "' is already enrolled with other attributes: " + enrolled);
         }
@@ -174,9 +209,9 @@ final class DeviceRegistry {
 
     void removeDevices(Market market, Operation.RemoveDevices removal) {
         Feeder feeder = requireFeeder(market);
-        for (int row : removal.deviceIds().stream()
-                .mapToInt(deviceId -> findRow(market, deviceId))
-                .toArray()) {
+        removal.deviceIds().forEach(deviceId -> findLocation(market, deviceId));
+        for (String deviceId : removal.deviceIds()) {
+            int row = requireRow(market, deviceId);
             feeder.getDeviceChanges().setRemovedByOwner(row, removal.isByOwner());
             feeder.getEnrolment().setRemoved(row, true);
             if (!removal.isByOwner()) {
@@ -185,13 +220,13 @@ final class DeviceRegistry {
         }
     }
 
-    private int findRow(Market market, String deviceId) {
+    private int findLocation(Market market, String deviceId) {
         int location = deviceIndex.find(deviceId);
         if (location == DeviceIndex.ABSENT || deviceIndex.getMarket(location) != market) {
             throw new InvalidInputException("device '" + deviceId + "' is not enrolled on feeder '"
                     + market.getNode().id() + "'");
         }
-        return DeviceIndex.getRow(location);
+        return location;
     }
 
     private static Feeder requireFeeder(Market market) {

@@ -1,7 +1,6 @@
 package org.gridmarket.core.market;
 
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -14,6 +13,7 @@ import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.gridmarket.core.Hashing;
 import org.gridmarket.core.book.Feeder;
 import org.gridmarket.core.order.DeviceTable;
@@ -26,28 +26,29 @@ final class HomeIndex {
     /** The lists are immutable, so that all homes that only one feeder has can share its list. */
     private final Long2ObjectOpenHashMap<List<Market>> feedersByHash = new Long2ObjectOpenHashMap<>();
 
-    /** Indexes the homes of {@code feeder} from {@code firstHome} on. */
-    void addHomes(Market feeder, int firstHome) {
+    /** Indexes {@code homes}, which are rows of {@code feeder} and may be indexed already. */
+    void addHomes(Market feeder, IntStream homes) {
         DeviceTable devices = getDevices(feeder);
         List<Market> singleFeeder = List.of(feeder);
-        for (int home = firstHome; home < devices.getHomeCount(); home++) {
-            feedersByHash.merge(Hashing.hashText(devices.getHomeId(home)), singleFeeder, (feeders, added) -> {
-                List<Market> merged = new ArrayList<>(feeders);
-                merged.addAll(added);
-                return List.copyOf(merged);
-            });
-        }
+        homes.forEach(home -> feedersByHash.merge(
+                Hashing.hashText(devices.getHomeId(home)),
+                singleFeeder,
+                (feeders, added) -> feeders.contains(feeder)
+                        ? feeders
+                        : Stream.concat(feeders.stream(), added.stream()).toList()));
+    }
+
+    void removeHome(Market feeder, String homeId) {
+        feedersByHash.computeIfPresent(Hashing.hashText(homeId), (hash, feeders) -> {
+            List<Market> remaining =
+                    feeders.stream().filter(other -> !other.equals(feeder)).toList();
+            return remaining.isEmpty() ? null : remaining;
+        });
     }
 
     void removeHomes(Market feeder) {
         DeviceTable devices = getDevices(feeder);
-        for (int home = 0; home < devices.getHomeCount(); home++) {
-            feedersByHash.computeIfPresent(Hashing.hashText(devices.getHomeId(home)), (hash, feeders) -> {
-                List<Market> remaining =
-                        feeders.stream().filter(other -> !other.equals(feeder)).toList();
-                return remaining.isEmpty() ? null : remaining;
-            });
-        }
+        devices.streamHomes().forEach(home -> removeHome(feeder, devices.getHomeId(home)));
     }
 
     /** Returns the ids of the feeders on which each of {@code homeIds} is active. It omits a home that has none. */
@@ -59,7 +60,7 @@ final class HomeIndex {
     SortedMap<String, SortedSet<String>> findForeignFeederIds(Collection<String> homeIds, String aggregatorId) {
         return findFeederIds(homeIds, feeder -> {
             DeviceTable devices = getDevices(feeder);
-            return IntStream.range(0, devices.getDeviceCount())
+            return devices.streamRows()
                     .filter(device -> !devices.isRemoved(device)
                             && !devices.getAggregatorId(device).equals(aggregatorId))
                     .mapToObj(device -> devices.getHomeId(devices.getHome(device)))

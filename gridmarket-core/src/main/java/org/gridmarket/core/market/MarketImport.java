@@ -3,8 +3,8 @@ package org.gridmarket.core.market;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.ObjIntConsumer;
 import java.util.function.ToLongBiFunction;
+import java.util.stream.Stream;
 import org.gridmarket.core.Hashing;
 import org.gridmarket.core.InputBounds;
 import org.gridmarket.core.InvalidInputException;
@@ -37,18 +37,24 @@ public final class MarketImport {
             }
             markets.add(market);
         }
-        forEachDevice((devices, row) -> {
-            if (registry.getDeviceIndex().containsHash(Hashing.hashText(devices.getId(row)))) {
-                throw new InvalidInputException(
-                        "the destination has device id '" + devices.getId(row) + "', or another id with the same hash");
-            }
-        });
+        streamFeeders()
+                .forEach(feeder -> DeviceIndex.forEachDevice(feeder, (deviceId, row) -> {
+                    if (registry.getDeviceIndex().containsHash(Hashing.hashText(deviceId))) {
+                        throw new InvalidInputException(
+                                "the destination has device id '" + deviceId + "', or another id with the same hash");
+                    }
+                }));
     }
 
     /** Replaces each device's last history position with a function of its id and its last event sequence. */
     public void relinkEvents(ToLongBiFunction<String, Long> positionFunction) {
-        forEachDevice((devices, row) -> devices.setLastPosition(
-                row, positionFunction.applyAsLong(devices.getId(row), devices.getLastEventSequence(row))));
+        streamFeeders().forEach(feeder -> {
+            DeviceTable devices = feeder.getDevices();
+            devices.streamRows()
+                    .forEach(row -> devices.setLastPosition(
+                            row, positionFunction.applyAsLong(devices.getId(row), devices.getLastEventSequence(row))));
+            feeder.getArchive().relinkEvents(positionFunction);
+        });
     }
 
     /** Adds the markets, closes the slots that ended while they were in transit, and voids the shard's quotes. */
@@ -61,13 +67,7 @@ public final class MarketImport {
         }
     }
 
-    private void forEachDevice(ObjIntConsumer<DeviceTable> action) {
-        for (Market market : markets) {
-            if (market.getAllocator() instanceof Feeder feeder) {
-                for (int row = 0; row < feeder.getDevices().getDeviceCount(); row++) {
-                    action.accept(feeder.getDevices(), row);
-                }
-            }
-        }
+    private Stream<Feeder> streamFeeders() {
+        return markets.stream().filter(Market::isFeeder).map(market -> (Feeder) market.getAllocator());
     }
 }

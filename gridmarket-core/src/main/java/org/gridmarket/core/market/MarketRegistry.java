@@ -82,8 +82,8 @@ final class MarketRegistry {
         marketsByDepth = null;
         sortedIds = null;
         if (market.getAllocator() instanceof Feeder feeder) {
-            deviceIndex.addDevices(market, feeder.getDevices(), 0);
-            homeIndex.addHomes(market, 0);
+            deviceIndex.addFeeder(market, feeder);
+            homeIndex.addHomes(market, feeder.getDevices().streamHomes());
             int slotCount = market.getAllowanceState().getHorizon().getSlotCount();
             feeder.getSupply()
                     .join(positionsByRootId.computeIfAbsent(market.getRootId(), id -> new SupplyPosition(slotCount)));
@@ -106,7 +106,7 @@ final class MarketRegistry {
         marketsByDepth = null;
         sortedIds = null;
         if (market.getAllocator() instanceof Feeder feeder) {
-            deviceIndex.removeDevices(market, feeder.getDevices());
+            deviceIndex.removeFeeder(market, feeder);
             homeIndex.removeHomes(market);
             feeder.getSupply().leave();
             positionsByRootId.values().removeIf(SupplyPosition::isEmpty);

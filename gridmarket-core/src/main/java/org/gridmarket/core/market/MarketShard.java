@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.stream.StreamSupport;
@@ -17,8 +18,11 @@ import org.gridmarket.core.change.ChangeLog;
 import org.gridmarket.core.config.MemoryPressure;
 import org.gridmarket.core.order.Action;
 import org.gridmarket.core.order.Command;
+import org.gridmarket.core.order.DeviceTable;
 import org.gridmarket.core.state.Codec;
 import org.gridmarket.core.time.ShardClock;
+import org.gridmarket.core.view.DeviceDetail;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A set of markets as one deterministic state machine, with no thread, clock, socket or disk. The same calls in the
@@ -186,16 +190,24 @@ public final class MarketShard {
         }
         Feeder feeder = deviceIndex.getFeeder(location);
         int device = DeviceIndex.getRow(location);
-        String requiredOwner = command.requiredOwner();
-        if (requiredOwner != null && !requiredOwner.equals(feeder.getDevices().getAggregatorId(device))) {
-            return CommandOutcome.FORBIDDEN;
+        if (device == DeviceIndex.ARCHIVED_ROW) {
+            // An undecided command changes no state.
+            DeviceDetail detail = Objects.requireNonNull(deviceIndex.findDetail(command.deviceId(), false));
+            CommandOutcome outcome = findUndecidedOutcome(
+                    command, detail.device().aggregatorId(), detail.nextSequence(), detail.lastPosition());
+            if (outcome != null) {
+                return outcome;
+            }
+            device = new DeviceRegistry(markets).requireRow(deviceIndex.getMarket(location), command.deviceId());
         }
-        long expectedSequence = feeder.getDevices().getNextCommandSequence(device);
-        if (command.sequence() < expectedSequence) {
-            return new CommandOutcome.Repeated(feeder.getDevices().getLastPosition(device));
-        }
-        if (command.sequence() > expectedSequence) {
-            return new CommandOutcome.Gap(expectedSequence);
+        DeviceTable devices = feeder.getDevices();
+        CommandOutcome outcome = findUndecidedOutcome(
+                command,
+                devices.getAggregatorId(device),
+                devices.getNextCommandSequence(device),
+                devices.getLastPosition(device));
+        if (outcome != null) {
+            return outcome;
         }
         Market market = deviceIndex.getMarket(location);
         if (market.isRecovering()
@@ -205,6 +217,18 @@ public final class MarketShard {
             return new CommandOutcome.Deferred();
         }
         return market.decide(device, command);
+    }
+
+    private static @Nullable CommandOutcome findUndecidedOutcome(
+            Command command, String aggregatorId, long expectedSequence, long lastPosition) {
+        String requiredOwner = command.requiredOwner();
+        if (requiredOwner != null && !requiredOwner.equals(aggregatorId)) {
+            return CommandOutcome.FORBIDDEN;
+        }
+        if (command.sequence() < expectedSequence) {
+            return new CommandOutcome.Repeated(lastPosition);
+        }
+        return command.sequence() > expectedSequence ? new CommandOutcome.Gap(expectedSequence) : null;
     }
 
     /** Applies {@code operation}, or throws {@link InvalidInputException} and applies none of it. */

@@ -49,6 +49,9 @@ public final class MemoryModel {
     /** The shard's index, the order index and the policy's account. */
     private static final long DEVICE_INDEX_BYTES = 95;
 
+    /** The shard's index alone. */
+    private static final long ARCHIVED_DEVICE_INDEX_BYTES = 24;
+
     private record SlotBytes(long perMarket, long perChild) {}
 
     private MemoryModel() {}
@@ -156,6 +159,8 @@ public final class MemoryModel {
                 + FILL_BYTES * feeder.getQueries().estimateFutureFillCount()
                 + forecastBytes
                 + devices.getAllocatedBytes()
-                + DEVICE_INDEX_BYTES * devices.getDeviceCount();
+                + DEVICE_INDEX_BYTES * devices.getRowCount()
+                + feeder.getArchive().getAllocatedBytes()
+                + ARCHIVED_DEVICE_INDEX_BYTES * feeder.getArchive().getCount();
     }
 }

@@ -48,9 +48,9 @@ final class NetworkChanges {
         market.prepareForChange();
         setRating(market, retirement.toRating());
         if (market.getAllocator() instanceof Feeder feeder) {
-            for (int device = 0; device < feeder.getDevices().getDeviceCount(); device++) {
-                feeder.getEnrolment().setRemoved(device, true);
-            }
+            feeder.getDevices()
+                    .streamRows()
+                    .forEach(device -> feeder.getEnrolment().setRemoved(device, true));
         }
         market.getAllowanceState().getLink().setOutgoingHeader(Summary.Header.RETIRED, 1);
         market.getAllowanceState().getCapacity().clearBaseLoad();

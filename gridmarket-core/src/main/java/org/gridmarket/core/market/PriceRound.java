@@ -94,6 +94,12 @@ final class PriceRound {
         }
         JointCurtailment.curtailSlots(markets);
         finishedPhaseCount = 0;
+        int feederCount = parentsFirst.length - markets.getParentCount();
+        if (feederCount > 0) {
+            // No other work waits for this, so one feeder in each tick is enough.
+            int index = markets.getParentCount() + Math.floorMod(clock.getQuoteVersion(), feederCount);
+            new DeviceRegistry(markets).archiveRemovedDevices(parentsFirst[index]);
+        }
     }
 
     private boolean needsVisit(int index, Predicate<Feeder> canStartScan) {

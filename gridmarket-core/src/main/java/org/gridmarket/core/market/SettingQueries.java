@@ -11,7 +11,6 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
-import org.gridmarket.core.InputBounds;
 import org.gridmarket.core.allowance.Capacity;
 import org.gridmarket.core.book.Feeder;
 import org.gridmarket.core.change.ChangeLog;
@@ -171,10 +170,11 @@ public final class SettingQueries {
                     .toList());
         } else if (operation instanceof Operation.ChangeDevice change) {
             return () -> new SettingValues.DeviceAttributes(
-                    findDevice(change.deviceId()).orElse(null));
+                    deviceIndex.findRequestedAttributes(change.deviceId()).orElse(null));
         }
-        return () -> new SettingValues.DeviceValues(
-                listDeviceIds(operation).stream().filter(this::isEnrolled).toList());
+        return () -> new SettingValues.DeviceValues(listDeviceIds(operation).stream()
+                .filter(deviceIndex::isEnrolled)
+                .toList());
     }
 
     /** Returns the devices that {@code operation} enrols, changes or removes. */
@@ -193,17 +193,17 @@ public final class SettingQueries {
                 .count();
     }
 
-    /** Returns how many more devices the market can hold. Removed devices count too. */
+    /** Returns how many more devices the market can hold. */
     public int getRemainingDeviceCount() {
         return market.getAllocator() instanceof Feeder feeder
-                ? InputBounds.MAX_DEVICES_PER_FEEDER - feeder.getDevices().getDeviceCount()
+                ? feeder.getEnrolment().getRemainingCount()
                 : 0;
     }
 
     /** Returns a known device of {@code operation} whose owner, once no transfer is pending, is not {@code aggregatorId}. */
     public Optional<String> findForeignDevice(Operation operation, String aggregatorId) {
         return listDeviceIds(operation).stream()
-                .flatMap(deviceId -> findDevice(deviceId).stream())
+                .flatMap(deviceId -> deviceIndex.findRequestedAttributes(deviceId).stream())
                 .filter(device -> !device.aggregatorId().equals(aggregatorId))
                 .map(Device::id)
                 .findFirst();
@@ -212,29 +212,8 @@ public final class SettingQueries {
     /** Returns a removed device of {@code enrolment} that an operator had removed or derated. */
     public Optional<String> findRestrictedDevice(Operation.EnrolDevices enrolment) {
         return listDeviceIds(enrolment).stream()
-                .filter(deviceId -> {
-                    int location = deviceIndex.find(deviceId);
-                    return location != DeviceIndex.ABSENT
-                            && !isEnrolled(deviceId)
-                            && deviceIndex.getFeeder(location).getDevices().isRestricted(DeviceIndex.getRow(location));
-                })
+                .filter(deviceId -> !deviceIndex.isEnrolled(deviceId) && deviceIndex.isRestricted(deviceId))
                 .findFirst();
-    }
-
-    private Optional<Device> findDevice(String deviceId) {
-        int location = deviceIndex.find(deviceId);
-        return location == DeviceIndex.ABSENT
-                ? Optional.empty()
-                : Optional.of(deviceIndex
-                        .getFeeder(location)
-                        .getDeviceChanges()
-                        .getRequestedAttributes(DeviceIndex.getRow(location)));
-    }
-
-    private boolean isEnrolled(String deviceId) {
-        int location = deviceIndex.find(deviceId);
-        return location != DeviceIndex.ABSENT
-                && !deviceIndex.getFeeder(location).getDevices().isRemoved(DeviceIndex.getRow(location));
     }
 
     private Supplier<SettingValues> createLimitReader(Operation.LimitChange change) {

@@ -1,16 +1,18 @@
 package org.gridmarket.core.market;
 
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
-import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.SortedSet;
+import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
@@ -22,6 +24,7 @@ import org.gridmarket.core.config.MarketParameters;
 import org.gridmarket.core.network.Device;
 import org.gridmarket.core.network.FeederSwitch;
 import org.gridmarket.core.network.NetworkNode;
+import org.gridmarket.core.order.DeviceEvent;
 import org.gridmarket.core.order.DeviceTable;
 import org.gridmarket.core.settlement.SettlementCopy;
 import org.gridmarket.core.settlement.SettlementRow;
@@ -135,9 +138,16 @@ public final class ShardQueries {
         return new DeviceRegistry(markets).checkEnrolment(markets.get(enrolment.marketId()), enrolment.devices());
     }
 
-    /** Includes the removed devices. */
-    public long countDevices(String aggregatorId) {
-        return new DeviceRegistry(markets).countDevices(aggregatorId);
+    public long countEnrolledDevices(String aggregatorId) {
+        return new DeviceRegistry(markets).countDevices(aggregatorId, /* isRemoved= */ false);
+    }
+
+    public long countRemovedDevices(String aggregatorId) {
+        return new DeviceRegistry(markets).countDevices(aggregatorId, /* isRemoved= */ true);
+    }
+
+    public boolean isEnrolled(String deviceId) {
+        return deviceIndex.isEnrolled(deviceId);
     }
 
     /** Returns the memory that {@code operation} would add, which is 0 for a repeat. */
@@ -149,7 +159,7 @@ public final class ShardQueries {
         if (operation instanceof Operation.EnrolDevices enrolment) {
             return MemoryModel.TRADING_DEVICE_BYTES
                     * enrolment.devices().stream()
-                            .filter(device -> markets.getDeviceIndex().find(device.id()) == DeviceIndex.ABSENT)
+                            .filter(device -> !DeviceIndex.hasRow(deviceIndex.find(device.id())))
                             .count();
         }
         return operation instanceof Operation.OnMarket change
@@ -238,10 +248,7 @@ public final class ShardQueries {
     }
 
     public @Nullable DeviceDetail findDevice(String deviceId) {
-        int location = deviceIndex.find(deviceId);
-        return location == DeviceIndex.ABSENT
-                ? null
-                : deviceIndex.getFeeder(location).getQueries().describeDevice(DeviceIndex.getRow(location));
+        return deviceIndex.findDetail(deviceId, /* includesOrders= */ true);
     }
 
     /** Returns whether the device has fills that a recovery may have revived, and that its feeder's ancestors have not reserved yet. */
@@ -260,36 +267,27 @@ public final class ShardQueries {
 
     /** As {@link #findDevice}, in constant time. */
     public @Nullable DeviceDetail findDeviceWithoutOrders(String deviceId) {
-        int location = deviceIndex.find(deviceId);
-        return location == DeviceIndex.ABSENT
-                ? null
-                : deviceIndex
-                        .getFeeder(location)
-                        .getQueries()
-                        .describeDeviceWithoutOrders(DeviceIndex.getRow(location));
+        return deviceIndex.findDetail(deviceId, /* includesOrders= */ false);
     }
 
     public @Nullable Explanation findExplanation(String deviceId, String orderId) {
         int location = deviceIndex.find(deviceId);
-        return location == DeviceIndex.ABSENT
+        return !DeviceIndex.hasRow(location)
                 ? null
                 : deviceIndex.getFeeder(location).getQueries().findExplanation(DeviceIndex.getRow(location), orderId);
     }
 
     /** Returns a feeder's devices in order of enrolment, removed ones included. */
     public List<Device> listDevices(String feederId) {
-        Market market = markets.find(feederId);
-        if (market == null || !(market.getAllocator() instanceof Feeder feeder)) {
-            return List.of();
+        List<Device> devices = new ArrayList<>();
+        if (hasMarket(feederId)) {
+            visitDevices(feederId, null, List.of(), 0, DeviceEvent.NO_POSITION, devices::add);
         }
-        DeviceTable devices = feeder.getDevices();
-        return IntStream.range(0, devices.getDeviceCount())
-                .mapToObj(device -> devices.getAttributes(device, feederId))
-                .toList();
+        return devices;
     }
 
     /**
-     * Passes the devices from {@code firstIndex} on whose last event has at least {@code minPosition} to {@code visitor}. Returns the next
+     * Passes the devices from {@code firstIndex} in the order of enrolment on whose last event has at least {@code minPosition} to {@code visitor}. Returns the next
      * index once it returns false, and otherwise {@link #NO_DEVICE}.
      *
      * @param ownerId selects the devices of this owner whose id starts with one of {@code idPrefixes}, and those that have had another owner. Null selects all
@@ -301,44 +299,74 @@ public final class ShardQueries {
             int firstIndex,
             long minPosition,
             Predicate<Device> visitor) {
-        if (markets.get(marketId).getAllocator() instanceof Feeder feeder) {
-            DeviceTable devices = feeder.getDevices();
-            BitSet selection = selectDevices(feeder, ownerId, idPrefixes);
-            for (int device = selection.nextSetBit(firstIndex);
-                    device >= 0;
-                    device = selection.nextSetBit(device + 1)) {
-                if (devices.getLastPosition(device) >= minPosition
-                        && !visitor.test(devices.getAttributes(device, marketId))) {
-                    return device + 1;
-                }
+        if (!(markets.get(marketId).getAllocator() instanceof Feeder feeder)) {
+            return NO_DEVICE;
+        }
+        DeviceTable devices = feeder.getDevices();
+        Map<Integer, Device> archivedByOrdinal = new HashMap<>();
+        feeder.getArchive().forEachDevice(minPosition, archived -> {
+            Device device = archived.detail().device();
+            if (ownerId == null
+                    || !archived.detail().transfers().isEmpty()
+                    || (ownerId.equals(device.aggregatorId())
+                            && idPrefixes.stream().anyMatch(device.id()::startsWith))) {
+                archivedByOrdinal.put(archived.ordinal(), device);
+            }
+        });
+        // A key has the ordinal above the row.
+        LongArrayList keys = new LongArrayList();
+        archivedByOrdinal
+                .keySet()
+                .forEach(ordinal -> keys.add((long) ordinal << Integer.SIZE | DeviceIndex.ARCHIVED_ROW));
+        selectRows(feeder, ownerId, idPrefixes).forEach(row -> {
+            if (devices.getLastPosition(row) >= minPosition) {
+                keys.add((long) devices.getOrdinal(row) << Integer.SIZE | row);
+            }
+        });
+        Arrays.sort(keys.elements(), 0, keys.size());
+        for (int index = 0; index < keys.size(); index++) {
+            int ordinal = (int) (keys.getLong(index) >> Integer.SIZE);
+            int row = (int) keys.getLong(index);
+            if (ordinal >= firstIndex
+                    && !visitor.test(
+                            row == DeviceIndex.ARCHIVED_ROW
+                                    ? Objects.requireNonNull(archivedByOrdinal.get(ordinal))
+                                    : devices.getAttributes(row, marketId))) {
+                return ordinal + 1;
             }
         }
         return NO_DEVICE;
     }
 
-    private static BitSet selectDevices(Feeder feeder, @Nullable String ownerId, List<String> idPrefixes) {
-        BitSet devices = new BitSet();
+    private static IntStream selectRows(Feeder feeder, @Nullable String ownerId, List<String> idPrefixes) {
         if (ownerId == null) {
-            devices.set(0, feeder.getDevices().getDeviceCount());
-        } else {
-            idPrefixes.forEach(prefix -> feeder.getDevices().collectDevices(ownerId, prefix, devices));
-            feeder.getDeviceChanges().collectTransferredDevices(devices);
+            return feeder.getDevices().streamRows();
         }
-        return devices;
+        BitSet rows = new BitSet();
+        idPrefixes.forEach(prefix -> feeder.getDevices().collectDevices(ownerId, prefix, rows));
+        feeder.getDeviceChanges().collectTransferredDevices(rows);
+        return rows.stream();
     }
 
     /** Returns the devices that a home has in a market of this shard. It scans every device of that market. */
     public List<DeviceDetail> listHomeDevices(String marketId, String homeId) {
-        List<DeviceDetail> details = new ArrayList<>();
+        SortedMap<Integer, DeviceDetail> detailsByOrdinal = new TreeMap<>();
         if (markets.get(marketId).getAllocator() instanceof Feeder feeder) {
             DeviceTable devices = feeder.getDevices();
-            for (int device = 0; device < devices.getDeviceCount(); device++) {
-                if (devices.hasHomeId(devices.getHome(device), homeId)) {
-                    details.add(feeder.getQueries().describeDevice(device));
-                }
+            int home = devices.findHome(homeId);
+            if (home != DeviceTable.NONE) {
+                devices.streamRows()
+                        .filter(row -> devices.getHome(row) == home)
+                        .forEach(row -> detailsByOrdinal.put(
+                                devices.getOrdinal(row), feeder.getQueries().describeDevice(row)));
             }
+            feeder.getArchive().forEachDevice(DeviceEvent.NO_POSITION, archived -> {
+                if (archived.detail().device().homeId().equals(homeId)) {
+                    detailsByOrdinal.put(archived.ordinal(), archived.detail());
+                }
+            });
         }
-        return details;
+        return List.copyOf(detailsByOrdinal.values());
     }
 
     /**
@@ -381,14 +409,22 @@ public final class ShardQueries {
         return List.copyOf(markets.get(marketId).getAncestorIds());
     }
 
-    /** Returns statistics of the number of events that each device of a market has had. */
-    public LongSummaryStatistics summarizeEventCounts(String marketId) {
-        if (!(markets.get(marketId).getAllocator() instanceof Feeder feeder)) {
-            return new LongSummaryStatistics();
-        }
-        return IntStream.range(0, feeder.getDevices().getDeviceCount())
-                .mapToLong(feeder.getDevices()::getLastEventSequence)
-                .summaryStatistics();
+    /** Returns the number of events that a market's devices have had, removed ones included. */
+    public long countEvents(String marketId) {
+        return markets.get(marketId).getAllocator() instanceof Feeder feeder
+                ? feeder.getArchive().getEventCount()
+                        + feeder.getDevices()
+                                .streamRows()
+                                .mapToLong(feeder.getDevices()::getLastEventSequence)
+                                .sum()
+                : 0;
+    }
+
+    /** Includes the removed devices that are not archived yet. */
+    public int countDeviceRows(String marketId) {
+        return markets.get(marketId).getAllocator() instanceof Feeder feeder
+                ? feeder.getDevices().getDeviceCount()
+                : 0;
     }
 
     /** Returns the {@linkplain FeederSwitch#listInvolvedIds ancestors} of each open switch, by its feeder's id. */

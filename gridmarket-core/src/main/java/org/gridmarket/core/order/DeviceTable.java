@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.gridmarket.core.InputBounds;
 import org.gridmarket.core.network.Device;
 import org.gridmarket.core.network.DeviceKind;
 import org.gridmarket.core.network.Direction;
@@ -15,8 +16,16 @@ import org.gridmarket.core.state.Table;
 import org.gridmarket.core.state.TextColumn;
 import org.jspecify.annotations.Nullable;
 
-/** The devices and homes of a feeder. Both are identified by their row, which never changes. */
+/**
+ * The devices and homes of a feeder. Both are identified by their row, which is reused once its device is archived or its home has no other.
+ * A free row looks like a removed device without an id or ratings.
+ */
 public final class DeviceTable {
+    public static final int NONE = -1;
+
+    /** Leaves room for nearly as many removed devices as a feeder can have enrolled ones. */
+    public static final int MAX_ROW_COUNT = 2 * InputBounds.MAX_DEVICES_PER_FEEDER - 2;
+
     private static final List<DeviceKind> KINDS = List.of(DeviceKind.values());
 
     /** The kind's ordinal, three flags and the owner's index in {@link #aggregatorIds}, complemented once the device is removed. */
@@ -50,24 +59,93 @@ public final class DeviceTable {
     private final Table homes = new Table(0, 1);
     private final TextColumn homeIds = new TextColumn(homes, 0, 0);
 
+    private final Table ordinals = new Table(0, 1);
+
+    private final BitSet freeRows = new BitSet(0);
+    private final BitSet freeHomes = new BitSet(0);
+
+    /** It follows from the rows. */
+    private int enrolledCount;
+
     /** Starts with {@link Device#NO_AGGREGATOR}. */
     private List<String> aggregatorIds = List.of(Device.NO_AGGREGATOR);
 
     /** Built by the first search after a change. */
     private @Nullable OwnerIndex ownerIndex;
 
-    public int getDeviceCount() {
+    /** Includes the free rows. */
+    public int getRowCount() {
         return devices.getRowCount();
     }
 
-    public int getHomeCount() {
+    /** Includes the removed devices that have a row. */
+    public int getDeviceCount() {
+        return getRowCount() - freeRows.cardinality();
+    }
+
+    public int getEnrolledCount() {
+        return enrolledCount;
+    }
+
+    public IntStream streamRows() {
+        return IntStream.range(0, getRowCount()).filter(device -> !freeRows.get(device));
+    }
+
+    public BitSet findRemovedRows() {
+        return streamRows().filter(this::isRemoved).collect(BitSet::new, BitSet::set, BitSet::or);
+    }
+
+    int getHomeRowCount() {
         return homes.getRowCount();
     }
 
+    public IntStream streamHomes() {
+        return IntStream.range(0, getHomeRowCount()).filter(home -> !freeHomes.get(home));
+    }
+
+    /** Returns the row of {@code homeId}, or {@link #NONE}. It reads all homes. */
+    public int findHome(String homeId) {
+        return streamHomes().filter(home -> hasHomeId(home, homeId)).findFirst().orElse(NONE);
+    }
+
+    public BitSet findEmptyHomes() {
+        BitSet emptyHomes = streamHomes().collect(BitSet::new, BitSet::set, BitSet::or);
+        streamRows().map(this::getHome).forEach(emptyHomes::clear);
+        return emptyHomes;
+    }
+
     public int addHome(String homeId) {
-        int home = homes.appendRow();
+        int home = allocateRow(homes, freeHomes);
         homeIds.set(home, homeId);
         return home;
+    }
+
+    public void freeHome(int home) {
+        homes.clearRow(home);
+        freeHomes.set(home);
+    }
+
+    private static int allocateRow(Table table, BitSet freeRows) {
+        int row = freeRows.isEmpty() ? table.appendRow() : freeRows.nextSetBit(0);
+        freeRows.clear(row);
+        table.clearRow(row);
+        return row;
+    }
+
+    /** Drops the free rows at the end of both tables. */
+    public void trimFreeRows() {
+        trimFreeRows(devices, freeRows, deviceIds);
+        trimFreeRows(homes, freeHomes, homeIds);
+        ordinals.resize(getRowCount());
+    }
+
+    private static void trimFreeRows(Table table, BitSet freeRows, TextColumn ids) {
+        int oldRowCount = table.getRowCount();
+        table.resize(freeRows.previousClearBit(oldRowCount - 1) + 1);
+        freeRows.clear(table.getRowCount(), oldRowCount);
+        if (table.getRowCount() < oldRowCount) {
+            ids.trimCapacity();
+        }
     }
 
     public String getHomeId(int home) {
@@ -80,20 +158,37 @@ public final class DeviceTable {
 
     /** Returns the ids of the homes with a device that is not removed. */
     public Set<String> listActiveHomeIds() {
-        return IntStream.range(0, getDeviceCount())
+        return streamRows()
                 .filter(device -> !isRemoved(device))
                 .mapToObj(device -> getHomeId(getHome(device)))
                 .collect(Collectors.toSet());
     }
 
-    public int addDevice(Device attributes, int home) {
-        int device = devices.appendRow();
+    public int addDevice(Device attributes, int home, int ordinal) {
+        int device = allocateRow(devices, freeRows);
+        ordinals.resize(getRowCount());
+        ordinals.set(device, 0, ordinal);
+        enrolledCount++;
         deviceIds.set(device, attributes.id());
         devices.set(device, HOME, home);
         setEquipment(device, attributes);
         setAggregatorId(device, attributes.aggregatorId());
         setLastPosition(device, DeviceEvent.NO_POSITION);
         return device;
+    }
+
+    /** The device must be removed. */
+    public void freeDevice(int device) {
+        devices.clearRow(device);
+        devices.set(device, HOME, NONE);
+        devices.set(device, STATE, ~0);
+        freeRows.set(device);
+        ownerIndex = null;
+    }
+
+    /** Returns the number of devices that the feeder had enrolled before this one. */
+    public int getOrdinal(int device) {
+        return ordinals.get(device, 0);
     }
 
     /** Sets the kind, the ratings and the minimum power. */
@@ -161,11 +256,14 @@ public final class DeviceTable {
         }
     }
 
-    public long countDevices(String aggregatorId) {
+    /** Counts either the enrolled or the removed devices of {@code aggregatorId}. */
+    public long countDevices(String aggregatorId, boolean isRemoved) {
         int index = aggregatorIds.indexOf(aggregatorId);
-        return IntStream.range(0, index < 0 ? 0 : getDeviceCount())
-                .filter(device -> getState(device) >>> OWNER_SHIFT == index)
-                .count();
+        return index < 0
+                ? 0
+                : streamRows()
+                        .filter(device -> isRemoved(device) == isRemoved && getState(device) >>> OWNER_SHIFT == index)
+                        .count();
     }
 
     private int getState(int device) {
@@ -186,6 +284,7 @@ public final class DeviceTable {
     }
 
     public void setRemoved(int device, boolean removed) {
+        enrolledCount += (isRemoved(device) ? 1 : 0) - (removed ? 1 : 0);
         devices.set(device, STATE, removed ? ~getState(device) : getState(device));
     }
 
@@ -200,7 +299,16 @@ public final class DeviceTable {
 
     /** Returns whether an operator has removed the device or lowered a rating since its last enrolment. */
     public boolean isRestricted(int device) {
-        return (getState(device) & (RESTRICTED | REMOVED_BY_OPERATOR)) != 0;
+        return getRestrictions(device) != 0;
+    }
+
+    /** Returns the flags behind {@link #isRestricted}. */
+    public int getRestrictions(int device) {
+        return getState(device) & (RESTRICTED | REMOVED_BY_OPERATOR);
+    }
+
+    public void setRestrictions(int device, int restrictions) {
+        setStateBits(device, RESTRICTED | REMOVED_BY_OPERATOR, restrictions);
     }
 
     public void markDerated(int device) {
@@ -213,6 +321,11 @@ public final class DeviceTable {
 
     public long getNextCommandSequence(int device) {
         return devices.getLong(device, COMMAND_SEQUENCE) + 1;
+    }
+
+    public void setSequences(int device, long nextCommandSequence, long lastEventSequence) {
+        devices.setLong(device, COMMAND_SEQUENCE, nextCommandSequence - 1);
+        devices.setLong(device, EVENT_SEQUENCE, lastEventSequence);
     }
 
     public void consumeCommandSequence(int device) {
@@ -255,6 +368,17 @@ public final class DeviceTable {
         if (codec.hasFieldsOf(4)) {
             aggregatorIds = codec.readOrWriteList(aggregatorIds, "", codec::readOrWriteField);
         }
+        if (codec.hasFieldsOf(5)) {
+            ordinals.readOrWriteFields(codec);
+            codec.readOrWriteBits(freeRows);
+            codec.readOrWriteBits(freeHomes);
+        } else {
+            ordinals.resize(getRowCount());
+            streamRows().forEach(device -> ordinals.set(device, 0, device));
+        }
+        if (codec.isReading()) {
+            enrolledCount = getDeviceCount() - findRemovedRows().cardinality();
+        }
     }
 
     public void collectHotObjects(List<Object> objects) {
@@ -268,6 +392,7 @@ public final class DeviceTable {
     public long getAllocatedBytes() {
         return devices.getAllocatedBytes()
                 + deviceIds.getAllocatedBytes()
+                + ordinals.getAllocatedBytes()
                 + homes.getAllocatedBytes()
                 + homeIds.getAllocatedBytes();
     }

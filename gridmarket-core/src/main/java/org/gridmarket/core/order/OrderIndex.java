@@ -21,12 +21,15 @@ public final class OrderIndex {
         return homes;
     }
 
-    /** Appends a device to {@code home}, which is an existing home or the next one. */
-    public void addDevice(int home) {
-        if (home == homes.getRowCount()) {
-            homes.set(homes.appendRow(), HomeRow.FIRST_DEVICE, OrderTable.NONE);
-        }
-        int device = devices.appendRow();
+    /** Starts a new or reused row of {@code home}, with empty accounts. */
+    public void addHome(int home) {
+        homes.resize(Math.max(homes.getRowCount(), home + 1));
+        homes.clearRow(home);
+        homes.set(home, HomeRow.FIRST_DEVICE, OrderTable.NONE);
+    }
+
+    public void addDevice(int device, int home) {
+        devices.resize(Math.max(devices.getRowCount(), device + 1));
         setFirstOrder(device, Direction.IMPORT, OrderTable.NONE);
         setFirstOrder(device, Direction.EXPORT, OrderTable.NONE);
         linkDevice(device, home);
@@ -34,6 +37,8 @@ public final class OrderIndex {
 
     /** Rebuilds each home's list without the removed devices that have no order, so that no command reads them. */
     public void relinkDevices(DeviceTable table) {
+        devices.resize(table.getRowCount());
+        homes.resize(table.getHomeRowCount());
         for (int home = 0; home < homes.getRowCount(); home++) {
             homes.set(home, HomeRow.FIRST_DEVICE, OrderTable.NONE);
             homes.set(home, HomeRow.DEVICE_COUNT, 0);

@@ -654,9 +654,8 @@ public final class OrderTable {
 
     /** Indexes {@code liveOrders}, which have no arrival stamps yet. */
     private void rebuildIndex(int[] liveOrders, DeviceTable devices) {
-        for (int device = 0; device < devices.getDeviceCount(); device++) {
-            index.addDevice(devices.getHome(device));
-        }
+        devices.streamHomes().forEach(index::addHome);
+        devices.streamRows().forEach(device -> index.addDevice(device, devices.getHome(device)));
         for (int order : liveOrders) {
             addToIndex(order);
             countLiveEnergy(order, 1);

@@ -3,18 +3,17 @@ package org.gridmarket.core.order;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.stream.IntStream;
 
-/** The rows of a {@link DeviceTable} by owner and then by id. It is derived, and valid until a device is added or changes its owner. */
+/** The rows of a {@link DeviceTable} by owner and then by id. It is derived, and valid until a device is added, is archived or changes its owner. */
 final class OwnerIndex {
     private final DeviceTable devices;
     private final int[] rows;
 
     OwnerIndex(DeviceTable devices) {
         this.devices = devices;
-        rows = IntStream.range(0, devices.getDeviceCount()).toArray();
-        String[] keys = new String[rows.length];
-        Arrays.setAll(keys, this::getKey);
+        rows = devices.streamRows().toArray();
+        String[] keys = new String[devices.getRowCount()];
+        Arrays.stream(rows).forEach(row -> keys[row] = getKey(row));
         IntArrays.quickSort(rows, (left, right) -> keys[left].compareTo(keys[right]));
     }
 

@@ -2,6 +2,7 @@ package org.gridmarket.core.order;
 
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.Arrays;
+import java.util.function.IntConsumer;
 import org.gridmarket.core.Hashing;
 import org.gridmarket.core.InputBounds;
 import org.gridmarket.core.state.Codec;
@@ -26,6 +27,15 @@ public final class UnsettledOrderIds {
 
     public boolean isUnsettled(int device, String orderId, long second) {
         return Integer.toUnsignedLong(expiries.get(toKey(device, orderId))) > second;
+    }
+
+    /** Passes every row that may have an id here to {@code action}. A key lacks the highest bit of its row. */
+    public void forEachDevice(IntConsumer action) {
+        expiries.keySet().forEach((long key) -> {
+            int device = Math.floorMod(key, InputBounds.MAX_DEVICES_PER_FEEDER);
+            action.accept(device);
+            action.accept(device + InputBounds.MAX_DEVICES_PER_FEEDER);
+        });
     }
 
     public void removeSettled(long second) {

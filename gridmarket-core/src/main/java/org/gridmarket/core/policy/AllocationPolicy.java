@@ -1,6 +1,7 @@
 package org.gridmarket.core.policy;
 
 import java.util.List;
+import java.util.function.IntConsumer;
 import org.gridmarket.core.allowance.AllowanceState;
 import org.gridmarket.core.network.Direction;
 import org.gridmarket.core.order.DeviceTable;
@@ -101,6 +102,17 @@ public interface AllocationPolicy {
     void report();
 
     // State
+
+    /** Passes each device whose ended orders still count to {@code action}. */
+    void forEachRememberedDevice(IntConsumer action);
+
+    /** Moves the history of a home that loses its row to an archive, from which {@link #unarchiveHome} returns it. */
+    void archiveHome(int home);
+
+    /** Follows the addition of each home's row. */
+    void unarchiveHome(int home);
+
+    long getArchivedBytes();
 
     void readOrWriteFields(Codec codec);
 

@@ -6,6 +6,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.IntConsumer;
 import org.gridmarket.core.network.Direction;
 import org.gridmarket.core.order.OrderTable;
 import org.gridmarket.core.state.Codec;
@@ -77,6 +78,10 @@ final class CancelledOrders {
     private long toKey(int order) {
         return (long) orders.getDevice(order) * Direction.BOTH.size()
                 + orders.getDirection(order).getIndex();
+    }
+
+    void forEachDevice(IntConsumer action) {
+        totalsByKey.keySet().forEach((long key) -> action.accept((int) (key / Direction.BOTH.size())));
     }
 
     void removeEnded() {

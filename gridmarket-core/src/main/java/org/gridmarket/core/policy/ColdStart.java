@@ -174,11 +174,7 @@ public final class ColdStart {
     /** Takes the stored deferred shares, and derives the rest. An unfinished cold start begins again. */
     void completeUpgrade(VersionOnePolicy stored) {
         System.arraycopy(stored.getDeferredPpm(), 0, deferredPpm, 0, deferredPpm.length);
-        for (int device = 0; device < devices.getDeviceCount(); device++) {
-            if (!devices.isRemoved(device)) {
-                countDevice(device, 1);
-            }
-        }
+        devices.streamRows().filter(device -> !devices.isRemoved(device)).forEach(device -> countDevice(device, 1));
         observedWh = stored.hasColdStartEnded() ? getTypicalDailyWh() : 0;
     }
 

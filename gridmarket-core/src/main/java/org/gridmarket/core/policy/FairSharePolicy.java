@@ -2,6 +2,7 @@ package org.gridmarket.core.policy;
 
 import java.util.Collections;
 import java.util.List;
+import java.util.function.IntConsumer;
 import org.gridmarket.core.IntegerMath;
 import org.gridmarket.core.InvalidInputException;
 import org.gridmarket.core.Units;
@@ -267,6 +268,26 @@ public final class FairSharePolicy implements AllocationPolicy {
     public void report() {
         coldStart.report(allowanceState.getLink());
         shortfalls.report(allowanceState.getLink());
+    }
+
+    @Override
+    public void forEachRememberedDevice(IntConsumer action) {
+        cancelledOrders.forEachDevice(action);
+    }
+
+    @Override
+    public void archiveHome(int home) {
+        accounts.archiveHome(home, devices.getHomeId(home));
+    }
+
+    @Override
+    public void unarchiveHome(int home) {
+        accounts.unarchiveHome(home, devices.getHomeId(home));
+    }
+
+    @Override
+    public long getArchivedBytes() {
+        return accounts.getArchivedBytes();
     }
 
     @Override

@@ -1,10 +1,13 @@
 package org.gridmarket.core.policy;
 
+import java.nio.ByteBuffer;
+import java.util.stream.IntStream;
 import org.gridmarket.core.IntegerMath;
 import org.gridmarket.core.migration.LegacyTables;
 import org.gridmarket.core.network.Direction;
 import org.gridmarket.core.order.HomeRow;
 import org.gridmarket.core.state.Codec;
+import org.gridmarket.core.state.PackedMap;
 import org.gridmarket.core.state.Table;
 
 /** All that the policy remembers of each home, in its {@link HomeRow}. Buys and sells are kept apart. */
@@ -26,6 +29,11 @@ final class HomeAccounts {
     }
 
     private final Table homes;
+
+    /** For each home without a row, unless its accounts are empty: {@link #decayCount} when it lost its row, and the accounts then. */
+    private final PackedMap archivedAccountsByHomeId = new PackedMap();
+
+    private int decayCount;
 
     HomeAccounts(Table homes) {
         this.homes = homes;
@@ -87,18 +95,55 @@ final class HomeAccounts {
     }
 
     void applyDailyDecay() {
+        decayCount++;
         for (int home = 0; home < homes.getRowCount(); home++) {
-            for (int column = Column.DEMAND_WH; column < Column.TYPICAL_DAILY_KWH; column++) {
-                long percent = column < Column.RECENT_WH ? DAILY_RETENTION_PERCENT : RECENT_RETENTION_PERCENT;
-                homes.set(home, column, (int) (homes.get(home, column) * percent / 100));
-            }
+            applyDailyDecay(home);
         }
+    }
+
+    private void applyDailyDecay(int home) {
+        for (int column = Column.DEMAND_WH; column < Column.TYPICAL_DAILY_KWH; column++) {
+            long percent = column < Column.RECENT_WH ? DAILY_RETENTION_PERCENT : RECENT_RETENTION_PERCENT;
+            homes.set(home, column, (int) (homes.get(home, column) * percent / 100));
+        }
+    }
+
+    void archiveHome(int home, String homeId) {
+        if (streamColumns().anyMatch(column -> homes.get(home, column) != 0)) {
+            Codec writer = Codec.createWriter();
+            writer.readOrWriteField(decayCount);
+            streamColumns().forEach(column -> writer.readOrWriteField(homes.get(home, column)));
+            archivedAccountsByHomeId.put(homeId, writer.drainToArray());
+        }
+        homes.clearRow(home);
+    }
+
+    void unarchiveHome(int home, String homeId) {
+        byte[] bytes = archivedAccountsByHomeId.remove(homeId);
+        if (bytes != null) {
+            Codec reader = Codec.createReader(ByteBuffer.wrap(bytes));
+            int missedCount = decayCount - reader.readOrWriteField(0);
+            streamColumns().forEach(column -> homes.set(home, column, reader.readOrWriteField(0)));
+            IntStream.range(0, missedCount).forEach(day -> applyDailyDecay(home));
+        }
+    }
+
+    private static IntStream streamColumns() {
+        return IntStream.range(HomeRow.ACCOUNTS, HomeRow.ACCOUNTS + HomeRow.ACCOUNT_COUNT);
+    }
+
+    long getArchivedBytes() {
+        return archivedAccountsByHomeId.getAllocatedBytes();
     }
 
     /** Must follow the reading of the orders, which includes the accounts from format version 4 on. */
     void readOrWriteFields(Codec codec) {
         if (!codec.hasFieldsOf(4)) {
             LegacyTables.readColumns(codec, homes, HomeRow.ACCOUNTS, HomeRow.ACCOUNT_COUNT);
+        }
+        if (codec.hasFieldsOf(5)) {
+            decayCount = codec.readOrWriteField(decayCount);
+            archivedAccountsByHomeId.readOrWriteFields(codec);
         }
     }
 }

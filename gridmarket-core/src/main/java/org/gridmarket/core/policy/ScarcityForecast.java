@@ -72,7 +72,7 @@ final class ScarcityForecast {
     }
 
     private void updateWaitingPercent(Direction direction) {
-        long deviceSeconds = (long) Math.max(1, devices.getDeviceCount()) * horizon.getSlotSeconds();
+        long deviceSeconds = (long) Math.max(1, devices.getEnrolledCount()) * horizon.getSlotSeconds();
         long percent = (waitedSeconds[direction.getIndex()] * 100 + deviceSeconds - 1) / deviceSeconds;
         waitingPercents[toDayRow(Horizon.toRow(0, direction))] = (byte) Math.min(100, percent);
     }

@@ -60,6 +60,20 @@ public final class Table implements RowStore {
         Arrays.fill(cells, row * columnCount, (row + 1) * columnCount, 0);
     }
 
+    /** Appends rows of zeros or drops the last rows, and frees the capacity of a table that is half empty. */
+    public void resize(int newRowCount) {
+        while (rowCount < newRowCount) {
+            appendRow();
+        }
+        if (rowCount > newRowCount) {
+            Arrays.fill(cells, newRowCount * columnCount, rowCount * columnCount, 0);
+            rowCount = newRowCount;
+            if (cells.length > 2 * rowCount * columnCount) {
+                trimCapacity();
+            }
+        }
+    }
+
     /** Replaces the contents with {@code rows}, in that order. */
     public void selectRows(int[] rows) {
         int[] source = Arrays.copyOf(cells, rowCount * columnCount);

@@ -104,7 +104,8 @@ class CrossingTest {
     }
 
     private static void placeOrder(Feeder feeder, String deviceId, Side side, int limitPrice) {
-        feeder.getEnrolment().enrol(List.of(new Device(deviceId, deviceId, "feeder", DeviceKind.BATTERY, 7000, 7000)));
+        feeder.getEnrolment()
+                .enrol(List.of(new Device(deviceId, deviceId, "feeder", DeviceKind.BATTERY, 7000, 7000)), false);
         OrderTerms terms =
                 new OrderTerms(side, 1000, START_MILLIS, START_MILLIS + 1_800_000, 7000, ServiceLevel.GOLD, limitPrice);
         feeder.decide(

@@ -8,7 +8,6 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.gridmarket.core.config.MemoryPressure;
 import org.gridmarket.core.config.Parameter;
-import org.gridmarket.core.fixture.ExpectedFailure;
 import org.gridmarket.core.fixture.GridBuilder;
 import org.gridmarket.core.fixture.TestGrid;
 import org.gridmarket.core.network.BaseLoad;
@@ -129,7 +128,6 @@ class BookMemoryTest {
     }
 
     @Test
-    @ExpectedFailure("a removed device keeps its row, its index entries and its home's account")
     void estimateFallsAfterDevicesAreRemoved() {
         TestGrid grid = GridBuilder.describeFeeder(100_000).build();
         long emptyBytes = grid.getQueries("feeder").estimateMemoryBytes();

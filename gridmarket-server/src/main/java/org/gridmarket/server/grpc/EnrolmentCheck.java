@@ -22,6 +22,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Checks the enrolments of one request against the other shards and against the caller's quota, before they enter the log. */
 record EnrolmentCheck(ShardLeader leader, Caller caller, List<OperationProto.Operation> operations) {
+    /** The records of that many removed devices take about the memory of one device's orders. Further ones on a shard count as enrolled. */
+    private static final long FREE_REMOVALS_PER_QUOTA = 100;
+
     DeviceSearch createSearch() {
         return DeviceSearch.newBuilder()
                 .setShardId(leader.getReplica().getShardId())
@@ -40,20 +43,26 @@ record EnrolmentCheck(ShardLeader leader, Caller caller, List<OperationProto.Ope
         return caller.token().getAggregatorId();
     }
 
-    /** Refuses the whole request if its new devices exceed the quota of an aggregator's token. */
+    /** Refuses the whole request if the devices that it adds or restores exceed the quota of an aggregator's token. */
     void checkQuota(EnrolmentGuard.Locations locations) {
-        List<String> deviceIds =
-                getAggregatorId().isEmpty() ? List.of() : createSearch().getDeviceIdsList();
-        if (!deviceIds.isEmpty()) {
+        if (!getAggregatorId().isEmpty() && operations.stream().anyMatch(OperationProto.Operation::hasEnrolDevices)) {
             long remainingCount = computeRemainingQuota(locations);
             long newCount = leader.getState()
-                    .query(view -> deviceIds.stream()
-                            .filter(id -> view.queries().findDeviceWithoutOrders(id) == null)
+                    .query(view -> operations.stream()
+                            .filter(message -> message.hasEnrolDevices() && !isRepeat(view.queries(), message))
+                            .flatMap(EnrolmentCheck::streamEnrolledIds)
+                            .filter(id -> !view.queries().isEnrolled(id))
+                            .distinct()
                             .count());
             if (newCount > remainingCount) {
                 throw caller.createDenial(Operation.EnrolDevices.describeQuotaExcess(newCount, remainingCount));
             }
         }
+    }
+
+    private boolean isRepeat(ShardQueries queries, OperationProto.Operation message) {
+        return queries.hasMarket(message.getMarketId())
+                && findFirstResult(queries, (Operation.EnrolDevices) OperationCodec.decode(message), message) != null;
     }
 
     private long computeRemainingQuota(EnrolmentGuard.Locations locations) {
@@ -63,7 +72,9 @@ record EnrolmentCheck(ShardLeader leader, Caller caller, List<OperationProto.Ope
                         .withDescription("markets are moving from this shard")
                         .asRuntimeException();
             }
-            return view.queries().countDevices(getAggregatorId());
+            long excessCount = view.queries().countRemovedDevices(getAggregatorId())
+                    - FREE_REMOVALS_PER_QUOTA * caller.token().getDeviceQuota();
+            return view.queries().countEnrolledDevices(getAggregatorId()) + Math.max(0, excessCount);
         });
         return Math.max(0, caller.token().getDeviceQuota() - ownedCount - locations.ownedDeviceCount());
     }

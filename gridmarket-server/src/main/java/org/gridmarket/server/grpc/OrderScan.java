@@ -59,10 +59,7 @@ final class OrderScan {
     OrderScan(Caller caller, ScanOrdersRequest request, int scanCount) {
         maxResponseCost = Math.min(MAX_RESPONSE_COST, MAX_QUEUE_COST / scanCount);
         InputBounds.checkRange(
-                "device_index",
-                Integer.toUnsignedLong(request.getState().getDeviceIndex()),
-                0,
-                InputBounds.MAX_DEVICES_PER_FEEDER);
+                "device_index", Integer.toUnsignedLong(request.getState().getDeviceIndex()), 0, Integer.MAX_VALUE);
         this.caller = caller;
         this.scope = caller.getScope();
         this.idPrefixes = scope.hasAggregatorId() ? List.of("") : scope.prefixes();

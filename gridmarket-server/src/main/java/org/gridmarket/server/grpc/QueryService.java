@@ -128,8 +128,7 @@ final class QueryService extends QueryServiceGrpc.QueryServiceImplBase {
                         queries.findQuote(request.getMarketId()), "market '" + request.getMarketId() + "'");
                 return queries.listDevices(request.getMarketId());
             });
-            InputBounds.checkRange(
-                    "offset", Integer.toUnsignedLong(request.getOffset()), 0, InputBounds.MAX_DEVICES_PER_FEEDER);
+            InputBounds.checkRange("offset", Integer.toUnsignedLong(request.getOffset()), 0, Integer.MAX_VALUE);
             var readable = devices.stream().filter(caller::canReadDevice).toList();
             ListDevicesResponse.Builder response = ListDevicesResponse.newBuilder();
             int index = request.getOffset();

@@ -116,7 +116,7 @@ final class DeviceReservations implements EnrolmentGuard {
         NodeResponse.Builder response = NodeResponse.newBuilder()
                 .setUnsettled(unsettled || view.handoff().hasMovingMarkets());
         if (!search.getAggregatorId().isEmpty()) {
-            response.setOwnedDeviceCount(view.queries().countDevices(search.getAggregatorId()))
+            response.setOwnedDeviceCount(view.queries().countEnrolledDevices(search.getAggregatorId()))
                     .addAllForeignHomeIds(view.queries()
                             .findForeignHomeFeederIds(search.getHomeIdsList(), search.getAggregatorId())
                             .keySet());

@@ -86,12 +86,7 @@ final class LostEventCollector {
             }
             EventRange.Builder range = EventRange.newBuilder()
                     .setMarketId(marketId)
-                    .setFromCount(
-                            continuesCopy
-                                    ? view.queries()
-                                            .summarizeEventCounts(marketId)
-                                            .getSum()
-                                    : stay.getArrivalEventCount())
+                    .setFromCount(continuesCopy ? view.queries().countEvents(marketId) : stay.getArrivalEventCount())
                     .setToCount(stay.getDepartureEventCount());
             if (range.getFromCount() < range.getToCount()) {
                 steps.add(new Step(

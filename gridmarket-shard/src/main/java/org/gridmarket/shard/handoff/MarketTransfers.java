@@ -98,7 +98,7 @@ final class MarketTransfers {
     }
 
     long countEvents(String marketId) {
-        return markets.getQueries().summarizeEventCounts(marketId).getSum();
+        return markets.getQueries().countEvents(marketId);
     }
 
     private void removeMarkets(HandoffPackage contents) {

@@ -96,6 +96,20 @@ class OwnershipApiTest {
     }
 
     @Test
+    void removedDeviceLeavesTheQuotaAndNeedsRoomToReturn() {
+        ApiCaller owner = createOwner("churner");
+        for (int index = 0; index < 9; index++) {
+            owner.post("/v1/markets/south-1/devices", formatDevice("churned-" + index, "churned"));
+        }
+        owner.call(403, "POST", "/v1/markets/north-1/devices", formatDevice("successor", "successor"));
+
+        owner.call(200, "DELETE", "/v1/devices/churned-0", "");
+
+        owner.post("/v1/markets/north-1/devices", formatDevice("successor", "successor"));
+        owner.call(403, "POST", "/v1/markets/south-1/devices", formatDevice("churned-0", "churned"));
+    }
+
+    @Test
     void statementKeepsTheLinesOfATransferredDevice() {
         ApiCaller seller = createOwner("seller");
         ApiCaller buyer = createOwner("buyer");

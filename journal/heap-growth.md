@@ -1,0 +1,1 @@
+# The heap over 14 market days
