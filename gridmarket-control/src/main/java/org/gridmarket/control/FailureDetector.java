@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import org.gridmarket.protocol.control.NodeStatus;
 import org.gridmarket.replication.ReplicaStatus;
 
 /**
@@ -31,5 +32,17 @@ final class FailureDetector {
                 .filter(id -> nowNanos - absentSinceNanosByNodeId.computeIfAbsent(id, key -> nowNanos) >= delayNanos
                         && delayNanos > 0)
                 .toList();
+    }
+
+    /** Returns the nodes that were absent in the last observation. */
+    Set<String> listAbsentNodeIds() {
+        return Set.copyOf(absentSinceNanosByNodeId.keySet());
+    }
+
+    /** Returns whether a replica of {@code node} has failed after each restart for the replacement delay. */
+    static boolean keepsFailing(ControlView view, NodeStatus node) {
+        long delayMillis = view.getReplacementDelay().toMillis();
+        return delayMillis > 0
+                && node.getReplicasList().stream().anyMatch(replica -> replica.getFailureMillis() >= delayMillis);
     }
 }

@@ -3,7 +3,9 @@ package org.gridmarket.control;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
 import org.gridmarket.protocol.control.ShardAssignment;
 import org.gridmarket.replication.ReplicaStatus;
@@ -15,6 +17,7 @@ final class NodeReplacer {
     private static final Logger LOGGER = LoggerFactory.getLogger(NodeReplacer.class);
 
     private final FailureDetector failureDetector = new FailureDetector();
+    private final Set<String> failingNodeIds = ConcurrentHashMap.newKeySet();
     private final ControlPeers peers;
     private final ControlProposer proposer;
     private long lastSiteCheckNanos = System.nanoTime();
@@ -34,8 +37,19 @@ final class NodeReplacer {
     void repairCell(Map<Integer, ReplicaStatus> statusesByShardId) throws InterruptedException {
         ControlView view = proposer.getCachedView();
         long nowNanos = System.nanoTime();
-        for (String nodeId : failureDetector.listDeadNodeIds(view, statusesByShardId, nowNanos)) {
+        Set<String> candidateIds = new TreeSet<>(failureDetector.listDeadNodeIds(view, statusesByShardId, nowNanos));
+        candidateIds.addAll(failingNodeIds);
+        failingNodeIds.removeAll(candidateIds);
+        for (String nodeId : candidateIds) {
             replaceDeadNode(view, nodeId);
+        }
+        // A replica that keeps failing answers its leader between two failures, which restarts the delay of its absence.
+        for (String nodeId : failureDetector.listAbsentNodeIds()) {
+            var unused = peers.requestStatus(nodeId).thenAccept(status -> {
+                if (FailureDetector.keepsFailing(view, status)) {
+                    failingNodeIds.add(nodeId);
+                }
+            });
         }
         long delayNanos = view.getReplacementDelay().toNanos();
         if (delayNanos > 0 && nowNanos - lastSiteCheckNanos >= delayNanos) {
@@ -51,12 +65,13 @@ final class NodeReplacer {
     }
 
     private void replaceDeadNode(ControlView view, String nodeId) throws InterruptedException {
-        CompletableFuture<Boolean> reachable =
-                peers.requestStatus(nodeId).handle((status, failure) -> failure == null && status.getReachable());
+        CompletableFuture<Boolean> canServe = peers.requestStatus(nodeId)
+                .handle((status, failure) ->
+                        failure == null && status.getServing() && !FailureDetector.keepsFailing(view, status));
         Set<String> spareIds = selectUsableSpares(MembershipChanges.listSpareIds(view));
-        if (!spareIds.isEmpty() && !reachable.join()) {
+        if (!spareIds.isEmpty() && !canServe.join()) {
             LOGGER.warn(
-                    "Replacing {}, which has been unreachable for {} s",
+                    "Replacing {}, which has been unreachable or unable to serve for {} s",
                     nodeId,
                     view.getReplacementDelay().toSeconds());
             proposer.updateStateWithoutPropagationWait(

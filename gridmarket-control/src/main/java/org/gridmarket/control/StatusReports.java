@@ -54,6 +54,7 @@ public final class StatusReports {
                 .setControlVersion(cache.isPopulated() ? cache.getView().getVersion() : 0);
         logsByShardId.forEach((shardId, log) -> node.addReplicas(describeReplica(shardId, log.getStatus())
                 .setArchiveProblem(log.getArchiveProblem())
+                .setFailureMillis(log.getFailureDuration().toMillis())
                 .setInLeadershipBackoff(log.isInLeadershipBackoff())
                 .setWarmingUp(log.isWarmingUp())));
         return node.build();
@@ -215,7 +216,8 @@ public final class StatusReports {
             } else if (replica.getLeader() && replica.getTerm() > leader.getTerm()) {
                 leader = replica;
                 status.setLeaderNodeId(nodeId);
-            } else if (!replica.getWaitingFor().isEmpty()) {
+            }
+            if (replica != null && !replica.getWaitingFor().isEmpty()) {
                 status.addProblems(nodeId + " waits for " + replica.getWaitingFor());
             }
             if (replica != null && !replica.getArchiveProblem().isEmpty()) {

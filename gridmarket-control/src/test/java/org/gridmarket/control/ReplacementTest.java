@@ -12,6 +12,7 @@ import org.gridmarket.protocol.control.DiskState;
 import org.gridmarket.protocol.control.Member;
 import org.gridmarket.protocol.control.NodeStatus;
 import org.gridmarket.protocol.control.ShardAssignment;
+import org.gridmarket.protocol.control.ShardStatus;
 import org.gridmarket.replication.ReplicaStatus;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -54,6 +55,20 @@ class ReplacementTest {
                 .build();
 
         assertThat(MembershipReconciler.canJoin(spare, 1)).isEqualTo(canJoin);
+    }
+
+    @Test
+    void statusNamesALeaderWhoseStateIsDisputed() {
+        ReplicaStatus status = new ReplicaStatus(
+                "shard-1", ReplicaStatus.State.LEADER, 1, "a", List.of(), List.of(), 0, 0, 0, false, "a confirmation");
+        NodeStatus leader = SERVING.toBuilder()
+                .setMember(Member.newBuilder().setId("a"))
+                .addReplicas(StatusReports.describeReplica(1, status))
+                .build();
+
+        assertThat(StatusReports.describeCluster(VIEW, List.of(leader)).getShardsList())
+                .flatExtracting(ShardStatus::getProblemsList)
+                .contains("a waits for a confirmation");
     }
 
     @Test

@@ -108,7 +108,7 @@ final class ApplyLoop {
             queue.waitForChange(Long.MAX_VALUE);
         } else if (deferralLimit > 0) {
             hasDeferredEntries = true;
-            catchUp.copyIfBehindBy(deferralLimit, stateMachine.getMaxDeferredReplay());
+            catchUp.copyIfBehindBy(stateMachine.getCopyThreshold(deferralLimit), stateMachine.getMaxDeferredReplay());
             queue.waitForChange(DEFERRAL_POLL_NANOS);
         } else if (!catchUp.copyIfReplayIsSlow(getAcceptedReplay()) && !yieldToLeaders()) {
             if (!driver.restoreNewerSnapshot(queue.getLastPosition().index()) && !applyNextEntry(committed)) {
@@ -137,7 +137,8 @@ final class ApplyLoop {
             return 0;
         }
         long entryLimit = stateMachine.getMaxDeferredEntries(driver.needsRestore());
-        return entryLimit > 0 && isOtherFollowerExecuting() ? entryLimit : 0;
+        long deferredCount = queue.getLastPosition().index() - driver.getBaseIndex();
+        return entryLimit > 0 && deferredCount <= entryLimit && isOtherFollowerExecuting() ? entryLimit : 0;
     }
 
     /**

@@ -3,6 +3,7 @@ package org.gridmarket.replication;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CancellationException;
@@ -32,6 +33,8 @@ final class Replica<C> implements ReplicatedLog<C> {
     private final CountDownLatch closeRequested = new CountDownLatch(1);
     private final CompletableFuture<Void> stopped = new CompletableFuture<>();
     private volatile ReplicaRun<C> run;
+    private volatile long lastFailureNanos;
+    private volatile long failureDurationNanos;
 
     Replica(ReplicaConfig<C> config, Consumer<Replica<?>> closeListener) {
         this.config = config;
@@ -48,6 +51,7 @@ final class Replica<C> implements ReplicatedLog<C> {
     private void superviseRuns() {
         try {
             long delayMillis = 0;
+            long firstFailureNanos = 0;
             do {
                 long startNanos = System.nanoTime();
                 Throwable cause = run.execute();
@@ -55,6 +59,11 @@ final class Replica<C> implements ReplicatedLog<C> {
                 delayMillis = wasStable || delayMillis == 0
                         ? MIN_RESTART_DELAY_MILLIS
                         : Math.min(2 * delayMillis, MAX_RESTART_DELAY_MILLIS);
+                lastFailureNanos = System.nanoTime();
+                if (delayMillis == MIN_RESTART_DELAY_MILLIS) {
+                    firstFailureNanos = lastFailureNanos;
+                }
+                failureDurationNanos = delayMillis == MAX_RESTART_DELAY_MILLIS ? lastFailureNanos - firstFailureNanos : 0;
                 if (!isClosed()) {
                     LOG.error(
                             "The replica of group {} stopped, and restarts in {} ms",
@@ -198,6 +207,11 @@ final class Replica<C> implements ReplicatedLog<C> {
     public Backlog getBacklog() {
         RaftNode<C> node = run.getNode();
         return node == null ? Backlog.EMPTY : node.getBacklog();
+    }
+
+    @Override
+    public Duration getFailureDuration() {
+        return Duration.ofNanos(System.nanoTime() - lastFailureNanos < STABLE_RUN_NANOS ? failureDurationNanos : 0);
     }
 
     @Override

@@ -1,6 +1,7 @@
 package org.gridmarket.replication;
 
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -96,6 +97,9 @@ public interface ReplicatedLog<C> extends AutoCloseable {
 
     /** As {@link #reportCorruption(String)}. With a {@code readFailure}, the replica runs on while a peer is absent, and otherwise loads its data again unless its peers replace it soon. */
     void reportCorruption(String reason, @Nullable Throwable readFailure);
+
+    /** Returns for how long each restart of the replica has soon failed again. It is zero for the first five failures. */
+    Duration getFailureDuration();
 
     /** Restarts the replica with its data, so that the state machine is restored and applies the log again. That needs only one peer. */
     void restoreState(String reason);

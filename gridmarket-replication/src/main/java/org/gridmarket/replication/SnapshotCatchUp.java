@@ -60,7 +60,7 @@ final class SnapshotCatchUp {
         return driver.getBaseIndex() < replayEndIndex;
     }
 
-    /** Advances the copy of a standby that defers up to {@code entryLimit} entries, whose replay takes up to {@code replayLimit}. */
+    /** Advances the copy of a standby, which starts beyond {@code entryLimit} deferred entries, or a replay of {@code replayLimit}. */
     void copyIfBehindBy(long entryLimit, Duration replayLimit) throws IOException {
         long baseIndex = driver.getBaseIndex();
         long entryCount = queue.getLastPosition().index() - baseIndex;

@@ -46,13 +46,20 @@ public interface StateMachine<C> {
     }
 
     /**
-     * Returns how many entries this replica may now leave unapplied, while both its peers execute. Beyond that count it stores the
-     * other follower's snapshot, and a {@link #restore} precedes its next entry. Called on any thread.
+     * Returns how many entries this replica may now leave unapplied, while both its peers execute. Called on any thread.
      *
-     * @param needsRestore whether such a snapshot is already stored
+     * @param needsRestore whether it has stored a snapshot that is newer than its state
      */
     default long getMaxDeferredEntries(boolean needsRestore) {
         return 0;
+    }
+
+    /**
+     * Returns the count of deferred entries beyond which a standby stores the other follower's snapshot, so that a {@link #restore}
+     * precedes its next entry. The default leaves a quarter of {@code maxDeferredEntries} for those that arrive during the copy.
+     */
+    default long getCopyThreshold(long maxDeferredEntries) {
+        return maxDeferredEntries - maxDeferredEntries / 4;
     }
 
     /** Returns the CPU time of deferred entries beyond which a standby stores a snapshot, however few they are. */

@@ -27,7 +27,12 @@ public final class ListStateMachine implements StateMachine<CompletableFuture<Lo
     final AtomicInteger applyCount = new AtomicInteger();
     volatile long applyCostNanos;
     volatile boolean batchesApply;
+    /** The count beyond which a standby copies a snapshot. At 0 it defers nothing. */
     volatile long maxDeferredEntries;
+
+    /** The count beyond which it executes, even during a copy. */
+    volatile long hardDeferralLimit = Integer.MAX_VALUE;
+
     volatile boolean defersRestore;
     volatile String standbyNodeId;
     volatile Duration maxDeferredReplay = Duration.ofHours(1);
@@ -103,7 +108,12 @@ public final class ListStateMachine implements StateMachine<CompletableFuture<Lo
     @Override
     public long getMaxDeferredEntries(boolean needsRestore) {
         deferralCheckCount.incrementAndGet();
-        return needsRestore && defersRestore ? Integer.MAX_VALUE : maxDeferredEntries;
+        return (needsRestore && defersRestore) || maxDeferredEntries > 0 ? hardDeferralLimit : 0;
+    }
+
+    @Override
+    public long getCopyThreshold(long limit) {
+        return maxDeferredEntries > 0 ? maxDeferredEntries : limit;
     }
 
     @Override

@@ -204,6 +204,28 @@ class StandbyTest extends ClusterFixture {
     }
 
     @Test
+    void defersNoMoreThanItsLimitWhileItWaitsForASnapshot() {
+        ListStateMachine source = cluster.getNode("b").stateMachine();
+        source.snapshotPermission = new CompletableFuture<>();
+        try {
+            limitDeferredEntries();
+            commitUntil(() -> source.captureCount.get() > 0);
+            long limit = cluster.getStatus("a").appliedIndex() - cluster.getStatus("c").appliedIndex();
+            standby.hardDeferralLimit = limit;
+
+            cluster.commitValues(10);
+
+            long minIndex = cluster.getStatus("a").appliedIndex() - limit;
+            // The request for a snapshot times out only after a minute.
+            assertThat(Conditions.pollCondition(
+                            Duration.ofSeconds(30), () -> cluster.getStatus("c").appliedIndex() >= minIndex))
+                    .isTrue();
+        } finally {
+            source.snapshotPermission.complete(null);
+        }
+    }
+
+    @Test
     void passesAReadBarrierOnlyAfterApplying() {
         cluster.commitValues(5);
         cluster.getNode("c").log().requestReadBarrier().join();

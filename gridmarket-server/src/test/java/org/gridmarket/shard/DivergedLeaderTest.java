@@ -14,6 +14,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.gridmarket.core.audit.Check;
 import org.gridmarket.core.fixture.ExpectedFailure;
 import org.gridmarket.core.market.Operation;
@@ -22,6 +23,7 @@ import org.gridmarket.core.network.DeviceKind;
 import org.gridmarket.core.order.Command;
 import org.gridmarket.protocol.CommandBatchWriter;
 import org.gridmarket.protocol.OperationCodec;
+import org.gridmarket.protocol.v1.BatchResult;
 import org.gridmarket.protocol.v1.log.LogEntry;
 import org.gridmarket.protocol.v1.log.OperationBatch;
 import org.gridmarket.protocol.v1.log.RecoveryPlan;
@@ -210,13 +212,16 @@ class DivergedLeaderTest {
     void divergedLeaderGivesNoAnswerThatItsLogContradicts() {
         pauseAfterACommand();
         corruptLeaderState();
+        Sequencer sequencer = cluster.getHost("a").requireLeader(FAR_SHARD).getSequencer();
+        CompletableFuture<BatchResult> result =
+                CompletableFuture.supplyAsync(() -> client.submit(createCommands("far-unlogged", 1, 1)));
+        awaitCondition().until(() -> sequencer.getQueuedCommandCount() > 0);
 
-        boolean isEnrolled = cluster.getHost("a")
-                .requireLeader(FAR_SHARD)
-                .getState()
-                .query(view -> view.queries().findDevice("unlogged") != null);
+        ShardCluster.NODE_IDS.forEach(nodeId -> getReplica(nodeId).setPaused(false));
 
-        assertThat(isEnrolled).as("the leader reports the unlogged device").isFalse();
+        assertThat(result.join().getUndecidedList())
+                .as("the refusal of a device that no entry has enrolled")
+                .isNotEmpty();
     }
 
     @Test
@@ -273,7 +278,7 @@ class DivergedLeaderTest {
     /** Applies an operation that is in no log. */
     private void corruptLeaderState() {
         Operation operation = new Operation.EnrolDevices(
-                "far", List.of(new Device("unlogged", "unlogged-home", "far", DeviceKind.EV, 7000, 0)));
+                "far", List.of(new Device("far-unlogged", "unlogged-home", "far", DeviceKind.EV, 7000, 0)));
         applyUnloggedEntry(LogEntry.newBuilder()
                 .addOperationBatches(OperationBatch.newBuilder()
                         .addOperations(OperationCodec.encode(operation).toByteString())));
@@ -291,7 +296,7 @@ class DivergedLeaderTest {
     }
 
     private boolean hasUnloggedDevice(String nodeId) {
-        return getReplica(nodeId).findState().query(view -> view.queries().findDevice("unlogged") != null);
+        return getReplica(nodeId).findState().query(view -> view.queries().findDevice("far-unlogged") != null);
     }
 
     private boolean isQuarantined(String nodeId) {

@@ -17,10 +17,12 @@ final class StandbyPolicy {
     private static final double MIN_APPLY_UTILIZATION = 0.1;
 
     /**
-     * A deferral lasts until either load is below this share of its limit. Its end costs a replay that fills a core for seconds, which
-     * must not recur under a steady load.
+     * A deferral lasts until either load is below this share of its limit, or for {@link #MAX_HOLD_NANOS} below the limit itself. Its
+     * end costs a replay that fills a core for seconds, which must be rare under a steady load.
      */
     private static final double EXIT_SHARE = 0.5;
+
+    private static final long MAX_HOLD_NANOS = TimeUnit.MINUTES.toNanos(15);
 
     /** A node whose other replicas execute in a smaller share is idle, and ends its deferral at once. */
     private static final double IDLE_APPLY_UTILIZATION = MIN_APPLY_UTILIZATION / 4;
@@ -41,6 +43,7 @@ final class StandbyPolicy {
     private double meanCoreUtilization;
     private long restoreTimeNanos;
     private long deferralEndNanos;
+    private long lastBusyNanos;
     private volatile boolean defersEntries;
     private volatile boolean defersRestore;
 
@@ -76,7 +79,11 @@ final class StandbyPolicy {
             restoreTimeNanos = nowNanos + RESTORE_DELAY_NANOS;
         }
         boolean wasRecentlyBusy = nowNanos - restoreTimeNanos < 0;
-        if (isBusy(utilization) || (defersEntries && exceedsLimits(utilization, EXIT_SHARE))) {
+        if (isBusy(utilization)) {
+            lastBusyNanos = nowNanos;
+        }
+        boolean mayHold = defersEntries && nowNanos - lastBusyNanos < MAX_HOLD_NANOS;
+        if (isBusy(utilization) || (mayHold && exceedsLimits(utilization, EXIT_SHARE))) {
             deferralEndNanos = nowNanos + RESTORE_DELAY_NANOS;
         }
         boolean holdsDeferral =

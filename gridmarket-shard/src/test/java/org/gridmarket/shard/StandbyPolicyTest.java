@@ -48,6 +48,16 @@ class StandbyPolicyTest {
     }
 
     @Test
+    void resumesAfterAQuarterOfAnHourOfSteadyLoadBelowTheLimit() {
+        runLoad(3, 0.8, 0.5, 0);
+
+        runLoad(920, 0.45, 0.33, 0.15, 0);
+
+        assertThat(policy.shouldDefer(false)).isFalse();
+        assertThat(policy.shouldDefer(true)).isFalse();
+    }
+
+    @Test
     void keepsDeferringWhileTheLoadVariesAroundTheLimit() {
         for (int period = 0; period < 30; period++) {
             runLoad(5, 0.65, 0.3, 0);

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.gridmarket.core.fixture.ExpectedFailure;
 import org.junit.jupiter.api.Test;
 
 class EventLoopDelayTest {
@@ -23,6 +24,12 @@ class EventLoopDelayTest {
         assertThat(recordSamples(31, 100)).isBetween(790L, 810L);
         assertThat(recordSamples(400, 100)).isZero();
         assertThat(recordSamples(2, 9000)).isEqualTo(5000);
+    }
+
+    @Test
+    @ExpectedFailure("An overloaded follower waits longer than the election timeout, because its leader may be as late")
+    void lateLoopThatHasReadAllMessagesExtendsNoElectionTimeout() {
+        assertThat(recordSamples(2, 320)).isZero();
     }
 
     @Test

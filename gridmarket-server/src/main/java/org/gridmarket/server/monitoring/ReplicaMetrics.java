@@ -15,8 +15,8 @@ import org.gridmarket.shard.ShardReplica;
 /** Samples the node's replicas, that of the control shard included. */
 public record ReplicaMetrics(ControlPlane control, ShardHost host) implements MeterBinder {
     static boolean isReady(ReplicaStatus status) {
-        return status.state() == State.LEADER
-                || (status.state() == State.FOLLOWER && status.waitingFor().isEmpty());
+        return (status.state() == State.LEADER || status.state() == State.FOLLOWER)
+                && status.waitingFor().isEmpty();
     }
 
     @Override

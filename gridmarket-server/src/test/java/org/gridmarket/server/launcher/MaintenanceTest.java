@@ -17,6 +17,7 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collections;
 import java.util.List;
@@ -40,8 +41,10 @@ import org.gridmarket.core.network.DeviceKind;
 import org.gridmarket.files.DurableFiles;
 import org.gridmarket.protocol.control.ControlGrpc;
 import org.gridmarket.protocol.control.NodeRequest;
+import org.gridmarket.protocol.control.NodeStatus;
 import org.gridmarket.protocol.control.Parameters;
 import org.gridmarket.protocol.control.TokenScope;
+import org.gridmarket.shard.ShardDirectory;
 import org.gridmarket.shard.audit.Audit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -53,6 +56,33 @@ import org.junit.jupiter.params.provider.ValueSource;
 class MaintenanceTest {
     @TempDir
     Path directory;
+
+    @Test
+    void spareReplacesARunningNodeWhoseReplicaKeepsFailing() throws Exception {
+        try (LocalCluster cluster = InProcessCluster.start(directory, 4, SCENARIO, TestClusters.CLOCK);
+                GridClient client = GridClient.create(cluster.getClusterFile())) {
+            ClusterMaintenance maintenance = new ClusterMaintenance(client);
+            maintenance.setReplacementDelay(0);
+            cluster.stopNode("node-1");
+            // Each restore fails while a file has the name of the history's directory.
+            Path history = ShardDirectory.of(directory.resolve("nodes/node-1/data/shards"), 1)
+                    .getHistoryDirectory();
+            DurableFiles.deleteRecursively(history);
+            Files.createFile(history);
+            cluster.startNode("node-1");
+            awaitCondition()
+                    .until(() -> ClusterMonitor.requestStatus(client).join().getNodesList().stream()
+                            .allMatch(NodeStatus::getServing));
+
+            maintenance.setReplacementDelay(1);
+
+            awaitCondition()
+                    .until(() -> new ControlView(maintenance.readState())
+                            .listShardsOfNode("node-1")
+                            .isEmpty());
+            placeOrder(client, "first");
+        }
+    }
 
     @Test
     void spareReplacesADeadNodeWhichCleansUpAndTakesOverADrainedOne() throws Exception {
