@@ -29,3 +29,26 @@ older by four rounds of market hashes, and from the archive, and votes with the 
   The standby also copies the leader's data twice.
 
 One way for a fault to enter is closed: [every state is now verified](bug-unverified-kept-snapshot.md) before it is loaded.
+
+[A later fix](bug-copy-confirms-its-source.md) replaces the arbitration, and shortens this replay.
+
+## Why a diverged leader can answer
+
+Take two runs with the same log. In one the leader's state is right, and in the other a fault has changed it into another valid state. Until a second execution reaches the entry in question, nothing that the leader
+has received differs from a run in which its state is right. It therefore either answers wrongly in the second run, or waits for a second execution in every run.
+
+| Second execution | What every command would pay |
+|---|---|
+| A follower's | One more round trip, since a follower learns of a commit from the leader, and its backlog: up to 250 ms of batching and 1 s of CPU time. Without the batching and the backlog, a follower competes with its node's leader for each entry |
+| A follower's, before the commit | It would execute entries that can be overwritten, and the engine has no undo short of loading a snapshot |
+| A second copy in the leader's process | Twice the heap and the engine's time. It misses a fault of that machine or JVM |
+| A hash in every entry | Nothing, but it only shortens the period to the follower's backlog. Answers leave as before |
+
+So no fix is free of latency. What holds instead:
+
+- None of the assumed faults causes a divergence. Crashes, pauses, partitions and wrong clocks change no entry, and every file has a checksum that is verified before its state is loaded. It takes faulty memory or a defect of determinism.
+- A wrong decision or event enters the running hash. The leader stops after the next checkpoint, the follower's backlog and one report: about 2 s, plus that backlog.
+- A fault without output, which a query can show, enters the hash within one second for each market.
+- The log keeps every acknowledged command, and a repeat then gets the correct decision.
+
+`DivergedLeaderTest.divergedLeaderGivesNoAnswerThatItsLogContradicts` is an expected failure. It passes without its fault.

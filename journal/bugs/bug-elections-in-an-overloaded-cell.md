@@ -17,3 +17,14 @@ Three nodes shared one core of a busy machine, with 30,000 devices and 6,000 com
 | After | 7 | 0 | 5,663 | 2.4 | 33 |
 
 So the newer transfer rules and priorities had not caused it. The slower fill was not traced. A restart of that cell under load was not measured.
+
+## The cost breaks a promise
+
+The manual promises an election after 700 ms of silence, so this is an open bug. `EventLoopDelayTest.lateLoopThatHasReadAllMessagesExtendsNoElectionTimeout` is an expected failure.
+In `OverloadedCellTest` a healthy leader is silent for longer than the timeout, because its heartbeats wait for its event loop. No rule of the follower can therefore keep both. These options were weighed, and none was built:
+
+| Option | Verdict |
+|---|---|
+| Count only the time in which the follower's loop has read messages | Its leader is as late, so the elections return |
+| The leader announces its own delay | Helps only beside a punctual leader, and the whole cell is usually late |
+| Heartbeats on their own thread and connection | Would restore it for a pause or a partition. It needs a second TLS connection to each peer, and more packets on nodes that are short of exactly those. A leader whose main loop hangs would still need the longer timeout |

@@ -43,7 +43,8 @@ final class NodeReplacer {
         for (String nodeId : candidateIds) {
             replaceDeadNode(view, nodeId);
         }
-        // A replica that keeps failing answers its leader between two failures, which restarts the delay of its absence.
+        // A replica that keeps failing answers its leader between two failures, which restarts the delay of its
+        // absence.
         for (String nodeId : failureDetector.listAbsentNodeIds()) {
             var unused = peers.requestStatus(nodeId).thenAccept(status -> {
                 if (FailureDetector.keepsFailing(view, status)) {

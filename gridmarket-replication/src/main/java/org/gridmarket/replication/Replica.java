@@ -63,7 +63,8 @@ final class Replica<C> implements ReplicatedLog<C> {
                 if (delayMillis == MIN_RESTART_DELAY_MILLIS) {
                     firstFailureNanos = lastFailureNanos;
                 }
-                failureDurationNanos = delayMillis == MAX_RESTART_DELAY_MILLIS ? lastFailureNanos - firstFailureNanos : 0;
+                failureDurationNanos =
+                        delayMillis == MAX_RESTART_DELAY_MILLIS ? lastFailureNanos - firstFailureNanos : 0;
                 if (!isClosed()) {
                     LOG.error(
                             "The replica of group {} stopped, and restarts in {} ms",

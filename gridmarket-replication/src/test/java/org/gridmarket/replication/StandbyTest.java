@@ -210,7 +210,8 @@ class StandbyTest extends ClusterFixture {
         try {
             limitDeferredEntries();
             commitUntil(() -> source.captureCount.get() > 0);
-            long limit = cluster.getStatus("a").appliedIndex() - cluster.getStatus("c").appliedIndex();
+            long limit = cluster.getStatus("a").appliedIndex()
+                    - cluster.getStatus("c").appliedIndex();
             standby.hardDeferralLimit = limit;
 
             cluster.commitValues(10);
